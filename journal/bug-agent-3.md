@@ -29,8 +29,7 @@ The formats have a new submission (11), announcement (3), pause (5) and causes o
 **What remains.**
 
 - If the other ledger has pruned the blocks that applied a lost payment, nothing names its sender, who is not debited. The command says so, `positions` shows the sum, and a database's waiting sends are held `in_doubt`.
-  On a reference ledger that is so after ten minutes by default. A hold could also keep what its source has applied from the holder, which has not been built. `a_lost_payment_is_debited_although_its_destination_has_pruned_it` is expected to fail.
+  A hold now [keeps those blocks](bug-governors-45.md). Without one, `a_lost_payment_is_debited_although_no_hold_has_kept_its_record` is expected to fail.
 - A database forgets the keys of lost payments. A repeat before the recovery is matched, and one after it is a new payment, so the runbook hands the applications the list.
-- A reference ledger gives out the numbers of lost accounts again. What the lost history delivered to one is held, but a later payment to that number reaches its new owner.
 - More than 65,536 claims pause a lane until its governors have paid or dismissed some.
 - If the other ledger is itself restored to a time before the lost payments, after they were debited again, nobody holds their value.

@@ -440,6 +440,11 @@ scripts! {
     // clients-33
     endless_headers_hold_no_python_request:
         "clients/python_endless_headers.py";
+    // governors-45
+    the_runbook_restores_a_reference_ledger_from_before_the_retention_a_change_and_a_join:
+        "governors/runbook_restore.py reference";
+    the_runbook_restores_a_database_from_before_the_retention_a_change_and_a_join:
+        "governors/runbook_restore.py postgres";
     // agent-3, agent-6
     the_ledgers_add_up_after_a_restore_under_load_from_before_two_changes_of_committee:
         "governors/restore_under_load.py rotation";

@@ -22,11 +22,9 @@ pub trait Ledger {
     /// The kind of recipient that has this `address`. `None` if there is none.
     fn recipient(&self, address: &[u8]) -> Option<Recipient>;
 
-    /// False if `address` was given out after this ledger was last restored from a backup. The lost
-    /// history may have given it to somebody else, so it gets nothing that was delivered there.
-    fn is_in_backup(&self, _address: &[u8]) -> bool {
-        true
-    }
+    /// Notes that `amount` of a claim of `claimant` has been credited to `to`. A ledger whose restore lost
+    /// that account takes what the account owes from it.
+    fn on_pay_out(&mut self, _claimant: &[u8], _to: &[u8], _asset: AssetId, _amount: u128) {}
 
     /// The sponsor whose share of a budget a contract uses.
     fn sponsor(&self, contract: &[u8]) -> AccountId;

@@ -67,7 +67,7 @@ fn explain(cause: Cause, lane: Lane) -> (Option<MessageId>, &'static str, Option
             inbound(it),
             "delivered",
             Some(
-                "delivered: its sender was told so before the restore. Pay it with `tidewater limits pay-out`.",
+                "delivered: its sender was told so before the restore. Pay it with `tidewater limits pay-out`, and add `--to` if the backup lacks its account.",
             ),
         ),
         Cause::InDoubt(it) => (

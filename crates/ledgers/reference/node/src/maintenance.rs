@@ -34,6 +34,7 @@ pub fn set_retention(store: &Store, relay: &RelayState, now_ms: u64) -> Vec<Ledg
     let ledgers = || relay.genesis().ledger_ids();
     store.keep_proofs_from(ledgers().map(|to| relay.proofs_needed_from(to)).collect());
     store.hold_messages_from(ledgers().map(|to| relay.held_from(to)).collect());
+    store.hold_blocks_from(relay.first_held_block());
     store.extend_retention(if is_disputed(relay, now_ms) { DISPUTE_MS } else { 0 });
     relay.lanes_to_keep()
 }

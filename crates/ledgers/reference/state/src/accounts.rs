@@ -12,6 +12,10 @@ use tidewater_protocol::{
 use crate::quotas::max_created;
 use crate::{AccountId, AssetId, LedgerConfig, MAX_GAPS, nonces::Nonces, paged::Paged};
 
+/// An account's number is its slot, plus this times the era of the last restore before it was opened.
+/// So no number that a lost history gave out is given out again.
+pub(crate) const NUMBERS_PER_ERA: u64 = 10_000_000_000;
+
 /// The totals of one asset on one ledger, modulo 2¹²⁸.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Totals {
@@ -43,6 +47,8 @@ pub(crate) struct Accounts {
     created: Paged<Option<VerifyingKey>>,
     nonces: Paged<Nonces>,
     assets: Vec<Holdings>,
+    /// For each restore, oldest first: the first slot that was free, and the era.
+    pub restores: Vec<(u64, u64)>,
 }
 
 #[derive(Clone)]
@@ -62,6 +68,7 @@ impl Accounts {
             created: Paged::filled(None, 0),
             nonces: Paged::filled(Nonces::default(), genesis_accounts),
             assets: Vec::new(),
+            restores: Vec::new(),
         }
     }
 
@@ -83,10 +90,35 @@ impl Accounts {
         self.nonces.len()
     }
 
+    /// Gives all later accounts the numbers of `era`.
+    pub fn number_apart(&mut self, era: u64) {
+        self.restores.push((self.len() as u64, era));
+    }
+
+    fn number(&self, slot: u64) -> AccountId {
+        let era = self.restores.iter().rfind(|(first, _)| *first <= slot).map_or(0, |it| it.1);
+        AccountId(era.saturating_mul(NUMBERS_PER_ERA).saturating_add(slot))
+    }
+
+    /// The account's index in each array. It is past their ends if there is no such account.
+    #[inline]
+    fn slot(&self, account: AccountId) -> usize {
+        if self.restores.is_empty() {
+            return account.index();
+        }
+        let slot = account.0 % NUMBERS_PER_ERA;
+        if self.number(slot) == account { slot as usize } else { usize::MAX }
+    }
+
+    #[inline]
+    pub fn exists(&self, account: AccountId) -> bool {
+        self.slot(account) < self.len()
+    }
+
     /// Creates an account with `key`, or a contract's account if that is `None`. The quotas bound
     /// their number.
     pub fn create(&mut self, key: Option<VerifyingKey>) -> AccountId {
-        let account = AccountId(self.len() as u64);
+        let account = self.number(self.len() as u64);
         self.created.push(key);
         self.nonces.push(Nonces::default());
         self.assets.iter_mut().for_each(|holdings| holdings.balances.push(0));
@@ -104,11 +136,11 @@ impl Accounts {
     }
 
     fn created_key(&self, account: AccountId) -> Option<VerifyingKey> {
-        *self.created.get(account.index().checked_sub(self.genesis_accounts)?)?
+        *self.created.get(self.slot(account).checked_sub(self.genesis_accounts)?)?
     }
 
     pub fn nonces(&self, account: AccountId) -> Option<&Nonces> {
-        self.nonces.get(account.index())
+        self.nonces.get(self.slot(account))
     }
 
     pub fn gaps(&self, account: AccountId) -> usize {
@@ -118,19 +150,20 @@ impl Accounts {
     /// Marks an unused nonce as used. If that leaves more than `max_gaps` gaps, the lowest is
     /// retired.
     pub fn use_nonce(&mut self, account: AccountId, nonce: u64, max_gaps: usize, time_ms: u64) {
-        if let Some(nonces) = self.nonces.get_mut(account.index()) {
+        if let Some(nonces) = self.nonces.get_mut(self.slot(account)) {
             nonces.mark(nonce..nonce + 1, max_gaps, time_ms);
         }
     }
 
     pub fn balance(&self, account: AccountId, asset: AssetId) -> Option<u128> {
-        self.assets.get(asset.index())?.balances.get(account.index()).copied()
+        self.assets.get(asset.index())?.balances.get(self.slot(account)).copied()
     }
 
     /// Debits `amount`, which the account must hold.
     pub fn burn(&mut self, account: AccountId, asset: AssetId, amount: u128) {
+        let slot = self.slot(account);
         let holdings = &mut self.assets[asset.index()];
-        *holdings.balances.get_mut(account.index()).expect("the balance was checked") -= amount;
+        *holdings.balances.get_mut(slot).expect("the balance was checked") -= amount;
         holdings.burned = holdings.burned.wrapping_add(amount);
     }
 
@@ -138,8 +171,9 @@ impl Accounts {
     /// overflow.
     #[inline]
     pub fn mint(&mut self, account: AccountId, asset: AssetId, amount: u128) -> Option<()> {
+        let slot = self.slot(account);
         let holdings = self.assets.get_mut(asset.index())?;
-        let balance = holdings.balances.get_mut(account.index())?;
+        let balance = holdings.balances.get_mut(slot)?;
         *balance = balance.checked_add(amount)?;
         holdings.minted = holdings.minted.wrapping_add(amount);
         Some(())
@@ -154,7 +188,7 @@ impl Accounts {
         totals.collect()
     }
 
-    /// Encodes what differs from genesis.
+    /// Encodes what differs from genesis, by slot, and without `restores`.
     pub fn save(&self, out: &mut Vec<u8>) {
         Vec::from_iter(self.created.iter()).encode(out);
         let used = self.nonces.iter().enumerate().flat_map(|(index, nonces)| {

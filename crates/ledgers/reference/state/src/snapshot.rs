@@ -28,7 +28,7 @@ impl LedgerState {
         contracts.save(&mut out);
         (limiter, Vec::from_iter(sponsors.iter())).encode(&mut out);
         quotas.save(&mut out);
-        self.application.restore.as_ref().inspect(|it| it.encode(&mut out));
+        self.application.restore.as_ref().inspect(|it| (it, &accounts.restores).encode(&mut out));
         out.into()
     }
 
@@ -43,11 +43,14 @@ impl LedgerState {
             return Err(DecodeError::Invalid("version of a snapshot"));
         }
         let (tip, since_snapshot, lanes, history, limits) = reader.read()?;
-        let accounts = Accounts::load(&config, &mut reader)?;
+        let mut accounts = Accounts::load(&config, &mut reader)?;
         let contracts = Contracts::load(&mut reader)?;
         let (limiter, created): (_, Vec<_>) = reader.read()?;
         let quotas = Quotas::load(&config, &mut reader)?;
-        let restore = (reader.remaining() > 0).then(|| reader.read()).transpose()?;
+        let mut restore = None;
+        if reader.remaining() > 0 {
+            (restore, accounts.restores) = (Some(reader.read()?), reader.read()?);
+        }
         reader.finish()?;
         let mut sponsors = Sponsors::new(config.accounts() as usize);
         created.into_iter().for_each(|sponsor| sponsors.push(sponsor));

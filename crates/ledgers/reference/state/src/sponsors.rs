@@ -2,7 +2,7 @@
 //!
 //! Budget shares and state quotas belong to the sponsor, so opening more accounts gains neither.
 
-use crate::{AccountId, paged::Paged};
+use crate::{AccountId, accounts::NUMBERS_PER_ERA, paged::Paged};
 
 /// Every account's sponsor. Cloning is cheap.
 #[derive(Clone)]
@@ -24,10 +24,10 @@ impl Sponsors {
         Self { genesis_accounts, created: Paged::filled(AccountId(0), 0) }
     }
 
-    /// The sponsor of `account`. A genesis account, or a number that is not in use, is its own
+    /// The sponsor of `account`. A genesis account, or a number whose slot is not in use, is its own
     /// sponsor.
     pub fn of(&self, account: AccountId) -> AccountId {
-        let index = account.index().checked_sub(self.genesis_accounts);
+        let index = ((account.0 % NUMBERS_PER_ERA) as usize).checked_sub(self.genesis_accounts);
         index.and_then(|index| self.created.get(index)).copied().unwrap_or(account)
     }
 

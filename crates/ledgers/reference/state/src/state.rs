@@ -11,6 +11,7 @@ use tidewater_protocol::{
     MessageId, Pause, Submission, VerifyError, VerifyingKey, canonical,
 };
 
+use crate::accounts::NUMBERS_PER_ERA;
 use crate::limits::{LaneSummary, Limits};
 use crate::{
     AccountId, Block, Contract, InvalidTransaction, Item, LedgerConfig, LedgerEvent, RateLimiter,
@@ -97,7 +98,10 @@ impl LedgerState {
             application.prefetch_senders(items);
             for item in items {
                 match item {
-                    Item::Transaction(it) => application.execute(it, &mut execution, verifier),
+                    Item::Transaction(it) => {
+                        execution.count_stored(it.bytes().len());
+                        application.execute(it, &mut execution, verifier);
+                    }
                     Item::Submission(_) if abandoning(item) => {}
                     Item::Submission(it) => {
                         _ = execution.apply(it, application, verifier);
@@ -153,7 +157,9 @@ impl LedgerState {
             // It never becomes valid, but it may have been executed, whatever its deadline.
             InvalidTransaction::NonceInDoubt { .. } => return true,
             InvalidTransaction::UnknownAccount { account } => {
-                account.0 < self.config().accounts().saturating_add(max_created(self.config()))
+                let slots = self.config().accounts().saturating_add(max_created(self.config()));
+                account.0 / NUMBERS_PER_ERA <= self.host.relay_state().restored_era().0
+                    && account.0 % NUMBERS_PER_ERA < slots
             }
             InvalidTransaction::Send(InvalidSend::NoLane { destination }) => {
                 destination != self.config().ledger && destination.index() < MAX_LEDGERS

@@ -35,6 +35,8 @@ pub struct Store {
     extra_retention_ms: Mutex<u64>,
     /// See [`Self::hold_messages_from`].
     held_from: Mutex<Vec<u64>>,
+    /// See [`Self::hold_blocks_from`].
+    first_held_block: Mutex<Height>,
     pub(crate) restoring: futures::lock::Mutex<()>,
     /// The damaged stores that this one is to replace, newest first.
     pub(crate) quarantined: RwLock<Vec<Arc<Quarantined>>>,
@@ -66,6 +68,7 @@ impl Store {
             proofs_needed_from: Mutex::default(),
             extra_retention_ms: Mutex::default(),
             held_from: Mutex::default(),
+            first_held_block: Mutex::new(Height(u64::MAX)),
             restoring: futures::lock::Mutex::default(),
             quarantined: RwLock::default(),
         }
@@ -185,7 +188,7 @@ impl Store {
         current.sync_lanes()?;
         current.history.write_indexes()?;
         let kept_from = |to| if keep.contains(&to) { 0 } else { self.held_from(to) };
-        current.prune(self.horizon_ms(now_ms), kept_from)?;
+        current.prune(self.horizon_ms(now_ms), self.first_held_block(), kept_from)?;
         let expired_ms = self.horizon_ms(now_ms).saturating_sub(self.options.proof_retention_ms);
         for (destination, lane) in current.lanes().iter().enumerate() {
             lane.expire_archive(expired_ms, self.first_needed_page(destination))?;
@@ -204,6 +207,16 @@ impl Store {
     /// numbers are by destination, and hold until the next call.
     pub fn hold_messages_from(&self, numbers: Vec<u64>) {
         *self.held_from.lock() = numbers;
+    }
+
+    /// Keeps, and backfills, the blocks from this height on, however old they are, until the next
+    /// call. It keeps none of their messages.
+    pub fn hold_blocks_from(&self, height: Height) {
+        *self.first_held_block.lock() = height;
+    }
+
+    pub(crate) fn first_held_block(&self) -> Height {
+        *self.first_held_block.lock()
     }
 
     /// The first message of a lane that is held.

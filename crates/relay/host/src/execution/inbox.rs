@@ -247,7 +247,6 @@ impl<T> BlockExecution<'_, T> {
             Some(LostOutcome::Unknown) if body.content.value().is_some() => {
                 return Err(MessageError::Suspended);
             }
-            Some(_) if !ledger.is_in_backup(body.to) => return Err(MessageError::UnknownRecipient),
             _ => {}
         }
         let is_expired = lost.is_none() && body.expires_ms.is_some_and(|last| self.time_ms > last);

@@ -14,12 +14,19 @@ impl<T> BlockExecution<'_, T> {
         if !self.host.check_limit_order(order, ledger)? {
             return Ok(false);
         }
+        let claimant = match order.change {
+            LimitChange::PayOut { claim, .. } => {
+                Some(self.host.limits.inbound_mut(order.lane.source).claims().get(claim)?.account)
+            }
+            _ => None,
+        };
         self.host.limits.execute_order(order, &self.host.config.genesis);
         let (source, number, change) = (order.lane.source, order.number, order.change.clone());
         match change {
             LimitChange::PayOut { asset, to, amount, .. }
             | LimitChange::PayOutWithoutClaim { asset, to, amount } => {
                 ledger.credit(&to, asset, amount).expect("the payee was checked");
+                claimant.inspect(|it| ledger.on_pay_out(it, &to, asset, amount));
             }
             LimitChange::SetShares { ref shares } => {
                 for share in shares {

@@ -3,6 +3,8 @@
 
 use tidewater_protocol::{MAX_CAP, canonical};
 
+use super::Cause;
+
 /// The limits for one other ledger and one asset.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AssetLimits {
@@ -85,6 +87,17 @@ impl AssetLimits {
     pub(super) fn pay_out(&mut self, amount: u128) {
         self.suspense = self.suspense.saturating_sub(amount);
         self.record_credit(amount);
+    }
+
+    /// Records the dismissal of a claim. One that a restore left in doubt turns out to have brought no
+    /// value, so it leaves the totals. Any other was forged, and its value stays in suspense.
+    pub(super) fn dismiss(&mut self, amount: u128, cause: Cause) {
+        if let Cause::InDoubt(_) | Cause::LostRefund(_) = cause {
+            self.suspense = self.suspense.saturating_sub(amount);
+        }
+        if let Cause::InDoubt(_) = cause {
+            self.received = self.received.saturating_sub(amount);
+        }
     }
 
     /// Adds a refund that could not be credited to the suspense account.

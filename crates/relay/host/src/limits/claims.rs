@@ -99,7 +99,7 @@ impl Claims {
     }
 
     /// The open claim with this `number`.
-    pub(super) fn get(&self, number: u64) -> Result<&Claim, VerifyError> {
+    pub(crate) fn get(&self, number: u64) -> Result<&Claim, VerifyError> {
         self.check_made(number)?;
         self.open.get(&number).ok_or(VerifyError::ClaimSettled { claim: number })
     }
@@ -138,8 +138,9 @@ impl Claims {
         }
     }
 
-    /// Drops the open claims among `numbers`.
-    pub(super) fn settle(&mut self, numbers: Range<u64>) {
-        Arc::make_mut(&mut self.open).retain(|number, _| !numbers.contains(number));
+    /// Removes and returns the open claims among `numbers`.
+    pub(super) fn settle(&mut self, numbers: Range<u64>) -> Vec<Claim> {
+        let open = Arc::make_mut(&mut self.open);
+        open.extract_if(.., |number, _| numbers.contains(number)).map(|(_, it)| it).collect()
     }
 }

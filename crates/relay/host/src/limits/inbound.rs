@@ -175,7 +175,11 @@ impl InboundLimits {
                 self.claims.reduce(asset, to, amount);
                 self.assets[asset.index()].pay_out(amount);
             }
-            LimitChange::Dismiss { ref claims } => self.claims.settle(claims.clone()),
+            LimitChange::Dismiss { ref claims } => {
+                for Claim { asset, amount, cause, .. } in self.claims.settle(claims.clone()) {
+                    self.assets[asset.index()].dismiss(amount, cause);
+                }
+            }
         }
     }
 }

@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use tidewater_protocol::{
-    Confirmation, Lane, LedgerId, Sequence, TreeHead, VerifyError, canonical,
+    Confirmation, Height, Lane, LedgerId, Sequence, TreeHead, VerifyError, canonical,
 };
 
 use super::{RelayState, hold::Hold};
@@ -37,6 +37,12 @@ impl RelayState {
     /// The first message that is held for `destination`'s last backup. `u64::MAX` if none is.
     pub fn held_from(&self, destination: LedgerId) -> u64 {
         self.backups.get(&destination).and_then(|it| it.hold.start()).unwrap_or(u64::MAX)
+    }
+
+    /// The first block that is held for any other ledger's last backup. `u64::MAX` if none is.
+    pub fn first_held_block(&self) -> Height {
+        let held = self.backups.values().filter_map(|it| it.hold.first_block());
+        held.min().unwrap_or(Height(u64::MAX))
     }
 
     /// The holds and the losses between this ledger and `other`.

@@ -3,10 +3,13 @@
 //!
 //! The destination chooses where the hold begins, and the source how large it may be. Held messages
 //! are not in the backlog, so a hold never stops a sender: above the limit it loses its oldest.
+//!
+//! The source also keeps its blocks since that backup, within the same limit again. They are the only
+//! record of the payments that the destination has sent since, which a restore must debit again.
 
 use std::collections::VecDeque;
 
-use tidewater_protocol::{Sequence, canonical};
+use tidewater_protocol::{Height, Sequence, canonical};
 
 /// The limit until the source's governors set one: as much as a full backlog at the default budget.
 const DEFAULT_LIMIT: u64 = 8 << 30;
@@ -27,13 +30,27 @@ pub(crate) struct Hold {
     /// The messages from `floor` on: the lane's size at the end of each chunk, and its bytes. They are
     /// counted with or without a hold, so that no series of announcements can reset the count.
     chunks: VecDeque<(u64, u64)>,
+    /// The held blocks, oldest first.
+    blocks: VecDeque<BlockChunk>,
 }
 
-canonical!(struct Hold { from, limit, floor, chunks });
+canonical!(struct Hold { from, limit, floor, chunks, blocks });
+
+/// Consecutive held blocks.
+#[derive(Clone)]
+struct BlockChunk {
+    first: Height,
+    /// The lane's size after the first of them.
+    size: u64,
+    bytes: u64,
+}
+
+canonical!(struct BlockChunk { first, size, bytes });
 
 impl Default for Hold {
     fn default() -> Self {
-        Self { from: None, limit: DEFAULT_LIMIT, floor: 0, chunks: VecDeque::new() }
+        let (chunks, blocks) = Default::default();
+        Self { from: None, limit: DEFAULT_LIMIT, floor: 0, chunks, blocks }
     }
 }
 
@@ -41,6 +58,30 @@ impl Hold {
     /// The first message that is held, if there is a hold.
     pub fn start(&self) -> Option<u64> {
         self.from.map(|from| from.0.max(self.floor))
+    }
+
+    /// The first block that is held, if any is.
+    pub fn first_block(&self) -> Option<Height> {
+        self.blocks.front().map(|it| it.first)
+    }
+
+    /// Records the block at `height`, which has about so many `bytes`, and after which the lane has
+    /// `size` messages.
+    pub fn record_block(&mut self, height: Height, bytes: u64, size: u64) {
+        let Some(from) = self.from else { return self.blocks.clear() };
+        let (is_last, chunk) = (self.blocks.len() >= MAX_CHUNKS, self.limit / CHUNKS);
+        match self.blocks.back_mut().filter(|it| is_last || it.bytes < chunk) {
+            Some(last) => last.bytes = last.bytes.saturating_add(bytes),
+            None => self.blocks.push_back(BlockChunk { first: height, size, bytes }),
+        }
+        // The backup has applied `from` messages, so it is newer than any block that had sent fewer.
+        while self.blocks.get(1).is_some_and(|it| it.size < from.0) {
+            self.blocks.pop_front();
+        }
+        let mut total = self.blocks.iter().fold(0, |sum: u64, it| sum.saturating_add(it.bytes));
+        while let Some(oldest) = self.blocks.pop_front_if(|_| total > self.limit) {
+            total = total.saturating_sub(oldest.bytes);
+        }
     }
 
     /// Records that new messages of so many `bytes` have brought the lane to `size` messages, of which
@@ -58,5 +99,26 @@ impl Hold {
         while let Some((end, bytes)) = self.chunks.pop_front_if(|_| total > self.limit) {
             (self.floor, total) = (end, total.saturating_sub(bytes));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn blocks_are_held_from_before_the_backup_and_within_the_limit() {
+        let mut hold = Hold { limit: 6400, ..Hold::default() };
+        // Each block sends one message.
+        let mut first_after = |from: Option<u64>, heights: std::ops::Range<u64>| {
+            hold.from = from.map(Sequence);
+            heights.for_each(|it| hold.record_block(Height(it), 100, it));
+            hold.first_block().map(|it| it.0)
+        };
+        assert_eq!(first_after(None, 1..10), None);
+        assert_eq!(first_after(Some(0), 10..30), Some(10));
+        assert_eq!(first_after(Some(20), 30..40), Some(19));
+        assert_eq!(first_after(Some(20), 40..200), Some(136));
+        assert_eq!(first_after(None, 200..201), None);
     }
 }

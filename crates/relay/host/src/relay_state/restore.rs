@@ -4,7 +4,7 @@
 //! pair of lanes waits until the governors have brought the other ledger's records. Those are kept
 //! until the cursor has passed every message that they concern.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidewater_protocol::{
@@ -75,10 +75,12 @@ struct Record {
     lost_from: Sequence,
     answers_end: Sequence,
     has_all_sends: bool,
+    /// The listed lost messages that were refused, unless `has_all_sends`.
+    refused_sends: Arc<BTreeSet<Sequence>>,
 }
 
 canonical!(struct Record {
-    source_era, known_from, decided, refusals, lost_from, answers_end, has_all_sends
+    source_era, known_from, decided, refusals, lost_from, answers_end, has_all_sends, refused_sends
 });
 
 impl Restores {
@@ -134,6 +136,8 @@ impl Restores {
         let refusals = refusals.map(|it| (it.0, reason(it.1).unwrap_or(MessageError::Declined)));
         let Reconciliation { source_era, known_from, decided, answers_end, has_all_sends, .. } =
             *order;
+        let sends = Vec::from_iter(pages.iter().flat_map(|page| page.sends.iter().cloned()));
+        let refused_sends = sends.iter().filter(|it| !has_all_sends && it.refusal.is_some());
         self.records.entry(source).or_default().push(Record {
             source_era,
             known_from,
@@ -142,8 +146,8 @@ impl Restores {
             lost_from: waiting.loss.sent,
             answers_end,
             has_all_sends,
+            refused_sends: Arc::new(refused_sends.map(|it| it.sequence).collect()),
         });
-        let sends = pages.iter().flat_map(|page| page.sends.iter().cloned()).collect();
         self.waiting.remove(&source);
         Ok((true, Some(LostSends { destination: source, sends, is_complete: has_all_sends })))
     }
@@ -203,7 +207,7 @@ impl RelayState {
         let mut records = self.epochs.restores.records(source);
         records
             .find(|it| sequence < it.answers_end && of >= it.lost_from)
-            .map(|it| it.has_all_sends)
+            .map(|it| it.has_all_sends || it.refused_sends.contains(&of))
     }
 
     /// Notes that every later message of `source` is a new one, whatever its lost history sent.

@@ -66,11 +66,11 @@ impl Ledger for Application {
         let account = self.config.names.resolve(address)?;
         let has_key = self.accounts.has_key(account);
         let kind = if has_key { Recipient::Account } else { Recipient::Contract };
-        (account.index() < self.accounts.len()).then_some(kind)
+        self.accounts.exists(account).then_some(kind)
     }
 
-    fn is_in_backup(&self, address: &[u8]) -> bool {
-        self.restore.as_ref().is_none_or(|it| it.has(self.number(address)))
+    fn on_pay_out(&mut self, claimant: &[u8], to: &[u8], asset: AssetId, amount: u128) {
+        self.pass_on_debt(self.number(claimant), self.number(to), asset, amount);
     }
 
     fn sponsor(&self, contract: &[u8]) -> AccountId {

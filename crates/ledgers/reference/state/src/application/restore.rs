@@ -1,7 +1,7 @@
 //! The accounts' part in a restore from a backup (ledger.md, "After a restore").
 //!
 //! The lost blocks used nonces, debited senders and gave out account numbers. The ledger no longer
-//! knows which, so it takes only nonces that no earlier era can have suggested.
+//! knows which, so it takes only nonces, and gives out only numbers, that no earlier era can have.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
@@ -23,24 +23,18 @@ const LAST_ERA: u64 = 1 << 21;
 pub(crate) struct Restore {
     /// The era that it began.
     era: Era,
-    /// The number of accounts in the backup.
-    accounts: u64,
-    /// The lost payments that their senders' balances did not cover. Later credits repay them.
+    /// The lost payments that their senders' balances did not cover. Later credits repay them, or
+    /// the pay-outs of its claims if the backup lacks the account.
     debts: Arc<BTreeMap<(AccountId, AssetId), u128>>,
 }
 
-canonical!(struct Restore { era, accounts, debts });
+canonical!(struct Restore { era, debts });
 
 impl Restore {
     /// The only nonces that new transactions may have.
     pub fn nonces(&self) -> Range<u64> {
         let first = FIRST_NONCE + self.era.0.min(LAST_ERA) * NONCES_PER_ERA;
         first..first + NONCES_PER_ERA
-    }
-
-    /// Whether the backup had this account.
-    pub fn has(&self, account: AccountId) -> bool {
-        account.0 < self.accounts
     }
 }
 
@@ -49,23 +43,40 @@ impl Application {
     pub fn on_restored_era(&mut self, era: Era) {
         if era > self.restore.as_ref().map_or(Era(0), |it| it.era) {
             let debts = self.restore.take().map(|it| it.debts).unwrap_or_default();
-            self.restore = Some(Restore { era, accounts: self.accounts.len() as u64, debts });
+            self.restore = Some(Restore { era, debts });
+            self.accounts.number_apart(era.0.min(LAST_ERA));
         }
     }
 
-    /// Debits the senders of lost payments again. An account that the backup lacks owes nothing: all
-    /// that it had received is in suspense accounts, and its number may be another's now.
+    /// Debits the senders of lost payments again.
     pub fn debit_lost_sends(&mut self, lost: &LostSends) {
         for send in &lost.sends {
-            let account = self.number(&send.from);
-            if let Some((asset, amount)) = send.paid()
-                && let Some(restore) = self.restore.as_mut().filter(|it| it.has(account))
-            {
-                let debt = Arc::make_mut(&mut restore.debts).entry((account, asset)).or_default();
-                *debt = debt.saturating_add(amount);
-                self.collect_debt(account, asset);
+            if let Some((asset, amount)) = send.paid() {
+                self.add_debt(self.number(&send.from), asset, amount);
             }
         }
+    }
+
+    /// Moves up to `amount` of the debt of `claimant` to `payee`, which has been paid that much of the
+    /// claimant's.
+    pub(super) fn pass_on_debt(
+        &mut self,
+        claimant: AccountId,
+        payee: AccountId,
+        asset: AssetId,
+        amount: u128,
+    ) {
+        let Some(Restore { debts, .. }) = &mut self.restore else { return };
+        let Some(debt) = Arc::make_mut(debts).remove(&(claimant, asset)) else { return };
+        self.add_debt(claimant, asset, debt.saturating_sub(amount));
+        self.add_debt(payee, asset, debt.min(amount));
+    }
+
+    fn add_debt(&mut self, account: AccountId, asset: AssetId, amount: u128) {
+        let Some(Restore { debts, .. }) = &mut self.restore else { return };
+        let debt = Arc::make_mut(debts).entry((account, asset)).or_default();
+        *debt = debt.saturating_add(amount);
+        self.collect_debt(account, asset);
     }
 
     /// Takes as much of an account's debt as its balance covers.

@@ -75,7 +75,7 @@ pub struct Backup(LedgerState, TestSource);
 
 pub struct Network {
     pub keys: Testnet,
-    state: Vec<LedgerState>,
+    pub state: Vec<LedgerState>,
     pub time_ms: u64,
     /// What each ledger has sent.
     outboxes: Vec<TestSource>,

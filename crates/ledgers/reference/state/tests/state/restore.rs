@@ -19,6 +19,15 @@ fn restore(net: &mut Network, backup: Backup) -> (Recovery, Submission) {
 
 /// The order for what A's state records, and for these lost `sends`.
 fn reconciliation(net: &Network, governors: u16, sends: &[LostSend]) -> Submission {
+    amended_reconciliation(net, governors, sends, |_| {})
+}
+
+fn amended_reconciliation(
+    net: &Network,
+    governors: u16,
+    sends: &[LostSend],
+    amend: impl Fn(&mut Reconciliation),
+) -> Submission {
     let log = net.of(A).relay_state().outcome_log(B, net.of(A).header());
     let refusals = Vec::from_iter(log.refusals().map(|it| (it.0, it.1.to_bytes()[0])));
     let page = ReconciliationPage::split(&refusals, sends).remove(0);
@@ -33,6 +42,7 @@ fn reconciliation(net: &Network, governors: u16, sends: &[LostSend]) -> Submissi
         pages: vec![page.digest()],
         approvals: Vec::new(),
     };
+    amend(&mut order);
     (0..governors).for_each(|it| order.approve(net.keys.genesis.network, it, &governor_key(B, it)));
     Submission::Reconciliation { order, index: 0, page }
 }
@@ -42,8 +52,17 @@ fn paid(from: AccountId, amount: u128) -> LostSend {
     LostSend { sequence: Sequence(0), body: Digest::default(), from, value, refusal: None }
 }
 
+fn open(net: &mut Network) -> AccountId {
+    let opened = net.act(B, Action::Open { key: key(BOB).verifying_key() });
+    let &TransactionResult::Opened(account) = result(&opened) else { panic!() };
+    account
+}
+
 fn set_cap(net: &Network, number: u64, cap: u128) -> LimitOrder {
-    let change = LimitChange::SetCap { asset: AssetId(0), cap };
+    limit_order(net, number, LimitChange::SetCap { asset: AssetId(0), cap })
+}
+
+fn limit_order(net: &Network, number: u64, change: LimitChange) -> LimitOrder {
     let mut order = LimitOrder::new(Lane { source: A, destination: B }, number, change);
     (0..2).for_each(|it| order.approve(net.keys.genesis.network, it, &governor_key(B, it)));
     order
@@ -73,11 +92,7 @@ fn a_message_that_is_delivered_again_keeps_the_outcome_that_its_source_has() {
     net.time_ms += 1;
     let signed_header = finalize(&net.execute(B, order).header);
     assert_eq!(net.deliver_all(A, B).events, [], "the lane waits for its reconciliation");
-    // Another user now gets the number of the account that was lost.
-    assert_eq!(
-        result(&net.act(B, Action::Open { key: key(BOB).verifying_key() })),
-        result(&opened)
-    );
+    let successor = open(&mut net);
     net.execute(B, reconciliation(&net, 2, &[]));
     net.deliver_all(A, B);
     let start = Resumption::at(TreeHead::empty(), ConsistencyProof::default(), Sequence(0));
@@ -89,7 +104,7 @@ fn a_message_that_is_delivered_again_keeps_the_outcome_that_its_source_has() {
     net.deliver_all(B, A);
 
     assert_eq!(net.cursor(B, A), net.sent(B, A));
-    let balances = [(A, ALICE), (B, BOB), (B, newcomer)].map(|(on, of)| net.balance(on, of));
+    let balances = [(A, ALICE), (B, BOB), (B, successor)].map(|(on, of)| net.balance(on, of));
     assert_eq!(balances, [OPENING - 21, OPENING + 1, 0]);
     let claims = net.of(B).limits().inbound(A).expect("a lane").claims().page(0).claims;
     let claims = Vec::from_iter(claims.iter().map(|(_, it)| (it.account, it.amount, it.cause)));
@@ -153,4 +168,55 @@ fn a_lost_payment_is_debited_once_on_its_own_governors_word_and_a_shortfall_late
     net.send(A, [transfer(B, BOB, 8)]);
     net.deliver_all(A, B);
     assert_eq!(net.balance(B, BOB), 3);
+}
+
+#[test]
+fn a_lost_account_has_no_successor_and_what_it_spent_is_taken_from_its_claims() {
+    let mut net = Network::new();
+    let backup = net.back_up(B);
+    let lost = open(&mut net);
+    net.send(A, [transfer(B, lost, 20), transfer(B, lost, 30), transfer(B, NOBODY, 1)]);
+    net.deliver_all(A, B);
+    net.deliver_all(B, A);
+    let (_, order) = restore(&mut net, backup);
+    net.execute(B, order);
+    let new = open(&mut net);
+    assert_ne!(new, lost);
+    let reloaded = LedgerState::restore(net.of(B).config().clone(), net.of(B).snapshot());
+    net.state[B.index()] = reloaded.expect("its own snapshot");
+    net.execute(B, reconciliation(&net, 2, &[paid(lost, 25)]));
+    net.send(A, [transfer(B, lost, 400), transfer(B, new, 7)]);
+    assert_eq!(reasons(&net.deliver_all(A, B)).last(), Some(&MessageError::UnknownRecipient));
+    for (claim, amount, balance) in [(0, 20, 7), (1, 30, 32)] {
+        let change = LimitChange::PayOut { claim, asset: AssetId(0), to: new.address(), amount };
+        let order = limit_order(&net, net.of(B).limit_summaries()[0].next_order, change);
+        net.execute(B, Submission::LimitOrder(order));
+        assert_eq!(net.balance(B, new), balance);
+    }
+}
+
+/// A has pruned the first of two lost payments that it refused, and the outcome of its own.
+#[test]
+fn a_listed_refund_is_no_claim_and_dismissed_doubts_leave_the_totals() {
+    let mut net = Network::new();
+    let backup = net.back_up(B);
+    net.send(A, [transfer(B, NOBODY, 3)]);
+    net.send(B, [transfer(A, NOBODY, 40), transfer(A, NOBODY, 500)]);
+    net.deliver_all(B, A);
+    let (_, order) = restore(&mut net, backup);
+    net.execute(B, order);
+    let listed = LostSend { sequence: Sequence(1), refusal: Some(1), ..paid(ALICE, 500) };
+    let order = amended_reconciliation(&net, 2, &[listed], |it| {
+        (it.known_from, it.decided) = (Sequence(1), Sequence(1));
+        (it.has_all_sends, it.answers_end) = (false, Sequence(3));
+    });
+    net.execute(B, order);
+    net.deliver_all(A, B);
+    let claims = net.of(B).limits().inbound(A).expect("a lane").claims().page(0).claims;
+    assert_eq!(Vec::from_iter(claims.iter().map(|(_, it)| it.amount)), [3, 40]);
+    let number = net.of(B).limit_summaries()[0].next_order;
+    let order = limit_order(&net, number, LimitChange::Dismiss { claims: 0..2 });
+    net.execute(B, Submission::LimitOrder(order));
+    let totals = net.of(B).limit_summaries()[0].assets[0];
+    assert_eq!((totals.sent(), totals.received, totals.suspense), (0, 0, 0));
 }

@@ -226,18 +226,22 @@ impl History {
         self.view().segments.windows(2).try_for_each(|pair| pair[0].write_index(pair[1].first))
     }
 
-    /// Removes the segments that are entirely below `needed` and no newer than `horizon_ms`.
-    pub fn prune(&self, needed: Height, horizon_ms: u64) -> Result<()> {
-        let _maintenance = self.maintenance.lock();
+    /// Removes the segments that are entirely below `needed` and no newer than `horizon_ms`, except
+    /// those with a height from `held` on. Returns the height below which it would else have removed all.
+    pub fn prune(&self, needed: Height, horizon_ms: u64, held: Height) -> Result<Height> {
+        let (_maintenance, mut retained) = (self.maintenance.lock(), Height(0));
         for pair in self.view().segments.windows(2) {
             let (old, next) = (&pair[0], &pair[1]);
             if next.first > needed || next.stored(next.first)?.commit.header.time_ms > horizon_ms {
                 break;
             }
-            Arc::make_mut(&mut self.view.write().segments).remove(0);
-            old.remove(next.first)?;
-            self.advance_first_unsealed()?;
+            retained = next.first;
+            if next.first <= held {
+                Arc::make_mut(&mut self.view.write().segments).remove(0);
+                old.remove(next.first)?;
+                self.advance_first_unsealed()?;
+            }
         }
-        Ok(())
+        Ok(retained)
     }
 }

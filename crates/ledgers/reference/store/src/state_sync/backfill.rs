@@ -23,8 +23,9 @@ impl Store {
     }
 }
 
-/// Extends the history backwards until it covers the retention period and any extra one, or no peer of replica `me`
-/// supplies more. Returns the oldest stored height. An interruption keeps what was fetched, and no
+/// Extends the history backwards until it covers the retention period, any extra one and the held
+/// blocks, or no peer of replica `me` supplies more.
+/// Returns the oldest stored height. An interruption keeps what was fetched, and no
 /// request is sent if nothing is missing.
 pub async fn backfill(
     store: &Store,
@@ -36,7 +37,10 @@ pub async fn backfill(
 ) -> Result<Height> {
     let horizon_ms = store.horizon_ms(now_ms);
     let wanted_ms = horizon_ms.saturating_sub(store.extra_retention_ms());
-    let is_enough = |oldest: &Header| oldest.height.0 <= 1 || oldest.time_ms <= wanted_ms;
+    let held = store.first_held_block();
+    let is_enough = |oldest: &Header| {
+        oldest.height.0 <= 1 || (oldest.time_ms <= wanted_ms && oldest.height <= held)
+    };
     let (sources, current) = (PeerSet::new(store, peers, genesis, me), store.current());
     let outcome = loop {
         let Lookup::Found(mut oldest) = store.header(store.oldest())? else {

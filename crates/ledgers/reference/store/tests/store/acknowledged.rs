@@ -100,3 +100,20 @@ fn messages_that_silent_peers_may_hold_are_awaited() {
         assert_eq!(oldest_message(&store), 0, "{reachable:?}");
     }
 }
+
+#[test]
+fn held_blocks_outlast_the_retention_and_a_new_disk_but_keep_no_message() {
+    let ((_, holder), (_, plain), (_, store)) = (played(55), played(55), played(0));
+    let held = tidewater_protocol::Height(3);
+    [&holder, &store].iter().for_each(|it| it.hold_blocks_from(held));
+    [&holder, &plain].iter().for_each(|it| it.prune(u64::MAX, &[]).unwrap());
+    assert!(holder.oldest() <= held && plain.oldest() > held);
+    assert_eq!(oldest_message(&holder), oldest_message(&plain));
+    let peers = ThreePeers::new(&holder, [Honest; 3]);
+    assert_eq!(recover(&store, &peers, u64::MAX).unwrap(), Backfill::Complete);
+    for store in [&holder, &store] {
+        store.prune(u64::MAX, &[]).unwrap();
+        assert!(store.header(held).unwrap().found().is_some());
+        Scrubber::default().step(store, 1 << 30).unwrap();
+    }
+}
