@@ -4,7 +4,7 @@
 //! Outcomes rest on that ledger's own word, since they concern only its own messages. A lost
 //! message is debited again, so it also needs the certificate under which it was delivered.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt};
 use tidewater_connector::{LedgerError, replicas::Replicas};
@@ -33,7 +33,8 @@ pub struct LostHistory {
 /// The lost messages that one block applied.
 #[derive(Default)]
 struct Found {
-    sends: Vec<(LostSend, Bytes)>,
+    /// Each with its body, and the root of its lane up to and including it.
+    sends: Vec<(LostSend, Bytes, Digest)>,
     /// One past the last refusal that they caused.
     answers_end: Sequence,
     /// Whether some have no certificate of a known committee.
@@ -97,20 +98,23 @@ impl Client {
         if previous.is_none_or(|it| it.height < tip.height) {
             return Err(LedgerError::Pruned.into());
         }
-        let (mut sends, mut bodies) = (Vec::new(), Vec::new());
-        for block in found {
+        for block in &found {
             order.answers_end = order.answers_end.max(block.answers_end);
             order.has_all_sends &= !block.has_unproved;
-            for (send, body) in block.sends {
-                sends.push(send);
-                bodies.push(body);
-            }
         }
+        let (sends, bodies) = distinct_sends(found);
         let refusals = BTreeMap::from_iter(outcomes.refusals().map(|it| (it.0, tag(it.1))));
         let pages = ReconciliationPage::split(&Vec::from_iter(refusals), &sends);
         order.pages = pages.iter().map(ReconciliationPage::digest).collect();
         Ok(LostHistory { order, pages, bodies })
     }
+}
+
+/// The lost messages and their bodies, each once. A captured ledger can show one delivery in any
+/// number of events. The root tells a repeat from an equal message of another lost history.
+fn distinct_sends(found: Vec<Found>) -> (Vec<LostSend>, Vec<Bytes>) {
+    let (sends, mut roots) = (found.into_iter().flat_map(|it| it.sends), BTreeSet::new());
+    sends.filter(|it| roots.insert(it.2)).map(|(send, body, _)| (send, body)).unzip()
 }
 
 fn adopted(header: &Header, source: LedgerId) -> Era {
@@ -157,9 +161,24 @@ async fn lost_in_block(
         let answers = event.failures.iter().filter_map(|it| Some(it.refusal?.0.saturating_add(1)));
         found.answers_end = answers.map(Sequence).fold(found.answers_end, Ord::max);
         found.has_unproved |= delivery.is_none();
-        let messages = delivery.into_iter().flat_map(|it| it.batch.messages.iter());
-        let lost = messages.filter(|(it, _)| *it >= loss.sent && event.sequences.contains(it));
-        found.sends.extend(lost.filter_map(|(sequence, bytes)| {
+        found.sends.extend(delivery.into_iter().flat_map(|it| lost_sends(&event, it, loss.sent)));
+    }
+    Ok(found)
+}
+
+/// The transfers and notices from number `first` on that `event` applied from `delivery`, whose range
+/// proof has been verified.
+fn lost_sends(
+    event: &Applied,
+    delivery: &Delivery,
+    first: Sequence,
+) -> Vec<(LostSend, Bytes, Digest)> {
+    let (messages, proof) = (&delivery.batch.messages, &delivery.batch.proof);
+    let mut frontier = proof.frontier(messages.first().0).expect("the proof was verified");
+    let lost =
+        messages.iter().zip(messages.leaf_hashes()).filter_map(|((sequence, bytes), leaf)| {
+            frontier.append(leaf);
+            (sequence >= first && event.sequences.contains(&sequence)).then_some(())?;
             let body = Body::parse(bytes)?;
             matches!(body.content, Content::Transfer { .. } | Content::Notice { .. })
                 .then_some(())?;
@@ -170,8 +189,45 @@ async fn lost_in_block(
                 value: body.content.value(),
                 refusal: event.failure(sequence).map(|it| tag(it.reason)),
             };
-            Some((send, Bytes::copy_from_slice(bytes)))
-        }));
+            Some((send, Bytes::copy_from_slice(bytes), frontier.head().root))
+        });
+    lost.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_protocol::AssetId;
+    use tidewater_protocol::testing::Testnet;
+
+    use super::*;
+
+    /// A block of ledger 1 that applies two equal payments, in a history that begins with `opening`.
+    fn block(opening: &[u8]) -> Found {
+        let (mut source, other) = (Testnet::new(4, 2).source(LedgerId(0)), LedgerId(1));
+        let content = Content::Transfer { asset: AssetId(0), amount: 70, reference: b"" };
+        let payment = Body { from: b"1", to: b"2", expires_ms: None, content }.to_bytes();
+        for body in [opening, &payment, &payment] {
+            source.send(other, body);
+        }
+        let header = source.cut();
+        let delivery = source.delivery(&header.checkpoint(), other, 0..3);
+        let event = Applied {
+            source: LedgerId(0),
+            sequences: delivery.range(),
+            certified: header.height,
+            head: header.lane_head(other),
+            failures: Vec::new(),
+            replies: Vec::new(),
+            burned: Vec::new(),
+        };
+        Found { sends: lost_sends(&event, &delivery, Sequence(1)), ..Found::default() }
     }
-    Ok(found)
+
+    #[test]
+    fn a_lost_payment_is_listed_once_however_often_its_destination_shows_it() {
+        let numbers =
+            |found| Vec::from_iter(distinct_sends(found).0.iter().map(|it| it.sequence.0));
+        assert_eq!(numbers(vec![block(b"one"), block(b"one"), block(b"one")]), [1, 2]);
+        assert_eq!(numbers(vec![block(b"one"), block(b"another")]), [1, 2, 1, 2]);
+    }
 }
