@@ -134,6 +134,9 @@ scripts! {
     // governors-38
     health_fails_while_an_outgoing_committee_lacks_its_quorum:
         "governors/health_of_leavers.py";
+    // governors-54
+    a_lost_payment_that_was_held_as_a_claim_is_debited:
+        "governors/claim_then_restore.py";
     // governors-40
     nothing_is_called_settled_while_no_validator_answers:
         "governors/settled_unheard.py";

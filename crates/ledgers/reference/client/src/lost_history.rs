@@ -182,12 +182,14 @@ fn lost_sends(
             let body = Body::parse(bytes)?;
             matches!(body.content, Content::Transfer { .. } | Content::Notice { .. })
                 .then_some(())?;
+            // A failure with no refusal is a delivery to the sender: a restored ledger holds it as a claim.
+            let refused = event.failure(sequence).filter(|it| it.refusal.is_some());
             let send = LostSend {
                 sequence,
                 body: Digest::of(bytes),
                 from: AccountAddress::new(body.from).ok()?,
                 value: body.content.value(),
-                refusal: event.failure(sequence).map(|it| tag(it.reason)),
+                refusal: refused.map(|it| tag(it.reason)),
             };
             Some((send, Bytes::copy_from_slice(bytes), frontier.head().root))
         });
