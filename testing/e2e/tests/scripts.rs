@@ -137,6 +137,9 @@ scripts! {
     // governors-54
     a_lost_payment_that_was_held_as_a_claim_is_debited:
         "governors/claim_then_restore.py";
+    // governors-52
+    one_governor_cannot_invent_a_lost_payment:
+        "governors/invented_lost_payment.py";
     // governors-40
     nothing_is_called_settled_while_no_validator_answers:
         "governors/settled_unheard.py";

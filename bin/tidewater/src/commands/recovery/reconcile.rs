@@ -38,6 +38,8 @@ struct Report {
     /// Whether `lost` has every lost transfer and notice that it has applied.
     is_complete: bool,
     lost: Vec<Row>,
+    /// How many of the first of those are from the plan alone.
+    unchecked: usize,
     /// The value that it has credited for those, by the asset's name.
     worth: BTreeMap<String, Decimal>,
 }
@@ -99,18 +101,29 @@ pub async fn run(
             }
         };
         let LostHistory { order, pages, bodies } = history;
-        let (mut order, pages, warning) = match plan.reconciliation(lane, loss.new_era) {
-            // Records are pruned all the time, so the first governor may have seen more of them.
-            Some((earlier, pages)) if !order.has_all_sends && earlier != order => {
-                let warning = format!(
-                    "Ledger {other} has pruned records, so these lists, which are from the plan, could not be checked.\n"
+        // Records are pruned all the time, so an earlier governor may have seen more of them.
+        let draft = plan.reconciliation(lane, loss.new_era);
+        let (mut order, pages, unchecked) = match draft
+            .and_then(|it| with_older_sends(&order, &pages, it))
+        {
+            Some(merged) if signing.overriding.is_given => merged,
+            Some((.., count)) if count > 0 => {
+                let why = format!(
+                    "the plan lists {count} older payments and notices, of which it has no record now. \
+                         Anybody who had the plan could have added them. Add --override to be shown them, and agree only if that ledger's operators confirm them. \
+                         To sign without them, delete `reconciliations` from the plan"
                 );
-                (earlier, pages, warning)
+                writeln!(
+                    text,
+                    "Nothing was signed about ledger {other}, so its lanes wait: {why}"
+                )?;
+                stages.push((lane, Stage::Unanswered { why }));
+                continue;
             }
-            _ => (order, pages, String::new()),
+            _ => (order, pages, 0),
         };
-        let report = Report::of(&order, &pages, &bodies, cursor);
-        ask_to_sign(&(report.describe(lane, governance, dir_arg)? + &warning), out)?;
+        let report = Report { unchecked, ..Report::of(&order, &pages, &bodies, cursor) };
+        ask_to_sign(&report.describe(lane, governance, dir_arg)?, out)?;
         plan.set_reconciliation(&order, &pages);
         order.approvals = plan.sign(&governor, order.digest(governance.genesis.network));
         plan.save(&signing.plan)?;
@@ -141,6 +154,28 @@ pub async fn run(
     let in_effect = stages.iter().all(|(_, it)| matches!(it, Stage::Reconciled { .. }));
     let lanes = Vec::from_iter(stages.into_iter().map(|(lane, stage)| Outcome { lane, stage }));
     out.result(&json!({ "lanes": lanes, "in_effect": in_effect }), text)
+}
+
+/// The `fresh` order with what the plan's draft says of blocks that have been pruned since, and the
+/// count of the sends that this adds. `None` if nothing was pruned, or the draft contradicts the rest.
+fn with_older_sends(
+    fresh: &Reconciliation,
+    fresh_pages: &[ReconciliationPage],
+    (draft, draft_pages): (Reconciliation, Vec<ReconciliationPage>),
+) -> Option<(Reconciliation, Vec<ReconciliationPage>, usize)> {
+    let [kept, listed] = [fresh_pages, &draft_pages]
+        .map(|pages| Vec::from_iter(pages.iter().flat_map(|it| it.sends.iter().cloned())));
+    let older = listed.strip_suffix(&kept[..]).filter(|_| !fresh.has_all_sends)?.len();
+    // The outcomes are in the other ledger's state, so they are never taken from the plan.
+    let refusals = Vec::from_iter(fresh_pages.iter().flat_map(|it| it.refusals.iter().copied()));
+    let pages = ReconciliationPage::split(&refusals, &listed);
+    let order = Reconciliation {
+        answers_end: draft.answers_end,
+        has_all_sends: draft.has_all_sends,
+        pages: pages.iter().map(ReconciliationPage::digest).collect(),
+        ..fresh.clone()
+    };
+    Some((order, pages, older))
 }
 
 /// Reads the records of the lane's source once they are final, and the lane's cursor.
@@ -229,6 +264,7 @@ impl Report {
             in_doubt: order.known_from.0.saturating_sub(cursor.0),
             is_complete: order.has_all_sends,
             lost: lost.collect(),
+            unchecked: 0,
             worth: worth
                 .map(|(it, sum)| (register.asset_name(it), register.decimal(it, sum)))
                 .collect(),
@@ -241,7 +277,7 @@ impl Report {
         governance: &GovernanceClient,
         dir_arg: &NetworkDirArg,
     ) -> Result<String> {
-        let Self { known, refused, in_doubt, is_complete, lost, worth } = self;
+        let Self { known, refused, in_doubt, is_complete, lost, unchecked, worth } = self;
         let [other, name] = [lane.source, lane.destination].map(names::ledger);
         let claims = dir_arg.suggest(&format!("limits claims {other}/{name}"));
         let mut text = format!(
@@ -265,6 +301,12 @@ impl Report {
         for Row { message, is_delivered, words, .. } in lost {
             let outcome = if *is_delivered { "delivered" } else { "refused" };
             writeln!(text, "  {} {outcome}, {words}", names::message(*message))?;
+        }
+        if *unchecked > 0 {
+            writeln!(
+                text,
+                "The first {unchecked} are from the plan, and could NOT be checked: ledger {other} has no record of them now."
+            )?;
         }
         for (asset, sum) in worth {
             writeln!(text, "It has credited {sum:#} {asset} for them.")?;
