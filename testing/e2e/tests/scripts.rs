@@ -140,6 +140,9 @@ scripts! {
     // governors-52
     one_governor_cannot_invent_a_lost_payment:
         "governors/invented_lost_payment.py";
+    // governors-51
+    a_restored_ledger_is_told_of_the_adoptions_that_it_lacks:
+        "governors/lost_adoption.py";
     // governors-40
     nothing_is_called_settled_while_no_validator_answers:
         "governors/settled_unheard.py";

@@ -12,7 +12,7 @@ use tidewater_gateway::Contents;
 use tidewater_ledger_client::{Client, LostHistory};
 use tidewater_ledger_state::Loss;
 use tidewater_protocol::{
-    Bytes, Committee, Decimal, Digest, Epoch, Lane, LedgerId, LedgerKind, MessageId,
+    Bytes, Committee, Decimal, Digest, Epoch, Era, Lane, LedgerId, LedgerKind, MessageId,
     Reconciliation, ReconciliationPage, RecoveryProof, Sequence, Submission,
 };
 
@@ -77,7 +77,7 @@ pub async fn run(
     let unread = || format!("cannot read ledger {name}, which must have begun its new era first");
     let lanes = retry(timeout, is_transient, async || client.limits(ledger).await).await;
     let lanes = lanes.with_context(unread)?;
-    let (mut stages, mut text) = (Vec::new(), String::new());
+    let (mut stages, mut unadopted, mut text) = (Vec::new(), Vec::new(), String::new());
     for summary in lanes.iter().filter(|it| it.source != ledger && with.contains(&it.source)) {
         let (lane, other) =
             (Lane { source: summary.source, destination: ledger }, names::ledger(summary.source));
@@ -89,18 +89,30 @@ pub async fn run(
             stages.push((lane, Stage::Reconciled { report: None }));
             continue;
         };
-        let (history, cursor) = match read(lane, loss, &plan, signing, governance, client).await {
-            Ok(read) => read,
-            Err(error) => {
-                writeln!(
-                    text,
-                    "Nothing was signed about ledger {other}, so its lanes wait: {error:#}"
-                )?;
-                stages.push((lane, Stage::Unanswered { why: format!("{error:#}") }));
-                continue;
-            }
-        };
+        let (history, adopted, cursor) =
+            match read(lane, loss, &plan, signing, governance, client).await {
+                Ok(read) => read,
+                Err(error) => {
+                    writeln!(
+                        text,
+                        "Nothing was signed about ledger {other}, so its lanes wait: {error:#}"
+                    )?;
+                    stages.push((lane, Stage::Unanswered { why: format!("{error:#}") }));
+                    continue;
+                }
+            };
         let LostHistory { order, pages, bodies } = history;
+        if adopted < order.source_era {
+            let plan = signing.plan.display();
+            let adopt = format!("recovery adopt {plan} --from {other} --key GOVERNOR_KEY");
+            writeln!(
+                text,
+                "Ledger {name} lacks the adoption of ledger {other}'s era {}, and the lane from it stands until your governors have signed `{}`.",
+                order.source_era,
+                dir_arg.suggest(&adopt)
+            )?;
+            unadopted.push(lane.source);
+        }
         // Records are pruned all the time, so an earlier governor may have seen more of them.
         let draft = plan.reconciliation(lane, loss.new_era);
         let (mut order, pages, unchecked) = match draft
@@ -153,7 +165,7 @@ pub async fn run(
     }
     let in_effect = stages.iter().all(|(_, it)| matches!(it, Stage::Reconciled { .. }));
     let lanes = Vec::from_iter(stages.into_iter().map(|(lane, stage)| Outcome { lane, stage }));
-    out.result(&json!({ "lanes": lanes, "in_effect": in_effect }), text)
+    out.result(&json!({ "lanes": lanes, "in_effect": in_effect, "unadopted": unadopted }), text)
 }
 
 /// The `fresh` order with what the plan's draft says of blocks that have been pruned since, and the
@@ -178,7 +190,7 @@ fn with_older_sends(
     Some((order, pages, older))
 }
 
-/// Reads the records of the lane's source once they are final, and the lane's cursor.
+/// Reads the records of the lane's source once they are final, and the lane's adopted era and cursor.
 async fn read(
     lane: Lane,
     loss: Loss,
@@ -186,7 +198,7 @@ async fn read(
     signing: &SigningArgs,
     governance: &GovernanceClient,
     client: &Client,
-) -> Result<(LostHistory, Sequence)> {
+) -> Result<(LostHistory, Era, Sequence)> {
     let timeout = signing.wait.timeout;
     let proof = async || -> Result<RecoveryProof> {
         match governance.history(lane.destination).await?.recovery() {
@@ -208,8 +220,10 @@ async fn read(
     );
     let committees = known_committees(plan, governance).await?;
     let read = async || {
-        let cursor = Sequence(client.newest(lane.destination).await?.header().cursor(lane.source));
-        Ok((client.lost_history(lane, loss, &committees).await?, cursor))
+        let header = client.newest(lane.destination).await?.header().clone();
+        let adopted = header.adopted.get(lane.source.index()).copied().unwrap_or_default();
+        let history = client.lost_history(lane, loss, &committees).await?;
+        Ok((history, adopted, Sequence(header.cursor(lane.source))))
     };
     Ok(retry(timeout, |_: &tidewater_ledger_client::Error| true, read).await?)
 }
