@@ -143,6 +143,9 @@ scripts! {
     // governors-51
     a_restored_ledger_is_told_of_the_adoptions_that_it_lacks:
         "governors/lost_adoption.py";
+    // governors-53
+    a_restored_account_spends_nothing_twice_while_a_ledger_is_silent:
+        "governors/spent_again.py";
     // governors-40
     nothing_is_called_settled_while_no_validator_answers:
         "governors/settled_unheard.py";

@@ -136,7 +136,7 @@ impl Host {
     /// Checks that none of the lanes in `costs` has a full backlog, or waits after a restore. Unknown
     /// ledgers are ignored.
     pub fn check_backlogs(&self, costs: &[(LedgerId, Cost)]) -> Result<(), OverLimit> {
-        // protocol.md, section 6, "After a restore": the lost history may have sent it, or spent its value.
+        // protocol.md, section 6, "After a restore": the lost history may have sent it.
         if let Some(&(ledger, _)) = costs.iter().find(|it| self.relay_state.loss(it.0).is_some()) {
             return Err(OverLimit::indefinitely(Limit::Restored { ledger }));
         }

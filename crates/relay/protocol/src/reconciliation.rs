@@ -101,6 +101,27 @@ impl ReconciliationPage {
 }
 
 impl Reconciliation {
+    /// The order that lets the restored ledger's other lanes carry transfers while this one still waits.
+    /// It has no pages, and is submitted with an empty one.
+    pub fn deferral(lane: Lane, era: Era) -> Self {
+        Self {
+            lane,
+            era,
+            source_era: Era(0),
+            known_from: Sequence(0),
+            decided: Sequence(0),
+            answers_end: Sequence(0),
+            has_all_sends: false,
+            pages: Vec::new(),
+            approvals: Vec::new(),
+        }
+    }
+
+    /// Whether this is a [deferral](Self::deferral).
+    pub fn is_deferral(&self) -> bool {
+        self.pages.is_empty()
+    }
+
     /// The digest that a governor signs.
     pub fn digest(&self, network: NetworkId) -> Digest {
         let subject = (network, self.lane, self.era, self.source_era);
@@ -124,7 +145,10 @@ impl Reconciliation {
     ) -> Result<(), VerifyError> {
         let digest = self.digest(genesis.network);
         verify_governors(genesis, self.lane.destination, &digest, &self.approvals)?;
-        let is_named = self.pages.get(index as usize) == Some(&page.digest());
+        let is_named = match self.is_deferral() {
+            true => index == 0 && *page == ReconciliationPage::default(),
+            false => self.pages.get(index as usize) == Some(&page.digest()),
+        };
         is_named.then_some(()).ok_or(VerifyError::WrongRoot)
     }
 }

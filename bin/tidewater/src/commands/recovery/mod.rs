@@ -6,6 +6,7 @@
 //! submits the order. No step needs the old committee.
 
 mod adopt;
+mod defer;
 mod entries;
 mod order;
 mod plan;
@@ -90,6 +91,10 @@ enum Subcommand {
         /// Read only these ledgers, so that the others need not be reachable [default: all]
         #[arg(long, value_name = "LEDGERS", num_args = 1..)]
         with: Vec<String>,
+        /// Instead, let transfers to the other ledgers go on before these are reconciled. An account can
+        /// then spend again what it had paid to them
+        #[arg(long, value_name = "LEDGERS", num_args = 1.., conflicts_with = "with")]
+        without: Vec<String>,
     },
     /// As a governor, sign your ledger's adoption of other ledgers' recoveries, which unfreezes
     /// their lanes
@@ -148,7 +153,10 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
             Subcommand::Order(signing) => {
                 order::run(&signing, governance, client, &dir_arg, out).await
             }
-            Subcommand::Reconcile { signing, with } => {
+            Subcommand::Reconcile { signing, without, .. } if !without.is_empty() => {
+                defer::run(&signing, &sources(dir, &without)?, governance, client, out).await
+            }
+            Subcommand::Reconcile { signing, with, .. } => {
                 let with = sources(dir, &with)?;
                 reconcile::run(&signing, &with, governance, client, &dir_arg, out).await
             }

@@ -164,6 +164,16 @@ pub async fn run(
         stage: Stage,
     }
     let in_effect = stages.iter().all(|(_, it)| matches!(it, Stage::Reconciled { .. }));
+    if stages.iter().any(|(_, it)| matches!(it, Stage::Unanswered { .. })) {
+        text += match governance.genesis.ledger(ledger)?.kind == LedgerKind::Reference {
+            true => {
+                "No transfer leaves for any ledger until all are reconciled, unless your governors add --without and name the rest.\n"
+            }
+            false => {
+                "Keep the applications stopped until all ledgers are reconciled, or they can spend again what they had paid there.\n"
+            }
+        };
+    }
     let lanes = Vec::from_iter(stages.into_iter().map(|(lane, stage)| Outcome { lane, stage }));
     out.result(&json!({ "lanes": lanes, "in_effect": in_effect, "unadopted": unadopted }), text)
 }

@@ -141,6 +141,7 @@ impl LedgerState {
         self.application.validate(transaction, self.host.config())?;
         if !transaction.is_late(self.header().time_ms) {
             self.host.check_backlogs(transaction.costs())?;
+            self.host.check_reconciled(transaction.requests())?;
             self.host.check_room(transaction.requests())?;
         }
         self.application.check_gaps(transaction, self.header().time_ms)?;

@@ -60,9 +60,11 @@ struct Waiting {
     loss: Loss,
     /// The pages so far, by the digest of their order. Governors may give one order up for another.
     pages: BTreeMap<Digest, Vec<Arc<ReconciliationPage>>>,
+    /// Whether the governors have let transfers to other ledgers go on meanwhile.
+    is_deferred: bool,
 }
 
-canonical!(struct Waiting { loss, pages });
+canonical!(struct Waiting { loss, pages, is_deferred });
 
 /// The fields of a [`Reconciliation`] that has taken effect.
 #[derive(Clone, PartialEq, Eq)]
@@ -96,7 +98,8 @@ impl Restores {
             // A backup that was taken while a lane waited lacks all that the one before it lacked.
             let loss = self.waiting.get(&other).map(|it| Loss { new_era, ..it.loss });
             let loss = loss.unwrap_or(Loss { backup_era, sent, new_era });
-            self.waiting.insert(other, Waiting { loss, pages: BTreeMap::new() });
+            self.waiting
+                .insert(other, Waiting { loss, pages: BTreeMap::new(), is_deferred: false });
         }
     }
 
@@ -126,6 +129,9 @@ impl Restores {
         }
         // Section 6, "After a restore": this ledger's own governors approved that very page.
         order.verify(index, page, genesis)?;
+        if order.is_deferral() {
+            return Ok((!std::mem::replace(&mut waiting.is_deferred, true), None));
+        }
         let pages = waiting.pages.entry(digest).or_default();
         pages.push(Arc::new(page.clone()));
         if pages.len() < order.pages.len() {
@@ -183,6 +189,11 @@ impl RelayState {
     /// What the lane to `other` has lost, while that lane and its reverse wait for a reconciliation.
     pub fn loss(&self, other: LedgerId) -> Option<Loss> {
         self.epochs.restores.waiting.get(&other).map(|it| it.loss)
+    }
+
+    /// A ledger whose reconciliation may still debit any account, and that has not been deferred.
+    pub(crate) fn awaited_reconciliation(&self) -> Option<LedgerId> {
+        self.epochs.restores.waiting.iter().find(|(_, it)| !it.is_deferred).map(|(other, _)| *other)
     }
 
     /// The lost history's decision on message `sequence` from `source`, if the source has learnt it.

@@ -87,6 +87,7 @@ impl Application {
             (transaction.account(), transaction.nonce(), block.time_ms());
         let is_late = transaction.is_late(time_ms);
         if self.validate(transaction, block.config()).is_err()
+            || (!is_late && block.check_reconciled(transaction.requests()).is_err())
             || (!is_late && block.check_room(transaction.requests()).is_err())
             || self.check_gaps(transaction, time_ms).is_err()
             || !verifier.is_signed(transaction, self.config.genesis.network)

@@ -220,3 +220,25 @@ fn a_listed_refund_is_no_claim_and_dismissed_doubts_leave_the_totals() {
     let totals = net.of(B).limit_summaries()[0].assets[0];
     assert_eq!((totals.sent(), totals.received, totals.suspense), (0, 0, 0));
 }
+
+#[test]
+fn no_transfer_leaves_until_every_lane_is_reconciled_or_its_governors_go_on_without_it() {
+    let mut net = Network::new();
+    let backup = net.back_up(B);
+    net.execute_block(B, true, Vec::new());
+    let (recovery, order) = restore(&mut net, backup);
+    net.execute(B, order);
+    net.execute(B, reconciliation(&net, 2, &[]));
+    let network = net.keys.genesis.network;
+    let deferral = |governors| {
+        let mut order = Reconciliation::deferral(Lane { source: C, destination: B }, recovery.era);
+        (0..governors).for_each(|it| order.approve(network, it, &governor_key(B, it)));
+        Submission::Reconciliation { order, index: 0, page: ReconciliationPage::default() }
+    };
+    for (governors, balance) in [(1, OPENING), (2, OPENING - 1)] {
+        net.execute(B, deferral(governors));
+        net.send(B, [transfer(A, BOB, 1)]);
+        assert_eq!(net.balance(B, ALICE), balance);
+    }
+    assert_eq!(net.send(B, [transfer(C, BOB, 1)]).events, [], "its own lanes still wait");
+}
