@@ -41,6 +41,7 @@ Acknowledged = namedtuple("Acknowledged", "source certified count")
 LimitsChanged = namedtuple("LimitsChanged", "source number kind detail")
 
 TRANSFER, NOTICE, CALL, REFUND = range(4)
+REPEATED_REFUSAL = 6
 ACCEPTED, DEPLOYED, OPENED, REJECTED = range(4)
 SET, PAUSE, RESUME, PAY_OUT_WITHOUT_CLAIM, SET_BUDGET, SET_SHARES, PAY_OUT, DISMISS = range(8)
 OVER_CAP, SUSPENDED = 8, 9
@@ -296,6 +297,8 @@ class Reader:
         of, value = None, self.value() if kind == TRANSFER else (None, None)
         if kind == REFUND:  # a refusal, which has a value only if it is a refund
             of, _, _, value = self.u64(), self.hash(), self.u8(), self.maybe(self.value) or value
+        if kind == REPEATED_REFUSAL:  # it names a value, but carries none
+            kind, of, _, _, _ = REFUND, self.u64(), self.hash(), self.u8(), self.value()
         if kind == CALL:
             value, _ = (None, self.number(4)), self.u8()
         return Body(*start, kind, of, *value, self.take(len(self.data) - self.at))

@@ -146,6 +146,9 @@ scripts! {
     // governors-53
     a_restored_account_spends_nothing_twice_while_a_ledger_is_silent:
         "governors/spent_again.py";
+    // governors-49
+    a_refund_that_two_restores_lost_is_paid_once:
+        "governors/two_restores.py";
     // governors-40
     nothing_is_called_settled_while_no_validator_answers:
         "governors/settled_unheard.py";

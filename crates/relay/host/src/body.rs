@@ -47,7 +47,15 @@ pub enum Content<'a> {
     Call { fuel: u32, hops: u8, input: &'a [u8] },
     /// The refusal of message `of` on the reverse lane. `root` is the root of that lane's applied
     /// messages, up to and including that one. A transfer's refusal is also its `refund`.
-    Refusal { of: Sequence, root: Digest, reason: MessageError, refund: Option<(AssetId, u128)> },
+    /// A restored ledger that refuses a transfer again sends no `refund`. It names the value that its
+    /// lost history `refunded`, in case the source is restored too.
+    Refusal {
+        of: Sequence,
+        root: Digest,
+        reason: MessageError,
+        refund: Option<(AssetId, u128)>,
+        refunded: Option<(AssetId, u128)>,
+    },
     /// The reply to call `of` on the reverse lane. It is stored as a notice, and also runs a
     /// recipient that is a contract.
     Reply { of: Sequence, fuel: u32, hops: u8, data: &'a [u8] },
@@ -65,7 +73,7 @@ impl<'a> Body<'a> {
     /// applied them all. It is a refusal whose root no lane has.
     pub fn disclaiming(last: Sequence) -> Self {
         let (root, reason) = (Digest::default(), MessageError::AppliedEarlier);
-        let content = Content::Refusal { of: last, root, reason, refund: None };
+        let content = Content::Refusal { of: last, root, reason, refund: None, refunded: None };
         Self { from: &[], to: &[], expires_ms: None, content }
     }
 
@@ -85,8 +93,16 @@ impl<'a> Body<'a> {
             _ => None,
         };
         let (from, to) = refused.map(|body| (body.to, body.from)).unwrap_or_default();
-        let content = Content::Refusal { of, root, reason, refund };
+        let content = Content::Refusal { of, root, reason, refund, refunded: None };
         Some(Self { from, to, expires_ms: None, content })
+    }
+
+    /// This refusal as a restored ledger repeats it: any refund has been made.
+    pub(crate) fn repeated(mut self) -> Self {
+        if let Content::Refusal { refund, refunded, .. } = &mut self.content {
+            *refunded = refund.take();
+        }
+        self
     }
 
     /// Parses a body. `None` if the bytes are malformed.
@@ -117,7 +133,10 @@ impl Encode for Body<'_> {
             Content::Transfer { asset, amount, .. } => (0u8, asset, amount).encode(out),
             Content::Notice { .. } => 1u8.encode(out),
             Content::Call { fuel, hops, .. } => (2u8, fuel, hops).encode(out),
-            Content::Refusal { of, root, reason, refund } => {
+            Content::Refusal { of, root, reason, refunded: Some(value), .. } => {
+                (6u8, of, root, reason, value).encode(out)
+            }
+            Content::Refusal { of, root, reason, refund, refunded: None } => {
                 (3u8, of, root, reason, refund).encode(out)
             }
             Content::Reply { of, fuel, hops, .. } => (4u8, of, fuel, hops).encode(out),
@@ -190,15 +209,24 @@ impl<'a> Fields<'a> {
             }
             1 => Content::Notice { text: self.0 },
             2 => Content::Call { fuel: self.u32()?, hops: self.u8()?, input: self.0 },
-            3 => {
+            tag @ (3 | 6) => {
                 let (of, root) = (Sequence(self.u64()?), Digest(self.take()?));
                 let reason = MessageError::from_bytes(vec![self.u8()?].into()).ok()?;
-                let refund = match self.u8()? {
-                    0 => None,
-                    1 => Some((self.asset()?, self.u128()?)),
-                    _ => return None,
+                let (refund, refunded) = match tag {
+                    6 => (None, Some((self.asset()?, self.u128()?))),
+                    _ => match self.u8()? {
+                        0 => (None, None),
+                        1 => (Some((self.asset()?, self.u128()?)), None),
+                        _ => return None,
+                    },
                 };
-                self.0.is_empty().then_some(Content::Refusal { of, root, reason, refund })?
+                self.0.is_empty().then_some(Content::Refusal {
+                    of,
+                    root,
+                    reason,
+                    refund,
+                    refunded,
+                })?
             }
             4 => {
                 let (of, fuel, hops) = (Sequence(self.u64()?), self.u32()?, self.u8()?);

@@ -47,6 +47,16 @@ class Refusal:
 
 
 @dataclass(frozen=True)
+class RepeatedRefusal:
+    """A restored ledger's second refusal of a transfer. It carries no value: the first `refunded` that."""
+
+    of: U64
+    root: Digest
+    reason: U8
+    refunded: Refund
+
+
+@dataclass(frozen=True)
 class Reply:
     of: U64
     fuel: U32
@@ -89,7 +99,7 @@ class Body:
     sender: Address
     to: Address
     expires_ms: U64 | None
-    content: Transfer | Notice | Call | Refusal | Reply | Announcement
+    content: Transfer | Notice | Call | Refusal | Reply | Announcement | RepeatedRefusal
 
     def __post_init__(self) -> None:
         require(self.version == VERSION, "Malformed", f"a body of version {self.version}")

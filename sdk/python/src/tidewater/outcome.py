@@ -7,7 +7,7 @@ applied, and an inclusion proof under that head binds it to the bytes.
 from dataclasses import dataclass
 from typing import Literal
 
-from .body import Announcement, Body, Refund, Refusal, Transfer
+from .body import Announcement, Body, Refund, Refusal, RepeatedRefusal, Transfer
 from .checkpoint import Certificate
 from .committee_change import Admission, verify_admission
 from .delivery import Message, MessageBatch, MessageId, MessageProof
@@ -161,7 +161,8 @@ class FromSource:
             reason = REASONS[learnt.refusal]
         lane = self.signed_header.header.ledger, learnt.destination
         covers = lane == (name.source, name.destination) and name.sequence in learnt.sequences
-        is_known = reason != "AppliedEarlier" and not isinstance(content, Refusal | Announcement)
+        is_answer = isinstance(content, Refusal | RepeatedRefusal | Announcement)
+        is_known = reason != "AppliedEarlier" and not is_answer
         require(covers and is_known, "WrongEntry", f"an entry without the outcome of {name}")
 
         applied = self.certificate.checkpoint.applied

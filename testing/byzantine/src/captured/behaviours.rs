@@ -70,6 +70,7 @@ impl Attacker {
                 root: Default::default(),
                 reason: MessageError::Expired,
                 refund: Some((asset, amount)),
+                refunded: None,
             }));
         }
         branch.cut();

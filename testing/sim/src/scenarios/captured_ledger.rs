@@ -112,6 +112,7 @@ fn mint(world: &World) -> Result<(Header, BatchWithProof)> {
                 root: Default::default(),
                 reason: MessageError::Expired,
                 refund: Some((AssetId(0), amount)),
+                refunded: None,
             },
         ] {
             run.push(&Body { from: b"0", to: b"0", expires_ms: None, content }.to_bytes());

@@ -100,8 +100,17 @@ impl<T> BlockExecution<'_, T> {
                     }
                     continue;
                 }
+                let held = self.hold_forgotten_refund(id, &body, &settled);
+                let state = &mut self.host.relay_state;
                 is_contradicted |= state.contradicts(source, of, reason);
                 settled.extend(state.on_refusal(source, of, root, reason));
+                if let Some(reason) = held {
+                    applied.failures.push(MessageFailure::unanswered(sequence, reason));
+                    if self.is_paused(source) {
+                        break;
+                    }
+                    continue;
+                }
             }
             let is_answer = body.is_some_and(|it| it.content.is_answer());
             let lost = self.host.relay_state.lost_outcome(source, sequence).filter(|_| !is_answer);
@@ -191,6 +200,15 @@ impl<T> BlockExecution<'_, T> {
         roots: &mut PrefixRoots,
     ) -> MessageFailure {
         let answer = Body::refusing(body, id.sequence, roots.through(id.sequence), reason);
+        self.answer(id, answer, reason)
+    }
+
+    fn answer(
+        &mut self,
+        id: MessageId,
+        answer: Option<Body>,
+        reason: MessageError,
+    ) -> MessageFailure {
         let refusal = answer.map(|answer| self.append(id.lane.source, &answer).sequence);
         let is_refunded = answer.is_some_and(|answer| answer.content.value().is_some());
         MessageFailure { sequence: id.sequence, reason, refusal, is_refunded }
@@ -209,8 +227,8 @@ impl<T> BlockExecution<'_, T> {
         let cause = match lost {
             // The source has had the refund, so this refusal carries none.
             LostOutcome::Refused(reason) => {
-                let body = body.map(|it| Body { content: Content::Notice { text: &[] }, ..it });
-                return self.refuse(id, body, reason, roots);
+                let answer = Body::refusing(body, id.sequence, roots.through(id.sequence), reason);
+                return self.answer(id, answer.map(Body::repeated), reason);
             }
             LostOutcome::Delivered => Cause::Delivered(id.sequence),
             LostOutcome::Unknown => Cause::InDoubt(id.sequence),

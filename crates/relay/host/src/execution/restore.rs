@@ -8,7 +8,7 @@ use tidewater_protocol::{
 
 use super::BlockExecution;
 use crate::limits::{Cause, Claim};
-use crate::{AccountAddress, Body, Loss, LostSends, MessageError};
+use crate::{AccountAddress, Body, Content, Event, Loss, LostSends, MessageError};
 
 impl<T> BlockExecution<'_, T> {
     /// The lost messages that reconciliations have brought since the last call. A ledger must deal
@@ -50,6 +50,32 @@ impl<T> BlockExecution<'_, T> {
         self.announce_limits(lost.destination);
         self.lost_sends.push(lost);
         Ok(true)
+    }
+
+    /// If `body` repeats a refusal whose refund this ledger has lost in a restore of its own, makes
+    /// that refund a claim. `pending` are the block's events that have not been recorded yet.
+    pub(super) fn hold_forgotten_refund(
+        &mut self,
+        id: MessageId,
+        body: &Body,
+        pending: &[Event<T>],
+    ) -> Option<MessageError> {
+        let Content::Refusal { of, root, reason, refunded: refund @ Some(_), .. } = body.content
+        else {
+            return None;
+        };
+        // Section 6, "After a restore": this ledger was restored, has sent the message, and has no outcome of it.
+        let source = id.lane.source;
+        let is_sent = of.0 < self.host.frontiers[source.index()].size();
+        let logged = self.host.relay_state.outcome_log(source, &self.host.header).decided;
+        (self.restored_era() > Era(0) && is_sent && of >= logged).then_some(())?;
+        let in_block = self.events.iter().chain(pending).rev().find_map(|event| match event {
+            Event::Settled(it) if it.destination == source => Some(it.sequences.end),
+            _ => None,
+        });
+        in_block.is_none_or(|end| of >= end).then_some(())?;
+        let content = Content::Refusal { of, root, reason, refund, refunded: None };
+        self.hold(id, &Body { content, ..*body }, Cause::Refund(of))
     }
 
     /// Puts the value of message `id` in the suspense account, as a claim of its recipient. Returns the

@@ -30,6 +30,7 @@ pub fn refund(amount: u128) -> Bytes {
             root: Default::default(),
             reason: MessageError::Expired,
             refund: Some((AssetId(0), amount)),
+            refunded: None,
         },
     )
 }

@@ -88,6 +88,7 @@ fn a_byzantine_committee_can_neither_overflow_a_balance_nor_block_a_lane() {
                 root: Default::default(),
                 reason: MessageError::Expired,
                 refund: Some((AssetId(0), amount)),
+                refunded: None,
             },
         )
     };
