@@ -570,6 +570,10 @@ scripts! {
 /// The README's known issues.
 mod open {
     scripts! {
+        // Known issue governors-50
+        #[should_panic(expected = "was debited again and is credited to nobody")]
+        a_payment_that_was_debited_again_outlives_its_destinations_restore:
+            "governors/two_restores.py payment";
         // Known issue known-18
         #[should_panic(expected = "and its database grew by")]
         refused_notices_fill_no_database:
