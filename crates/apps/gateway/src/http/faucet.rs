@@ -4,6 +4,8 @@
 //! cross-origin JSON posts, and DNS rebinding is detected by the `Host` header. A request that a
 //! proxy has forwarded is always refused, because its sender chose the `Host`.
 
+use std::time::Duration;
+
 use axum::{
     Extension, Json,
     http::{HeaderMap, header::HOST},
@@ -15,7 +17,7 @@ use tidewater_ledger_state::{AccountId, Action, AssetId, Payload, SendRequest, T
 use tidewater_protocol::{
     AccountAddress, Lane, LedgerId, MessageId, Sequence, TextError, VerifyingKey,
 };
-use tokio::sync::Mutex;
+use tokio::{sync::Mutex, time::timeout_at};
 use utoipa::ToSchema;
 
 use super::{
@@ -24,6 +26,7 @@ use super::{
     extractors::{Body, find_account, find_lane},
     host_check,
     messages::SourceCheck,
+    middleware::Deadline,
     problem::{HttpResult, Problem, ProblemKind},
 };
 use crate::TransactionReceipt;
@@ -33,6 +36,8 @@ const INITIAL_BALANCE: u128 = 1_000_000;
 
 /// How many transactions the faucet has in flight on one ledger, each for another account.
 const SIGNERS: usize = 16;
+/// How long before the request's deadline the faucet gives up, so that it can say what it has signed.
+const DEADLINE_MARGIN: Duration = Duration::from_secs(1);
 /// Headers that show that a proxy forwarded the request, besides those that begin with
 /// `x-forwarded-`.
 const PROXY_HEADERS: [&str; 5] =
@@ -52,11 +57,33 @@ impl FaucetState {
 }
 
 impl Gateway {
+    /// Signs for a genesis account and sends. If time runs out, the problem holds what was signed.
     async fn spend(
+        &self,
+        headers: &HeaderMap,
+        Deadline(deadline): Deadline,
+        payer: (LedgerId, u64),
+        action: Action,
+    ) -> HttpResult<TransactionReceipt> {
+        let mut signed = None;
+        let spending = self.sign_and_send(headers, payer, action, &mut signed);
+        let answer = timeout_at(deadline - DEADLINE_MARGIN, spending).await;
+        let late =
+            |_| Err(ProblemKind::Unavailable.because("the network has not answered in time"));
+        answer.unwrap_or_else(late).map_err(|problem| match &signed {
+            _ if !problem.is(ProblemKind::Unavailable) => problem,
+            Some(transaction) => undecided(transaction),
+            None => problem.after("the faucet has signed nothing that can take effect".into()),
+        })
+    }
+
+    /// Keeps in `signed` the transaction that can still take effect, if there is one.
+    async fn sign_and_send(
         &self,
         headers: &HeaderMap,
         (ledger, account): (LedgerId, u64),
         action: Action,
+        signed: &mut Option<Transaction>,
     ) -> HttpResult<TransactionReceipt> {
         let faucet_state = self
             .faucet_state
@@ -83,15 +110,14 @@ impl Gateway {
         let mut losses = 0;
         loop {
             let transaction = wallet.sign(action.clone())?;
+            *signed = Some(transaction.clone());
             match self.send(transaction.clone()).await {
                 Err(problem) if problem.is(ProblemKind::NonceUsed) => {
                     let rival = client.rival(&transaction).await;
                     rival.map_err(|_| undecided(&transaction))?.ok_or(problem)?;
+                    *signed = None;
                     losses += 1;
                     client.skip_taken_nonces(&mut wallet, losses).await?;
-                }
-                Err(problem) if problem.is(ProblemKind::Unavailable) => {
-                    return Err(undecided(&transaction));
                 }
                 answer => return answer,
             }
@@ -169,6 +195,7 @@ pub struct Transfer {
 )]
 pub async fn transfer(
     Extension(gateway): Shared,
+    Extension(deadline): Extension<Deadline>,
     headers: HeaderMap,
     Body(Transfer { source, from, destination, to, asset, amount, reference }): Body<Transfer>,
 ) -> HttpResult<Json<TransactionReceipt>> {
@@ -180,7 +207,7 @@ pub async fn transfer(
     let to = to.text().parse().map_err(TextError::Address)?;
     let action =
         payment(lane, to, Payload::Transfer { asset, amount, reference: reference.into() });
-    gateway.spend(&headers, (lane.source, from.0), action).await.map(Json)
+    gateway.spend(&headers, deadline, (lane.source, from.0), action).await.map(Json)
 }
 
 /// A request to open an account.
@@ -209,6 +236,7 @@ pub struct Opened {
 )]
 pub async fn open_account(
     Extension(gateway): Shared,
+    Extension(deadline): Extension<Deadline>,
     headers: HeaderMap,
     Body(OpenAccount { ledger, key }): Body<OpenAccount>,
 ) -> HttpResult<Json<Opened>> {
@@ -225,7 +253,8 @@ pub async fn open_account(
     let failed = |it: &TransactionReceipt| {
         ProblemKind::Invalid.because(it.reason.as_deref().unwrap_or_default())
     };
-    let opened = gateway.spend(&headers, (lane.destination, 0), Action::Open { key }).await?;
+    let opened =
+        gateway.spend(&headers, deadline, (lane.destination, 0), Action::Open { key }).await?;
     let account = opened.created.ok_or_else(|| failed(&opened))?;
     let gift = Payload::Transfer {
         asset: AssetId(0),
@@ -233,13 +262,21 @@ pub async fn open_account(
         reference: Default::default(),
     };
     let funding = payment(lane, AccountId(account).address(), gift);
-    let paid = gateway.spend(&headers, (lane.source, 0), funding).await?;
+    let paid = gateway.spend(&headers, deadline, (lane.source, 0), funding).await;
+    let paid = paid.map_err(|it| it.after(format!("account {account} is open")))?;
     let sequence = Sequence(paid.spans.first().ok_or_else(|| failed(&paid))?.start);
     let id = MessageId { lane, sequence };
-    let _permit = gateway.bulkheads.take(Bulkhead::Waiting(lane.destination), 1)?;
-    let receipt = gateway
-        .once_applied(id, Bulkhead::Wakeups, None, || gateway.receipt(id, SourceCheck::IfItAnswers))
-        .await?;
+    let applied = async {
+        let _permit = gateway.bulkheads.take(Bulkhead::Waiting(lane.destination), 1)?;
+        let receipt = || gateway.receipt(id, SourceCheck::IfItAnswers);
+        HttpResult::Ok(gateway.once_applied(id, Bulkhead::Wakeups, None, receipt).await?)
+    };
+    let receipt = timeout_at(deadline.0 - DEADLINE_MARGIN, applied).await.ok().and_then(Result::ok);
+    let receipt = receipt.ok_or_else(|| {
+        ProblemKind::Unavailable.because(format!(
+            "account {account} is open, but cannot tell whether its funds have arrived: ask about message {id}"
+        ))
+    })?;
     if let Some(refusal) = receipt.refusal(sequence) {
         let why =
             format!("account {account} is open, but its funds were refused: {}", refusal.reason);

@@ -25,7 +25,7 @@ use parking_lot::Mutex;
 use tidewater_deploy::Faucet;
 use tidewater_net::{Dialer, Network, run_on};
 use tokio::runtime::Handle;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{
     Gateway, LARGEST_BODY,
@@ -36,6 +36,10 @@ use super::{
 const DEADLINE: Duration = Duration::from_secs(35);
 /// How long idle connections stay open. It exceeds the usual interval between two scrapes.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// When a request's handler is dropped. A handler that has more to say than "no answer" ends earlier.
+#[derive(Clone, Copy)]
+pub struct Deadline(pub Instant);
 
 #[derive(Clone, Copy)]
 enum Class {
@@ -137,6 +141,8 @@ async fn respond(
 ) -> HttpResult<Response> {
     let gateway = connections.gateway(class);
     request.extensions_mut().insert(gateway.clone());
+    let deadline = Instant::now() + DEADLINE;
+    request.extensions_mut().insert(Deadline(deadline));
     let response = async {
         if request.method() == Method::POST {
             // Only the body names the ledger, so the handler takes that ledger's permit.
@@ -148,7 +154,7 @@ async fn respond(
         let _permit = bulkhead.map(|bulkhead| gateway.bulkheads.take(bulkhead, 1)).transpose()?;
         Ok(next.run(request).await)
     };
-    let response = timeout(DEADLINE, response).await;
+    let response = timeout_at(deadline, response).await;
     response
         .map_err(|_| ProblemKind::Unavailable.because("the network has not answered in time"))?
 }

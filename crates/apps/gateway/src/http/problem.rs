@@ -90,6 +90,11 @@ impl Problem {
         self.kind == kind.because("").kind
     }
 
+    /// Says first what the request had `done` before it failed.
+    pub fn after(self, done: String) -> Self {
+        Self { detail: format!("{done}, and {}", self.detail), ..self }
+    }
+
     pub fn full() -> Self {
         ProblemKind::Unavailable.because("the gateway is full: try again shortly")
     }
