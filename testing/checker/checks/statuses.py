@@ -3,7 +3,7 @@
 from collections import namedtuple
 
 from .. import verification
-from ..formats import Acknowledged, Outcome, read
+from ..formats import DISMISS, PAY_OUT, SUSPENDED, Acknowledged, Applied, LimitsChanged, Outcome, read
 from ..genesis import decimal
 from .fault_model import out_between, times
 from .gateway import answers, check_message_receipt, check_transaction_receipt, origins
@@ -106,6 +106,19 @@ def body_as_told(genesis, source, destination, data):
     return told | dict(asset=asset, amount=amount, of=of, data=body.data.hex())
 
 
+def resolution(history, source, destination, refund):
+    """The header of the block in which the source's governors paid or dismissed the claim on a suspended refund."""
+    claims = []
+    for block in history.chains[source]:
+        for entry in block.entries:
+            if isinstance(entry, Applied) and entry.source == destination:
+                claims += [sequence for sequence, reason, _ in entry.refusals if reason == SUSPENDED]
+            elif isinstance(entry, LimitsChanged) and entry.source == destination and entry.kind in (PAY_OUT, DISMISS):
+                first, end = entry.detail if entry.kind == DISMISS else (entry.detail[0], entry.detail[0] + 1)
+                if refund in claims[first:end]:
+                    return block.finality.header
+
+
 def a_messages_stages_are_its_blocks(history, tally):
     """Every replica had every acknowledgement before the gateway was asked."""
     heard, stages = [times(history, ledger, 1) for ledger in history.ledgers], []
@@ -124,6 +137,9 @@ def a_messages_stages_are_its_blocks(history, tally):
         if refusal and refusal[2] is not None and (back := history.arrival(destination, source, refusal[2])[0]):
             stage = "suspended" if history.refusal(back, refusal[2]) else "refunded"
             due.append(step(stage, back.block.finality.header))
+            if stage == "suspended" and (decided := resolution(history, source, destination, refusal[2])):
+                stage, bound_ms = "resolved", max(status["timeline"][-1]["time_ms"], decided.time_ms - SLACK_MS)
+                due.append(dict(stage=stage, ledger=source, height=None, time_ms=bound_ms, clock="bound"))
         true = dict(message=name, transaction=id and f"{source}/{id.hex()}", stage=stage, acknowledged=True)
         for field, value in (true | dict(body=body_as_told(history.genesis, source, destination, body))).items():
             tally.expect(status[field] == value, name, f"has the {field}", status[field], "and not", value)

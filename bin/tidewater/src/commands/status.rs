@@ -74,6 +74,10 @@ fn for_message(
              whatever an earlier receipt says, and it is not refunded.",
             names::ledger(message.lane.destination)
         )),
+        Stage::Resolved => Some(format!(
+            "Its refund was suspended, and the governors of ledger {} have since paid or dismissed the claim.",
+            names::ledger(message.lane.source)
+        )),
         Stage::Pruned => Some("Too old to know: the record of its outcome has been pruned.".into()),
         _ => None,
     });

@@ -6,7 +6,7 @@ import { count, data, moment, money } from "./format.js";
 import { laneName, ledgerId, messageName } from "./names.js";
 import { timeline, whyItWaits } from "./timeline.js";
 
-const TONES = { applied: "good", refused: "bad", displaced: "bad", skipped: "bad", refunded: "warn", suspended: "bad" };
+const TONES = { applied: "good", refused: "bad", displaced: "bad", skipped: "bad", refunded: "warn", suspended: "bad", resolved: "warn" };
 
 export const untrusted = (hex, longest) => html("bdi", { class: "data" }, data(hex, longest));
 

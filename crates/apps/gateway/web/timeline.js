@@ -16,6 +16,7 @@ const MEANINGS = {
   acknowledged: "known to be settled by ledger",
   refunded: "its value is back on ledger",
   suspended: "its value awaits a pay-out by the governors of ledger",
+  resolved: "its claim was paid or dismissed by the governors of ledger",
 };
 const CLOCKS = { block: "block time", replica: "a replica's word", votes: "the validators' word", bound: "or earlier" };
 

@@ -15,6 +15,7 @@ Stage = Literal[
     "acknowledged",
     "refunded",
     "suspended",
+    "resolved",
     "unknown",
 ]
 

@@ -34,6 +34,9 @@ pub enum Cause {
     Backlog,
     /// The message could be delivered, but no relayer delivers it.
     Relayer,
+    /// The lane into a database or a connector does not move. Either no relayer delivers, or the
+    /// destination holds the lane after an error, which only its agent's log shows.
+    Stalled,
     /// Nothing delays the message.
     InFlight,
 }
@@ -101,13 +104,15 @@ pub struct Observations {
     pub clock_lead_ms: Option<u64>,
     /// Whether the source's committee is not on this observer's chain of committees.
     pub is_off_chain: bool,
+    /// Whether the destination can hold a lane without saying so, as a connector does after an error.
+    pub can_hold: bool,
     pub vote_count: Option<VoteCount>,
 }
 
 impl Observations {
     pub fn explain(&self, message: MessageId, register: &Register) -> Waiting {
         let (cause, reason) =
-            self.obstacle(message, register).unwrap_or_else(|| self.queue(message));
+            self.obstacle(message, register).unwrap_or_else(|| self.queue(message, register));
         Waiting { cause, reason }
     }
 
@@ -163,7 +168,7 @@ impl Observations {
         Some((Cause::Quorum, format!("{votes} of {quorum} votes, missing {}", missing.join(", "))))
     }
 
-    fn queue(&self, message: MessageId) -> (Cause, String) {
+    fn queue(&self, message: MessageId, register: &Register) -> (Cause, String) {
         let ahead = message.sequence.0.saturating_sub(self.lane.applied.unwrap_or_default());
         let (rate, oldest_ms) = (self.lane.rate.unwrap_or(0.0), self.lane.oldest_ms.unwrap_or(0));
         let seconds = ahead as f64 / rate;
@@ -171,6 +176,13 @@ impl Observations {
             (Cause::Backlog, format!("behind {} others, about {seconds:.0} s", roughly(ahead)))
         } else if rate == 0.0 && oldest_ms >= STALE_MS {
             let waited = oldest_ms / 1000;
+            if self.can_hold {
+                let name = register.ledger_name(message.lane.destination);
+                let reason = format!(
+                    "the lane has waited {waited} s: either no relayer is delivering, or ledger {name} holds the lane after an error, which its agent's log then shows"
+                );
+                return (Cause::Stalled, reason);
+            }
             (Cause::Relayer, format!("no relayer is delivering: the lane has waited {waited} s"))
         } else {
             (Cause::InFlight, "on its way: nothing is seen to hold it up".into())

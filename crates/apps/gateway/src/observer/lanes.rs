@@ -174,6 +174,10 @@ impl Observer {
             health.rate = Some(gained as f64 * 1000.0 / span_ms as f64);
             let newest = cursor.checked_sub(1).filter(|_| gained > 0)?;
             let applied_ms = inbox.first(tip, |it| applied(it, source) > newest).await?.time_ms;
+            // A ledger that makes few blocks has deliveries among its last ones long after they ended.
+            if health.backlog > Some(0) && tip.time_ms.saturating_sub(applied_ms) >= STALE_MS {
+                health.rate = Some(0.0);
+            }
             health.latency_ms = Some(applied_ms.saturating_sub(sent_ms(newest).await?));
             Some(())
         };

@@ -11,8 +11,9 @@ use futures::future::{join, join3};
 use serde::Serialize;
 use tidewater_connector::LedgerError;
 use tidewater_ledger_client::Error;
+use tidewater_ledger_state::limits::{Cause as ClaimCause, ClaimsPage};
 use tidewater_ledger_state::{BoundReceipt, LedgerEvent, MessageError, Outcome, OutcomeProof};
-use tidewater_protocol::{Encode, Era, Header, MessageId, Register};
+use tidewater_protocol::{Encode, Era, Header, MessageId, Register, Sequence};
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
@@ -318,6 +319,9 @@ impl Observer {
                     _ => return,
                 };
                 status.reach(Step::at(stage, &bound.receipt.signed_header.header));
+                if stage == Stage::Suspended {
+                    self.follow_claim(status, refund).await;
+                }
             }
             Ok(Resolution::Pruned) => status.stage = Stage::Pruned,
             Ok(_) => {}
@@ -329,6 +333,42 @@ impl Observer {
                     &self.ledger_name(source),
                     age_ms,
                 ));
+            }
+        }
+    }
+
+    /// Adds whether the governors have decided the claim on a suspended refund.
+    async fn follow_claim(&self, status: &mut Status, refund: MessageId) {
+        let message = status.message;
+        match timeout(SEARCH, self.is_claim_open(message.sequence, refund)).await {
+            Ok(Ok(true)) => {}
+            Ok(Ok(false)) => status.reach(Step::by(Stage::Resolved, message.lane.source, now_ms())),
+            Ok(Err(_)) | Err(_) => status.cannot_tell(Waiting::unknown(
+                "has left the suspense account",
+                Cause::Source,
+                &self.ledger_name(message.lane.source),
+                Some(0),
+            )),
+        }
+    }
+
+    /// Whether an open claim holds the value of `refund`, which answers `transfer`.
+    async fn is_claim_open(&self, transfer: Sequence, refund: MessageId) -> Result<bool, Error> {
+        let holds_it = |cause| match cause {
+            ClaimCause::Refund(of) | ClaimCause::LostRefund(of) => of == transfer,
+            ClaimCause::Delivered(held) | ClaimCause::InDoubt(held) => held == refund.sequence,
+            // The sum that an earlier release left does not say whose refunds it holds.
+            ClaimCause::Earlier => true,
+        };
+        let mut first = 0;
+        loop {
+            let claims = self.client.claims(refund.lane, first).await?.claims;
+            if claims.iter().any(|(_, claim)| holds_it(claim.cause)) {
+                return Ok(true);
+            }
+            match claims.get(ClaimsPage::LENGTH - 1) {
+                Some((last, _)) => first = last.saturating_add(1),
+                None => return Ok(false),
             }
         }
     }
@@ -364,6 +404,7 @@ impl Observer {
         let mut observations = Observations {
             lane: self.lane(lane, from, to, SEARCH).await,
             block_age_ms,
+            can_hold: !self.network.register().is_reference(lane.destination),
             ..Observations::default()
         };
         if let Some(from) = from {

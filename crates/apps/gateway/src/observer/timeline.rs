@@ -49,6 +49,8 @@ pub enum Stage {
     /// The message failed on the destination, and its refund went to the source's suspense account,
     /// which governors pay out.
     Suspended,
+    /// The refund was suspended, and the source's governors have since paid or dismissed its claim.
+    Resolved,
     /// The replicas or validators that would know the stage do not answer. The message may have
     /// reached any stage after those in its timeline.
     Unknown,
