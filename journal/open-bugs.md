@@ -14,5 +14,6 @@ The README's [known issues](../README.md#known-issues) say what each costs a use
 Smaller things that were noticed and not mended:
 
 - A gateway's handlers are bounded by count and not by bytes, and a listed key is not charged for the read buffers that it pins.
-- Only the lanes' state has a type that proves a quorum's fresh word, and no one test asks every route under every fault.
+- Only the lanes' state has a type that proves a quorum's fresh word.
+- With one replica stopped and another backfilling behind a slow link, some question of `every_answer.py` went unanswered for over 55 s in two runs. It is not known which, and no case plays that now.
 - The simulation's counter of votes in doubt stays at 0.

@@ -230,6 +230,15 @@ scripts! {
     // power-5
     a_power_cut_empties_no_file_that_a_command_wrote:
         "power/commands_files.py";
+    // clients-61
+    a_claim_that_was_paid_or_dismissed_is_not_called_suspended:
+        "clients/resolved_claim.py";
+    // clients-62
+    a_faucet_that_runs_out_of_time_says_what_it_signed:
+        "clients/faucet_deadline.py";
+    // clients-63
+    a_lane_that_a_database_holds_is_not_called_in_flight:
+        "database/held_lane_status.py";
     // clients-8
     one_stale_replica_hides_no_pause:
         "clients/one_stale_replica.py";
@@ -565,6 +574,28 @@ scripts! {
     // governors-20
     a_candidate_listens_at_its_ipv6_address:
         "governors/ipv6_candidate.py";
+}
+
+/// Every route and every reading command, asked about payments whose fate is known.
+mod every_answer {
+    scripts! {
+        is_told_on_a_healthy_network_and_none_is_left_unasked:
+            "answers/every_answer.py healthy";
+        is_true_with_stale_replicas:
+            "answers/every_answer.py stale";
+        is_true_with_lying_replicas:
+            "answers/every_answer.py lying";
+        is_true_while_the_source_is_down:
+            "answers/every_answer.py source-down";
+        is_true_while_the_destination_is_down:
+            "answers/every_answer.py destination-down";
+        is_true_during_a_backfill:
+            "answers/every_answer.py backfill";
+        is_true_after_pruning:
+            "answers/every_answer.py pruned";
+        is_true_across_a_join:
+            "answers/every_answer.py join";
+    }
 }
 
 /// The README's known issues.
