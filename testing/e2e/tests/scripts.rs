@@ -149,6 +149,9 @@ scripts! {
     // governors-49
     a_refund_that_two_restores_lost_is_paid_once:
         "governors/two_restores.py";
+    // governors-56
+    a_lost_payment_under_a_replaced_committee_is_debited:
+        "governors/lost_under_replaced_committee.py";
     // governors-40
     nothing_is_called_settled_while_no_validator_answers:
         "governors/settled_unheard.py";

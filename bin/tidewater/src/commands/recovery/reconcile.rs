@@ -7,6 +7,7 @@ use std::fmt::Write;
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use serde_json::json;
+use tidewater_aggregator::CommitteeChain;
 use tidewater_cli::Output;
 use tidewater_gateway::Contents;
 use tidewater_ledger_client::{Client, LostHistory};
@@ -135,7 +136,11 @@ pub async fn run(
             _ => (order, pages, 0),
         };
         let report = Report { unchecked, ..Report::of(&order, &pages, &bodies, cursor) };
-        ask_to_sign(&report.describe(lane, governance, dir_arg)?, out)?;
+        let mut question = report.describe(lane, governance, dir_arg)?;
+        if loss.backup_era.next() < loss.new_era {
+            question += "The lost history had a recovery. If its committee had forged messages, this list has those too.\n";
+        }
+        ask_to_sign(&question, out)?;
         plan.set_reconciliation(&order, &pages);
         order.approvals = plan.sign(&governor, order.digest(governance.genesis.network));
         plan.save(&signing.plan)?;
@@ -238,11 +243,24 @@ async fn read(
     Ok(retry(timeout, |_: &tidewater_ledger_client::Error| true, read).await?)
 }
 
+/// The committees that may have certified lost messages. A recovery may have moved the trust anchor
+/// since the backup, so the chain from genesis counts too.
 async fn known_committees(plan: &Plan, governance: &GovernanceClient) -> Result<Vec<Committee>> {
-    governance.histories().await;
-    let chain = governance.chain().await?;
-    let on_chain = (0..=chain.epoch().0).rev().map_while(|it| chain.committee(Epoch(it)).cloned());
-    Ok(on_chain.chain([plan.committee()?.0, governance.genesis.committee.clone()]).collect())
+    let mut from_genesis = CommitteeChain::from_genesis(&governance.genesis);
+    // Each change is verified, so it does not matter which ledger supplies it.
+    for history in governance.histories().await.iter().flatten() {
+        let mut asked = None;
+        while asked.replace(from_genesis.epoch()) != Some(from_genesis.epoch()) {
+            if let Ok(read) = governance.handovers(history.source(), from_genesis.epoch()).await {
+                from_genesis.extend_with(&read.changes);
+            }
+        }
+    }
+    let chains = [governance.chain().await?, from_genesis];
+    let on_chains = chains.iter().flat_map(|chain| {
+        (0..=chain.epoch().0).rev().map_while(|it| chain.committee(Epoch(it)).cloned())
+    });
+    Ok(on_chains.chain([plan.committee()?.0]).collect())
 }
 
 impl Report {
