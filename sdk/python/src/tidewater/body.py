@@ -48,7 +48,7 @@ class Refusal:
 
 @dataclass(frozen=True)
 class RepeatedRefusal:
-    """A restored ledger's second refusal of a transfer. It carries no value: the first `refunded` that."""
+    """A restored ledger's second refusal of a transfer. The first one `refunded` the value."""
 
     of: U64
     root: Digest
