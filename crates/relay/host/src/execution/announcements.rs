@@ -42,6 +42,7 @@ impl<T> BlockExecution<'_, T> {
         if !host.relay_state.take_reopened_announcement(source) {
             return;
         }
+        host.limits.forget_early_caps(source);
         // limits.md: only the lanes between two ledgers of genesis start open, and only for its assets.
         let (config, register) = (&host.config, &host.config.genesis.register);
         let founding = register.genesis_entries();

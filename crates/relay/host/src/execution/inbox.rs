@@ -293,6 +293,7 @@ impl<T> BlockExecution<'_, T> {
             (Content::Announcement(Announcement::Cap { asset, cap }), _)
                 if self.host.relay_state.lacking_assets(source).contains(&asset.index()) =>
             {
+                self.host.relay_state.on_announcement(id);
                 self.host.limits.on_early_cap(source, asset, cap).ok_or(MessageError::Malformed)?;
             }
             (Content::Announcement(announcement), _) => {

@@ -166,6 +166,11 @@ impl Limits {
         (cap <= MAX_CAP).then(|| _ = self.inbound_mut(destination).early_caps.insert(asset, cap))
     }
 
+    /// Forgets the caps that `destination` has announced for assets that this ledger lacks.
+    pub(crate) fn forget_early_caps(&mut self, destination: LedgerId) {
+        self.inbound_mut(destination).early_caps.clear();
+    }
+
     /// A summary of the limits on `source`, which may be this ledger itself.
     pub(crate) fn summary(
         &self,

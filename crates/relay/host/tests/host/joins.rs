@@ -188,6 +188,24 @@ fn a_new_asset_holds_up_no_other_message_and_its_cap_is_kept_for_a_ledger_that_i
 }
 
 #[test]
+fn a_forged_cap_for_an_asset_that_the_ledger_lacks_does_not_outlast_a_recovery() {
+    let mut net = Network::new();
+    let mut forger = net.keys.source(A);
+    net.execute(B, Submission::Handover(forger.hand_over(&admitting())));
+    let cap = Announcement::Cap { asset: FRANC, cap: 7 };
+    forger.send(B, &tidewater_host::Body::announcing(cap).to_bytes());
+    let checkpoint = forger.cut().checkpoint();
+    let forged = forger.delivery(&checkpoint, B, 0..1);
+    let applied = forged.batch.messages.leaf_hashes().collect();
+    assert_eq!(reasons(&net.execute(B, Submission::Delivery(forged))), []);
+
+    let proof = crate::evidence::recover(&mut net, A, &committee(4..8));
+    net.execute(B, Submission::Adoption(adoption(B, &proof, net.resumption(0, &applied))));
+    net.hand_over(B, &admitting());
+    assert_eq!(net.of(B).limits().inbound(A).unwrap().assets()[FRANC.index()].announced_cap, 0);
+}
+
+#[test]
 fn value_in_a_new_asset_waits_until_its_destination_has_that_asset() {
     let mut net = Network::new();
     let behind = net.ledgers[B.index()].host.clone();
