@@ -74,6 +74,8 @@ async fn for_transaction(
     let (_, outcome, _) =
         transaction_outcome(&receipt).context("the receipt is for something else")?;
     let proof = dir.network().with_admission(&receipt, id.ledger);
+    let verifier = proof.genesis_for(&anchored_genesis(dir.network()), &[id.ledger])?;
+    receipt.verify(&verifier).context("cannot read the decisions that admitted its ledger")?;
     let roots = roots_of_trust(dir.network(), proof.admission.is_anchored(dir.network().genesis()));
     let (proof, result) = (proof.to_bytes(), json!({ "transaction": id.to_string() }));
     write(&path, (&proof, &roots), outcome, result, &args.dir_arg, out)
@@ -120,7 +122,7 @@ async fn for_message(
     }
     let newest = message.lane.source.max(message.lane.destination);
     let proof = dir.network().with_admission(proof, newest);
-    let verifier = proof.genesis(&anchored_genesis(dir.network()))?;
+    let verifier = proof.genesis_for(&anchored_genesis(dir.network()), &proof.proof.ledgers())?;
     proof.proof.verify(&verifier).context("cannot read the decisions that admitted its ledgers")?;
     let roots = roots_of_trust(dir.network(), is_anchored(&proof, dir.network().genesis()));
     write(

@@ -99,7 +99,8 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     if let Ok(receipt) = WithAdmission::<Receipt>::from_bytes(bytes.clone()) {
         let is_anchored = receipt.admission.is_anchored(&roots);
         let invalid = || proves_nothing(&args.file, &network, is_anchored);
-        let genesis = receipt.genesis(&roots).with_context(invalid)?;
+        let ledger = receipt.proof.signed_header.header.ledger;
+        let genesis = receipt.genesis_for(&roots, &[ledger]).with_context(invalid)?;
         receipt.proof.verify(&genesis).with_context(invalid)?;
         names::set_register(&genesis.register);
         return report_transaction(&receipt.proof, is_anchored, &args, out);
@@ -109,7 +110,8 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         .with_context(|| format!("{file} is not a proof"))?;
     let is_anchored = is_anchored(&proof, &roots);
     let invalid = || proves_nothing(&args.file, &network, is_anchored);
-    let (genesis, proof) = (proof.genesis(&roots).with_context(invalid)?, proof.proof);
+    let genesis = proof.genesis_for(&roots, &proof.proof.ledgers()).with_context(invalid)?;
+    let proof = proof.proof;
     let VerifiedOutcome { message, outcome, attester } =
         proof.verify(&genesis).with_context(invalid)?;
 

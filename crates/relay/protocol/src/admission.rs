@@ -69,6 +69,16 @@ impl Admission {
 
     /// Verifies the changes, and returns genesis with the register of the first epoch of `ledger`.
     pub fn verify(&self, genesis: &Genesis, ledger: LedgerId) -> Result<Genesis, VerifyError> {
+        self.verify_for(genesis, ledger, &[ledger])
+    }
+
+    /// Like [`Self::verify`], for a proof that names the ledgers `named`.
+    pub(crate) fn verify_for(
+        &self,
+        genesis: &Genesis,
+        ledger: LedgerId,
+        named: &[LedgerId],
+    ) -> Result<Genesis, VerifyError> {
         let (first, mut committee) = genesis.root_of(self.0.first());
         for (epoch, change) in (first.0..=u64::MAX).map(Epoch).zip(&self.0) {
             // Section 6, "Joining": each change ends the next epoch, and only the last adds the ledger.
@@ -82,13 +92,18 @@ impl Admission {
         admitted.ledger(ledger)?;
         // Section 6, "Joining": a later trust anchor has the last word on the ledgers before it, so
         // a replaced committee can admit no other, and each ledger has one root.
-        let is_overruled = |(epoch, anchor): &(Epoch, Committee)| {
+        // An entry that the proof does not name may have been replaced.
+        let overrules = |(epoch, anchor): &(Epoch, Committee), named: LedgerId| {
+            let index = named.index().checked_sub(genesis.founding_ledgers());
+            let entries = index.map(|it| [anchor, committee].map(|of| of.added().ledgers.get(it)));
             (*epoch > first || !self.is_anchored(genesis))
                 && !self.0.iter().any(|it| it.ends(*epoch, anchor))
-                && !anchor.added().ledgers.starts_with(&committee.added().ledgers)
+                && entries.is_some_and(|[trusted, own]| own.is_some() && own != trusted)
         };
-        if genesis.anchors.iter().any(is_overruled) {
-            return Err(VerifyError::NotAnAdmission { ledger });
+        for &ledger in named {
+            if genesis.anchors.iter().any(|it| overrules(it, ledger)) {
+                return Err(VerifyError::NotAnAdmission { ledger });
+            }
         }
         Ok(admitted)
     }
@@ -118,7 +133,18 @@ impl<T> WithAdmission<T> {
     /// Verifies the admission, and returns the genesis against which to verify the proof.
     pub fn genesis(&self, genesis: &Genesis) -> Result<Genesis, VerifyError> {
         let ledgers = genesis.lane_count(self.admission.start(genesis).1);
-        self.admission.verify(genesis, LedgerId(ledgers.saturating_sub(1) as u16))
+        self.genesis_for(genesis, &Vec::from_iter((0..ledgers as u16).map(LedgerId)))
+    }
+
+    /// Like [`Self::genesis`], for a proof that names only the ledgers `named`. A trust anchor may
+    /// have replaced the entries of others.
+    pub fn genesis_for(
+        &self,
+        genesis: &Genesis,
+        named: &[LedgerId],
+    ) -> Result<Genesis, VerifyError> {
+        let ledgers = genesis.lane_count(self.admission.start(genesis).1);
+        self.admission.verify_for(genesis, LedgerId(ledgers.saturating_sub(1) as u16), named)
     }
 }
 

@@ -69,7 +69,11 @@ impl EpochState {
         chain: &Chain,
     ) -> Result<Self, VerifyError> {
         let Lane { source, destination } = lane;
-        let genesis = &chain.admission.verify(genesis, source.max(destination))?;
+        let genesis = &chain.admission.verify_for(
+            genesis,
+            source.max(destination),
+            &[source, destination],
+        )?;
         let (epoch, committee) = chain.admission.start(genesis);
         let first = Self::starting(genesis, source, epoch, committee);
         let start = chain

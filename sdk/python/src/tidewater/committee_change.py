@@ -95,8 +95,10 @@ def read_anchors(data: bytes, genesis: Genesis) -> list[tuple[int, Committee]]:
     return anchors
 
 
-def verify_admission(admission: Admission, genesis: Genesis, ledger: int) -> Committee:
-    """The committee of the ledger's first epoch."""
+def verify_admission(
+    admission: Admission, genesis: Genesis, ledger: int, named: tuple[int, ...] = ()
+) -> Committee:
+    """The committee of the ledger's first epoch, for a proof that names it, or else `named`."""
     first, committee = root_of(admission, genesis)
     for epoch, change in enumerate(admission, first):
         is_next = change.proposal.epoch == epoch and ledger >= len(genesis.at(committee).ledgers)
@@ -106,10 +108,12 @@ def verify_admission(admission: Admission, genesis: Genesis, ledger: int) -> Com
     genesis.at(committee).ledger(ledger)
     ended = [(it.proposal.epoch, it.proposal.current) for it in admission]
     is_from_genesis = ended[:1] == [(0, genesis.committee.digest())]
-    admitted = committee.added.ledgers
+    admitted = genesis.at(committee).ledgers
     for epoch, anchor in genesis.anchors:
         if (epoch > first or is_from_genesis) and (epoch, anchor.digest()) not in ended:
-            agrees = anchor.added.ledgers[: len(admitted)] == admitted
+            trusted = genesis.at(anchor).ledgers
+            entries = (it for it in named or (ledger,) if it < len(admitted))
+            agrees = all(it < len(trusted) and trusted[it] == admitted[it] for it in entries)
             require(agrees, "NotAnAdmission", f"the trust anchor of epoch {epoch} overrules it")
     return committee
 

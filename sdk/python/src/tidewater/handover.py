@@ -111,7 +111,7 @@ class EpochState:
         genesis: Genesis, source: int, chain: Chain = EMPTY, peer: int = 0
     ) -> "EpochState":
         """The chain begins with the admission of `source`, or of `peer` if that joined later."""
-        first = verify_admission(chain.admission, genesis, max(source, peer))
+        first = verify_admission(chain.admission, genesis, max(source, peer), (source, peer))
         epoch = chain.admission[-1].proposal.epoch + 1 if chain.admission else 0
         epoch_state = EpochState(genesis.at(first), source, epoch, first)
         if chain.recovery:

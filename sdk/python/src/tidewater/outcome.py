@@ -244,4 +244,10 @@ def read_proof_file(data: bytes, genesis: Genesis) -> tuple[OutcomeProof, Genesi
     admission: Admission = reader.read(Admission)
     require(bool(admission) and reader.remaining == 0, "Malformed", "bytes after the proof")
     newest = len(genesis.at(admission[-1].proposal.next).ledgers) - 1
-    return proof, genesis.at(verify_admission(admission, genesis, newest))
+    shown = proof.shown
+    if isinstance(shown, Sent | FromSource):
+        batch = shown.batch_with_proof.batch
+    else:
+        batch = shown.certified.delivery.batch
+    named = batch.source, batch.destination
+    return proof, genesis.at(verify_admission(admission, genesis, newest, named))

@@ -5,8 +5,9 @@
 //! inclusion proof under that head binds the receipt to the message's bytes.
 
 use tidewater_protocol::{
-    BatchWithProof, Decode, DecodeError, Encode, Genesis, Message, MessageId, MessageProof, Reader,
-    SignedHeader, VerifiedCertificate, VerifiedHeader, VerifyError, canonical,
+    BatchWithProof, Decode, DecodeError, Encode, Genesis, LedgerId, Message, MessageId,
+    MessageProof, Reader, SignedHeader, VerifiedCertificate, VerifiedHeader, VerifyError,
+    canonical,
 };
 
 use tidewater_host::{SourceReceipt, SourceReceiptError};
@@ -167,6 +168,19 @@ pub struct VerifiedOutcome {
 }
 
 impl OutcomeProof {
+    /// The source and the destination of the message, unverified.
+    pub fn ledgers(&self) -> [LedgerId; 2] {
+        let batch = match self {
+            Self::Sent { batch, .. } => batch,
+            Self::Settled { certified, .. } | Self::Certified(certified) => {
+                &certified.delivery.batch
+            }
+            Self::FromSource(receipt) => &receipt.batch,
+        };
+        let lane = batch.messages.lane();
+        [lane.source, lane.destination]
+    }
+
     /// Verifies every part of the proof, and that all parts are about the same message.
     pub fn verify(&self, genesis: &Genesis) -> Result<VerifiedOutcome, OutcomeError> {
         match self {

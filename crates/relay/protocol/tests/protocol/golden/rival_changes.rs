@@ -62,8 +62,8 @@ fn evidence_under_a_trust_anchor_keeps_its_bytes_and_verdicts() {
     let anchor = adding(&committee(4..8), &[ledger_info(LedgerId(3))], &[]);
     let genesis = Genesis { anchors: vec![(epoch, anchor.clone())], ..net.genesis.clone() };
     let mut cases = Cases::new(|bytes| judge(&genesis, bytes));
-    let twice = |epoch, current: &Committee, newcomer| {
-        let joined = 3 + current.added().ledgers.len() as u16..=newcomer;
+    let among = |epoch, current: &Committee, newcomer, last| {
+        let joined = 3 + current.added().ledgers.len() as u16..=last;
         let admitting =
             adding(current, &Vec::from_iter(joined.map(LedgerId).map(ledger_info)), &[]);
         let admission = Admission(vec![net.change(epoch, current, &admitting)]);
@@ -77,6 +77,7 @@ fn evidence_under_a_trust_anchor_keeps_its_bytes_and_verdicts() {
             chain: admission.into(),
         }
     };
+    let twice = |epoch, current, newcomer| among(epoch, current, newcomer, newcomer);
 
     let founders = &net.genesis.committee;
     cases.valid("a ledger that joined after the anchor", &twice(epoch, &anchor, 4));
@@ -96,8 +97,9 @@ fn evidence_under_a_trust_anchor_keeps_its_bytes_and_verdicts() {
     cases.refused(
         "another committee in its epoch",
         "NotAnAdmission",
-        &twice(epoch, &committee(3..7), 4),
+        &among(epoch, &committee(3..7), 4, 4),
     );
+    cases.valid("the anchor overrules only another ledger", &among(Epoch(0), founders, 3, 4));
     let successor = |members| committee(members).with_added(anchor.added().clone()).unwrap();
     let [first, second] = [0..4, 1..5].map(|it| net.change(epoch, &anchor, &successor(it)));
     cases.valid("two successors of the anchor", &accuse(&[], &first, &second));
