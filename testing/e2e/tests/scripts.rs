@@ -547,6 +547,24 @@ scripts! {
     // governors-39
     trusting_an_earlier_plan_again_changes_nothing:
         "governors/trust_goes_back.py";
+    // governors-57
+    a_plan_that_no_ledger_took_voids_no_proof:
+        "governors/refused_plan_voids_proofs.py";
+    // governors-58
+    the_ordered_one_of_two_plans_can_be_trusted_again:
+        "governors/rival_plans.py";
+    // governors-59
+    a_replaced_entry_voids_no_proof_about_another_ledger:
+        "governors/replaced_entry_voids_proofs.py";
+    // governors-60
+    an_old_draft_takes_no_node_back:
+        "governors/trust_of_an_old_draft.py";
+    // governors-61, safety-29
+    a_trusted_plan_can_be_taken_back:
+        "governors/trust_taken_back.py";
+    // governors-62
+    a_transactions_proof_is_verified_before_it_is_written:
+        "governors/transaction_proof_unverified.py";
     // governors-5
     new_validators_vote_after_a_recovery_of_the_committee:
         "governors/rotation_after_recovery.py";

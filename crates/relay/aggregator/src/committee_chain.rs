@@ -32,6 +32,11 @@ impl TrustAnchor {
         let Genesis { committee, addresses, .. } = genesis;
         Self { epoch: Epoch(0), committee: committee.clone(), addresses: addresses.clone() }
     }
+
+    /// Whether both name one committee in one epoch, whatever its addresses.
+    pub fn is_same(&self, other: &Self) -> bool {
+        (self.epoch, &self.committee) == (other.epoch, &other.committee)
+    }
 }
 
 /// A trust anchor and the verified changes that follow it. Cloning is cheap.

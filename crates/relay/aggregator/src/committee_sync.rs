@@ -118,7 +118,6 @@ impl SharedChain {
                 TrustAnchor::load(path, chain.genesis().network).map_err(|error| {
                     io::Error::other(format!("cannot use {}: {error}", path.display()))
                 })?
-            && anchor.epoch >= chain.anchor().epoch
             && !chain.contains(anchor.epoch, anchor.committee.digest())
         {
             self.chain.send_replace(CommitteeChain::known_to(network, anchor));

@@ -40,18 +40,52 @@ impl TrustAnchor {
         Ok(all)
     }
 
-    /// Adds the anchor to those at `path`, durably. It becomes the newest unless it is there already or
-    /// another has a later epoch, so an old plan cannot bring back a replaced committee. A damaged file is replaced.
+    /// The anchors that the operator has taken out of the file at `path`. Only from one of those does
+    /// a validator go back to an earlier epoch, so an old copy of that file moves none.
+    pub fn load_withdrawn(path: &Path, network: NetworkId) -> io::Result<Vec<Self>> {
+        Self::load_intact(&path.with_added_extension("withdrawn"), network)
+    }
+
+    /// Adds the anchor to those at `path`: see [`Self::update`].
     pub fn save(&self, path: &Path, network: NetworkId) -> io::Result<()> {
-        let mut all = match Self::load_all(path, network) {
-            Err(error) if error.kind() == io::ErrorKind::InvalidData => Vec::new(),
-            all => all?,
-        };
-        match all.iter_mut().find(|it| (it.epoch, &it.committee) == (self.epoch, &self.committee)) {
-            Some(known) => *known = self.clone(),
-            None => all.insert(all.partition_point(|it| it.epoch > self.epoch), self.clone()),
+        Self::update(path, network, std::slice::from_ref(self), &[])
+    }
+
+    /// Takes the `withdrawn` anchors out of the file at `path` and puts in the `added` ones, durably.
+    /// Each replaces a rival of its epoch, and stays behind those of later epochs, so an old plan
+    /// cannot bring back a replaced committee. A damaged file is replaced.
+    pub fn update(
+        path: &Path,
+        network: NetworkId,
+        added: &[Self],
+        withdrawn: &[Self],
+    ) -> io::Result<()> {
+        let mut all = Self::load_intact(path, network)?;
+        all.retain(|it| !withdrawn.iter().any(|other| other.is_same(it)));
+        for anchor in added {
+            all.retain(|it| it.epoch != anchor.epoch);
+            all.insert(all.partition_point(|it| it.epoch > anchor.epoch), anchor.clone());
         }
-        write(path, network, &Vec::from_iter(all.iter().map(Encode::to_bytes)).concat())
+        let before = Self::load_withdrawn(path, network)?;
+        let new = withdrawn.iter().filter(|it| !before.iter().any(|other| other.is_same(it)));
+        let mut after = Vec::from_iter(before.iter().chain(new).cloned());
+        after.retain(|it| !all.iter().any(|kept| kept.is_same(it)));
+        let store = |path: &Path, anchors: &[Self]| {
+            write(path, network, &Vec::from_iter(anchors.iter().map(Encode::to_bytes)).concat())
+        };
+        // A node reads the withdrawals when the anchors change, so they are written first.
+        if after != before {
+            store(&path.with_added_extension("withdrawn"), &after)?;
+        }
+        store(path, &all)
+    }
+
+    /// Like [`Self::load_all`], but a damaged file holds none.
+    pub fn load_intact(path: &Path, network: NetworkId) -> io::Result<Vec<Self>> {
+        match Self::load_all(path, network) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(Vec::new()),
+            all => all,
+        }
     }
 }
 

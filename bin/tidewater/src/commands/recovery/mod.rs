@@ -149,7 +149,7 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
                 propose(&plan, contents, overriding, governance, client, &dir_arg, out).await
             }
             Subcommand::Show { plan } => show(&plan, governance, client, out).await,
-            Subcommand::Trust(args) => trust::run(&args, dir, out),
+            Subcommand::Trust(args) => trust::run(&args, dir, governance, client, out).await,
             Subcommand::Order(signing) => {
                 order::run(&signing, governance, client, &dir_arg, out).await
             }

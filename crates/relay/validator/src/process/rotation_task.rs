@@ -73,13 +73,23 @@ impl AnchorFile {
         Self { path, written: None }
     }
 
-    /// The file's anchor, if it has changed since the last call.
-    fn read_new(&mut self, network: NetworkId) -> Result<Option<TrustAnchor>, Error> {
+    /// The file's anchor, if it has changed since the last call and may replace `current`. One of
+    /// an earlier epoch may do so only if the operator has withdrawn `current`.
+    fn read_new(
+        &mut self,
+        network: NetworkId,
+        current: &TrustAnchor,
+    ) -> Result<Option<TrustAnchor>, Error> {
         let written = std::fs::metadata(&self.path).and_then(|it| it.modified()).ok();
         if std::mem::replace(&mut self.written, written) == written {
             return Ok(None);
         }
-        TrustAnchor::load(&self.path, network).map_err(Error::file(&self.path))
+        let is_withdrawn = || {
+            TrustAnchor::load_withdrawn(&self.path, network)
+                .is_ok_and(|all| all.iter().any(|it| it.is_same(current)))
+        };
+        let anchor = TrustAnchor::load(&self.path, network).map_err(Error::file(&self.path))?;
+        Ok(anchor.filter(|it| it.epoch >= current.epoch || is_withdrawn()))
     }
 }
 
@@ -244,18 +254,15 @@ impl RotationTask {
     /// also follows its folder, and finds its seat however many recoveries come before it.
     fn adopt_anchors(&mut self, key: &PublicKey) -> Result<(), Error> {
         let network = self.genesis.network;
-        // Going back to an earlier anchor would forget the votes that were cast since.
-        let own = self.own_anchor.read_new(network)?;
-        if let Some(anchor) = own.filter(|it| it.epoch >= self.core.chain().anchor().epoch) {
+        if let Some(anchor) = self.own_anchor.read_new(network, self.core.chain().anchor())? {
             self.core.adopt(&anchor);
         }
         let chain = self.core.chain();
         let is_candidate =
             chain.current().index_of(key).is_none() && chain.dropped_after(key).is_none();
-        match self.folder_anchor.as_mut().filter(|_| is_candidate).map(|it| it.read_new(network)) {
-            Some(Ok(Some(anchor))) if anchor.epoch > chain.anchor().epoch => {
-                self.core.adopt(&anchor)
-            }
+        let folder = self.folder_anchor.as_mut().filter(|_| is_candidate);
+        match folder.map(|it| it.read_new(network, chain.anchor())) {
+            Some(Ok(Some(anchor))) => self.core.adopt(&anchor),
             Some(Err(error)) => tracing::warn!(%error, "the folder's trust anchor is ignored"),
             _ => {}
         }
