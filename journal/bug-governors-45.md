@@ -4,7 +4,7 @@ A tester found these by following the runbook of [the first fix](bug-agent-3.md)
 
 | entry | how it showed, and why | fix | test |
 | --- | --- | --- | --- |
-| governors-45 | Payers kept 21,704.59 EUR that the other ledger had credited. Only its blocks name the senders, and it had pruned them in spite of a hold. | A hold also keeps the source's blocks since the backup, on a replica and at an agent, and a new disk fetches them. | `runbook_restore.py` for both kinds, `a_hold_keeps_the_record_of_lost_payments_beyond_the_retention`, `held_blocks_outlast_the_retention_…` |
+| governors-45 | Payers kept 21,704.59 EUR that the other ledger had credited. Only its blocks name the senders, and it had pruned them in spite of a hold. | A hold also keeps the source's blocks since the backup, on a replica and at an agent, and a new disk fetches them. Where there was no hold, `reconcile --statement` takes the payments that the other ledger's operators name. | `runbook_restore.py` for both kinds, `a_hold_keeps_the_record_of_lost_payments_beyond_the_retention`, `a_statement_names_…`, `held_blocks_outlast_the_retention_…` |
 | governors-46 | A dismissed `lost_refund` claim left `positions` disputed, because its value stayed in suspense. A refusal that the order listed became a claim too. | Dismissing a claim that was in doubt takes it out of the totals. A listed refusal makes no claim. | `a_listed_refund_is_no_claim_…` |
 | governors-47 | An account that was opened after the backup got all that it had received, and nothing that it had spent was debited. | Its debt is kept, and taken from the pay-outs of its claims. | `a_lost_account_has_no_successor_…` |
 | governors-48 | The next customer got a lost account's number, and with it that account's payments. | A number includes the era of the last restore. | The same |

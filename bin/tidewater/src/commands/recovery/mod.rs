@@ -12,6 +12,7 @@ mod order;
 mod plan;
 mod reconcile;
 mod report;
+mod statement;
 mod survey;
 mod trust;
 
@@ -95,6 +96,10 @@ enum Subcommand {
         /// then spend again what it had paid to them
         #[arg(long, value_name = "LEDGERS", num_args = 1.., conflicts_with = "with")]
         without: Vec<String>,
+        /// Also debit the payments in this file, which their destinations have credited but can no
+        /// longer prove. Each line is like `london/frankfurt/12 SENDER 5.00 EUR`
+        #[arg(long, value_name = "FILE", conflicts_with = "without")]
+        statement: Option<PathBuf>,
     },
     /// As a governor, sign your ledger's adoption of other ledgers' recoveries, which unfreezes
     /// their lanes
@@ -156,9 +161,9 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
             Subcommand::Reconcile { signing, without, .. } if !without.is_empty() => {
                 defer::run(&signing, &sources(dir, &without)?, governance, client, out).await
             }
-            Subcommand::Reconcile { signing, with, .. } => {
+            Subcommand::Reconcile { signing, with, statement, .. } => {
                 let with = sources(dir, &with)?;
-                reconcile::run(&signing, &with, governance, client, &dir_arg, out).await
+                reconcile::run(&signing, &with, statement, governance, client, &dir_arg, out).await
             }
             Subcommand::Adopt { signing, from } => {
                 adopt::run(&signing, &sources(dir, &from)?, governance, client, out).await

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
@@ -18,6 +19,7 @@ use tidewater_protocol::{
 };
 
 use super::plan::Plan;
+use super::statement::Statement;
 use super::{REPEAT_ADVICE, SigningArgs};
 use crate::connection::retry;
 use crate::consent::ask_to_sign;
@@ -67,6 +69,7 @@ enum Stage {
 pub async fn run(
     signing: &SigningArgs,
     with: &[LedgerId],
+    statement: Option<PathBuf>,
     governance: &GovernanceClient,
     client: &Client,
     dir_arg: &NetworkDirArg,
@@ -75,6 +78,8 @@ pub async fn run(
     let (mut plan, governor) = signing.open(&governance.genesis)?;
     let (ledger, timeout) = (governor.ledger, signing.wait.timeout);
     let name = names::ledger(ledger);
+    let statement =
+        statement.map(|it| Statement::load(&it, ledger)).transpose()?.unwrap_or_default();
     let unread = || format!("cannot read ledger {name}, which must have begun its new era first");
     let lanes = retry(timeout, is_transient, async || client.limits(ledger).await).await;
     let lanes = lanes.with_context(unread)?;
@@ -90,7 +95,7 @@ pub async fn run(
             stages.push((lane, Stage::Reconciled { report: None }));
             continue;
         };
-        let (history, adopted, cursor) =
+        let (mut history, adopted, cursor) =
             match read(lane, loss, &plan, signing, governance, client).await {
                 Ok(read) => read,
                 Err(error) => {
@@ -102,6 +107,7 @@ pub async fn run(
                     continue;
                 }
             };
+        statement.add_to(&mut history, loss).with_context(|| format!("about ledger {other}"))?;
         let LostHistory { order, pages, bodies } = history;
         if adopted < order.source_era {
             let plan = signing.plan.display();
@@ -364,7 +370,8 @@ impl Report {
         if !is_complete {
             writeln!(
                 text,
-                "Ledger {other} may have applied others, which it can no longer prove. Settle those with its operators."
+                "Ledger {other} may have applied others, which it can no longer prove. Before the last governor signs, have its operators list those, and give each governor's command the list with --statement. \
+                 Any that is left out is debited from nobody, and `tidewater positions` will show their sum."
             )?;
             if !is_reference {
                 text += "Every other send that waits in the restored store is in doubt, until the owner resolves it: in PostgreSQL, with tidewater_private.resolve.\n";
