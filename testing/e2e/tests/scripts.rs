@@ -425,6 +425,12 @@ scripts! {
     // ledger-32
     a_forgery_is_listed_and_repaired_after_every_disk_was_replaced_during_the_dispute:
         "plain/disks_during_dispute.py";
+    // safety-37
+    no_message_is_skipped_that_a_distant_replica_still_has:
+        "plain/skip_beside_a_distant_copy.py";
+    // safety-38
+    a_hold_that_has_not_arrived_is_not_called_in_effect:
+        "plain/hold_that_never_arrives.py";
     // promises-13
     a_peers_log_of_votes_counts_as_lost:
         "plain/another_replicas_folder.py";

@@ -224,7 +224,14 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
         }
         Subcommand::Held { lane } => backups::show(&lane, &dir_arg, out),
         Subcommand::Hold { target, from, .. } => {
-            create(target, &|_| Ok(LimitChange::HoldFrom(from.map(Sequence))))
+            let (timeout, from) = (target.signing.wait.timeout, from.map(Sequence));
+            let change = async |_: &Network, client: &Client, lane| {
+                if let Some(first) = from {
+                    backups::ensure_kept(client, lane, first, timeout).await?;
+                }
+                Ok(LimitChange::HoldFrom(from))
+            };
+            order::create(target, change, &dir_arg, out)
         }
         Subcommand::HoldLimit { target, bytes } => {
             // A ledger's orders about another are numbered on the lane from it.

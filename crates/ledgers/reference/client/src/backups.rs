@@ -3,11 +3,15 @@
 
 use std::ops::Range;
 
-use tidewater_connector::{GrpcLedger, LedgerError, Source, pb, replicas::Stub};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use tidewater_connector::replicas::{DEADLINE, ReplicaError, Stub};
+use tidewater_connector::{LedgerError, pb};
 use tidewater_ledger_state::BackupSummary;
 use tidewater_protocol::{
-    Confirmation, ConsistencyProof, Decode, Height, Lane, LedgerId, Sequence, TreeHead,
+    BatchWithProof, Confirmation, ConsistencyProof, Decode, Height, Lane, LedgerId, Sequence,
+    TreeHead,
 };
+use tokio::time::timeout;
 
 use crate::{Client, Error};
 
@@ -23,24 +27,69 @@ impl Client {
     }
 
     /// Returns the messages of `lane` from `first` on that its source has pruned: no replica that
-    /// answers has them. `sent` is the lane's head.
+    /// answers within the deadline has them. `sent` is the lane's head.
     pub async fn pruned_from(
         &self,
         lane: Lane,
         first: Sequence,
         sent: TreeHead,
     ) -> Result<Range<Sequence>, Error> {
-        let source = GrpcLedger::new(self.ledger(lane.source)?.clone());
+        let next = self.first_kept(lane, first, sent).await?;
+        Ok(first..next.map_or(Sequence(sent.size).max(first), |it| it.messages.first()))
+    }
+
+    /// Whether each replica of the source says that it has pruned message `sequence` of `lane`.
+    pub async fn is_pruned_everywhere(
+        &self,
+        lane: Lane,
+        sequence: Sequence,
+    ) -> Result<bool, Error> {
+        let source = self.ledger(lane.source)?;
+        let sent = self.newest(lane.source).await?.header().lane_head(lane.destination);
+        let ask = |replica| timeout(DEADLINE, read_one(source.stub(replica), lane, sequence, sent));
+        let replies = join_all((0..source.len()).map(ask)).await;
+        Ok(replies.iter().all(|it| matches!(it, Ok(Err(ReplicaError::Pruned)))))
+    }
+
+    /// Returns the oldest message of `lane` from `first` on that any replica shows.
+    async fn first_kept(
+        &self,
+        lane: Lane,
+        first: Sequence,
+        sent: TreeHead,
+    ) -> Result<Option<BatchWithProof>, Error> {
+        let source = self.ledger(lane.source)?;
+        let (mut responsive, mut kept) = (Vec::from_iter(0..source.len()), None);
         // A source prunes its oldest messages, so this is a binary search. Usually nothing is gone.
         let (mut low, mut high, mut probe) = (first, Sequence(sent.size), first);
-        while low < high {
-            match source.read(lane.destination, probe..probe.next(), sent, 0).await {
-                Err(LedgerError::Pruned) => low = probe.next(),
-                held => high = held.map(|_| probe)?,
+        'search: while low < high {
+            // The slowest replica may have the only copy, so a quorum's word does not end the wait.
+            let ask = |replica| async move {
+                (
+                    replica,
+                    timeout(DEADLINE, read_one(source.stub(replica), lane, probe, sent)).await,
+                )
+            };
+            let mut asked = FuturesUnordered::from_iter(responsive.iter().copied().map(ask));
+            let mut errors = Vec::new();
+            while let Some((replica, reply)) = asked.next().await {
+                match reply {
+                    Ok(Ok(batch)) => {
+                        (kept, high) = (Some(batch), probe);
+                        probe = Sequence(low.0.midpoint(high.0));
+                        continue 'search;
+                    }
+                    Ok(Err(error)) => errors.push(error),
+                    Err(_) => responsive.retain(|it| *it != replica),
+                }
+            }
+            match source.quorums.absence(&errors) {
+                LedgerError::Pruned => low = probe.next(),
+                other => return Err(other.into()),
             }
             probe = Sequence(low.0.midpoint(high.0));
         }
-        Ok(first..low)
+        Ok(kept)
     }
 
     /// Returns the messages that the destination of `lane` waits for and its source has pruned, if there
@@ -53,18 +102,37 @@ impl Client {
         };
         let (first, newest) = (cursor().await?, self.newest(lane.source).await?);
         let sent = newest.header().lane_head(lane.destination);
-        let gone = self.pruned_from(lane, first, sent).await?;
+        let next = self.first_kept(lane, first, sent).await?;
+        let gone = first..next.as_ref().map_or(Sequence(sent.size), |it| it.messages.first());
         // A lane that has moved meanwhile lacks nothing.
         if gone.is_empty() || cursor().await? != first {
             return Ok(None);
         }
-        let (head, proof) = if gone.end.0 == sent.size {
-            (sent, ConsistencyProof::default())
-        } else {
-            let source = GrpcLedger::new(self.ledger(lane.source)?.clone());
-            let next = source.read(lane.destination, gone.end..gone.end.next(), sent, 0).await?;
-            next.prefix(&sent).expect("the batch was verified")
+        let (head, proof) = match next {
+            None => (sent, ConsistencyProof::default()),
+            Some(next) => next.prefix(&sent).expect("the batch was verified"),
         };
         Ok(Some((gone, Confirmation { lane, signed_header: newest.proof().clone(), head, proof })))
     }
+}
+
+/// Reads one message from one replica, and verifies it under `sent`.
+async fn read_one(
+    stub: Stub,
+    lane: Lane,
+    sequence: Sequence,
+    sent: TreeHead,
+) -> Result<BatchWithProof, ReplicaError> {
+    let request = pb::ReadMessagesRequest {
+        destination: lane.destination.0.into(),
+        sequences: Some((sequence..sequence.next()).into()),
+        size: sent.size,
+        max_bytes: 0,
+    };
+    let reply = stub.relay().read_messages(request).await?.into_inner();
+    let batch = BatchWithProof::from_bytes(reply.batch)?;
+    let is_asked_for = batch.messages.lane() == lane && batch.messages.first() == sequence;
+    ReplicaError::unless(is_asked_for && batch.messages.len() == 1, "another message")?;
+    batch.verify(&sent)?;
+    Ok(batch)
 }

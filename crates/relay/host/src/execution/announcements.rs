@@ -19,6 +19,16 @@ impl<T> BlockExecution<'_, T> {
         }
     }
 
+    /// Repeats the limits and the hold, since `source` may have passed over their announcements.
+    pub(super) fn announce_after_disclaimer(&mut self, source: LedgerId) {
+        if self.host.limits.inbound(source).is_some_and(|it| it.executed_orders() > 0) {
+            self.announce_limits(source);
+        }
+        if let from @ Some(_) = *self.host.relay_state.ordered_hold(source) {
+            self.append(source, &Body::announcing(Announcement::HoldFrom(from)));
+        }
+    }
+
     /// In the second block of an era, announces the limits of each lane that has had an order. A lane
     /// that waits after a restore has that done by its reconciliation.
     pub(super) fn announce_after_recovery(&mut self) {

@@ -5,8 +5,8 @@
 //! No field of a body is trusted, even under a valid certificate.
 
 use tidewater_protocol::{
-    Announcement, Delivery, LedgerId, MAX_AMOUNT, MessageBatch, MessageId, Sequence, Submission,
-    VerifyError,
+    Announcement, Delivery, Digest, LedgerId, MAX_AMOUNT, MessageBatch, MessageId, Sequence,
+    Submission, VerifyError,
 };
 
 use super::{BlockExecution, calls::Called, prefix_roots::PrefixRoots};
@@ -90,6 +90,9 @@ impl<T> BlockExecution<'_, T> {
             if let Some(body @ Body { content: Content::Refusal { of, root, reason, .. }, .. }) =
                 body
             {
+                if reason == MessageError::AppliedEarlier && root == Digest::default() {
+                    self.announce_after_disclaimer(source);
+                }
                 let state = &mut self.host.relay_state;
                 if let Some(is_listed) = state.answers_lost_message(source, sequence, of) {
                     let held = (!is_listed).then(|| self.hold(id, &body, Cause::LostRefund(of)));
@@ -173,7 +176,8 @@ impl<T> BlockExecution<'_, T> {
     /// Sends `source` a disclaimer of the messages before the cursor, of which there must be some.
     pub(super) fn disclaim(&mut self, source: LedgerId) {
         let cursor = self.host.relay_state.light_clients()[source.index()].cursor();
-        self.append(source, &Body::disclaiming(Sequence(cursor.0 - 1)));
+        let id = self.append(source, &Body::disclaiming(Sequence(cursor.0 - 1)));
+        self.host.relay_state.on_disclaimed(id);
     }
 
     /// Makes each lane stay paused or running for the rest of this block. A ledger that learns of
@@ -285,7 +289,7 @@ impl<T> BlockExecution<'_, T> {
             // Only a forged refund can name an unknown account or asset, or so large an amount.
             (Content::Refusal { .. }, _) => return Err(MessageError::Malformed),
             (Content::Announcement(Announcement::HoldFrom(sequence)), _) => {
-                self.host.relay_state.hold(source).from = sequence;
+                self.host.relay_state.on_hold_announced(id, sequence);
             }
             (Content::Announcement(Announcement::Restored { .. }), _) => {
                 self.host.relay_state.on_source_restored(source);

@@ -1,6 +1,6 @@
 //! The execution of the governors' limit orders (limits.md, "Orders").
 
-use tidewater_protocol::{LimitChange, LimitOrder, VerifyError};
+use tidewater_protocol::{Announcement, LimitChange, LimitOrder, VerifyError};
 
 use super::BlockExecution;
 use crate::{AccountId, Body, Event, Ledger};
@@ -42,7 +42,11 @@ impl<T> BlockExecution<'_, T> {
                 self.host.relay_state.skip(source, to.head);
                 self.disclaim(source);
             }
-            // The source must learn of a new cap, budget or hold in order to keep to it.
+            LimitChange::HoldFrom(from) => {
+                *self.host.relay_state.ordered_hold(source) = from;
+                self.append(source, &Body::announcing(Announcement::HoldFrom(from)));
+            }
+            // The source must learn of a new cap or budget in order to keep to it.
             _ => _ = change.announcement().map(|it| self.append(source, &Body::announcing(it))),
         }
         self.events.push(Event::LimitsChanged { source, number, change });

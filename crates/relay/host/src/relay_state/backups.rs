@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use tidewater_protocol::{
-    Confirmation, Height, Lane, LedgerId, Sequence, TreeHead, VerifyError, canonical,
+    Confirmation, Height, Lane, LedgerId, MessageId, Sequence, TreeHead, VerifyError, canonical,
 };
 
 use super::{RelayState, hold::Hold};
@@ -29,14 +29,50 @@ canonical!(struct BackupSummary { confirmed, hold_from, hold_limit, skipped });
 pub(super) struct Backups {
     hold: Hold,
     skipped: Vec<Range<Sequence>>,
+    /// The hold that this ledger's governors have ordered on the inbound lane.
+    ordered: Option<Sequence>,
+    /// An unconfirmed announcement that would shorten or end `hold`: its number, and the new start.
+    shortening: Option<(Sequence, Option<Sequence>)>,
+    /// The number of the last disclaimer that was sent, until the other ledger confirms it.
+    disclaimer: Option<Sequence>,
+    /// The size of the inbound lane at that confirmation. The repeated hold, if any, is before it.
+    repeated_before: Sequence,
 }
 
-canonical!(struct Backups { hold, skipped });
+canonical!(struct Backups { hold, skipped, ordered, shortening, disclaimer, repeated_before });
+
+impl Backups {
+    /// Notes that the other ledger has confirmed `count` outbound messages, when it had `sent` so many.
+    pub fn on_sent_confirmed(&mut self, count: u64, sent: u64) {
+        if self.disclaimer.take_if(|it| it.0 < count).is_some() {
+            self.repeated_before = Sequence(sent);
+        }
+    }
+
+    /// Notes that the other ledger has confirmed `count` inbound messages as its own.
+    pub fn on_applied_confirmed(&mut self, count: u64) {
+        if let Some((_, from)) = self.shortening.take_if(|it| it.0.0 < count) {
+            self.hold.from = from;
+        }
+    }
+
+    /// Notes an adoption or a skip, after which an unconfirmed announcement may have been forged.
+    pub fn on_resumed(&mut self) {
+        self.shortening = None;
+    }
+}
 
 impl RelayState {
     /// The first message that is held for `destination`'s last backup. `u64::MAX` if none is.
     pub fn held_from(&self, destination: LedgerId) -> u64 {
-        self.backups.get(&destination).and_then(|it| it.hold.start()).unwrap_or(u64::MAX)
+        let backups = self.backups.get(&destination);
+        let cursor = self.light_client(destination).map(|it| it.cursor()).unwrap_or_default();
+        // limits.md, "Backups": while an order may have been missed, all within the limit is held.
+        let awaits_repeat = |it: &Backups| it.disclaimer.is_some() || cursor < it.repeated_before;
+        if self.lacks_lost_messages(destination, cursor) || backups.is_some_and(awaits_repeat) {
+            return backups.map_or(0, |it| it.hold.floor);
+        }
+        backups.and_then(|it| it.hold.start()).unwrap_or(u64::MAX)
     }
 
     /// The first block that is held for any other ledger's last backup. `u64::MAX` if none is.
@@ -47,7 +83,7 @@ impl RelayState {
 
     /// The holds and the losses between this ledger and `other`.
     pub fn backup_summary(&self, other: LedgerId) -> BackupSummary {
-        let Backups { hold, skipped } = self.backups.get(&other).cloned().unwrap_or_default();
+        let Backups { hold, skipped, .. } = self.backups.get(&other).cloned().unwrap_or_default();
         BackupSummary {
             confirmed: self.confirmed(other),
             hold_from: hold.from,
@@ -59,6 +95,27 @@ impl RelayState {
     /// The hold on the lane to `destination`.
     pub(crate) fn hold(&mut self, destination: LedgerId) -> &mut Hold {
         &mut self.backups.entry(destination).or_default().hold
+    }
+
+    /// The hold that this ledger's governors have ordered on the lane from `source`.
+    pub(crate) fn ordered_hold(&mut self, source: LedgerId) -> &mut Option<Sequence> {
+        &mut self.backups.entry(source).or_default().ordered
+    }
+
+    /// Applies message `id`, which announces a hold `from` that message on, or none.
+    pub(crate) fn on_hold_announced(&mut self, id: MessageId, from: Option<Sequence>) {
+        let backups = self.backups.entry(id.lane.source).or_default();
+        // limits.md, "Backups": nothing is pruned on the committee's word alone.
+        let is_shorter = backups.hold.from.is_some_and(|old| from.is_none_or(|new| old < new));
+        backups.shortening = is_shorter.then_some((id.sequence, from));
+        if !is_shorter {
+            backups.hold.from = from;
+        }
+    }
+
+    /// Notes that message `id` is a disclaimer, which its destination answers with its hold.
+    pub(crate) fn on_disclaimed(&mut self, id: MessageId) {
+        self.backups.entry(id.lane.destination).or_default().disclaimer = Some(id.sequence);
     }
 
     /// Checks the governors' order to move the cursor of an inbound `lane`.

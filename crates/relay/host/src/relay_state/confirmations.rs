@@ -143,6 +143,12 @@ impl RelayState {
         confirmation.verify(self.genesis())?;
         self.clients[other.index()].forget_reopened(Sequence(lanes.applied));
         self.confirmations.insert(other, lanes);
+        if let Some(backups) = self.backups.get_mut(&other) {
+            match confirmation.is_for_source() {
+                true => backups.on_sent_confirmed(count, header.lane_head(own).size),
+                false => backups.on_applied_confirmed(count),
+            }
+        }
         Ok(true)
     }
 
@@ -196,6 +202,7 @@ impl RelayState {
         lanes.applied = self.clients[source.index()].cursor().0;
         lanes.unconfirmed = Unconfirmed::default();
         lanes.disclaimers += u64::from(has_passed_over);
+        self.backups.entry(source).or_default().on_resumed();
     }
 }
 

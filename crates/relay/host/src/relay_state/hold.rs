@@ -26,7 +26,7 @@ pub(crate) struct Hold {
     /// The most bytes of confirmed messages that are held.
     pub limit: u64,
     /// The first message that is within the limit.
-    floor: u64,
+    pub floor: u64,
     /// The messages from `floor` on: the lane's size at the end of each chunk, and its bytes. They are
     /// counted with or without a hold, so that no series of announcements can reset the count.
     chunks: VecDeque<(u64, u64)>,

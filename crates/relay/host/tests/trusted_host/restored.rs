@@ -21,6 +21,7 @@ fn deliver_one(net: &mut Network) -> u64 {
 fn hold_from(net: &mut Network, first: Option<u64>) {
     order(net, LANE, LimitChange::HoldFrom(first.map(Sequence)));
     net.deliver_all(B, A);
+    net.confirm(B, A);
 }
 
 #[test]
@@ -71,4 +72,36 @@ fn only_a_recovered_ledger_skips_and_only_along_the_true_lane_and_nothing_skippe
     let outcome = |number| net.settled.iter().find_map(|it| it.outcome(Sequence(number)));
     assert_eq!([0, 2, 3].map(outcome), [None, None, Some(Ok(()))]);
     assert_eq!(net.balance(B, BOB), OPENING + 5);
+}
+
+#[test]
+fn only_the_holders_own_header_ends_a_hold() {
+    let mut net = Network::new();
+    order(&mut net, LANE.reverse(), LimitChange::HoldFrom(Some(Sequence(0))));
+    net.deliver_all(A, B);
+    let release = Body::announcing(Announcement::HoldFrom(None)).to_bytes();
+    let hold = Body::announcing(Announcement::HoldFrom(Some(Sequence(0)))).to_bytes();
+    net.execute(B, Submission::Delivery(net.forge(&[hold, release])));
+    assert_eq!((net.cursor(A, B), net.of(B).relay_state().held_from(A)), (2, 0));
+}
+
+#[test]
+fn a_skipped_hold_is_repeated_and_nothing_is_pruned_meanwhile() {
+    for ordered in [Some(Sequence(0)), None] {
+        let mut net = Network::new();
+        order(&mut net, LANE.reverse(), LimitChange::HoldFrom(ordered));
+        let gone = net.send(A, notices(B, BOB, 3)).header;
+        let (signed_header, head, proof) = (finalize(&gone), gone.lane_head(B), Default::default());
+        let to = Confirmation { lane: LANE, signed_header, head, proof }.into();
+        let proof = net.recover(B);
+        net.execute(A, Submission::Adoption(adoption(A, &proof, Resumption::default())));
+        order(&mut net, LANE, LimitChange::Skip { from: Sequence(0), to });
+        net.deliver_all(B, A);
+        net.confirm(B, A);
+        assert_eq!(net.of(B).relay_state().prunable(A), 0);
+        net.deliver_all(A, B);
+        let state = net.of(B).relay_state();
+        assert_eq!(state.backup_summary(A).hold_from, ordered);
+        assert_eq!(state.prunable(A), ordered.map_or(net.sent(B, A), |it| it.0));
+    }
 }

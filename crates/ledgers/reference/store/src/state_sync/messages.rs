@@ -2,9 +2,10 @@
 //! source keeps them for the retention even after every replica has been through a state sync.
 //!
 //! Each range is proved under the tree at which the lane's stored messages begin, so one honest peer
-//! is enough. The messages that were *sent* within the retention are required, and so are held ones. Older ones may have
+//! is enough. The messages that were *sent* within the retention are required. Older ones may have
 //! been acknowledged within it, which no header shows, so they are fetched while f + 1 peers hold
-//! them or may: a silent peer has not said that it lacks them. A lane that may not be pruned takes whatever any peer holds.
+//! them or may: a silent peer has not said that it lacks them. A hold, which may begin at a message that was
+//! pruned before it, and a lane that may not be pruned take whatever any peer holds.
 
 use std::ops::Range;
 
@@ -39,11 +40,9 @@ pub async fn backfill_messages(
         if log.oldest() > 0 && !log.has_archive() {
             let lane = Lane { source: store.options.ledger, destination };
             let required = first_required(store, destination, store.horizon_ms(now_ms))?;
-            let required =
-                required.min(store.held_from(destination) / PAGE_MESSAGES * PAGE_MESSAGES);
-            let holders = if keep.contains(&destination) { 1 } else { sources.faults + 1 };
+            let held = if keep.contains(&destination) { 0 } else { store.held_from(destination) };
             let backfill = LaneBackfill { store, sources: &sources, lane, log: &log };
-            let end = backfill.run(required, holders).await?;
+            let end = backfill.run(required, held / PAGE_MESSAGES * PAGE_MESSAGES).await?;
             if log.oldest() > required || end == Backfill::Unfinished {
                 outcome = outcome.min(end);
             }
@@ -91,12 +90,13 @@ struct LaneBackfill<'a, P> {
 
 impl<P: Peers> LaneBackfill<'_, P> {
     /// Fetches segments until not even one more page can be had, and returns why. Messages before
-    /// `required` are fetched only if so many `holders` may have them.
-    async fn run(&self, required: u64, holders: usize) -> Result<Backfill> {
+    /// `required` are fetched only if f + 1 peers may have them, or from `held` on if any may.
+    async fn run(&self, required: u64, held: u64) -> Result<Backfill> {
         let (mut span, mut may_grow) = (FIRST_SPAN, true);
         while let end @ 1.. = self.log.oldest() {
-            let floor = if end > required { required } else { 0 };
+            let floor = [required, held].into_iter().filter(|it| *it < end).max().unwrap_or(0);
             let first = end.saturating_sub(span.saturating_mul(PAGE_MESSAGES)).max(floor);
+            let holders = if first >= held { 1 } else { self.sources.faults + 1 };
             let probe = self.request(first..first + 1);
             let (holding, silent) = match first >= required {
                 true => (holders, 0),
