@@ -105,7 +105,10 @@ fn set_stopped(host: &Host, which: NodeNames, stop: bool) -> Result<Vec<NodeName
     let deadline = Instant::now() + TIMEOUT;
     loop {
         let pids = host.pids().context(NOT_UP)?;
-        let Some(&late) = names.iter().find(|name| pids.contains_key(name) == stop) else {
+        let is_late = |name: &&NodeName| {
+            pids.contains_key(name) == stop || (stop && !host.is_stop_confirmed(**name))
+        };
+        let Some(&late) = names.iter().find(is_late) else {
             return Ok(names);
         };
         ensure!(

@@ -64,6 +64,7 @@ impl HostRunner {
             crate::log_file::rotate_if_full(&self.host.log(name));
             if self.host.is_stopped(name) {
                 self.supervisor.kill(name);
+                self.host.confirm_stop(name);
             } else if !running.contains_key(&name) && !self.restart_at.contains_key(&name) {
                 match self.supervisor.start(name, self.host.launch(name, &self.binary)) {
                     // Once the host is up, one node that cannot be started must not end the others.
@@ -119,6 +120,20 @@ impl Host {
     /// Whether the operator has stopped a node.
     pub fn is_stopped(&self, name: NodeName) -> bool {
         self.stop_marker(name).exists()
+    }
+
+    /// Whether the [`HostRunner`] has seen that a node is stopped, and has killed it. [`Self::pids`]
+    /// cannot tell, since it also lacks a node that is just being started.
+    pub fn is_stop_confirmed(&self, name: NodeName) -> bool {
+        fs::metadata(self.stop_marker(name)).is_ok_and(|it| it.len() > 0)
+    }
+
+    /// Lengthens the marker, which takes no room on a full disk. The next call retries a failure.
+    fn confirm_stop(&self, name: NodeName) {
+        if !self.is_stop_confirmed(name) {
+            let marker = fs::OpenOptions::new().write(true).open(self.stop_marker(name));
+            let _ = marker.and_then(|it| it.set_len(1));
+        }
     }
 
     /// Whether a [`HostRunner`] has ever started this host's nodes.
