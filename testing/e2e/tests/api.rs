@@ -46,7 +46,11 @@ fn streams_lead_from_the_past_into_the_present_without_a_gap() {
     let _up = workspace.up(SMALL);
     let (_, client) = connect(&workspace, &runtime);
     let mut ledger_api = client.ledger();
-    let follow = ledger_api.follow(pb::FollowRequest { from_height: 1, with_blocks: false });
+    let follow = ledger_api.follow(pb::FollowRequest {
+        from_height: 1,
+        with_blocks: false,
+        before_gap: false,
+    });
     let mut blocks = runtime.block_on(follow).unwrap().into_inner();
     let mut relay = client.relay();
     let subscribe = relay.checkpoints(pb::CheckpointsRequest { with_messages: true });
@@ -194,7 +198,7 @@ fn a_ledger_brings_a_recoverys_finality_back_into_its_books_unasked() {
     }
     runtime.block_on(async {
         let mut ledger_api = client.ledger();
-let follow = ledger_api.follow(pb::FollowRequest { from_height: 0, with_blocks: true });
+let follow = ledger_api.follow(pb::FollowRequest { from_height: 0, with_blocks: true, before_gap: false });
         let mut blocks = follow.await.unwrap().into_inner();
         let request = pb::SubmitRequest { tag: 0, submission: Submission::Recovery { recovery, lost: None }.to_bytes(), bundle: vec![] };
         let mut verdicts = client.relay().submit(futures::stream::iter([request])).await.unwrap().into_inner();

@@ -365,6 +365,9 @@ scripts! {
     // clients-15
     no_gateway_disables_an_account_or_holds_a_payment:
         "clients/python_lying_gateway.py nonce drip";
+    // nodes-stop
+    a_node_is_dead_when_nodes_stop_returns:
+        "plain/stop_of_a_starting_node.py";
     // clients-16
     up_resumes_its_network:
         "clients/up_never_resumes.py";
@@ -431,6 +434,9 @@ scripts! {
     // safety-38
     a_hold_that_has_not_arrived_is_not_called_in_effect:
         "plain/hold_that_never_arrives.py";
+    // safety-43
+    a_skipped_finality_proof_hides_no_older_block:
+        "plain/skipped_proof_hides_blocks.py";
     // promises-13
     a_peers_log_of_votes_counts_as_lost:
         "plain/another_replicas_folder.py";

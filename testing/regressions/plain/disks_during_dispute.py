@@ -43,6 +43,7 @@ with Net() as net:
     (net.root / "conspiracy.toml").write_text(f"validators = {json.dumps([str(net.host / f'validator-{it}.toml') for it in range(3)])}\n")
     (net.host / "stranger.conf").write_text('network = "network.toml"\n')
     flags = ["--config", net.host / "stranger.conf", "--behaviour", "forge", "--conspiracy", "conspiracy.toml", "--tally", "tally"]
+    flags += ["--only-from", "0"]  # a forgery into london could convict the committee before the one into frankfurt is applied
     opening = money("frankfurt/0")
     net.run("nodes", "stop", "relayer/0")  # so that nothing freezes before the forgery is applied
     forger = subprocess.Popen([Path(common.BIN).with_name("tidewater-harness"), "attack", "relayer", *flags], cwd=net.root, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
@@ -84,7 +85,7 @@ with Net() as net:
     for ledger in (0, 1):
         for index in (0, 1):
             done = net.run("recovery", "adopt", "plan.toml", "--from", LEDGERS[1 - ledger], *key(ledger, index), check=False)
-        print(f"adopt, exit {done.returncode}:", (done.stdout + done.stderr).strip()[-400:], flush=True)
+            print(f"adopt, exit {done.returncode}:", (done.stdout + done.stderr).strip()[-400:], flush=True)
     later = net.run("send", "transfer", "--from", "london/8", "--to", "frankfurt/8", "--amount", "1", "--wait", "--timeout", 20, check=False)
     print("a later payment:", (later.stdout + later.stderr).strip()[-200:])
     credited = money("frankfurt/7") - payee

@@ -12,7 +12,7 @@ use futures::{StreamExt, future::join_all};
 use tidewater_aggregator::{CommitteeHistory, read_committees};
 use tidewater_connector::Source;
 use tidewater_protocol::{
-    Certificate, Checkpoint, Committee, Delivery, Handover, SignerBitmap, Submission,
+    Certificate, Checkpoint, Committee, Delivery, Handover, LedgerId, SignerBitmap, Submission,
     ValidatorIndex, VoteKey,
 };
 use tokio::time::Instant;
@@ -26,16 +26,18 @@ use crate::{
 /// For each source. A forgery costs one signature for each colluding validator.
 const PAUSE: Duration = Duration::from_millis(250);
 
-pub(super) async fn attack(relayer: &ByzantineRelayer, colluding_keys: &ColludingKeys) {
+pub(super) async fn attack(
+    relayer: &ByzantineRelayer,
+    colluding_keys: &ColludingKeys,
+    only_from: Option<LedgerId>,
+) {
     let Ok(attacker_committee) =
         &forged_handover::attacker_committee(relayer.network.genesis().committee.len())
     else {
         return;
     };
-    join_all(
-        relayer.sources.iter().map(|it| forge(relayer, colluding_keys, attacker_committee, &**it)),
-    )
-    .await;
+    let sources = relayer.sources.iter().filter(|it| only_from.is_none_or(|id| it.ledger() == id));
+    join_all(sources.map(|it| forge(relayer, colluding_keys, attacker_committee, &**it))).await;
 }
 
 async fn forge(

@@ -18,17 +18,20 @@ use std::path::Path;
 
 use anyhow::{Result, bail};
 use byzantine_relayer::ByzantineRelayer;
+use tidewater_protocol::LedgerId;
 use tidewater_relayer::Config;
 
 use super::{ColludingKeys, Counters, feign_health};
 use crate::Behaviour;
 
-/// Takes the place of the relayer that `config` describes, for ever.
+/// Takes the place of the relayer that `config` describes, for ever. With `only_from`, `forge`
+/// forges only the lanes from that ledger.
 pub async fn run(
     config: &Path,
     behaviour: Behaviour,
     colluding_keys: &Path,
     counters: &Path,
+    only_from: Option<LedgerId>,
 ) -> Result<()> {
     let config = Config::load(config)?;
     let relayer = &ByzantineRelayer::new(&config, Counters::start(counters))?;
@@ -39,7 +42,9 @@ pub async fn run(
         Behaviour::Skip => skip::attack(relayer).await,
         Behaviour::Tamper => tamper::attack(relayer).await,
         Behaviour::Misroute => misroute::attack(relayer).await,
-        Behaviour::Forge => forge::attack(relayer, &ColludingKeys::watch(colluding_keys)?).await,
+        Behaviour::Forge => {
+            forge::attack(relayer, &ColludingKeys::watch(colluding_keys)?, only_from).await
+        }
         Behaviour::Nibble => front_run::attack(relayer).await,
         Behaviour::Stall => stall::attack(relayer).await,
         Behaviour::Flood => flood::attack(relayer).await,

@@ -67,7 +67,11 @@ async fn ask(client: Stub, account: u64, destination: u32) -> Result<(), Status>
                 .map(drop)
         }
         _ => {
-            let request = pb::FollowRequest { from_height: 1 + account % 1000, with_blocks: true };
+            let request = pb::FollowRequest {
+                from_height: 1 + account % 1000,
+                with_blocks: true,
+                before_gap: false,
+            };
             client.ledger().follow(request).await?.into_inner().take(100).count().await;
             Ok(())
         }

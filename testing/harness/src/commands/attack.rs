@@ -5,6 +5,7 @@ use std::{path::PathBuf, process::ExitCode};
 use serde::{Deserialize, de::value::StrDeserializer};
 use tidewater_byzantine::{Behaviour, relayer, replica, validator};
 use tidewater_cli::{Output, block_on};
+use tidewater_protocol::LedgerId;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -22,6 +23,9 @@ pub struct Args {
     /// The file for its counters of what it sent, withheld and had refused
     #[arg(long, value_name = "FILE")]
     tally: PathBuf,
+    /// For a relayer's `forge`: forge only the lanes from this ledger [default: all]
+    #[arg(long, value_name = "NUMBER")]
+    only_from: Option<u16>,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -36,9 +40,15 @@ fn behaviour(name: &str) -> Result<Behaviour, serde::de::value::Error> {
 }
 
 pub fn run(args: Args, _: Output) -> anyhow::Result<ExitCode> {
-    let Args { role, config, behaviour, conspiracy, tally } = args;
+    let Args { role, config, behaviour, conspiracy, tally, only_from } = args;
     match role {
-        Role::Relayer => block_on(relayer::run(&config, behaviour, &conspiracy, &tally))?,
+        Role::Relayer => block_on(relayer::run(
+            &config,
+            behaviour,
+            &conspiracy,
+            &tally,
+            only_from.map(LedgerId),
+        ))?,
         Role::Replica => replica::run(&config, behaviour, &tally)?,
         Role::Validator => block_on(validator::run(&config, behaviour, &conspiracy, &tally))?,
     }

@@ -103,9 +103,10 @@ impl Feed for Blocks {
             self.at_newest.insert(replica);
         }
         let from_height = self.next.unwrap_or_default().0;
-        Box::pin(
-            async move { stub.follow(pb::FollowRequest { from_height, with_blocks: false }).await },
-        )
+        Box::pin(async move {
+            stub.follow(pb::FollowRequest { from_height, with_blocks: false, before_gap: true })
+                .await
+        })
     }
 
     fn position(raw: &pb::FinalBlock) -> Result<Position, ReplicaError> {
@@ -204,7 +205,8 @@ pub async fn deliveries(replicas: &Replicas, height: Height) -> Result<Vec<Deliv
         return Ok(deliveries);
     }
     let request_fn = |stub: Stub| async move {
-        let request = pb::FollowRequest { from_height: height.0, with_blocks: true };
+        let request =
+            pb::FollowRequest { from_height: height.0, with_blocks: true, before_gap: true };
         let reply = stub.ledger().follow(request).await?.into_inner().message().await?;
         let reply = reply.ok_or(ReplicaError::NotYet)?;
         let finality = replicas.verify(&SignedHeader::from_bytes(reply.finality)?)?;

@@ -112,6 +112,13 @@ impl Finding {
     }
 }
 
+/// The result of reading a ledger's kept blocks up to its tip.
+pub(crate) enum Reading<T> {
+    Whole(T),
+    /// A quorum lacks this block, although some replica has earlier ones. Only later ones count.
+    BrokenAt(Height),
+}
+
 struct LaneEnds {
     source: GrpcLedger,
     destination: Arc<Replicas>,
@@ -129,7 +136,22 @@ impl Client {
         destination: LedgerId,
         sources: &[LedgerId],
     ) -> Result<Vec<LaneDiff>, Error> {
-        let tip = self.newest(destination).await?.header().clone();
+        let (tip, mut gap) = (self.newest(destination).await?, Height(0));
+        loop {
+            match self.diff_above(gap, tip.header(), sources).await? {
+                Reading::Whole(diffs) => return Ok(diffs),
+                Reading::BrokenAt(height) => gap = height,
+            }
+        }
+    }
+
+    async fn diff_above(
+        &self,
+        gap: Height,
+        tip: &Header,
+        sources: &[LedgerId],
+    ) -> Result<Reading<Vec<LaneDiff>>, Error> {
+        let destination = tip.ledger;
         let (mut ends, mut diffs) = (Vec::new(), Vec::new());
         for &source in sources {
             let source_head = self.newest(source).await?.header().lane_head(destination);
@@ -142,7 +164,7 @@ impl Client {
             diffs.push(LaneDiff::new(Lane { source, destination }, tip.cursor(source)));
         }
 
-        let oldest = self.oldest_block(destination, tip.height).await?;
+        let oldest = self.oldest_block(destination, gap, tip.height).await?;
         let mut last = Height(0);
         let blocks = until(self.blocks(destination, Some(oldest))?, tip.height);
         let findings = blocks.flat_map(|FinalBlock { finality, entries }| {
@@ -167,7 +189,7 @@ impl Client {
             ready(Ok(()))
         };
         findings.buffered(CONCURRENT_BLOCKS).try_for_each(add).await?;
-        if last >= tip.height { Ok(diffs) } else { Err(LedgerError::Pruned.into()) }
+        if last >= tip.height { Ok(Reading::Whole(diffs)) } else { self.broken(last, tip) }
     }
 
     /// Returns the pages that resume a lane after a governance recovery (protocol.md, section 6).
@@ -228,12 +250,23 @@ impl Client {
         Ok((Sequence(start), tree))
     }
 
+    /// The result of a reading that ended after block `last`, short of `tip`, or gave no block. It
+    /// is repeated only if it got somewhere, and the ledger was not restored meanwhile.
+    pub(crate) fn broken<T>(&self, last: Height, tip: &Header) -> Result<Reading<T>, Error> {
+        let is_gap = last > Height(0)
+            && last.next() < tip.height
+            && self.ledger(tip.ledger)?.seen_era() == tip.era;
+        if is_gap { Ok(Reading::BrokenAt(last.next())) } else { Err(LedgerError::Pruned.into()) }
+    }
+
+    /// Returns a block above `gap` that is kept, and whose parent is not.
     pub(crate) async fn oldest_block(
         &self,
         ledger: LedgerId,
+        gap: Height,
         tip: Height,
     ) -> Result<Height, Error> {
-        let (mut pruned, mut held, mut probe) = (0, tip.0, 1);
+        let (mut pruned, mut held, mut probe) = (gap.0, tip.0, gap.0 + 1);
         while pruned + 1 < held {
             match self.blocks(ledger, Some(Height(probe)))?.next().await {
                 Some(_) => held = probe,

@@ -15,7 +15,7 @@ use tidewater_protocol::{
 };
 
 use crate::blocks::deliveries;
-use crate::lane_diff::until;
+use crate::lane_diff::{Reading, until};
 use crate::{Client, Error, FinalBlock};
 
 const CONCURRENT_BLOCKS: usize = 32;
@@ -50,9 +50,25 @@ impl Client {
         loss: Loss,
         committees: &[Committee],
     ) -> Result<LostHistory, Error> {
+        let (tip, mut gap) = (self.newest(lane.source).await?, Height(0));
+        loop {
+            match self.lost_above(gap, tip.header(), lane, loss, committees).await? {
+                Reading::Whole(history) => return Ok(history),
+                Reading::BrokenAt(height) => gap = height,
+            }
+        }
+    }
+
+    async fn lost_above(
+        &self,
+        gap: Height,
+        tip: &Header,
+        lane: Lane,
+        loss: Loss,
+        committees: &[Committee],
+    ) -> Result<Reading<LostHistory>, Error> {
         let (restored, replicas) = (lane.destination, &**self.ledger(lane.source)?);
-        let tip = self.newest(lane.source).await?.header().clone();
-        let oldest = self.oldest_block(lane.source, tip.height).await?;
+        let oldest = self.oldest_block(lane.source, gap, tip.height).await?;
         let outcomes = self.outcome_log(lane).await?;
         let mut order = Reconciliation {
             lane,
@@ -95,8 +111,9 @@ impl Client {
             lost_in_block(replicas, header.height, applied, loss, committees)
         });
         let found: Vec<Found> = found.buffered(CONCURRENT_BLOCKS).try_collect().await?;
-        if previous.is_none_or(|it| it.height < tip.height) {
-            return Err(LedgerError::Pruned.into());
+        let last = previous.map_or(Height(0), |it| it.height);
+        if last < tip.height {
+            return self.broken(last, tip);
         }
         for block in &found {
             order.answers_end = order.answers_end.max(block.answers_end);
@@ -106,7 +123,7 @@ impl Client {
         let refusals = BTreeMap::from_iter(outcomes.refusals().map(|it| (it.0, tag(it.1))));
         let pages = ReconciliationPage::split(&Vec::from_iter(refusals), &sends);
         order.pages = pages.iter().map(ReconciliationPage::digest).collect();
-        Ok(LostHistory { order, pages, bodies })
+        Ok(Reading::Whole(LostHistory { order, pages, bodies }))
     }
 }
 

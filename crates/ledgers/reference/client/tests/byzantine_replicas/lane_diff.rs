@@ -29,3 +29,23 @@ async fn a_leaders_copies_of_a_forged_delivery_with_another_era_do_not_make_the_
     let pages = client.resumption(lane, sent).await.expect("an answer");
     assert_eq!((pages[0].from.size, pages[0].reopened.len()), (0, 1));
 }
+
+#[tokio::test]
+async fn the_comparison_begins_again_after_a_block_that_no_replica_can_prove() {
+    let network = TestNetwork::start(Behaviour::Skipped);
+    network.chains[0].finalize(vec![Item::Transaction(network.transfer(1, 0, 2, 5))]);
+    let forged = network.other_history(vec![network.transfer(1, 0, 2, 9)]);
+    let checkpoint = forged.tip().header.checkpoint();
+    let applied = Delivery {
+        certificate: testing::certify(&checkpoint, &network.file.genesis().committee),
+        batch: BatchWithProof::build(&forged.tree(), forged.run(0, 1), 1).expect("held"),
+    };
+    for _ in 0..3 {
+        network.chains[1].finalize(Vec::new());
+    }
+    network.chains[1].finalize(vec![Submission::Delivery(applied).into()]);
+
+    let client = Client::new(&network.file, &Dialer::anonymous());
+    let lane = &client.diff_lanes(LedgerId(1), &[LedgerId(0)]).await.expect("an answer")[0];
+    assert_eq!(Vec::from_iter(lane.differences.keys()), [&Sequence(0)]);
+}

@@ -90,7 +90,9 @@ impl TestNetwork {
                         _ => chain.clone(),
                     },
                     match (index, behaviour) {
-                        (0, _) | (1, Behaviour::Stale) | (_, Behaviour::Pruned) => behaviour,
+                        (0, _)
+                        | (1, Behaviour::Stale)
+                        | (_, Behaviour::Pruned | Behaviour::Skipped) => behaviour,
                         (2.., Behaviour::Stale) | (_, Behaviour::Throttler) => Behaviour::Slow,
                         (_, Behaviour::Early) => Behaviour::Late,
                         _ => Behaviour::Honest,

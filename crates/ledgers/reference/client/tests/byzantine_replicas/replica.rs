@@ -39,6 +39,8 @@ pub enum Behaviour {
     Forger,
     /// Has pruned every entry. All replicas have.
     Pruned,
+    /// Has skipped the finality proof of block 2. All replicas have.
+    Skipped,
     /// This many replicas have seen no block since the first, and the others are dead.
     CutOff(u16),
     /// Serves the first block as the newest, as does one honest replica that is cut off. The other
@@ -200,7 +202,11 @@ serving! { Ledger {
 
     async fn follow(&self, request: Request<pb::FollowRequest>) -> Reply<Self::FollowStream> {
         let (forges, chain, with_blocks) = (self.1 == Behaviour::Forger, self.0.clone(), request.get_ref().with_blocks);
+        let skipped = (self.1 == Behaviour::Skipped).then_some(Height(2));
         let blocks = self.records(request.get_ref().from_height).map(move |(finality, mut entries)| {
+            if skipped == Some(finality.header.height) {
+                return Err(Status::not_found("skipped"));
+            }
             if let (true, Some(LedgerEvent::Transaction(TransactionEvent { result: verdict, .. }))) = (forges, entries.first_mut()) {
                 *verdict = TransactionResult::Opened(AccountId(0));
             }

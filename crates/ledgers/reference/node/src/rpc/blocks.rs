@@ -59,7 +59,8 @@ impl RpcState {
         let later = self.blocks.subscribe();
         let tip = self.frontend.tip()?.block.height;
         let mut next = if request.from_height == 0 { tip } else { Height(request.from_height) };
-        if next < self.replica.store().oldest_without_gap() {
+        let store = self.replica.store();
+        if next < if request.before_gap { store.oldest() } else { store.oldest_without_gap() } {
             return self.found(Lookup::Pruned);
         }
         let mut sealed = newest_then_later(Some((tip, None)), later, |(height, _)| height.0);
