@@ -18,5 +18,6 @@ If a quorum lacks the same block, `examine`, `adopt` and `reconcile` begin again
 
 ## A race in the script's set-up
 
-The same script also failed with "no forgery was applied", in CI and in one of three repeats. Its forger attacked both lanes at once. When the forgery into london came first, the committee was convicted and both lanes froze before
-frankfurt had applied anything, which is correct. The forger now attacks only the lane from london (`tidewater-harness attack --only-from`). The script's checks and time limits are the same, and it prints both governors' output.
+The same script also failed with "no forgery was applied", in CI and in one of three repeats. London was idle, so the forger lied about a height whose true certificate frankfurt had already verified. Frankfurt's replicas
+then made evidence at once, and if that reached a block first, the lane froze with nothing applied, which is correct. London now first makes a checkpoint that nobody delivers to frankfurt, and the forger attacks only that lane
+(`tidewater-harness attack --only-from`). The second change alone was tried first, and two of four runs still failed. The script's checks and time limits are the same, and it prints both governors' output.

@@ -43,9 +43,15 @@ with Net() as net:
     (net.root / "conspiracy.toml").write_text(f"validators = {json.dumps([str(net.host / f'validator-{it}.toml') for it in range(3)])}\n")
     (net.host / "stranger.conf").write_text('network = "network.toml"\n')
     flags = ["--config", net.host / "stranger.conf", "--behaviour", "forge", "--conspiracy", "conspiracy.toml", "--tally", "tally"]
-    flags += ["--only-from", "0"]  # a forgery into london could convict the committee before the one into frankfurt is applied
+    flags += ["--only-from", "0"]  # a forgery into london would be a second way to an early conviction
     opening = money("frankfurt/0")
     net.run("nodes", "stop", "relayer/0")  # so that nothing freezes before the forgery is applied
+    # Frankfurt would hold the forgery against a true certificate of the same height. So london makes a checkpoint that nobody delivers.
+    (net.host / "one-way.conf").write_text('network = "network.toml"\nsources = [1]\n')
+    one_way, before = net.spawn("relayer", "--config", net.host / "one-way.conf", name="one-way"), money("london/9")
+    net.run("send", "transfer", "--from", "frankfurt/9", "--to", "london/9", "--amount", "1")
+    until(lambda: money("london/9") > before, 120) or failed("london has not moved")
+    common.stop(one_way)
     forger = subprocess.Popen([Path(common.BIN).with_name("tidewater-harness"), "attack", "relayer", *flags], cwd=net.root, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     net.children.append(forger)
     tick = lambda: net.run("send", "transfer", "--from", "frankfurt/6", "--to", "london/6", "--amount", "1", check=False)
