@@ -194,6 +194,9 @@ scripts! {
     // clients-54
     statistics_are_dropped_from_partitions_too:
         "database/statistics_of_partitions.py";
+    // promises-17
+    a_restored_ledger_remembers_the_proof_of_its_loss:
+        "plain/forgotten_loss.py";
     // clients-11
     a_caller_pins_little_of_a_gateways_memory:
         "clients/gateway_memory.py";
@@ -646,6 +649,14 @@ mod open {
         #[should_panic(expected = "failed as if it had two")]
         a_batch_may_send_from_its_loop_too:
             "database/batch_that_also_notifies.py";
+        // Known issue promises-18
+        #[should_panic(expected = "BUG: it looked for a restored ledger that signed on the word of witnesses")]
+        witnesses_with_empty_disks_confirm_no_restored_ledger:
+            "plain/witnesses_without_disks.py";
+        // Known issue promises-20
+        #[should_panic(expected = "BUG: it looked for a newcomer that waits for a dead ledger")]
+        a_newcomer_waits_for_no_dead_ledger:
+            "plain/newcomer_awaits_dead_ledger.py";
         // Known issue stall-4
         a_faulty_replicas_frames_hold_up_no_validator:
             "stall/replica_floods_validators.py" or "the longest wait was";

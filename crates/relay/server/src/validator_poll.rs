@@ -17,7 +17,7 @@ use tidewater_net::{Contact, Dialer, Network};
 use tidewater_protocol::{Checkpoint, Decode, LedgerId, SignedHeader, Submission, faults, quorum};
 
 use crate::ledger::LiveState;
-use crate::restore_check::{Poll, Polls, Report};
+use crate::restore_check::{Finality, Poll, Polls, Report};
 use crate::runtime::Runtime;
 use crate::timing::{
     CLOCK_RETRY, RESTORE_CHECK_INTERVAL, VALIDATOR_POLL, VALIDATOR_RETRY, VALIDATOR_TIMEOUT,
@@ -105,9 +105,31 @@ pub async fn poll_validators(
     listener: Arc<dyn PollListener>,
     validators: Arc<dyn Validators>,
 ) {
-    let has_clock = AtomicBool::new(false);
+    let (has_clock, mut shown) = (AtomicBool::new(false), Shown::default());
     loop {
-        poll_once(&ledger, &listener, &*validators, &has_clock).await;
+        poll_once(&ledger, &listener, &*validators, &has_clock, &mut shown).await;
+    }
+}
+
+/// The newest signed header and the newest certificate that anybody has shown to the starting ledger.
+/// They prove a loss even after whoever showed them has fallen silent.
+#[derive(Default)]
+struct Shown([Option<Finality>; 2]);
+
+impl Shown {
+    /// Remembers the newest proofs in `polls`, and adds those that were shown before.
+    fn merge(&mut self, polls: &mut Polls) {
+        let reports =
+            polls.own.reports.iter().chain(polls.ordered.iter().flat_map(|it| &it.reports));
+        let headers = reports.filter_map(|it| it.finality.clone().map(Finality::Header));
+        let position = |it: &Finality| (it.id().era, it.id().height);
+        for proof in headers.chain(polls.witnesses.proofs.iter().cloned()) {
+            let newest = &mut self.0[usize::from(matches!(proof, Finality::Certificate(_)))];
+            if newest.as_ref().map(position) < Some(position(&proof)) {
+                *newest = Some(proof);
+            }
+        }
+        polls.witnesses.proofs.extend(self.0.iter().flatten().cloned());
     }
 }
 
@@ -118,6 +140,7 @@ async fn poll_once(
     listener: &Arc<dyn PollListener>,
     validators: &dyn Validators,
     has_clock: &AtomicBool,
+    shown: &mut Shown,
 ) {
     let (runtime, members) = (ledger.runtime(), committee(ledger));
     let ordered = ordered_committee(ledger, &members).filter(|_| listener.is_starting());
@@ -141,33 +164,34 @@ async fn poll_once(
         let needs_witnesses =
             is_starting && reports.values().any(|it: &Report| it.memory != Memory::Current);
         tokio::select! {
-                    biased;
-                    Some((index, (report, offset_ms))) = pending.next() => {
-                        reports.insert(index, report);
-                        let is_own = index < members.len();
-                        let size = if is_own { members.len() } else { asked.len() - members.len() };
-                        let offsets_ms = &mut offsets_ms[usize::from(is_own)];
-                        offsets_ms.push(offset_ms);
-                        if let Some(median_ms) = median_offset_ms(offsets_ms.clone(), size) {
-                            listener.on_clock_offset(median_ms);
-        has_clock.store(true, Relaxed);
-                        }
-                        continue;
-                    }
-                    never = &mut asking_witnesses, if needs_witnesses => match never {},
-                    () = runtime.sleep(if is_starting { RESTORE_CHECK_INTERVAL } else { VALIDATOR_TIMEOUT }) => {}
+            biased;
+            Some((index, (report, offset_ms))) = pending.next() => {
+                reports.insert(index, report);
+                let is_own = index < members.len();
+                let size = if is_own { members.len() } else { asked.len() - members.len() };
+                let offsets_ms = &mut offsets_ms[usize::from(is_own)];
+                offsets_ms.push(offset_ms);
+                if let Some(median_ms) = median_offset_ms(offsets_ms.clone(), size) {
+                    listener.on_clock_offset(median_ms);
+                    has_clock.store(true, Relaxed);
                 }
+                continue;
+            }
+            never = &mut asking_witnesses, if needs_witnesses => match never {},
+            () = runtime.sleep(if is_starting { RESTORE_CHECK_INTERVAL } else { VALIDATOR_TIMEOUT }) => {}
+        }
         if is_starting {
             let poll = |seats: Range<usize>| Poll {
                 quorum: quorum(seats.len()),
                 reports: reports.range(seats).map(|(_, it): (_, &Report)| it.clone()).collect(),
             };
             let second = ordered.as_ref().map(|_| poll(members.len()..asked.len()));
-            let polls = Polls {
+            let mut polls = Polls {
                 own: poll(0..members.len()),
                 ordered: second,
                 witnesses: witnesses.testimony(),
             };
+            shown.merge(&mut polls);
             let (handle, receiver) = (ledger.clone(), listener.clone());
             let members_now = runtime.run_blocking(move || {
                 receiver.on_reports(&polls);

@@ -1,0 +1,15 @@
+# promises-17: a restored ledger forgot the proof of its loss, and then signed
+
+**How it showed.** A restored ledger refused to sign, on another ledger's certificate. While it waited for its governors, that ledger was paused. At the next full minute it started by itself, and 500 EUR were doubled.
+
+**Who found it.** A tester of the fix of [promises-15](bug-promises-15.md).
+
+**Cause.** Each round of questions began with no answers.
+
+**Fix.** A starting ledger keeps the newest signed header and the newest certificate that it has been shown, for as long as its process runs.
+
+**Test.** `testing/regressions/plain/forgotten_loss.py`, which failed before. Nobody else has tried to break this fix.
+
+**Cost.** A forged certificate now bars a start until its replicas are restarted, even once its lane has frozen, unless a quorum of validators is current.
+
+**What remains.** The proofs are not stored, so a restart while every witness is silent forgets them.
