@@ -143,3 +143,4 @@ Testers who wrote none of them read most of the changed tests, and found these w
 | --- | --- |
 | `edges.py` | A payment to a ledger that may yet join now gets 503 and not 422, which is as exact. The command, the faucet and Python have lost that case. |
 | `edges.py` and `under_faults.py` | An empty page of notices may advance its cursor, as the API says. That cursor is now not checked at all. |
+| `reads_from_old_primary.py` | It finds the reading connection by its last statement, which can now also be the check of the lease. |

@@ -14,7 +14,7 @@ with Bank("postgres,reference") as net:
         table = leaf = f"ledger_private.{name}"
         sql(london.owner, f"create table {table} (iban text, login text) {partitions}")
         if partitions:
-            leaf = "ledger_private.leaf"
+            leaf = f"{table}_leaf"
             sql(london.owner, f"create table {leaf} partition of {table} for values with (modulus 1, remainder 0)")
         sql(london.owner, f"""
             insert into {table} select case when n < 5000 then '{SECRET}' else n::text end, 'ledger_app' from generate_series(1, 10000) n;
