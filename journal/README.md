@@ -23,7 +23,7 @@ Each begins with a summary.
 
 ## Bugs
 
-Each file `bug-ID.md` says how one bug showed, who found it, its cause, its fix, its test and its cost. [The checks of the promises](promise-checks.md) records each check from outside. [The open bugs](open-bugs.md) has the causes of new ones that are not fixed.
+Each file `bug-ID.md` says how one bug showed, who found it, its cause, its fix, its test and its cost. [The checks of the promises](promise-checks.md) records each check from outside, and [another page](cost-of-the-fixes.md) what the fixes have cost. [The open bugs](open-bugs.md) has the causes of new ones that are not fixed.
 
 ## Votes and certificates
 

@@ -12,4 +12,4 @@
 
 **Cost.** The planner guesses for conditions on those columns. Not measured. An upgrade fails, and names the object, if a materialized view or another role's view reads one of those private columns directly.
 
-**What failed on the way (clients-54).** A tester of this fix found that the function silently kept the samples of a partitioned table, or of one whose name needs quotes. It now finds both, and fails for a column that does not exist or is a partition key. `statistics_of_partitions.py` shows it.
+**What failed on the way (clients-54).** A tester of this fix found that the function silently kept the samples of a partitioned table, or of one whose name needs quotes. It now finds both, and fails for a column that does not exist or is a partition key. `statistics_of_partitions.py` shows it. By reading, it still misses a child that was made with `INHERITS`, and a table with forced row security.

@@ -137,10 +137,10 @@ Each `bug-ID.md` names the tests that its fix replaced, and a tester who wrote n
 
 ## With the fixes of restores, forgeries and anchors
 
-Testers who wrote none of them read most of the changed tests, and found these weaker. Nobody else has read the fixtures that now submit confirmations, or the last changes to the tests of holds, anchors and reconciliations.
+Testers who wrote none of them read the changed tests, and found these weaker. One more had lost its check that a freeze stops pruning, which has a test again.
 
 | change | verdict |
 | --- | --- |
 | `edges.py` | A payment to a ledger that may yet join now gets 503 and not 422, which is as exact. The command, the faucet and Python have lost that case. |
 | `edges.py` and `under_faults.py` | An empty page of notices may advance its cursor, as the API says. That cursor is now not checked at all. |
-| `reads_from_old_primary.py` | It finds the reading connection by its last statement, which can now also be the check of the lease. |
+| `trust_taken_back.py` | It overrides the check of both plans, where only the second should need that. |

@@ -161,6 +161,7 @@ impl<'a> Process<'a> {
             records: Records::new(connector, &key, host_config.genesis_digest()),
             certificates: CertificateCache::new(Digest(rand::random())),
             metrics: AgentMetrics::new(),
+            shown: Default::default(),
             host_config,
             key,
         });

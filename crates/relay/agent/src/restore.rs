@@ -103,6 +103,7 @@ impl PollListener for RestoreGate {
             memory: Memory::FromDisk,
         };
         let mut polls = polls.clone();
+        self.ledger.agent.shown.lock().merge(&mut polls);
         polls.own.reports.push(own);
         let has_failed = std::cell::Cell::new(false);
         let has = |id| self.has(id).inspect_err(|_| has_failed.set(true)).unwrap_or(false);

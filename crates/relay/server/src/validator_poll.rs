@@ -114,11 +114,11 @@ pub async fn poll_validators(
 /// The newest signed header and the newest certificate that anybody has shown to the starting ledger.
 /// They prove a loss even after whoever showed them has fallen silent.
 #[derive(Default)]
-struct Shown([Option<Finality>; 2]);
+pub struct Shown([Option<Finality>; 2]);
 
 impl Shown {
     /// Remembers the newest proofs in `polls`, and adds those that were shown before.
-    fn merge(&mut self, polls: &mut Polls) {
+    pub fn merge(&mut self, polls: &mut Polls) {
         let reports =
             polls.own.reports.iter().chain(polls.ordered.iter().flat_map(|it| &it.reports));
         let headers = reports.filter_map(|it| it.finality.clone().map(Finality::Header));
@@ -198,6 +198,8 @@ async fn poll_once(
                 committee(&handle)
             });
             if members_now.await != members {
+                // A committee that has left may have forged its certificate.
+                shown.0[1] = None;
                 return listener.on_committee_changed();
             }
             if ordered_committee(ledger, &members) != ordered {

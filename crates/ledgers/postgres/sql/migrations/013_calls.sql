@@ -176,7 +176,7 @@ begin
             failure := probed;
         end if;
     end loop;
-    if (effects[failing]).kind = 'return' and not failure.is_explicit then
+    if (effects[failing]).kind = 'return' then
         return ((effects[failing]).index, null::text, 'it fails only together with another: ' || failure.message);
     elsif failure.is_explicit then
         return tidewater_private.judge(effects[failing], failure, overdue);

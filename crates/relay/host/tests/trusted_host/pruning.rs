@@ -102,6 +102,21 @@ fn nothing_is_pruned_from_the_end_of_an_era_until_a_header_of_the_next_confirms_
     assert_eq!(prunable(&net), 5);
 }
 
+#[test]
+fn nothing_is_pruned_while_the_reverse_lane_is_frozen() {
+    let mut net = Network::new();
+    net.send(A, notices(B, BOB, 5));
+    net.deliver_all(A, B);
+    net.confirm(A, B);
+    assert_eq!(prunable(&net), 5);
+
+    let twin = |time_ms| finalize(&Header { time_ms, ..net.of(B).header().clone() }).into();
+    let (first, second, conflict) = (twin(1), twin(2), ConflictKind::SameHeight);
+    net.execute(A, Submission::Evidence(Evidence { first, second, conflict, committee: None }));
+    assert!(net.of(A).relay_state().light_client(B).unwrap().is_frozen());
+    assert_eq!(prunable(&net), 0);
+}
+
 /// The quorum forges message 1, and as message 2 the very payment that A sends after its recovery.
 #[test]
 fn an_adoption_finds_the_forged_leaves_in_the_state_and_must_list_them() {
