@@ -1,10 +1,13 @@
 //! Scrubbing: reads every file of the store in turn and checks its checksums, so that damage is
 //! found while the peers still have what is needed to repair it.
 //!
-//! It takes no lock. Files only grow, and a file's size covers only bytes that were written, so a
+//! A snapshot's certificate is also held in memory, so it is written again if its file is damaged.
+//!
+//! Reading takes no lock. Files only grow, and a file's size covers only bytes that were written, so a
 //! frame that ends within that size must be valid.
 
 use bytes::Buf;
+use tidewater_protocol::Height;
 
 use crate::frame::{FrameFile, OVERHEAD};
 use crate::log::TEMP_SUFFIX;
@@ -39,6 +42,16 @@ impl Scrubber {
         for name in names.iter().filter(|name| **name >= self.file) {
             let volume = match volume::parse(name) {
                 Some(("identity", ..)) => store.root.clone(),
+                Some(("certificate", generation, numbers)) => {
+                    if let (true, &[height]) =
+                        (generation == current.volume.generation, &numbers[..])
+                        && let Some(certificate) =
+                            current.snapshots.unsaved_certificate(Height(height))
+                    {
+                        store.certify_snapshot(Height(height), certificate)?;
+                    }
+                    continue;
+                }
                 Some((_, PERMANENT, _)) => store.blocks.volume().clone(),
                 Some((_, it, _)) if it == current.volume.generation => current.volume.clone(),
                 _ => continue,
@@ -77,7 +90,7 @@ fn is_complete(name: &str, names: &[String]) -> bool {
         let is_same_lane = matches!(kind, "blocks" | "history") || other.first() == numbers.first();
         (other_kind, other_generation) == (kind, generation) && is_same_lane && other > numbers
     };
-    matches!(kind, "identity" | "index" | "snapshot" | "archive" | "certificate")
+    matches!(kind, "identity" | "index" | "snapshot" | "archive")
         || names.iter().filter_map(|name| volume::parse(name)).any(is_later)
 }
 

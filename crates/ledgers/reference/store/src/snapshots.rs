@@ -107,8 +107,7 @@ impl Snapshot {
         let file = volume.open(&volume.name(Kind::Snapshot, &[height]))?;
         let (manifest, first_chunk) = file.payload(0)?;
         // A certificate that cannot be read is collected again.
-        let certificate = volume.open(&volume.name(Kind::Certificate, &[height]));
-        let certificate = certificate.and_then(|it| it.get(0)).ok();
+        let certificate = read_certificate(volume, height).ok();
         Ok(Self { manifest: file.decode(manifest)?, certificate, file, first_chunk })
     }
 
@@ -131,6 +130,10 @@ impl Snapshot {
         let frames = (self.manifest.chunks.len() * OVERHEAD) as u64;
         self.file.get((self.first_chunk + frames).saturating_add(self.manifest.length))
     }
+}
+
+fn read_certificate(volume: &Volume, height: u64) -> Result<SnapshotCertificate> {
+    volume.open(&volume.name(Kind::Certificate, &[height]))?.get(0)
 }
 
 /// Fails unless this release can read a state snapshot that begins with these bytes.
@@ -215,6 +218,12 @@ impl Snapshots {
         log.sync()?;
         self.kept.write()[index].certificate = Some(certificate);
         Ok(())
+    }
+
+    /// The certificate of the snapshot at `height`, if it is held and its file cannot be read.
+    pub fn unsaved_certificate(&self, height: Height) -> Option<SnapshotCertificate> {
+        let snapshot = self.kept().into_iter().find(|it| it.manifest.height == height)?;
+        snapshot.certificate.filter(|_| read_certificate(&self.volume, height.0).is_err())
     }
 
     fn remove_surplus(&self) -> Result<()> {

@@ -2,10 +2,10 @@
 //! wrong one.
 
 use tidewater_ledger_store::{Disk, Error, Fault, MemoryDisk, Scrubber, Store};
-use tidewater_protocol::Height;
+use tidewater_protocol::{Height, testing::replica_key};
 
 use crate::audit::audit;
-use crate::chain::{play, played, start, step};
+use crate::chain::{options, play, played, start, step};
 
 /// The store's committed height if it is intact, or `None` if it is reported as corrupt.
 fn verdict(disk: &MemoryDisk) -> Option<u64> {
@@ -130,6 +130,23 @@ fn the_scrubber_finds_every_flipped_bit_and_nothing_in_a_sound_store() {
             assert!(pass(&store, 5000).is_err_and(|it| it.is_corruption()), "{name} at {at}");
         }
     }
+}
+
+#[test]
+fn a_damaged_certificate_of_a_snapshot_is_written_again_and_condemns_nothing() {
+    let (disk, store) = played(34);
+    let (manifest, _) = store.manifests().pop().unwrap();
+    let sign = |by| (by, manifest.sign(&replica_key(options().ledger, by)));
+    store.certify_snapshot(manifest.height, vec![sign(1), sign(2)]).unwrap();
+    let name = disk.list().unwrap().into_iter().find(|it| it.starts_with("certificate")).unwrap();
+    disk.damage(&name, |bytes| *bytes.last_mut().unwrap() ^= 1);
+    let is_certified_after_a_start = || start(&disk.copy()).unwrap().manifests().pop().unwrap().1;
+    assert!(!is_certified_after_a_start());
+
+    // A store that starts after the damage has no copy, and collects the signatures again.
+    Scrubber::default().step(&start(&disk.copy()).unwrap(), 1 << 30).unwrap();
+    Scrubber::default().step(&store, 1 << 30).unwrap();
+    assert!(is_certified_after_a_start());
 }
 
 #[test]
