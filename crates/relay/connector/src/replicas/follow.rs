@@ -5,8 +5,13 @@
 //! sends something invalid, lags or exceeds its rate limit is replaced by the one that has been on
 //! standby longest. The rate limit bounds the work that a captured ledger can cause. If all active
 //! replicas are far away, one is replaced by a near one.
+//!
+//! The honest one may be cut off from its peers, though, and then nothing shows that either lags. So
+//! a silent stream is read from more replicas, up to a quorum, until its next item. None is dropped
+//! for silence, since it may be sending a large item over a narrow link.
 
 use std::{
+    pin::Pin,
     sync::Arc,
     task::{Context, Poll},
     time::Duration,
@@ -22,12 +27,14 @@ use tidewater_net::{
     tonic::{Response, Status, Streaming},
 };
 use tidewater_protocol::{Era, Height};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use super::{RateLimit, ReplicaError, Replicas, Stub};
 
 /// How far a replica may trail the fastest.
 const MAX_LAG: Duration = Duration::from_secs(1);
+/// After this long without an item, one more replica is read.
+const MAX_SILENCE: Duration = Duration::from_secs(2);
 /// How often the active replicas' round-trip times are compared with the others'.
 const RTT_REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -96,6 +103,10 @@ struct Follower<F: Feed> {
     limits: Vec<RateLimit>,
     newest: Option<Position>,
     review_at: Instant,
+    /// How many replicas are read.
+    width: usize,
+    /// Runs while the caller waits for an item.
+    silence: Option<Pin<Box<Sleep>>>,
 }
 
 /// Returns the verified items of `feed`, at rising positions.
@@ -108,6 +119,8 @@ pub fn follow<F: Feed>(replicas: Arc<Replicas>, feed: F) -> BoxStream<'static, F
         active: Vec::new(),
         newest: None,
         review_at: Instant::now(),
+        width: replicas.quorums.fewest_to_ask(),
+        silence: None,
         replicas,
         feed,
     };
@@ -117,7 +130,7 @@ pub fn follow<F: Feed>(replicas: Arc<Replicas>, feed: F) -> BoxStream<'static, F
 impl<F: Feed> Follower<F> {
     fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Option<F::Item>> {
         let mut index = 0;
-        while index < self.replicas.quorums.fewest_to_ask() {
+        while index < self.width || self.widen(cx) {
             if index == self.active.len() {
                 self.open_next();
             }
@@ -127,6 +140,7 @@ impl<F: Feed> Follower<F> {
                     // The other streams are polled first next time, so that their duplicates do not
                     // pile up.
                     self.active[index..].rotate_left(1);
+                    self.narrow();
                     self.move_nearer();
                     if self.feed.has_changed() {
                         self.standby
@@ -146,6 +160,26 @@ impl<F: Feed> Follower<F> {
             }
         }
         Poll::Pending
+    }
+
+    /// Makes room for one more replica if the stream has been silent for too long.
+    fn widen(&mut self, cx: &mut Context<'_>) -> bool {
+        let is_due = !self.replicas.quorums.is_quorum(self.width)
+            && (self.silence.get_or_insert_with(|| Box::pin(sleep(MAX_SILENCE))))
+                .as_mut()
+                .poll(cx)
+                .is_ready();
+        if is_due {
+            (self.width, self.silence) = (self.width + 1, None);
+        }
+        is_due
+    }
+
+    /// Goes back to f + 1 replicas after an item, whose sender is the last and so stays.
+    fn narrow(&mut self) {
+        (self.width, self.silence) = (self.replicas.quorums.fewest_to_ask(), None);
+        let surplus = self.active.len().saturating_sub(self.width);
+        self.standby.extend(self.active.drain(..surplus).map(|active| active.replica));
     }
 
     fn move_nearer(&mut self) {

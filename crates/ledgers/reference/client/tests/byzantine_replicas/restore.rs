@@ -1,16 +1,20 @@
 //! Tests that after a restore, a Byzantine and a stale replica cannot pass off the lost history.
 
+use std::time::Duration;
+
 use futures::{StreamExt, future::join_all};
 use tidewater_connector::LedgerError;
 use tidewater_ledger_client::{Client, Error};
 use tidewater_ledger_state::{AccountId, Item, Transaction};
 use tidewater_net::Dialer;
 use tidewater_protocol::{Height, LedgerId};
+use tokio::time::timeout;
 
 use crate::{network::TestNetwork, replica::Behaviour};
 
 /// The height of the last lost block, which holds the payment. The restored ledger stays below it.
 const LOST: Height = Height(50);
+const LIMIT: Duration = Duration::from_secs(60);
 
 /// A ledger 0 that has lost a payment from account 0, and a client that has seen nothing yet.
 fn after_a_lost_payment() -> (TestNetwork, Client, Transaction) {
@@ -54,8 +58,20 @@ async fn a_stream_of_blocks_ends_when_a_restore_has_lost_what_it_gave() {
     (2..LOST.0).for_each(|_| network.chains[0].finalize(Vec::new()));
     let (client, tip) = (Client::new(&network.file, &Dialer::anonymous()), network.chains[0].tip());
     let mut blocks = client.blocks(LedgerId(0), Some(tip.header.height)).unwrap();
-    assert_eq!(blocks.next().await.unwrap().finality.header(), &tip.header);
+    let first = timeout(LIMIT, blocks.next()).await.unwrap();
+    assert_eq!(first.unwrap().finality.header(), &tip.header);
     network.chains[0].restore(1);
-    let next = tokio::time::timeout(std::time::Duration::from_secs(60), blocks.next()).await;
+    let next = timeout(LIMIT, blocks.next()).await;
     assert!(matches!(next, Ok(None)), "{next:?}");
+}
+
+#[tokio::test]
+async fn two_stale_replicas_cannot_silence_a_stream_of_blocks() {
+    let network = TestNetwork::start(Behaviour::Stale);
+    network.chains[0].finalize(Vec::new());
+    // One client in four follows just these two at first.
+    let clients = [(); 64].map(|()| Client::new(&network.file, &Dialer::anonymous()));
+    let first = async |it: &Client| it.blocks(LedgerId(0), Some(Height(2))).unwrap().next().await;
+    let blocks = timeout(LIMIT, join_all(clients.iter().map(first))).await;
+    assert!(blocks.expect("a stream is silent").iter().all(Option::is_some));
 }
