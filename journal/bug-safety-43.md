@@ -14,7 +14,11 @@ If a quorum lacks the same block, `examine`, `adopt` and `reconcile` begin again
 
 **Cost.** One optional field, which an older replica ignores. After a gap that a quorum shares, the blocks before it were read in vain. That was not measured.
 
-**What remains.** As in [ledger-32](bug-ledger-32.md), a quorum's "pruned" is taken for the ledger's. Not skipping proofs during a dispute was rejected, since a replica would then wait a day for a proof that its peers have pruned.
+**A second cause.** A quorum's "pruned" ended the stream of blocks, and a hedged read, even while a slower replica still had the block. So `examine` could miss a forgery, and `reconcile` a lost payment. Both now wait
+for every replica to answer, for up to 5 s. While a replica hangs, their search for the oldest block can take a minute longer. The test is `a_forgery_is_found_in_a_block_that_only_a_distant_replica_has`, which failed without that.
+State sync's `fetch_if_kept` was suspected too, but it asks every peer in turn and waits for each.
+
+Not skipping proofs during a dispute was rejected, since a replica would then wait a day for a proof that its peers have pruned.
 
 ## A race in the script's set-up
 

@@ -12,7 +12,6 @@ The README's [known issues](../README.md#known-issues) say what each costs a use
 | safety-23 | A tester of outcomes | An old snapshot gives an empty `in_flight`, while a replay from an earlier one fills it. A voting replica whose header differs from the quorum's neither stops nor says so. | The same, and stop such a replica. |
 | governors-50 | A tester of the restore | A lost payment that a reconciliation has debited again is in no lane, and its source keeps no record of it. If its destination is later restored from a backup that is older than the payment, nobody holds the value, and `positions` disputes it. Only the output of the first `reconcile` names the payee. | Put the payee into `LostSend`, keep the reconciled sends in the source's state, and let the destination's reconciliation make claims of those that its backup had not applied. |
 | ledger-35 | A tester of the voting eras | The stores are restored, the logs of votes are newer, and no validator saw the lost blocks. The restore check passes, so no voting era begins, and the engines wait for a block that nobody has. Moving `engine` away on all four ends it. | Count a finalize vote for a block that no peer has as a loss: report it to `health`, and let an order without a lost header begin a voting era. |
-| safety-43 (remainder) | A tester of outcomes | The cause that was shown is [fixed](bug-safety-43.md). By reading only: the stream of blocks, `Replicas::ask` and `fetch_if_kept` give up on one slow replica once the others have said that they lack a block, so `examine` can miss a forgery that only one replica has. | Wait for every replica there, as the search for gone messages does since [safety-37](bug-safety-37.md). |
 
 Smaller things that were noticed and not mended:
 

@@ -16,7 +16,7 @@ use futures::{
 use tidewater_connector::{
     LedgerError,
     pb::{BlockReply, BlockRequest},
-    replicas::{Feed, Opening, Position, ReplicaError, Replicas, Route, Stub, follow},
+    replicas::{DEADLINE, Feed, Opening, Position, ReplicaError, Replicas, Route, Stub, follow},
 };
 use tidewater_ledger_rpc::{LedgerStub, pb};
 use tidewater_ledger_state::{Block, LedgerEvent};
@@ -24,7 +24,10 @@ use tidewater_net::MAX_FRAME;
 use tidewater_protocol::{
     Bytes, Decode, Delivery, Frontier, Header, Height, SignedHeader, VerifiedHeader, leaf_hash,
 };
-use tokio::{task::spawn_blocking, time::sleep};
+use tokio::{
+    task::spawn_blocking,
+    time::{Instant, sleep},
+};
 
 /// More BLS keys than a block can hold. Decoding them takes about a second, so it gets a thread.
 const MAX_KEYS: usize = 1 << 14;
@@ -44,9 +47,13 @@ pub struct FinalBlock {
 /// skip ahead once for each replica, because the first replica to answer may have been behind.
 pub fn blocks(replicas: Arc<Replicas>, from: Option<Height>) -> BoxStream<'static, FinalBlock> {
     let next = from.map(|height| height.max(Height(1)));
-    let (ledger, (at_newest, pruned)) = (replicas.clone(), Default::default());
+    let (ledger, (at_newest, pruned, closed, pruned_since)) =
+        (replicas.clone(), Default::default());
     let blocks = match replicas.is_reference() {
-        true => follow(ledger.clone(), Blocks { replicas, next, at_newest, pruned }),
+        true => follow(
+            ledger.clone(),
+            Blocks { replicas, next, at_newest, pruned, closed, pruned_since },
+        ),
         false => follow(ledger.clone(), KeptBlocks { replicas, next: next.unwrap_or_default() }),
     };
     let until_lost = |(mut blocks, ledger, last): (
@@ -91,6 +98,10 @@ struct Blocks {
     at_newest: BTreeSet<usize>,
     /// The replicas that say that they have pruned the next block.
     pruned: BTreeSet<usize>,
+    /// The replicas whose streams have ended before the next block, for any reason.
+    closed: BTreeSet<usize>,
+    /// When a quorum had said that the next block is pruned.
+    pruned_since: Option<Instant>,
 }
 
 impl Feed for Blocks {
@@ -122,7 +133,7 @@ impl Feed for Blocks {
         )?;
         let block = verify_block(&self.replicas, &finality, raw.entries)?;
         self.next = Some(height.next());
-        self.pruned.clear();
+        (self.pruned, self.closed, self.pruned_since) = Default::default();
         Ok(block)
     }
 
@@ -131,7 +142,12 @@ impl Feed for Blocks {
         if matches!(error, ReplicaError::Pruned) {
             self.pruned.insert(replica);
         }
+        self.closed.insert(replica);
+        // The replicas that have pruned it are asked again and again, so this call comes in time.
         self.replicas.quorums.is_quorum(self.pruned.len())
+            && (!self.replicas.is_exhaustive
+                || self.closed.len() == self.replicas.len()
+                || self.pruned_since.get_or_insert_with(Instant::now).elapsed() >= DEADLINE)
     }
 }
 

@@ -48,6 +48,8 @@ pub struct Client {
     pub(crate) network: Network,
     dialer: Dialer,
     salt: u64,
+    /// See [`Replicas::is_exhaustive`].
+    is_exhaustive: bool,
     /// The connections by ledger id, with a place for every ledger that may ever join.
     ledgers: Arc<[OnceLock<Arc<Replicas>>]>,
 }
@@ -56,7 +58,13 @@ impl Client {
     /// Creates a client. It connects to each replica on first use.
     pub fn new(network: &Network, dialer: &Dialer) -> Self {
         let ledgers = vec![OnceLock::new(); MAX_LEDGERS].into();
-        Self { network: network.clone(), dialer: dialer.clone(), salt: rand::random(), ledgers }
+        let (network, dialer) = (network.clone(), dialer.clone());
+        Self { network, dialer, salt: rand::random(), is_exhaustive: false, ledgers }
+    }
+
+    /// Returns a client that waits for every replica before it takes something for pruned.
+    pub(crate) fn exhaustive(&self) -> Self {
+        Self { is_exhaustive: true, ..Self::new(&self.network, &self.dialer) }
     }
 
     pub(crate) fn ledger(&self, ledger: LedgerId) -> Result<&Arc<Replicas>, Error> {
@@ -66,7 +74,11 @@ impl Client {
         }
         let network = self.network.latest();
         network.ledger(ledger).ok_or(Error::UnknownLedger(ledger))?;
-        Ok(place.get_or_init(|| Replicas::of(&network, ledger, &self.dialer, self.salt)))
+        Ok(place.get_or_init(|| {
+            let mut replicas = Replicas::new(&network, ledger, &self.dialer, self.salt);
+            replicas.is_exhaustive = self.is_exhaustive;
+            Arc::new(replicas)
+        }))
     }
 
     /// Like [`ledger`](Self::ledger), for the calls of `ledger.proto`.

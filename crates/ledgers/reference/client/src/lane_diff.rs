@@ -136,9 +136,10 @@ impl Client {
         destination: LedgerId,
         sources: &[LedgerId],
     ) -> Result<Vec<LaneDiff>, Error> {
-        let (tip, mut gap) = (self.newest(destination).await?, Height(0));
+        let client = self.exhaustive();
+        let (tip, mut gap) = (client.newest(destination).await?, Height(0));
         loop {
-            match self.diff_above(gap, tip.header(), sources).await? {
+            match client.diff_above(gap, tip.header(), sources).await? {
                 Reading::Whole(diffs) => return Ok(diffs),
                 Reading::BrokenAt(height) => gap = height,
             }

@@ -50,9 +50,10 @@ impl Client {
         loss: Loss,
         committees: &[Committee],
     ) -> Result<LostHistory, Error> {
-        let (tip, mut gap) = (self.newest(lane.source).await?, Height(0));
+        let client = self.exhaustive();
+        let (tip, mut gap) = (client.newest(lane.source).await?, Height(0));
         loop {
-            match self.lost_above(gap, tip.header(), lane, loss, committees).await? {
+            match client.lost_above(gap, tip.header(), lane, loss, committees).await? {
                 Reading::Whole(history) => return Ok(history),
                 Reading::BrokenAt(height) => gap = height,
             }

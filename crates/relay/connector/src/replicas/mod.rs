@@ -88,6 +88,9 @@ pub struct Replicas {
     pub rtt: RttProbe,
     /// The ledger's thresholds.
     pub quorums: Quorums,
+    /// Whether a quorum's "pruned" is final only after the [`DEADLINE`], by which a slower replica may
+    /// have shown what it still has.
+    pub is_exhaustive: bool,
     pub(crate) network: Network,
     small: Vec<Stub>,
     bulk: Vec<Stub>,
@@ -111,14 +114,20 @@ impl Replicas {
 
     /// Returns the replicas of `ledger`, which must be in `network`.
     pub fn of(network: &Network, ledger: LedgerId, dialer: &Dialer, salt: u64) -> Arc<Self> {
+        Arc::new(Self::new(network, ledger, dialer, salt))
+    }
+
+    /// Like [`Self::of`], for a caller that changes a setting.
+    pub fn new(network: &Network, ledger: LedgerId, dialer: &Dialer, salt: u64) -> Self {
         let contacts = network.replica_contacts(ledger);
         let [small, bulk] = [SMALL_CORES, f64::INFINITY].map(|it| dialer.for_one_ledger(it));
         let stubs = |dialer: &Dialer, largest| -> Vec<_> {
             let stub = |it| Stub::new(dialer.channel(it)).max_decoding_message_size(largest);
             contacts.iter().map(stub).collect()
         };
-        Arc::new(Self {
+        Self {
             ledger,
+            is_exhaustive: false,
             genesis: network.genesis().clone(),
             network: network.clone(),
             checkpoint_interval: Duration::from_millis(
@@ -135,7 +144,7 @@ impl Replicas {
             average_latency: Mutex::default(),
             newest: Mutex::default(),
             polled: Mutex::default(),
-        })
+        }
     }
 
     /// The number of ledgers that this process knows of now.
@@ -259,7 +268,7 @@ impl Replicas {
             // Once a quorum has replied, a silent replica gets only one more hedging delay.
             let said =
                 errors.iter().filter(|error| !matches!(error, ReplicaError::Failed(_))).count();
-            let last = order.len() == 0 && self.quorums.is_quorum(said);
+            let last = order.len() == 0 && self.quorums.is_quorum(said) && !self.is_exhaustive;
             let until = if order.len() > 0 || last { Instant::now() + hedge } else { deadline };
             match timeout_at(until.min(deadline), asked.next()).await {
                 Ok(Some((replica, began, Ok(answer)))) => {

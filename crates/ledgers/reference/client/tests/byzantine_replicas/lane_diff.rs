@@ -49,3 +49,15 @@ async fn the_comparison_begins_again_after_a_block_that_no_replica_can_prove() {
     let lane = &client.diff_lanes(LedgerId(1), &[LedgerId(0)]).await.expect("an answer")[0];
     assert_eq!(Vec::from_iter(lane.differences.keys()), [&Sequence(0)]);
 }
+
+#[tokio::test]
+async fn a_forgery_is_found_in_a_block_that_only_a_distant_replica_has() {
+    let network = TestNetwork::start(Behaviour::Forgetful);
+    network.chains[0].finalize(vec![Item::Transaction(network.transfer(1, 0, 2, 5))]);
+    network.deliver_from(&network.other_history(vec![network.transfer(1, 0, 2, 9)]));
+    network.chains[1].finalize(Vec::new());
+
+    let client = Client::new(&network.file, &Dialer::anonymous());
+    let lane = &client.diff_lanes(LedgerId(1), &[LedgerId(0)]).await.expect("an answer")[0];
+    assert_eq!(Vec::from_iter(lane.differences.keys()), [&Sequence(0)]);
+}

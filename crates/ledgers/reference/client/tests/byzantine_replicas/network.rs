@@ -90,9 +90,12 @@ impl TestNetwork {
                         _ => chain.clone(),
                     },
                     match (index, behaviour) {
+                        (3, Behaviour::Forgetful) => Behaviour::Distant,
                         (0, _)
                         | (1, Behaviour::Stale)
-                        | (_, Behaviour::Pruned | Behaviour::Skipped) => behaviour,
+                        | (_, Behaviour::Pruned | Behaviour::Skipped | Behaviour::Forgetful) => {
+                            behaviour
+                        }
                         (2.., Behaviour::Stale) | (_, Behaviour::Throttler) => Behaviour::Slow,
                         (_, Behaviour::Early) => Behaviour::Late,
                         _ => Behaviour::Honest,

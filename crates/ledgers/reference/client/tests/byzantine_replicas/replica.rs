@@ -41,6 +41,10 @@ pub enum Behaviour {
     Pruned,
     /// Has skipped the finality proof of block 2. All replicas have.
     Skipped,
+    /// Has pruned all blocks but its newest. Three replicas have, and the fourth is [`Distant`](Self::Distant).
+    Forgetful,
+    /// Honest, and serves blocks only after a second.
+    Distant,
     /// This many replicas have seen no block since the first, and the others are dead.
     CutOff(u16),
     /// Serves the first block as the newest, as does one honest replica that is cut off. The other
@@ -202,6 +206,11 @@ serving! { Ledger {
 
     async fn follow(&self, request: Request<pb::FollowRequest>) -> Reply<Self::FollowStream> {
         let (forges, chain, with_blocks) = (self.1 == Behaviour::Forger, self.0.clone(), request.get_ref().with_blocks);
+        if self.1 == Behaviour::Forgetful && request.get_ref().from_height < self.0.tip().header.height.0 {
+            return Err(Status::not_found("pruned"));
+        } else if self.1 == Behaviour::Distant {
+            sleep(Duration::from_secs(1)).await;
+        }
         let skipped = (self.1 == Behaviour::Skipped).then_some(Height(2));
         let blocks = self.records(request.get_ref().from_height).map(move |(finality, mut entries)| {
             if skipped == Some(finality.header.height) {
