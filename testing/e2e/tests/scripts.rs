@@ -74,6 +74,15 @@ macro_rules! scripts {
 
 // The bugs that are fixed.
 scripts! {
+    // clients-13
+    a_stream_from_a_database_keeps_up:
+        "clients/stream_falls_behind.py";
+    // plain-5
+    a_burst_of_lost_races_is_answered_in_time:
+        "plain/lost_races.py";
+    // known-17
+    one_address_shuts_nobody_else_out_of_a_gateway:
+        "plain/one_caller_fills_gateway.py";
     // promises-1
     two_lost_disks_undo_no_receipt:
         "promises/two-lost-disks.sh";
@@ -663,12 +672,6 @@ mod open {
         // Known issue stall-7
         a_strangers_frames_hold_up_no_validator:
             "stall/stranger_stalls_validator.py" or "under the flood:";
-        // Known issue clients-13
-        a_stream_from_a_database_keeps_up:
-            "clients/stream_falls_behind.py" or "falls ever further behind";
-        // Known issue plain-5
-        a_burst_of_lost_races_is_answered_in_time:
-            "plain/lost_races.py" or "the burst got";
     }
 }
 

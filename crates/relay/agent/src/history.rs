@@ -3,7 +3,7 @@
 //! The agent has no index. It finds a receipt by binary search over its headers, which count what
 //! each lane has applied. Every read of the store is charged to the caller's quota.
 
-use std::sync::Arc;
+use std::{cell::LazyCell, mem::replace, sync::Arc};
 
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
@@ -27,6 +27,11 @@ use crate::state::StepInput;
 
 /// How many of a source's earlier eras are searched for a receipt.
 const EARLIER_ERAS: u64 = 8;
+/// The bounds on the receipts that follow one: their number, their bytes, and the blocks that are
+/// read for them.
+const MAX_FOLLOWING: usize = 32;
+const FOLLOWING_BYTES: usize = 256 << 10;
+const FOLLOWING_BLOCKS: usize = 128;
 
 pub struct HistoryService(pub Arc<Frontend<AgentLedger>>);
 
@@ -125,7 +130,51 @@ fn receipt(
             prover.and_then(|it| it.prove(sequence)).ok_or(LedgerError::Pruned)?.to_bytes();
         reply.certificate = delivery.certificate.to_bytes();
     }
+    // An adoption may have applied the next numbers again.
+    let adopted = |it: &Header| it.adopted.get(source.index()).copied();
+    if request.with_following && adopted(&signed.header) == adopted(tip) {
+        reply.following = following(ledger, tip, source, sequence, (signed, events));
+    }
     Ok(reply)
+}
+
+/// Returns some of the receipts after that of `sequence`, which is in `block`. They end at the first
+/// that is not found.
+fn following(
+    ledger: &AgentLedger,
+    tip: &Header,
+    source: LedgerId,
+    sequence: Sequence,
+    block: (SignedHeader, Vec<Event<NoEvent>>),
+) -> Vec<pb::NextReceipt> {
+    let (mut receipts, mut bytes, mut next) = (Vec::new(), 0, sequence);
+    let mut block = Some(block);
+    for _ in 0..FOLLOWING_BLOCKS {
+        let Some((signed, events)) = block.filter(|it| it.0.header.height <= tip.height) else {
+            break;
+        };
+        let tree = LazyCell::new(|| MemoryTree::from_iter(event_leaves(&events)));
+        for (index, event) in (0..).zip(&events) {
+            let Event::Applied(applied) = event else { continue };
+            if applied.source != source || !applied.sequences.contains(&next) {
+                continue;
+            }
+            if receipts.len() == MAX_FOLLOWING || bytes >= FOLLOWING_BYTES {
+                return receipts;
+            }
+            if replace(&mut next, applied.sequences.end) != sequence {
+                let path = RangeProof::build(&*tree, index..index + 1, tree.size());
+                let path = path.expect("the event is in the tree").to_bytes();
+                let (finality, event) = (signed.to_bytes(), event.to_bytes());
+                bytes += event.len();
+                receipts.push(pb::NextReceipt { finality, event, index, path });
+            }
+        }
+        let has_more = signed.header.cursor(source) == next.0 && next.0 < tip.cursor(source);
+        let height = signed.header.height.next();
+        block = has_more.then(|| ledger.block_from(Some(height)).ok()).flatten();
+    }
+    receipts
 }
 
 /// Finds the block that last applied a sequence number, and the index of the event that says so.

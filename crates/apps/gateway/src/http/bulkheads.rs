@@ -2,16 +2,23 @@
 //!
 //! Requests that wait on a ledger that is down fill only that ledger's bulkheads, and long polls
 //! take nothing from ordinary requests or from `/metrics`. A full bulkhead refuses at once, with an
-//! error that names it.
+//! error that names it. It has a reserve beyond its limit for light callers, who hold few of its
+//! permits, so one caller cannot shut the others out.
 
-use std::{collections::HashMap, fmt, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    fmt,
+    net::{IpAddr, Ipv4Addr},
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use tidewater_connector::LedgerError;
 use tidewater_ledger_client::Error;
 use tidewater_protocol::{Lane, LedgerId, Register};
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore},
+    sync::Semaphore,
     time::{Instant, timeout_at},
 };
 
@@ -21,6 +28,12 @@ use super::problem::{HttpResult, ProblemKind};
 pub const BYTES_PER_PERMIT: usize = 16 << 10;
 /// The longest that a request queues. It leaves time for the lookup before the request's deadline.
 pub const LONGEST_QUEUEING: Duration = Duration::from_secs(32);
+/// A bulkhead's reserve is its limit divided by this.
+const RESERVE_DIVISOR: usize = 2;
+/// A caller is light while it holds less than the limit divided by this, or than [`MIN_LIGHT_SHARE`].
+/// The share of transactions and of uploads is 4 MiB, which fits the body of the largest.
+const LIGHT_DIVISOR: usize = 64;
+const MIN_LIGHT_SHARE: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Bulkhead {
@@ -104,19 +117,69 @@ pub async fn before<T>(until: Option<Instant>, work: impl Future<Output = T>) ->
     }
 }
 
+/// Whom a request is charged to: its IP address, or the /64 of an IPv6 address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Caller(pub IpAddr);
+
+impl Caller {
+    /// The caller of the faucet, which serves only this machine.
+    pub const LOCAL: Self = Self(IpAddr::V4(Ipv4Addr::LOCALHOST));
+}
+
+/// The permits of one bulkhead that are in use.
 #[derive(Default)]
-pub struct Bulkheads(Mutex<HashMap<Bulkhead, Arc<Semaphore>>>);
+struct Usage {
+    total: usize,
+    by_caller: HashMap<Caller, usize>,
+}
+
+/// Permits of a bulkhead, which are returned when this is dropped.
+pub struct Permits {
+    usage: Arc<Mutex<Usage>>,
+    caller: Caller,
+    count: usize,
+    /// Whether the caller held less than a light caller's share before it took these.
+    pub is_light: bool,
+}
+
+impl Drop for Permits {
+    fn drop(&mut self) {
+        let mut usage = self.usage.lock();
+        usage.total -= self.count;
+        match usage.by_caller.get_mut(&self.caller) {
+            Some(held) if *held > self.count => *held -= self.count,
+            _ => _ = usage.by_caller.remove(&self.caller),
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Bulkheads {
+    usage: Mutex<HashMap<Bulkhead, Arc<Mutex<Usage>>>>,
+    queues: Mutex<Queues>,
+}
+
+/// The semaphores of each bulkhead that queues: a shared one, and one for each of its callers.
+type Queues = HashMap<(Bulkhead, Option<Caller>), Weak<Semaphore>>;
 
 impl Bulkheads {
     /// Takes permits, or fails at once if too few are free.
-    pub fn take(&self, bulkhead: Bulkhead, permits: usize) -> HttpResult<OwnedSemaphorePermit> {
-        let permits = permits.try_into().unwrap_or(u32::MAX);
-        self.semaphore(bulkhead).try_acquire_many_owned(permits).map_err(|_| {
-            let limit = bulkhead.permits();
-            ProblemKind::Unavailable.because(format!(
+    pub fn take(&self, bulkhead: Bulkhead, caller: Caller, count: usize) -> HttpResult<Permits> {
+        let (limit, usage) =
+            (bulkhead.permits(), self.usage.lock().entry(bulkhead).or_default().clone());
+        let mut used = usage.lock();
+        let held = used.by_caller.get(&caller).copied().unwrap_or_default();
+        let is_light = held < (limit / LIGHT_DIVISOR).max(MIN_LIGHT_SHARE);
+        let reserve = if is_light { limit / RESERVE_DIVISOR } else { 0 };
+        if used.total + count > limit + reserve {
+            return Err(ProblemKind::Unavailable.because(format!(
                 "the gateway is at its limit of {limit} {bulkhead}: try again in a second"
-            ))
-        })
+            )));
+        }
+        used.total += count;
+        used.by_caller.insert(caller, held + count);
+        drop(used);
+        Ok(Permits { usage, caller, count, is_light })
     }
 
     /// Runs `work` once a permit is free, or fails if none is by `until`. Work that has started is
@@ -125,23 +188,41 @@ impl Bulkheads {
     pub async fn queue<T>(
         &self,
         bulkhead: Bulkhead,
+        caller: Caller,
         until: Option<Instant>,
         work: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
         let full = || LedgerError::Unavailable(format!("the gateway has too many {bulkhead}"));
-        let _permit =
-            before(until, self.semaphore(bulkhead).acquire_owned()).await.ok_or_else(full)?;
+        // A caller's surplus waits in a queue of its own, so nobody waits behind all of it.
+        let permits = async {
+            let own = self.semaphore(bulkhead, Some(caller)).acquire_owned().await;
+            (own, self.semaphore(bulkhead, None).acquire_owned().await)
+        };
+        let _permits = before(until, permits).await.ok_or_else(full)?;
         work.await
     }
 
-    fn semaphore(&self, bulkhead: Bulkhead) -> Arc<Semaphore> {
-        let new = || Arc::new(Semaphore::new(bulkhead.permits()));
-        self.0.lock().entry(bulkhead).or_insert_with(new).clone()
+    fn semaphore(&self, bulkhead: Bulkhead, caller: Option<Caller>) -> Arc<Semaphore> {
+        let mut queues = self.queues.lock();
+        // Those that nobody uses are removed before the table would grow.
+        if queues.len() == queues.capacity() {
+            queues.retain(|_, it| it.strong_count() > 0);
+            let used = queues.len();
+            queues.reserve(used);
+        }
+        let known = queues.entry((bulkhead, caller)).or_default();
+        known.upgrade().unwrap_or_else(|| {
+            let new = Arc::new(Semaphore::new(bulkhead.permits()));
+            *known = Arc::downgrade(&new);
+            new
+        })
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::iter::from_fn;
+
     use futures::future::join_all;
 
     use super::*;
@@ -153,14 +234,43 @@ mod tests {
         let (release, released) = tokio::sync::watch::channel(false);
         let work = async || Ok(released.clone().wait_for(|it| *it).await.is_ok());
         let begun = join_all(
-            (0..bulkhead.permits()).map(|_| bulkheads.queue(bulkhead, Some(until), work())),
+            (0..bulkhead.permits())
+                .map(|_| bulkheads.queue(bulkhead, Caller::LOCAL, Some(until), work())),
         );
         let late = async {
-            let refused = bulkheads.queue(bulkhead, Some(until), work()).await;
+            let refused = bulkheads.queue(bulkhead, Caller::LOCAL, Some(until), work()).await;
             release.send_replace(true);
             refused
         };
         let (begun, late) = tokio::join!(tokio::task::unconstrained(begun), late);
         assert!(begun.iter().all(|it| *it == Ok(true)) && late.is_err());
+    }
+
+    const OTHER: Caller = Caller(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)));
+
+    #[test]
+    fn a_caller_that_fills_a_bulkhead_shuts_out_only_itself() {
+        let (bulkheads, bulkhead) = (Bulkheads::default(), Bulkhead::Ledger(LedgerId(0)));
+        let all = |caller| Vec::from_iter(from_fn(|| bulkheads.take(bulkhead, caller, 1).ok()));
+        for _ in 0..2 {
+            let (greedy, other) = (all(Caller::LOCAL), all(OTHER));
+            assert_eq!((greedy.len(), other.len()), (256, 8));
+        }
+        assert!(bulkheads.usage.lock()[&bulkhead].lock().by_caller.is_empty());
+    }
+
+    #[tokio::test]
+    async fn nobody_waits_behind_all_that_another_caller_has_queued() {
+        let (bulkheads, bulkhead) = (Bulkheads::default(), Bulkhead::Confirmations(LedgerId(0)));
+        let begun = Mutex::new(Vec::new());
+        let callers = [Caller::LOCAL; 1000].into_iter().chain([OTHER]);
+        let work = async |caller| {
+            begun.lock().push(caller);
+            tokio::time::sleep(Duration::from_millis(20)).await;
+            Ok(())
+        };
+        let all = join_all(callers.map(|it| bulkheads.queue(bulkhead, it, None, work(it))));
+        tokio::task::unconstrained(all).await;
+        assert!(begun.lock()[..=2 * bulkhead.permits()].contains(&OTHER));
     }
 }

@@ -22,7 +22,7 @@ use utoipa::ToSchema;
 
 use super::{
     Gateway, Shared,
-    bulkheads::Bulkhead,
+    bulkheads::{Bulkhead, Caller},
     extractors::{Body, find_account, find_lane},
     host_check,
     messages::SourceCheck,
@@ -100,7 +100,7 @@ impl Gateway {
                 ProblemKind::NotFound.because(format!("the faucet's accounts are below {funded}"))
             );
         }
-        let _permit = self.bulkheads.take(Bulkhead::Faucet(ledger), 1)?;
+        let _permit = self.bulkheads.take(Bulkhead::Faucet(ledger), Caller::LOCAL, 1)?;
         let _nonce_lock =
             faucet_state.nonce_locks[ledger.index()][account as usize % SIGNERS].lock().await;
         let (client, key) = (&self.observer.client, faucet_state.faucet.key(ledger, account));
@@ -111,7 +111,7 @@ impl Gateway {
         loop {
             let transaction = wallet.sign(action.clone())?;
             *signed = Some(transaction.clone());
-            match self.send(transaction.clone()).await {
+            match self.send(Caller::LOCAL, transaction.clone()).await {
                 Err(problem) if problem.is(ProblemKind::NonceUsed) => {
                     let rival = client.rival(&transaction).await;
                     rival.map_err(|_| undecided(&transaction))?.ok_or(problem)?;
@@ -267,9 +267,12 @@ pub async fn open_account(
     let sequence = Sequence(paid.spans.first().ok_or_else(|| failed(&paid))?.start);
     let id = MessageId { lane, sequence };
     let applied = async {
-        let _permit = gateway.bulkheads.take(Bulkhead::Waiting(lane.destination), 1)?;
+        let _permit =
+            gateway.bulkheads.take(Bulkhead::Waiting(lane.destination), Caller::LOCAL, 1)?;
         let receipt = || gateway.receipt(id, SourceCheck::IfItAnswers);
-        HttpResult::Ok(gateway.once_applied(id, Bulkhead::Wakeups, None, receipt).await?)
+        HttpResult::Ok(
+            gateway.once_applied(Caller::LOCAL, id, Bulkhead::Wakeups, None, receipt).await?,
+        )
     };
     let receipt = timeout_at(deadline.0 - DEADLINE_MARGIN, applied).await.ok().and_then(Result::ok);
     let receipt = receipt.ok_or_else(|| {

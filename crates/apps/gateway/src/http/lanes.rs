@@ -24,7 +24,7 @@ use utoipa::IntoParams;
 
 use super::{
     Gateway, Shared,
-    bulkheads::Bulkhead,
+    bulkheads::{Bulkhead, Caller},
     extractors::{LanePath, Path, Query},
     paging::{Page, Paging},
     problem::{HttpResult, Problem, ProblemKind},
@@ -89,6 +89,7 @@ pub struct Start {
 )]
 pub async fn receipts(
     Extension(gateway): Shared,
+    Extension(caller): Extension<Caller>,
     Path(path): Path<LanePath>,
     Query(Start { from, era, adopted }): Query<Start>,
     headers: HeaderMap,
@@ -104,15 +105,16 @@ pub async fn receipts(
         Some(first) => first,
         None => applied(&*gateway.observer.tip(lane.destination).await?, lane.source),
     };
-    let place = gateway.bulkheads.take(Bulkhead::Waiting(lane.destination), 1)?;
+    let place = gateway.bulkheads.take(Bulkhead::Waiting(lane.destination), caller, 1)?;
     let (watcher, began) = (gateway.clone(), era.map(Era).zip(adopted.map(Era)));
     let recovered = stream::once(async move { watcher.recovery_of(lane, began).await });
     let problem = |it: Problem| vec![Event::default().event("problem").json_data(it)];
     let events = stream::unfold(Some((gateway, place, first)), move |state| async move {
         let (gateway, place, next) = state?;
         let id = MessageId { lane, sequence: Sequence(next) };
-        let found =
-            gateway.once_applied(id, Bulkhead::Streams, None, || gateway.lane_receipts(id)).await;
+        let found = gateway
+            .once_applied(caller, id, Bulkhead::Streams, None, || gateway.lane_receipts(id))
+            .await;
         Some(match found.map_err(Problem::from) {
             Ok(receipts) => {
                 let event = |it: &MessageReceipt| {

@@ -17,7 +17,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{
     Gateway, Shared,
-    bulkheads::{Bulkhead, LONGEST_QUEUEING, before},
+    bulkheads::{Bulkhead, Caller, LONGEST_QUEUEING, before},
     extractors::{MessagePath, Path, Query},
     problem::{HttpResult, Problem, ProblemKind},
 };
@@ -76,6 +76,7 @@ pub enum SourceCheck {
 )]
 pub async fn receipt(
     Extension(gateway): Shared,
+    Extension(caller): Extension<Caller>,
     Path(path): Path<MessagePath>,
     Query(Wait { wait_ms, any_bytes, confirmed }): Query<Wait>,
 ) -> HttpResult<Json<MessageReceipt>> {
@@ -95,11 +96,11 @@ pub async fn receipt(
     };
     let look = || gateway.receipt(id, check);
     if wait.is_zero() {
-        let _permit = gateway.bulkheads.take(Bulkhead::Lane(id.lane), 1)?;
+        let _permit = gateway.bulkheads.take(Bulkhead::Lane(id.lane), caller, 1)?;
         return Ok(Json(Box::pin(look()).await?));
     }
-    let _permit = gateway.bulkheads.take(Bulkhead::Waiting(id.lane.destination), 1)?;
-    Ok(Json(gateway.once_applied(id, Bulkhead::Wakeups, Some(wait), look).await?))
+    let _permit = gateway.bulkheads.take(Bulkhead::Waiting(id.lane.destination), caller, 1)?;
+    Ok(Json(gateway.once_applied(caller, id, Bulkhead::Wakeups, Some(wait), look).await?))
 }
 
 impl Gateway {
@@ -131,6 +132,7 @@ impl Gateway {
     /// caller holds a permit of the destination's [`Bulkhead::Waiting`].
     pub async fn once_applied<T, F: Future<Output = Result<T, Error>>>(
         self: &Arc<Self>,
+        caller: Caller,
         id: MessageId,
         queue: fn(Lane) -> Bulkhead,
         wait: Option<Duration>,
@@ -146,7 +148,7 @@ impl Gateway {
             }
             // Boxed, so that a waiting client does not hold the memory of a lookup.
             let lookup = async { Box::pin(look()).await };
-            match self.bulkheads.queue(queue(id.lane), queue_until, lookup).await {
+            match self.bulkheads.queue(queue(id.lane), caller, queue_until, lookup).await {
                 Err(Error::NotApplied(_) | Error::Ledger(LedgerError::Unavailable(_)))
                     if until.is_none_or(|until| Instant::now() < until) => {}
                 answer => return answer,

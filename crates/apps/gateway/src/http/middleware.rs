@@ -6,6 +6,7 @@
 //! another class.
 
 use std::{
+    net::IpAddr,
     sync::{
         Arc, Weak,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -15,7 +16,7 @@ use std::{
 
 use axum::{
     body::Body,
-    extract::{Request, State},
+    extract::{ConnectInfo, Request, State},
     http::Method,
     middleware::Next,
     response::Response,
@@ -29,7 +30,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{
     Gateway, LARGEST_BODY,
-    bulkheads::{BYTES_PER_PERMIT, Bulkhead, Bulkheads},
+    bulkheads::{BYTES_PER_PERMIT, Bulkhead, Bulkheads, Caller},
     problem::{HttpResult, ProblemKind},
 };
 
@@ -141,17 +142,21 @@ async fn respond(
 ) -> HttpResult<Response> {
     let gateway = connections.gateway(class);
     request.extensions_mut().insert(gateway.clone());
+    let origin = request.extensions().get::<ConnectInfo<IpAddr>>();
+    let caller = origin.map_or(Caller::LOCAL, |it| Caller(it.0));
+    request.extensions_mut().insert(caller);
     let deadline = Instant::now() + DEADLINE;
     request.extensions_mut().insert(Deadline(deadline));
     let response = async {
         if request.method() == Method::POST {
             // Only the body names the ledger, so the handler takes that ledger's permit.
             let (parts, body) = request.into_parts();
-            let body = receive(body, &gateway.bulkheads).await?;
+            let body = receive(body, &gateway.bulkheads, caller).await?;
             return Ok(next.run(Request::from_parts(parts, body.into())).await);
         }
         let bulkhead = Bulkhead::of_path(request.uri().path(), gateway.observer.network.register());
-        let _permit = bulkhead.map(|bulkhead| gateway.bulkheads.take(bulkhead, 1)).transpose()?;
+        let _permit =
+            bulkhead.map(|bulkhead| gateway.bulkheads.take(bulkhead, caller, 1)).transpose()?;
         Ok(next.run(request).await)
     };
     let response = timeout_at(deadline, response).await;
@@ -161,7 +166,7 @@ async fn respond(
 
 /// Reads a request's body, and takes a permit for each full [`BYTES_PER_PERMIT`] that has arrived. So
 /// a caller holds permits only for bytes that it has sent, and an ordinary payment needs none.
-async fn receive(body: Body, bulkheads: &Bulkheads) -> HttpResult<Vec<u8>> {
+async fn receive(body: Body, bulkheads: &Bulkheads, caller: Caller) -> HttpResult<Vec<u8>> {
     let (mut chunks, mut received, mut permits) = (body.into_data_stream(), Vec::new(), Vec::new());
     while let Some(chunk) =
         chunks.try_next().await.map_err(|why| ProblemKind::Malformed.because(why))?
@@ -173,7 +178,7 @@ async fn receive(body: Body, bulkheads: &Bulkheads) -> HttpResult<Vec<u8>> {
             );
         }
         while permits.len() < size / BYTES_PER_PERMIT {
-            permits.push(bulkheads.take(Bulkhead::Uploads, 1)?);
+            permits.push(bulkheads.take(Bulkhead::Uploads, caller, 1)?);
         }
         received.extend_from_slice(&chunk);
     }

@@ -24,8 +24,8 @@ use super::problem::{HttpResult, Problem};
 /// gone away.
 const SESSION_TRANSACTIONS: usize = 16_384;
 const SESSION_BYTES: usize = 64 << 20;
-/// Transactions up to this size bypass the session's send window, because anybody can fill the
-/// window with transactions that never become final.
+/// Transactions under this size bypass the session's send window, because anybody can fill the
+/// window with transactions that never become final. So do all those of a light caller.
 const PAYMENT_BYTES: usize = 1024;
 
 #[derive(Default)]
@@ -46,7 +46,12 @@ struct Waiter {
 impl SessionPool {
     /// Submits `transaction`, and waits until it is final (whatever its outcome), found invalid, or
     /// deferred by a rate limit.
-    pub async fn submit(&self, client: &Client, transaction: Transaction) -> HttpResult<()> {
+    pub async fn submit(
+        &self,
+        client: &Client,
+        transaction: Transaction,
+        is_light: bool,
+    ) -> HttpResult<()> {
         let shared = self.shared(client, transaction.ledger())?;
         shared.bytes.fetch_add(transaction.bytes().len(), Relaxed);
         let (tell, verdict) = oneshot::channel();
@@ -55,7 +60,9 @@ impl SessionPool {
             waiting.push(Some(Waiter { nonce: transaction.nonce(), tell }));
             waiting.len() - 1
         };
-        shared.session.submit(transaction, tag as u64).map_err(|_| Problem::full())?;
+        let is_unqueued = is_light || transaction.bytes().len() < PAYMENT_BYTES;
+        let submit = if is_unqueued { Session::submit_unqueued } else { Session::submit };
+        submit(&shared.session, transaction, tag as u64).map_err(|_| Problem::full())?;
         verdict.await.map_err(|_| Problem::full())?
     }
 
@@ -70,11 +77,7 @@ impl SessionPool {
         }
         // The session does not resend deferred transactions. The sender is told to retry, so each
         // attempt costs it a request.
-        let options = SessionOptions {
-            resends_deferred: false,
-            unqueued_bytes: PAYMENT_BYTES,
-            ..SessionOptions::default()
-        };
+        let options = SessionOptions { resends_deferred: false, ..SessionOptions::default() };
         let (session, events) = client.session_with(ledger, options)?;
         let shared = Arc::new(SharedSession {
             session,

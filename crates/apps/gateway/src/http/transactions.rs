@@ -13,7 +13,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{
     Gateway, Shared,
-    bulkheads::{BYTES_PER_PERMIT, Bulkhead, LONGEST_QUEUEING},
+    bulkheads::{BYTES_PER_PERMIT, Bulkhead, Caller, LONGEST_QUEUEING},
     extractors::{Body, Path, find_account, unhex},
     messages::POLL,
     problem::{HttpResult, Problem, ProblemKind},
@@ -41,6 +41,7 @@ pub struct Signed {
 )]
 pub async fn submit(
     Extension(gateway): Shared,
+    Extension(caller): Extension<Caller>,
     Body(signed): Body<Signed>,
 ) -> HttpResult<Json<TransactionReceipt>> {
     let transaction = Transaction::from_bytes(unhex("transaction", &signed.transaction)?);
@@ -52,16 +53,20 @@ pub async fn submit(
     transaction
         .verify(gateway.observer.network.id())
         .map_err(|why| ProblemKind::Invalid.because(why))?;
-    gateway.send(transaction).await.map(Json)
+    gateway.send(caller, transaction).await.map(Json)
 }
 
 impl Gateway {
-    pub async fn send(&self, transaction: Transaction) -> HttpResult<TransactionReceipt> {
+    pub async fn send(
+        &self,
+        caller: Caller,
+        transaction: Transaction,
+    ) -> HttpResult<TransactionReceipt> {
         let client = &self.observer.client;
         let (ledger, id) = (transaction.ledger(), TransactionId::of(&transaction));
         self.observer.ledger(ledger)?;
         let permits = 1 + transaction.bytes().len() / BYTES_PER_PERMIT;
-        let _permits = self.bulkheads.take(Bulkhead::Submissions(ledger), permits)?;
+        let permits = self.bulkheads.take(Bulkhead::Submissions(ledger), caller, permits)?;
         let advice = match transaction.deadline_ms() {
             Some(_) => {
                 "post the same bytes again, which after its deadline gets a receipt either way"
@@ -75,12 +80,16 @@ impl Gateway {
                 .because(format!("cannot tell whether transaction {id} is final: {advice}"))
         };
         let until = Instant::now() + LONGEST_QUEUEING;
-        timeout(REPLY_TIMEOUT, self.sessions.submit(client, transaction))
+        timeout(REPLY_TIMEOUT, self.sessions.submit(client, transaction, permits.is_light))
             .await
             .map_err(undecided)??;
         loop {
             let lookup = async { Box::pin(client.transaction_by_id(id)).await };
-            match self.bulkheads.queue(Bulkhead::Confirmations(ledger), Some(until), lookup).await {
+            match self
+                .bulkheads
+                .queue(Bulkhead::Confirmations(ledger), caller, Some(until), lookup)
+                .await
+            {
                 Ok(receipt) => return self.shown(&receipt),
                 Err(_) if Instant::now() < until => sleep(POLL).await,
                 Err(_) => {

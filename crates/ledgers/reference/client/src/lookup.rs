@@ -2,7 +2,7 @@
 
 use tidewater_connector::{
     LedgerError,
-    pb::{ReceiptReply, ReceiptRequest},
+    pb::{NextReceipt, ReceiptReply, ReceiptRequest},
     replicas::{Quorums, ReplicaError, Replicas, Route, Stub},
 };
 use tidewater_ledger_rpc::{
@@ -240,13 +240,24 @@ async fn look_up_inbound(
         let subject = Some(Subject::Inbound(pb::LanePlace { ledger: source, sequence }));
         return look_up(stub, pb::LookupRequest { subject, ..request }).await;
     }
-    let request = ReceiptRequest { source, sequence, with_message: request.with_message };
+    let pb::LookupRequest { with_message, with_following, .. } = request;
+    let request = ReceiptRequest { source, sequence, with_message, with_following };
     let reply = stub.max_decoding_message_size(MAX_FRAME).history().receipt(request).await?;
-    let ReceiptReply { finality, event: entry, index, path, batch: excerpt, certificate } =
-        reply.into_inner();
-    let held = pb::Held::Here.into();
+    let ReceiptReply {
+        finality,
+        event: entry,
+        index,
+        path,
+        batch: excerpt,
+        certificate,
+        following,
+    } = reply.into_inner();
+    let following = following.into_iter().map(|NextReceipt { finality, event, index, path }| {
+        pb::FollowingReceipt { finality, entry: event, index, path }
+    });
     Ok(pb::LookupReply {
-        held,
+        held: pb::Held::Here.into(),
+        following: following.collect(),
         finality,
         entry,
         index,

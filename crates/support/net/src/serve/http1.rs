@@ -3,7 +3,7 @@
 
 use std::convert::Infallible;
 
-use axum::Router;
+use axum::{Router, extract::ConnectInfo};
 use hyper::{body::Incoming, server::conn::http1::Builder, service::service_fn};
 use hyper_util::rt::TokioIo;
 use tokio::{net::TcpListener, task::JoinSet};
@@ -17,7 +17,8 @@ use super::{Allowance, Limits, next_connection, unless_evicted};
 const BUFFER_BYTES: usize = 16 << 10;
 
 /// Serves `routes` within `allowance`. Connections take at most three quarters of the files that
-/// the process may open. Dropping the future closes them all.
+/// the process may open. Dropping the future closes them all. A request has the extension
+/// `ConnectInfo<IpAddr>`, with its sender's IPv4 address or IPv6 /64.
 pub async fn serve_http1(
     listener: TcpListener,
     routes: Router,
@@ -35,7 +36,8 @@ pub async fn serve_http1(
         let (routes, permit) = (routes.clone(), limiter.admit(origin, PeerClass::Public));
         tasks.spawn(async move {
             _ = socket.set_nodelay(true);
-            let service = service_fn(|request: http::Request<Incoming>| {
+            let service = service_fn(|mut request: http::Request<Incoming>| {
+                request.extensions_mut().insert(ConnectInfo(origin));
                 let (response, call) = (routes.clone().call(request), Call::new(permit.clone()));
                 async move { response.await.map(|it| it.map(|body| MeteredReply::new(body, call))) }
             });

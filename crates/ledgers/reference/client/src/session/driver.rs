@@ -140,7 +140,10 @@ impl Driver {
                     self.report(Input::Block(block)).await;
                 }
                 _ = ticks.tick() => self.on_tick(),
-                Some(found) = self.lookups.next() => self.report(found).await,
+                Some(found) = self.lookups.next() => {
+                    self.report(found).await;
+                    self.look_up_nonces();
+                }
                 () = sleep_until(flush_at.into()), if is_batching => {}
                 _ = inbox.recv_many(&mut commands, MAX_COMMANDS), if !is_batching => if commands.is_empty() {
                     return;
@@ -166,8 +169,8 @@ impl Driver {
 
     fn on_command(&mut self, command: Command) {
         match command {
-            Command::Submit(pending) if pending.bytes().len() < self.options.unqueued_bytes => {
-                self.dispatch.submit_unqueued(pending);
+            Command::Submit(pending) if !pending.needs_credit => {
+                self.dispatch.submit_unqueued(pending)
             }
             Command::Submit(pending) => self.dispatch.submit(pending),
             Command::Copy(transaction) => self.dispatch.send_copy(&transaction),
@@ -199,19 +202,7 @@ impl Driver {
         let round_trip = self.replicas.rtt.round_trips().reach();
         self.dispatch.timing = Timing::new(self.replicas.checkpoint_interval, round_trip);
         self.dispatch.on_tick(Instant::now());
-        while self.has_room_for(LookupKey::Transaction(Digest::default()))
-            && let Some(transaction) = self.dispatch.next_to_look_up()
-        {
-            let (replicas, id) = (self.replicas.clone(), transaction.id());
-            let used_reports =
-                self.dispatch.get(&id).map_or(0, |it| it.declined(Declined::NonceUsed));
-            self.start_lookup(LookupKey::Transaction(id), async move {
-                let found = replicas.find_nonce(transaction.account(), transaction.nonce()).await;
-                let found = found
-                    .map_err(|absent| UsedNonce::infer(replicas.quorums, used_reports, &absent));
-                Input::NonceFound(id, found.into())
-            });
-        }
+        self.look_up_nonces();
         let unsettled: Vec<_> = self.receipts.lock().unsettled(self.replicas.ledger).collect();
         for ours in unsettled {
             let source = self.ledgers.iter().find(|it| it.ledger == ours.lane.source).cloned();
@@ -223,6 +214,22 @@ impl Driver {
                     sleep(LOOKUP_PAUSE).await;
                 }
                 Input::MessagesFound(first, findings)
+            });
+        }
+    }
+
+    fn look_up_nonces(&mut self) {
+        while self.has_room_for(LookupKey::Transaction(Digest::default()))
+            && let Some(transaction) = self.dispatch.next_to_look_up()
+        {
+            let (replicas, id) = (self.replicas.clone(), transaction.id());
+            let used_reports =
+                self.dispatch.get(&id).map_or(0, |it| it.declined(Declined::NonceUsed));
+            self.start_lookup(LookupKey::Transaction(id), async move {
+                let found = replicas.find_nonce(transaction.account(), transaction.nonce()).await;
+                let found = found
+                    .map_err(|absent| UsedNonce::infer(replicas.quorums, used_reports, &absent));
+                Input::NonceFound(id, found.into())
             });
         }
     }

@@ -43,15 +43,11 @@ pub struct SessionOptions {
     /// Whether a transaction is sent again after [`Event::Deferred`]. If not, that is its last event,
     /// though it may still take effect.
     pub resends_deferred: bool,
-    /// A transaction smaller than this needs no credit, so it waits for no other transaction. This
-    /// is for a caller that sends on behalf of unauthenticated clients, and limits their number
-    /// itself.
-    pub unqueued_bytes: usize,
 }
 
 impl Default for SessionOptions {
     fn default() -> Self {
-        Self { max_pending: 2_000_000, resends_deferred: true, unqueued_bytes: 0 }
+        Self { max_pending: 2_000_000, resends_deferred: true }
     }
 }
 
@@ -136,6 +132,15 @@ impl Session {
     /// [tag](Event::tag) follows, and then the receipts of its messages. This never blocks.
     pub fn submit(&self, transaction: Transaction, tag: u64) -> Result<(), Busy> {
         self.enqueue(transaction.ledger(), PendingTransaction::of(transaction, tag))
+    }
+
+    /// Like [`submit`](Self::submit), but needs no credit, and so waits for no other transaction. This
+    /// is for a caller that sends on behalf of unauthenticated clients, and limits them itself.
+    pub fn submit_unqueued(&self, transaction: Transaction, tag: u64) -> Result<(), Busy> {
+        self.enqueue(
+            transaction.ledger(),
+            PendingTransaction::of(transaction, tag).without_credit(),
+        )
     }
 
     /// Like [`submit`](Self::submit), but does not retry after an overload or a rate limit. It

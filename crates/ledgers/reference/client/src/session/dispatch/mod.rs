@@ -9,6 +9,7 @@
 //! bounds retransmissions. See journal/submitting.md.
 
 mod congestion_window;
+mod lookup_queue;
 mod retry_budget;
 
 use std::{
@@ -27,6 +28,7 @@ use tidewater_protocol::{Decode, Digest};
 
 use congestion_window::CongestionWindow;
 pub use congestion_window::INITIAL_WINDOW;
+use lookup_queue::LookupQueue;
 use retry_budget::RetryBudget;
 
 /// A transaction's weight is its size plus this many bytes.
@@ -79,6 +81,8 @@ pub struct PendingTransaction {
     more_tags: Vec<u64>,
     /// Whether the transaction is abandoned, and not retried, when the replicas say "try later".
     pub gives_up: bool,
+    /// Whether the transaction waits for credit before it is first sent.
+    pub needs_credit: bool,
     /// When the retry timer started: at the last sending, or at a refusal that shortened the
     /// timeout.
     timer_started_at: Option<Instant>,
@@ -87,6 +91,8 @@ pub struct PendingTransaction {
     timeouts: u32,
     /// Whether one replica gets a duplicate when the transaction is first sent.
     has_copy: bool,
+    /// Whether the transaction is in the [`LookupQueue`].
+    awaits_lookup: bool,
     /// At most one refusal from each replica. Resending clears those that say "try later".
     declines: Vec<Decline>,
 }
@@ -116,16 +122,22 @@ impl PendingTransaction {
             tag,
             more_tags: Vec::new(),
             gives_up: false,
+            needs_credit: true,
             timer_started_at: None,
             has_short_timeout: false,
             timeouts: 0,
             has_copy: false,
+            awaits_lookup: false,
             declines: Vec::new(),
         }
     }
 
     pub fn giving_up(self) -> Self {
         Self { gives_up: true, ..self }
+    }
+
+    pub fn without_credit(self) -> Self {
+        Self { needs_credit: false, ..self }
     }
 
     pub fn transaction(&self) -> Option<&Transaction> {
@@ -185,7 +197,7 @@ pub struct Dispatch {
     deferred_until: BinaryHeap<Reverse<(Instant, Digest)>>,
     /// The transactions whose nonce is reported as used, though no block has shown which
     /// transaction used it.
-    needs_lookup: VecDeque<Digest>,
+    needs_lookup: LookupQueue,
     credit: QueueLimit,
     congestion_window: CongestionWindow,
     /// A decaying maximum of the time to finality, and of the time without a block.
@@ -215,7 +227,7 @@ impl Dispatch {
             in_flight_weight: 0,
             deferred: HashMap::new(),
             deferred_until: BinaryHeap::new(),
-            needs_lookup: VecDeque::new(),
+            needs_lookup: LookupQueue::default(),
             credit: QueueLimit::new(MIN_CREDIT),
             congestion_window: CongestionWindow::new(),
             slowest: Duration::ZERO,
@@ -420,7 +432,6 @@ impl Dispatch {
 
     fn send_overdue(&mut self, now: Instant) {
         let (quorums, timing) = (self.quorums, self.timing);
-        let is_looking_up = !self.needs_lookup.is_empty();
         let (short, usual) =
             (timing.short_timeout.max(self.slowest), timing.timeout.max(2 * self.slowest));
         let due = |it: &PendingTransaction| {
@@ -443,12 +454,18 @@ impl Dispatch {
             // A retry that only confirms a refusal costs no budget. It happens once for each
             // transaction.
             let confirms = pending.has_short_timeout && !were_busy;
-            if !confirms && !self.retries.try_spend() {
+            // Nor does it cost any once an honest replica has seen the nonce used. Only a lookup can end
+            // that transaction, and nothing earns it a retry.
+            let is_used = quorums.confirms(pending.declined(Declined::NonceUsed));
+            if !confirms && !is_used && !self.retries.try_spend() {
                 self.next_overdue_at = now;
                 continue;
             }
-            if pending.declined(Declined::NonceUsed) > 0 && !is_looking_up {
-                self.needs_lookup.push_back(pending.id);
+            if let Some(account) = pending.transaction().map(Transaction::account)
+                && pending.declined(Declined::NonceUsed) > 0
+                && !std::mem::replace(&mut pending.awaits_lookup, true)
+            {
+                self.needs_lookup.push(account, pending.id);
             }
             pending.declines.retain(|it| it.reason != Declined::TryLater);
             pending.send(&self.targets, &mut self.outbox);
@@ -461,8 +478,11 @@ impl Dispatch {
 
     /// Returns an overdue transaction whose nonce is reported as used, for the caller to look up.
     pub fn next_to_look_up(&mut self) -> Option<Transaction> {
-        std::iter::from_fn(|| self.needs_lookup.pop_front())
-            .find_map(|id| self.in_flight.get(&id)?.transaction().cloned())
+        std::iter::from_fn(|| self.needs_lookup.pop()).find_map(|id| {
+            let pending = self.in_flight.get_mut(&id).or_else(|| self.deferred.get_mut(&id))?;
+            pending.awaits_lookup = false;
+            pending.transaction().cloned()
+        })
     }
 }
 

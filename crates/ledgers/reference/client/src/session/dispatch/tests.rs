@@ -8,9 +8,13 @@ use super::*;
 const MS: Duration = Duration::from_millis(1);
 
 fn transaction(nonce: u64) -> Transaction {
+    transaction_of(AccountId(0), nonce)
+}
+
+fn transaction_of(account: AccountId, nonce: u64) -> Transaction {
     let key = SigningKey::from_seed([1; 32]);
     let action = Action::Open { key: key.verifying_key() };
-    Transaction::sign(NetworkId::default(), LedgerId(0), AccountId(0), nonce, action, &key).unwrap()
+    Transaction::sign(NetworkId::default(), LedgerId(0), account, nonce, action, &key).unwrap()
 }
 
 fn four_replicas() -> (Dispatch, Instant) {
@@ -99,6 +103,30 @@ fn a_used_nonce_is_looked_up_only_if_no_block_explains_it() {
     dispatch.on_final(&ids[0], now).unwrap();
     dispatch.on_tick(now + 1000 * MS);
     assert_eq!(Vec::from_iter(std::iter::from_fn(|| dispatch.next_to_look_up())), [transaction(1)]);
+}
+
+#[test]
+fn every_lost_race_is_looked_up_and_another_account_does_not_wait_for_them() {
+    let (mut dispatch, mut now) = four_replicas();
+    let mut lose = |dispatch: &mut Dispatch, transaction: Transaction| {
+        dispatch.submit(PendingTransaction::of(transaction.clone(), 0));
+        sent(dispatch, now);
+        for replica in 0..4 {
+            dispatch.on_decline(&transaction.id(), decline(replica, Declined::NonceUsed), now);
+        }
+        now += 5 * MS;
+    };
+    (0..200).for_each(|nonce| lose(&mut dispatch, transaction(nonce)));
+    let other = transaction_of(AccountId(1), 0);
+    lose(&mut dispatch, other.clone());
+    // Lookups that prove nothing are repeated, although nothing has earned a retry.
+    for _ in 0..2 {
+        now += 5000 * MS;
+        dispatch.on_tick(now);
+        let lookups = Vec::from_iter(std::iter::from_fn(|| dispatch.next_to_look_up()));
+        assert_eq!(lookups.len(), 201);
+        assert!(lookups[..2].contains(&other));
+    }
 }
 
 #[test]
