@@ -14,3 +14,19 @@ On PostgreSQL 15 each call of an SQL function has a plan of its own, so equal ca
 **Cost.** Two calls of `send` that are written in one statement fail. Each statement that sends plans one more small function, which was not measured. The schema has version 13. Only PostgreSQL 15 was tested.
 
 **What failed on the way.** A scalar result was rejected: an owner's `select * into id, is_new` would go on working with a null flag, and would never debit.
+
+## What remained: an owner's function that returns `send`'s row, and clients-55
+
+**How it showed.** `select (f('k')).*` returned the id of a new send with `is_new` false, so its caller did not debit. If `f` made its own key, it sent twice. And a batch of over ten rows failed if its loop sent a notice (clients-55).
+
+**Who found it.** A tester of the clients, who attacked the fix above.
+
+**Cause.** Each evaluation of `f` runs a statement of its own, which is exactly what a batch does. For clients-55, `send` remembered only the last place, and the loop's own send replaced it.
+
+**Fix.** From the second send of a client's statement on, `send` reads the call stack. Beneath a function that returns a row, a repeat of that statement's own send fails, and so does a new send if some statement's text expands a call. Places are now numbered in the order of their first calls, and only a step to a newer place is checked, so a loop may return to its batch.
+
+**Tests.** `an_owners_function_that_is_expanded_into_its_columns_neither_hides_a_send_nor_makes_two`, `a_batch_may_send_from_its_loop_and_an_expanded_send_fails_even_after_repeats` and `batch_that_also_notifies.py`. All failed before.
+
+**Cost.** A batch through a function that returns a row fails if it has one key twice, even if that function debits. Functions are matched by name, so a namesake can fail such a batch too. The schema has a new version.
+
+**What failed on the way.** Failing every repeat within a transaction would have brought back clients-45 for `ledger.pay`. A function with a random key that is called twice in so many words, or by a view, still makes two sends: nothing tells that from a batch, and it reports both as new.

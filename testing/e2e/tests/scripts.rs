@@ -95,6 +95,9 @@ scripts! {
     // clients-2
     up_erases_no_database_for_a_missing_file:
         "clients/up_erases_database.py";
+    // clients-55
+    a_batch_may_send_from_its_loop_too:
+        "database/batch_that_also_notifies.py";
     // database-2
     no_trigger_hides_a_cancelled_wait_for_the_standby:
         "database/hidden_warning.py";
@@ -654,10 +657,6 @@ mod open {
         #[should_panic(expected = "and its database grew by")]
         refused_notices_fill_no_database:
             "agent/refused-bodies.sh";
-        // Known issue clients-55
-        #[should_panic(expected = "failed as if it had two")]
-        a_batch_may_send_from_its_loop_too:
-            "database/batch_that_also_notifies.py";
         // Known issue promises-18
         #[should_panic(expected = "BUG: it looked for a restored ledger that signed on the word of witnesses")]
         witnesses_with_empty_disks_confirm_no_restored_ledger:

@@ -8,7 +8,7 @@ use crate::{database::Database, error::Error};
 
 /// The migrations, in order. A released migration never changes, so a function's last definition
 /// is the current one.
-const MIGRATIONS: [&str; 14] = [
+const MIGRATIONS: [&str; 16] = [
     include_str!("../sql/migrations/001_tables.sql"),
     include_str!("../sql/migrations/002_send.sql"),
     include_str!("../sql/migrations/003_sequencer.sql"),
@@ -23,6 +23,8 @@ const MIGRATIONS: [&str; 14] = [
     include_str!("../sql/migrations/012_views.sql"),
     include_str!("../sql/migrations/013_calls.sql"),
     include_str!("../sql/migrations/014_restores.sql"),
+    include_str!("../sql/migrations/015_callers.sql"),
+    include_str!("../sql/migrations/016_types.sql"),
 ];
 
 /// The version of the schema that this program installs and needs.
