@@ -5,11 +5,14 @@
 //! or present one from a step that failed, which the restore check catches if a signature depends on it.
 
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use ring::hmac;
-use tidewater_connector::api::{Connector, ConnectorError, LoadRequest, LogPrefix, Record};
+use tidewater_connector::api::{
+    Connector, ConnectorError, LoadReply, LoadRequest, LogPrefix, Record,
+};
+use tidewater_net::FairGate;
 use tidewater_protocol::{Decode, Digest, Encode, LedgerId, SigningKey};
 use tokio::runtime::Handle;
 
@@ -21,6 +24,12 @@ const TAG_BYTES: usize = 32;
 const LOAD_BYTES: u32 = 4 << 20;
 /// How long any call to the connector may take.
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// The reads for listed callers that the store makes at once. A step's own read waits behind them.
+const CONCURRENT_READS: usize = 2;
+/// What a caller is charged for one read, and for each byte of it. These are estimates of the work of
+/// the store and of the steps' thread: a clock would also count the steps that run meanwhile.
+const READ_COST: Duration = Duration::from_micros(300);
+const BYTE_COST: Duration = Duration::from_nanos(8);
 
 /// One of the agent's logs.
 #[derive(Clone, Copy, Debug)]
@@ -69,6 +78,7 @@ pub struct Records {
     key: hmac::Key,
     /// The runtime on which the connector is called.
     runtime: Handle,
+    reads: Arc<FairGate>,
 }
 
 impl Records {
@@ -76,7 +86,8 @@ impl Records {
     pub fn new(connector: Arc<dyn Connector>, key: &SigningKey, genesis: Digest) -> Self {
         let secret = key.sign("tidewater/agent-records/1", &genesis.0);
         let key = hmac::Key::new(hmac::HMAC_SHA256, &secret.0);
-        Self { connector, key, runtime: Handle::current() }
+        let reads = Arc::new(FairGate::new(CONCURRENT_READS));
+        Self { connector, key, runtime: Handle::current(), reads }
     }
 
     pub fn encode(&self, log: Log, position: u64, value: &impl Encode) -> Record {
@@ -119,9 +130,18 @@ impl Records {
     ) -> Result<Vec<(u64, T)>, AgentError> {
         let request = LoadRequest { log: log.number(), start, max_records, max_bytes: LOAD_BYTES };
         let reply = with_timeout(self.connector.load(request)).await?;
-        let (mut least, mut values) = (start, Vec::new());
+        self.decode_all(log, request, reply)
+    }
+
+    fn decode_all<T: Decode>(
+        &self,
+        log: Log,
+        request: LoadRequest,
+        reply: LoadReply,
+    ) -> Result<Vec<(u64, T)>, AgentError> {
+        let (mut least, mut values) = (request.start, Vec::new());
         for Record { position, data, .. } in reply.records {
-            if position < least || values.len() == max_records as usize {
+            if position < least || values.len() == request.max_records as usize {
                 return Err(log.error(position, "was returned out of order, or unasked"));
             }
             values.push((position, self.decode(log, position, data)?));
@@ -130,16 +150,28 @@ impl Records {
         Ok(values)
     }
 
-    /// Like [`load`](Self::load), for a thread that may block.
-    pub fn load_blocking<T: Decode + Send + 'static>(
+    /// Like [`load`](Self::load), for a thread that may block. The caller for whom that thread works is
+    /// charged for the read, and the records are checked and decoded there.
+    pub fn load_blocking<T: Decode>(
         &self,
         log: Log,
         start: u64,
         max_records: u32,
     ) -> Result<Vec<(u64, T)>, AgentError> {
-        let (records, (sender, receiver)) = (self.clone(), mpsc::channel());
-        self.runtime.spawn(async move { sender.send(records.load(log, start, max_records).await) });
-        receiver.recv_timeout(CALL_TIMEOUT).map_err(|_| timed_out())?
+        let request = LoadRequest { log: log.number(), start, max_records, max_bytes: LOAD_BYTES };
+        let deadline = Instant::now() + CALL_TIMEOUT;
+        let read = || {
+            let (connector, (sender, receiver)) = (self.connector.clone(), mpsc::channel());
+            self.runtime
+                .spawn(async move { sender.send(with_timeout(connector.load(request)).await) });
+            let reply = receiver.recv_timeout(deadline.saturating_duration_since(Instant::now()));
+            let reply = reply.unwrap_or_else(|_| Err(timed_out()));
+            let bytes: usize =
+                reply.iter().flat_map(|it| &it.records).map(|it| it.data.len()).sum();
+            (reply, READ_COST + BYTE_COST * bytes as u32)
+        };
+        let reply = self.reads.run(deadline, read).ok_or_else(timed_out)??;
+        self.decode_all(log, request, reply)
     }
 }
 

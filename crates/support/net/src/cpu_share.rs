@@ -6,6 +6,7 @@
 //! caller waits only for its own debt. A step cannot be interrupted, so steps must be short.
 
 use std::{
+    cell::Cell,
     collections::{BTreeSet, HashMap},
     future::poll_fn,
     hash::Hash,
@@ -26,6 +27,34 @@ use crate::Gcra;
 const BURST: Duration = Duration::from_millis(10);
 /// The longest that a thread sleeps before one step, so that it can still be stopped. The debt remains.
 const LONGEST_SLEEP: Duration = Duration::from_millis(200);
+
+thread_local! {
+    /// The step that is being measured on this thread.
+    static STEP: Cell<Option<Step>> = const { Cell::new(None) };
+}
+
+/// A step that is being charged to a caller.
+#[derive(Clone, Copy)]
+pub(crate) struct Step {
+    /// The address of the caller's account.
+    pub caller: usize,
+    /// Whether it runs on the one thread of its whole class, which nothing may block for long.
+    pub has_shared_thread: bool,
+    /// The work that other threads have done for it, and that it is charged for too.
+    elsewhere: Duration,
+}
+
+impl Step {
+    /// The step that runs on this thread, unless the work is the process's own.
+    pub fn current() -> Option<Self> {
+        STEP.get()
+    }
+
+    /// Charges the current step for work that was done on another thread.
+    pub fn charge(cost: Duration) {
+        STEP.set(STEP.get().map(|it| Self { elsewhere: it.elsewhere + cost, ..it }));
+    }
+}
 
 /// Processor time that the callers of one class share. `K` tells callers apart.
 pub struct CpuPool<K> {
@@ -109,8 +138,8 @@ impl Account {
 }
 
 impl DutyCycle {
-    fn charge(&mut self, cores: f64, used: Duration) {
-        let (cost, now) = (used.saturating_sub(self.used), Instant::now());
+    fn charge(&mut self, cores: f64, used: Duration, elsewhere: Duration) {
+        let (cost, now) = (used.saturating_sub(self.used) + elsewhere, Instant::now());
         self.limiter.charge(now - BURST, cost.div_f64(cores));
         self.used = used;
     }
@@ -164,11 +193,17 @@ impl CpuShare {
         if let Some(duty_cycle) = &account.pool.duty_cycle {
             duty_cycle.lock().sleep_if_over();
         }
+        let outer = STEP.replace(Some(Step {
+            caller: Arc::as_ptr(account).addr(),
+            has_shared_thread: account.pool.duty_cycle.is_some(),
+            elsewhere: Duration::ZERO,
+        }));
         // The wall clock would charge for the time in which the whole process was descheduled.
         let (began, result, ended) = (thread_time(), work(), thread_time());
-        account.charge(ended.saturating_sub(began));
+        let elsewhere = STEP.replace(outer).map_or(Duration::ZERO, |it| it.elsewhere);
+        account.charge(ended.saturating_sub(began) + elsewhere);
         if let Some(duty_cycle) = &account.pool.duty_cycle {
-            duty_cycle.lock().charge(account.pool.cores, ended);
+            duty_cycle.lock().charge(account.pool.cores, ended, elsewhere);
         }
         result
     }

@@ -4,7 +4,7 @@
 //! - Identities and files: [`Network`], [`NodeName`], [`Contact`], [`keyfile`], [`versioned_toml`].
 //! - Clients: [`Dialer`], [`Channel`], [`reconnect()`], [`SendQueue`].
 //! - Servers: [`serve()`], [`serve_http1`], [`Limits`], [`Quota`], and [`Metrics`] for the operator.
-//! - Rate limits: [`Gcra`], [`CpuShare`], [`CpuThrottle`], [`QueueLimit`].
+//! - Rate limits: [`Gcra`], [`CpuShare`], [`CpuThrottle`], [`FairGate`], [`QueueLimit`].
 
 mod caller_hint;
 mod channel;
@@ -13,6 +13,7 @@ mod codec;
 mod cpu_share;
 mod cpu_throttle;
 mod dialer;
+mod fair_gate;
 mod framing;
 mod gcra;
 mod idle_timeout;
@@ -38,6 +39,7 @@ pub use codec::{Codec, MAX_ITEMS};
 pub use cpu_share::CpuShare;
 pub use cpu_throttle::CpuThrottle;
 pub use dialer::{Dialer, Proxy};
+pub use fair_gate::FairGate;
 pub use framing::{MAX_FRAME, MAX_MESSAGE};
 pub use gcra::Gcra;
 pub use metrics::{Counter, DROPPED_LOG_LINES, Gauge, Labelled, Metrics};
