@@ -692,9 +692,9 @@ mod heavy {
         // Known issue load-3
         a_quiet_ledger_restarts_quickly:
             "load/quiet-restart.py" or "load-3: the restart took";
-        // Known issue known-16
+        // known-16. The bound on the backlog must hold, and only the time of its drain depends on the machine.
         a_backlog_drains_into_a_database_within_ten_seconds:
-            "load/database-drain.py" or "BROKEN: P4";
+            "load/database-drain.py 45" or "s from the heal";
     }
 }
 

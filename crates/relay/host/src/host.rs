@@ -143,7 +143,7 @@ impl Host {
         let backlog = |ledger: LedgerId| self.limits.backlogs.get(ledger.index());
         match costs.iter().find(|(ledger, _)| backlog(*ledger).is_some_and(|it| it.is_full())) {
             Some(&(ledger, _)) => Err(OverLimit::indefinitely(Limit::Backlog { ledger })),
-            None => Ok(()),
+            None => costs.iter().try_for_each(|(ledger, _)| self.check_window(*ledger, 0)),
         }
     }
 

@@ -32,6 +32,7 @@ mod snapshot;
 mod source_receipt;
 mod trail;
 mod verifier;
+mod window;
 
 pub use account_id::AccountId;
 pub use body::{Body, Content, MAX_DATA, MAX_FUEL};

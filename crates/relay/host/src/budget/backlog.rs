@@ -14,6 +14,19 @@ const CHUNK_S: u64 = 8;
 /// Twice the chunks of a full backlog. Further refunds are added to the last chunk.
 const MAX_CHUNKS: usize = 2 * (BACKLOG_S / CHUNK_S) as usize;
 
+/// The windows of all lanes into a connector ledger together hold this many seconds of one lane's
+/// budget. With the default that is 131,000 messages, which a database applies in about six seconds.
+const WINDOW_S: u64 = 12;
+/// The least window, so that a lane among very many still moves.
+const MIN_WINDOW_BYTES: u64 = 1 << 20;
+/// A lane with a window is counted in about this many chunks for each.
+const WINDOW_CHUNKS: u64 = 32;
+
+/// The bytes of cost that may be unacknowledged on each of so many `lanes` into a connector ledger.
+pub(crate) fn window_bytes(budget: Budget, lanes: usize) -> u64 {
+    (budget.bytes_per_s * WINDOW_S / lanes.max(1) as u64).max(MIN_WINDOW_BYTES)
+}
+
 /// An upper bound on a lane's backlog, accurate to within one chunk.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Backlog {
@@ -30,11 +43,25 @@ impl Backlog {
         self.is_full
     }
 
+    /// An upper bound on the bytes of cost of the messages from number `first` on.
+    pub(crate) fn bytes_from(&self, first: u64) -> u64 {
+        let later = self.chunks.iter().rev().take_while(|(end, _)| *end > first);
+        later.fold(0, |total, (_, cost)| total.saturating_add(cost.bytes))
+    }
+
     /// Records that new messages of this `cost` have brought the lane to `size` messages, of which
-    /// `acknowledged` are acknowledged.
-    pub fn update(&mut self, cost: Cost, size: u64, acknowledged: u64, budget: Budget) {
+    /// `acknowledged` are acknowledged. `window` is the lane's, in bytes, if it has one.
+    pub fn update(
+        &mut self,
+        cost: Cost,
+        size: u64,
+        acknowledged: u64,
+        budget: Budget,
+        window: Option<u64>,
+    ) {
         if cost != Cost::default() {
-            let chunk = Cost::of_seconds(budget, CHUNK_S);
+            let mut chunk = Cost::of_seconds(budget, CHUNK_S);
+            chunk.bytes = window.map_or(chunk.bytes, |it| chunk.bytes.min(it / WINDOW_CHUNKS));
             let is_last = self.chunks.len() >= MAX_CHUNKS;
             match self.chunks.back_mut().filter(|(_, held)| is_last || !held.exceeds(chunk)) {
                 Some(last) => *last = (size, last.1 + cost),
@@ -54,9 +81,10 @@ mod tests {
     #[test]
     fn a_tiny_budget_and_a_refund_in_every_block_do_not_lengthen_the_count() {
         let (mut backlog, budget) = (Backlog::default(), Budget { bytes_per_s: 1, fuel_per_s: 1 });
-        (1..5000).for_each(|size| backlog.update(Cost { bytes: 192, fuel: 0 }, size, 0, budget));
+        (1..5000)
+            .for_each(|size| backlog.update(Cost { bytes: 192, fuel: 0 }, size, 0, budget, None));
         assert!(backlog.is_full() && backlog.chunks.len() <= 1024, "{}", backlog.chunks.len());
-        backlog.update(Cost::default(), 4999, 4999, budget);
+        backlog.update(Cost::default(), 4999, 4999, budget, None);
         assert!(!backlog.is_full());
     }
 }

@@ -3,7 +3,8 @@
 //! There is one budget for each destination. The entry for the source itself limits the local work
 //! that its users cause. Each budget has one fair queue for bytes and one for fuel.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use tidewater_protocol::{Budget, Decode, DecodeError, Encode, LedgerId, Reader};
 
@@ -65,6 +66,9 @@ pub struct Limiter {
     weights: Arc<BTreeMap<u64, u16>>,
     /// The time credited to blocks while block time stood still, which later blocks must repay.
     borrowed_ms: u64,
+    /// The destinations that are behind, and whose budgets therefore do not refill. The host derives
+    /// this from its backlogs before each block, so it is not stored.
+    pub(crate) congested: BTreeSet<LedgerId>,
 }
 
 impl Limiter {
@@ -73,7 +77,7 @@ impl Limiter {
     pub fn new(source: LedgerId, ledgers: usize, budget: Budget, max_local_cost: Cost) -> Self {
         let mut queues = vec![Self::queues(budget, Cost::LARGEST); ledgers];
         queues[source.index()] = Self::queues(budget, max_local_cost);
-        Self { queues, weights: Arc::default(), borrowed_ms: 0 }
+        Self { queues, weights: Arc::default(), borrowed_ms: 0, congested: BTreeSet::new() }
     }
 
     fn queues(budget: Budget, largest: Cost) -> (FairQueue, FairQueue) {
@@ -137,6 +141,7 @@ impl Limiter {
     /// Copies the budgets and weights of `other`, and keeps this limiter's record of use.
     pub fn copy_settings(&mut self, other: &Self) {
         self.weights = other.weights.clone();
+        self.congested = other.congested.clone();
         self.queues.extend(other.queues.iter().skip(self.queues.len()).cloned());
         for (own, other) in self.queues.iter_mut().zip(&other.queues) {
             (own.0.per_s, own.1.per_s) = (other.0.per_s, other.1.per_s);
@@ -165,9 +170,11 @@ impl Limiter {
 
     /// Advances the time by `ms`.
     pub fn advance(&mut self, ms: u64) {
-        for (bytes, fuel) in &mut self.queues {
-            bytes.advance(ms);
-            fuel.advance(ms);
+        for (ledger, (bytes, fuel)) in (0..).map(LedgerId).zip(&mut self.queues) {
+            if !self.congested.contains(&ledger) {
+                bytes.advance(ms);
+                fuel.advance(ms);
+            }
         }
     }
 
@@ -182,6 +189,9 @@ impl Limiter {
                 (fuel, cost.fuel, Limit::Fuel { ledger, per_s: fuel.per_s }),
             ] {
                 let retry_after_ms = queue.wait_ms(sponsor, weight, amount);
+                if retry_after_ms > 0 && self.congested.contains(&ledger) {
+                    return Err(OverLimit::indefinitely(Limit::Backlog { ledger }));
+                }
                 if retry_after_ms > longest.map_or(0, |it| it.retry_after_ms) {
                     longest = Some(OverLimit { limit, retry_after_ms });
                 }
@@ -229,6 +239,7 @@ impl Encode for Limiter {
 impl Decode for Limiter {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         let (queues, weights, borrowed_ms): (_, Vec<(u64, u16)>, _) = reader.read()?;
-        Ok(Self { queues, weights: Arc::new(weights.into_iter().collect()), borrowed_ms })
+        let weights = Arc::new(weights.into_iter().collect());
+        Ok(Self { queues, weights, borrowed_ms, congested: BTreeSet::new() })
     }
 }

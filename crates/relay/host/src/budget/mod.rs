@@ -13,6 +13,7 @@ mod fair_queue;
 mod limiter;
 mod meter;
 
+pub(crate) use backlog::window_bytes;
 pub use backlog::{BACKLOG_S, Backlog};
 pub use cost::{Cost, MessageCost, REPLY_BYTE_FUEL, Response};
 pub use limiter::{Limit, Limiter, OverLimit};

@@ -52,6 +52,7 @@ impl Host {
     pub fn begin_block<T>(&mut self, time_ms: u64) -> BlockExecution<'_, T> {
         let time_ms = time_ms.max(self.header.time_ms);
         let elapsed_ms = Limiter::block_duration_ms(self.header.time_ms, time_ms);
+        self.update_congestion();
         self.limiter.begin_block(self.header.time_ms, time_ms);
         for source in self.config.genesis.ledger_ids() {
             let reverse = self.backlog_budget(source);

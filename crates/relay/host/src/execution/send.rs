@@ -62,6 +62,11 @@ impl<T> BlockExecution<'_, T> {
         costs: &[(LedgerId, Cost)],
     ) -> Result<SendPermit, OverLimit> {
         self.host.check_backlogs(costs)?;
+        // One block can take a budget's whole burst, which is more than a window.
+        for &(ledger, _) in costs {
+            let in_block = self.outbox.get(ledger.index()).map_or(0, |(_, it)| it.total.bytes);
+            self.host.check_window(ledger, in_block)?;
+        }
         self.host.limiter.admit(sponsor.0, costs).map(|()| SendPermit(()))
     }
 

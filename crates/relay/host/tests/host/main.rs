@@ -14,3 +14,4 @@ mod network;
 mod outcomes;
 mod recovery;
 mod rotation;
+mod windows;
