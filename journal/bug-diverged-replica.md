@@ -1,7 +1,7 @@
 # A replica whose execution had diverged went on voting (the second half of safety-23)
 
 **How it showed.** A tester of outcomes upgraded a ledger while one replica was behind. That replica computed other headers than the quorum, and neither stopped nor said so.
-`health` called it ready. The divergence itself is the first half of safety-23, and is not mended here.
+`health` called it ready. The divergence itself is the first half of safety-23, and has [its own entry](bug-safety-20.md).
 
 **Cause.** Only a downloaded block was compared with its finality proof. A voting replica executes before the proof exists, and its sealer ignored any proof of another header.
 

@@ -32,5 +32,4 @@ whose chain begins with the lane. The fix left to try is to let such a ledger ta
 More than f keys of a committee that retired before a join can now stop the newcomer's lanes with a false handover, as they could already freeze the founders'.
 
 A validator's report has a third vote, so all validators must be upgraded before the next change, and none should be pending meanwhile. `KEY.rotation` has a new layout, and the old one is still read.
-Every earlier change that was decided in attempt 0 stays valid, and that is every change that had no rival. One that was decided later no longer verifies, and **that is an open bug** (safety-26): a ledger cannot replay it,
-and relayers and commands cannot follow the chain past it. Letting them accept such changes would reopen this bug, unless it is limited to epochs that an operator names. A ledger that joined before this fix cannot replay from its first block either (safety-25).
+Every earlier change that was decided in attempt 0 stays valid, and that is every change that had no rival. One that was decided later verifies only if the network file lists it: see [safety-26](bug-safety-20.md).

@@ -83,6 +83,12 @@ scripts! {
     // known-17
     one_address_shuts_nobody_else_out_of_a_gateway:
         "plain/one_caller_fills_gateway.py";
+    // safety-20, safety-21, safety-22, safety-25, stall-20
+    an_earlier_releases_busy_network_is_refused_and_left_as_it_was:
+        "governors/earlier_network.py busy";
+    // safety-23, safety-26
+    an_earlier_releases_quiet_network_is_upgraded_and_its_laggard_agrees:
+        "governors/earlier_network.py quiet";
     // promises-1
     two_lost_disks_undo_no_receipt:
         "promises/two-lost-disks.sh";

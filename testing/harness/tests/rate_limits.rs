@@ -21,6 +21,7 @@ fn network(ledgers: u16) -> Network {
         ..LedgerEntry::new(info, std::iter::repeat("127.0.0.1:1".into()))
     });
     let description = NetworkFile {
+        earlier_changes: Vec::new(),
         addresses: Default::default(),
         clients: Vec::new(),
         relayers: Vec::new(),

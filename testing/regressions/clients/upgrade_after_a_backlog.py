@@ -27,12 +27,10 @@ with Net() as net:
     pay() or sys.exit(2)
     time.sleep(2)
     net.down()
-    for name, common.BIN in (("new", old if os.environ.get("OLD") else new), ("old", old), ("new", new)):
-        works = net.up(wait_s=70) and pay()
-        print(f"the {name} release:", "pays" if works else (net.root / "up.out").read_text()[-600:], flush=True)
-        if not works and name == "new":
-            print((net.host / "logs/ledger-1-0.log").read_text()[-700:], flush=True)
-        net.down()
-        if works:
-            break
-    verdict(works, "after the upgrade, neither release runs the network")
+    if not os.environ.get("OLD"):
+        common.BIN = new
+        done = net.run("upgrade", check=False)
+        print(done.stdout + done.stderr, flush=True)
+        # A refusal must leave the network to the old release. `governors/upgrade_by_the_changelog.py` goes on from there.
+        common.BIN = new if done.returncode == 0 else old
+    verdict(net.up(wait_s=70) and pay(), "after the upgrade, neither release runs the network")

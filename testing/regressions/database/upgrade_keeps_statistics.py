@@ -17,8 +17,11 @@ with Net() as net:
     for n in range(40):
         sql(london.owner, "select tidewater.send(%s, '0', 'frankfurt', %s, 'EUR', 1, %s)", f"k{n}", *SECRET.values())
     sql(london.root, "analyze")  # as autovacuum does
+    if not CONTROL:
+        time.sleep(5), net.run("nodes", "stop", "relayer/0"), time.sleep(600)  # The changelog's steps 1 and 2.
     net.down()
     common.BIN = BIN
+    net.run("upgrade")
     need(net.up(), "the upgrade: " + net.errors())
     london = Db(net, 0)
     sql(london.root, "analyze"), sql(london.root, "create role mallory login password 'm' in role tidewater_app")

@@ -1,14 +1,12 @@
 """A ledger whose contract found its lane full under the previous release starts under this one. $TIDEWATER_OLD_BIN is that release.
 --control: the lane has room."""
-import os, time
+import time
 from ops import CONTROL, main, need, say
-import common
-
-NEW, OLD = common.BIN, os.path.abspath(os.environ["TIDEWATER_OLD_BIN"])
+from upgrade import OLD, upgrade, use
 
 
 def play(net):
-    common.BIN = OLD
+    use(OLD)
     net.start("lane_limit = 4", cap=10**12)
     net.run("limits", "pause", "london/frankfurt", *net.governors(1))
     for it in range(1 if CONTROL else 4):
@@ -18,9 +16,9 @@ def play(net):
     net.run("limits", "resume", "london/frankfurt", *net.governors(1))
     need(net.pays("frankfurt", "london", 60), "a payment before the upgrade")
     time.sleep(3)
-    net.down()
-    common.BIN = NEW
-    if net.up(wait_s=40) and net.pays("frankfurt", "london", 30):
+    if bugs := upgrade(net):
+        return bugs
+    if net.pays("frankfurt", "london", 30):
         return []
     for log in sorted((net.host / "logs").glob("ledger-0-*")):
         say(log.name, log.read_text()[-300:])

@@ -1,14 +1,12 @@
 """A ledger that refused a payment as OverCap under the previous release, while a transfer was in flight, starts under this one.
 $TIDEWATER_OLD_BIN is that release. --control: the earlier transfer has its outcome first."""
-import os, time
+import time
 from ops import CONTROL, main, need, say
-import common
-
-NEW, OLD = common.BIN, os.path.abspath(os.environ["TIDEWATER_OLD_BIN"])
+from upgrade import OLD, upgrade, use
 
 
 def play(net):
-    common.BIN = OLD
+    use(OLD)
     net.start(cap=10000)
     pay = lambda amount, *flags: net.show("send", "transfer", "--from", "london/1", "--to", "frankfurt/1", "--amount", amount, *flags)
     if CONTROL:
@@ -20,9 +18,9 @@ def play(net):
     net.run("nodes", "start", "relayer/0")
     need(net.pays("london", "frankfurt", 60), "a payment before the upgrade")
     time.sleep(3)
-    net.down()
-    common.BIN = NEW
-    if net.up(wait_s=60) and net.pays("london", "frankfurt", 60):
+    if bugs := upgrade(net):
+        return bugs
+    if net.pays("london", "frankfurt", 60):
         return []
     say(net.errors()[-800:])
     for log in sorted((net.host / "logs").glob("ledger-0-*")):

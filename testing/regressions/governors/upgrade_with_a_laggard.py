@@ -30,6 +30,7 @@ def play(net):
     say("snapshots:", [snapshots(it) for it in range(4)])
     net.down()
     common.BIN = NEW
+    need(net.show("upgrade").returncode == 0, "the check")
     need(net.up(wait_s=60), "the upgrade")
     net.run("nodes", "start", "ledger/0/3", check=False)
     time.sleep(8)

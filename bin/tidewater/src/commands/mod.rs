@@ -28,6 +28,7 @@ mod send;
 mod status;
 mod undeploy;
 mod up;
+mod upgrade;
 mod validator;
 mod verify;
 
@@ -79,6 +80,8 @@ pub enum Command {
     Recovery(recovery::Args),
     /// Create a network for several machines from a topology file
     Init(init::Args),
+    /// Check and convert the data that an earlier release left on a stopped host
+    Upgrade(upgrade::Args),
     /// Set up and prune a PostgreSQL database that is a ledger
     Postgres(postgres::Args),
     /// Check a connector that you wrote for your own kind of ledger
@@ -127,6 +130,7 @@ impl Command {
             Self::Evidence(args) => evidence::run(args, out),
             Self::Recovery(args) => recovery::run(args, out),
             Self::Init(args) => init::run(args, out),
+            Self::Upgrade(args) => upgrade::run(args, out),
             Self::Postgres(args) => postgres::run(args, out),
             Self::Connector(args) => connector::run(args, out),
             Self::Replica(args) => replica::run(args, out),

@@ -1,6 +1,6 @@
 //! `tidewater postgres`: sets up and maintains a PostgreSQL database that is a ledger.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
@@ -40,6 +40,10 @@ enum Subcommand {
         /// default is the prefix of the first installation, or else `tidewater`
         #[arg(long, value_name = "PREFIX")]
         role_prefix: Option<String>,
+
+        /// Upgrade an earlier release's schema, since `tidewater upgrade` has passed on every host
+        #[arg(long)]
+        checked: bool,
     },
     /// Run the agent of a PostgreSQL ledger
     Agent {
@@ -88,15 +92,29 @@ impl DatabaseArgs {
     }
 }
 
+/// The database whose connection string is in `url_file`.
+pub fn read_url_file(url_file: &Path, ca_file: Option<PathBuf>) -> Result<Database> {
+    let url = std::fs::read_to_string(url_file);
+    let url = url.with_context(|| format!("cannot read {}", url_file.display()))?;
+    DatabaseArgs { database: url.trim().into(), ca_file }.parse()
+}
+
 pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     block_on(async {
         match args.subcommand {
-            Subcommand::Install { database, example_ledger, confine_apps, role_prefix } => {
+            Subcommand::Install {
+                database,
+                example_ledger,
+                confine_apps,
+                role_prefix,
+                checked,
+            } => {
                 let database = database.parse()?;
                 let options = InstallOptions {
                     role_prefix: role_prefix.as_deref(),
                     example_ledger,
                     confine_apps,
+                    is_checked: checked,
                 };
                 let Installation { previous_version: found, role_prefix } =
                     tidewater_postgres::install(&database, options).await?;
@@ -111,9 +129,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
                 )?;
             }
             Subcommand::Agent { config, url_file, ca_file } => {
-                let url = std::fs::read_to_string(&url_file);
-                let url = url.with_context(|| format!("cannot read {}", url_file.display()))?;
-                let database = DatabaseArgs { database: url.trim().into(), ca_file }.parse()?;
+                let database = read_url_file(&url_file, ca_file)?;
                 let connector = Arc::new(PostgresConnector::new(database));
                 match tidewater_agent::run(&Config::load(&config)?, connector).await? {}
             }

@@ -39,13 +39,13 @@ impl Host {
     }
 
     /// The path of the file from which the agent of `ledger` reads its database's URL.
-    pub(crate) fn url_file(&self, ledger: LedgerId) -> PathBuf {
+    pub fn url_file(&self, ledger: LedgerId) -> PathBuf {
         self.folder().join(url_file(ledger))
     }
 
-    /// Creates the servers that have never run, in parallel, upgrades the others, and writes any
-    /// missing URL file again.
-    /// Fails if PostgreSQL is not installed, or if the data of a server that has run is missing.
+    /// Creates the servers that have never run, in parallel, and writes any missing URL file again.
+    /// Fails if PostgreSQL is not installed, or if the data of a server that has run is missing or is
+    /// an earlier release's.
     pub fn create_databases(&self, network: &Network) -> Result<()> {
         std::thread::scope(|scope| {
             let spawn = |ledger| scope.spawn(move || self.prepare_database(network, ledger));
@@ -68,13 +68,29 @@ impl Host {
             let (address, entry) = found.ok_or_else(missing)?;
             self.create_database(network, (ledger, entry), address)?;
         }
+        if self.database(ledger)?.is_outdated() {
+            return Err(Error::NotUpgraded(name));
+        }
         self.write_missing_url_file(ledger)?;
-        self.upgrade_database(ledger)?;
         files::remove(&marker)
     }
 
-    /// Brings a server that an earlier release created, and its agent's login, up to date.
-    fn upgrade_database(&self, ledger: LedgerId) -> Result<()> {
+    /// Runs the server of `ledger` while `work` is done, which begins once it accepts connections.
+    pub fn with_database<T: Send>(
+        &self,
+        ledger: LedgerId,
+        work: impl Future<Output = T> + Send,
+    ) -> Result<T> {
+        let server = self.database(ledger)?;
+        self.with_server(NodeName::Database(ledger), &server, async {
+            server.connect(Login::Superuser).await?;
+            Ok(work.await)
+        })
+    }
+
+    /// Brings a server that an earlier release created, and its agent's login, up to date. The earlier
+    /// release cannot use it afterwards, so its agent's steps must have been checked.
+    pub fn upgrade_database(&self, ledger: LedgerId) -> Result<()> {
         let (server, url_file) = (self.database(ledger)?, self.url_file(ledger));
         if !server.is_outdated() {
             return Ok(());
@@ -85,12 +101,12 @@ impl Host {
     }
 
     /// Runs a server for as long as `work` takes.
-    fn with_server(
+    fn with_server<T: Send>(
         &self,
         name: NodeName,
         server: &LocalServer,
-        work: impl Future<Output = std::result::Result<(), tidewater_postgres::Error>> + Send,
-    ) -> Result<()> {
+        work: impl Future<Output = std::result::Result<T, tidewater_postgres::Error>> + Send,
+    ) -> Result<T> {
         let (supervisor, command) = (Supervisor::new()?, server.command());
         let args = command.get_args().map(Into::into).collect();
         let program = command.get_program().into();

@@ -45,6 +45,12 @@ pub enum Error {
     )]
     NoDatabase { name: NodeName, data: PathBuf, url_file: PathBuf, marker: PathBuf },
 
+    #[error(
+        "an earlier release made {0}. Nothing was changed, so that release still runs on it. To \
+         upgrade, follow \"Upgrading\" in the changelog, which leads to `tidewater upgrade`"
+    )]
+    NotUpgraded(NodeName),
+
     #[error("{} is one host's directory, or has other hosts, so it is no local network and nothing was erased: choose another --dir", .0.display())]
     NotLocal(PathBuf),
 

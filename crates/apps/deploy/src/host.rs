@@ -18,7 +18,7 @@ use tidewater_net::{NodeName, Proxy};
 use tidewater_protocol::LedgerId;
 
 use crate::error::{At, Error, Result};
-use crate::layout::{data_folder, file_stem, role, timings_file};
+use crate::layout::{NETWORK_FILE, data_folder, file_stem, role, timings_file};
 use crate::node_config::{self, ReplicaSettings};
 use crate::node_keys::PublicKeys;
 use crate::supervisor::Launch;
@@ -81,6 +81,11 @@ impl Host {
         self.nodes().into_iter().chain(stored).any(
             |name| matches!(name, NodeName::Replica(id, _) | NodeName::Database(id) if id == ledger),
         )
+    }
+
+    /// The path of this host's copy of the network file.
+    pub fn network_path(&self) -> PathBuf {
+        self.folder.join(NETWORK_FILE)
     }
 
     /// The path of a node's configuration file.

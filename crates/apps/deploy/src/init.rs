@@ -66,6 +66,7 @@ pub fn init(topology: &Topology, folder: &Path) -> Result<NetworkDir> {
         create_ledger(topology, id, own.map(|(_, info)| info.clone()).collect(), &faucet, folder)
     };
     let network = Network::new(NetworkFile {
+        earlier_changes: Vec::new(),
         addresses: Default::default(),
         relayers,
         clients: vec![faucet.client().verifying_key()],

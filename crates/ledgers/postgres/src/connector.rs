@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tidewater_connector::api::{
     CommitRequest, Connector, ConnectorError, LoadReply, LoadRequest, OpenRequest, PollReply,
-    PollRequest, Record, StepResult, VERSION, async_trait,
+    PollRequest, StepResult, VERSION, async_trait,
 };
 use tokio::time::timeout;
 use tokio_postgres::types::ToSql;
@@ -21,7 +21,7 @@ use crate::{
     encoding::{request_json, signed, step_result},
     error::Error,
     holds::{HOLD_LIMIT, Holds},
-    session::Session,
+    session::{OPEN, Session, load},
     watcher::Watcher,
 };
 
@@ -147,10 +147,9 @@ impl PostgresConnector {
             *self.watcher.lock() = Some(watcher);
         }
         let lease: i64 = signed(request.lease)?;
-        let open = "select * from tidewater_private.open($1, $2)";
         let mut attempts = 1..ATTEMPTS;
         let row = loop {
-            let result = session.writer().query_one(open, &[&lease, &request.ledger]).await;
+            let result = session.writer().query_one(OPEN, &[&lease, &request.ledger]).await;
             match result.map_err(Error::from) {
                 Err(Error::Contended(_)) if attempts.next().is_some() => {
                     session.writer().batch_execute(END_LEASE_HOLDERS).await?;
@@ -270,17 +269,8 @@ impl Connector for PostgresConnector {
     }
 
     async fn load(&self, request: LoadRequest) -> Result<LoadReply, ConnectorError> {
-        let LoadRequest { log, start, max_records, max_bytes } = request;
-        let (sql_log, start): (i32, i64) = (signed(log)?, signed(start)?);
-        let arguments: [&(dyn ToSql + Sync); 4] =
-            [&sql_log, &start, &i64::from(max_records), &i64::from(max_bytes)];
         let session = self.any_session().await?;
-        let (reader, load) = session.reader().await?;
-        let rows = reader.query(load, &arguments).await.map_err(Error::from)?;
-        let record = |row: &tokio_postgres::Row| {
-            let (position, data): (i64, Vec<u8>) = (row.try_get(0)?, row.try_get(1)?);
-            Ok(Record { log, position: position.unsigned_abs(), data: data.into() })
-        };
-        Ok(LoadReply { records: rows.iter().map(record).collect::<Result<_, Error>>()? })
+        let (reader, statement) = session.reader().await?;
+        Ok(load(reader, statement, request).await?)
     }
 }

@@ -164,7 +164,8 @@ impl LocalServer {
     }
 
     /// Waits for the started server, and creates the database `ledger`, with Tidewater's schema, the
-    /// example ledger and every [`Login`]. It is safe to repeat, and upgrades an earlier release's.
+    /// example ledger and every [`Login`]. It is safe to repeat. It upgrades an earlier release's, which
+    /// the caller must have [checked](InstallOptions::is_checked).
     pub async fn set_up(&self) -> Result<(), Error> {
         let superuser = self.connect(Login::Superuser).await?;
         // The connection limit keeps an application from using up the slots that the agent needs.
@@ -191,7 +192,8 @@ impl LocalServer {
                                          alter role tidewater_app nologin password null;
                              exception when undefined_object then end $$";
         superuser.batch_execute(revoke_logins).await?;
-        let options = InstallOptions { example_ledger: true, ..Default::default() };
+        let options =
+            InstallOptions { example_ledger: true, is_checked: true, ..Default::default() };
         install(&self.database(Login::Owner)?, options).await?;
         let assign = "grant tidewater_agent to ledger_agent; grant tidewater_app to ledger_app;
                       insert into tidewater_private.trusted_logins values ('ledger_app') on conflict do nothing;

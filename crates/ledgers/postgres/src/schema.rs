@@ -41,6 +41,9 @@ pub struct InstallOptions<'a> {
     pub example_ledger: bool,
     /// Whether to keep applications from blocking or filling the database. It needs a superuser.
     pub confine_apps: bool,
+    /// Whether `tidewater upgrade` has found that this release can replay the agent's steps. Without
+    /// that, a database in which an earlier release has made steps is left as it is.
+    pub is_checked: bool,
 }
 
 /// What [`install`] found.
@@ -87,6 +90,15 @@ pub async fn install(
         transaction.batch_execute(include_str!("../sql/bootstrap.sql")).await?;
     }
     let found = installed_version(&transaction).await?;
+    if (1..SCHEMA_VERSION).contains(&found) && !options.is_checked {
+        let has_steps = "select exists (select from tidewater_private.records)";
+        if transaction.query_one(has_steps, &[]).await?.try_get(0)? {
+            return Err(Error::Misconfigured(format!(
+                "this database has schema version {found}, and its upgrade cannot be undone. Nothing was \
+                 changed. Run `tidewater upgrade` on its agent's host first, and then add --checked"
+            )));
+        }
+    }
     for (version, migration) in (1..).zip(MIGRATIONS).filter(|(version, _)| *version > found) {
         transaction.batch_execute(migration).await?;
         let record = "insert into tidewater_private.migrations (version) values ($1)";
@@ -134,7 +146,10 @@ pub(crate) async fn check_version(client: &impl GenericClient) -> Result<(), Err
     let found = installed_version(client).await?;
     let remedy = match found {
         SCHEMA_VERSION => return Ok(()),
-        ..SCHEMA_VERSION => "run `tidewater postgres install`",
+        0 => "run `tidewater postgres install`",
+        ..SCHEMA_VERSION => {
+            "run `tidewater upgrade`, and then `tidewater postgres install --checked`"
+        }
         _ => "use a newer release of Tidewater",
     };
     Err(Error::Misconfigured(match found {

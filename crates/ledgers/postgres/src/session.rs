@@ -4,11 +4,34 @@
 use std::sync::OnceLock;
 use std::time::Instant;
 
+use tidewater_connector::api::{LoadReply, LoadRequest, Record};
 use tokio::sync::OnceCell;
-use tokio_postgres::{Client, Statement};
+use tokio_postgres::{Client, Row, Statement, types::ToSql};
 
 use crate::connection::{Connection, ServerId};
 use crate::{database::Database, encoding::signed, error::Error, schema::check_version};
+
+/// The statements for `Open` and `Load`, which every version of the schema has.
+pub(crate) const OPEN: &str = "select * from tidewater_private.open($1, $2)";
+pub(crate) const LOAD: &str = "select * from tidewater_private.load($1, $2, $3, $4)";
+
+/// Runs the prepared [`LOAD`].
+pub(crate) async fn load(
+    client: &Client,
+    statement: &Statement,
+    request: LoadRequest,
+) -> Result<LoadReply, Error> {
+    let LoadRequest { log, start, max_records, max_bytes } = request;
+    let (sql_log, start): (i32, i64) = (signed(log)?, signed(start)?);
+    let arguments: [&(dyn ToSql + Sync); 4] =
+        [&sql_log, &start, &i64::from(max_records), &i64::from(max_bytes)];
+    let rows = client.query(statement, &arguments).await?;
+    let record = |row: &Row| {
+        let (position, data): (i64, Vec<u8>) = (row.try_get(0)?, row.try_get(1)?);
+        Ok(Record { log, position: position.unsigned_abs(), data: data.into() })
+    };
+    Ok(LoadReply { records: rows.iter().map(record).collect::<Result<_, Error>>()? })
+}
 
 /// The connections and their prepared statements.
 pub(crate) struct Session {
@@ -56,8 +79,7 @@ impl Session {
     pub async fn reader(&self) -> Result<(&Client, &Statement), Error> {
         let connect = async || {
             let reader = Connection::to_server(&self.database, self.server()).await?;
-            let load = "select * from tidewater_private.load($1, $2, $3, $4)";
-            let load = reader.client.prepare(load).await?;
+            let load = reader.client.prepare(LOAD).await?;
             Ok::<_, Error>((reader, load))
         };
         let (reader, load) = self.reader.get_or_try_init(connect).await?;

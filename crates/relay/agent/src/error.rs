@@ -25,6 +25,11 @@ pub enum AgentError {
         path = .0.display()
     )]
     LastSignedDamaged(PathBuf),
+    #[error(
+        "an earlier release made step {0}, which this one cannot replay. Nothing was changed. Run the \
+         earlier release for ten minutes without sends or relayers, and then `tidewater upgrade`"
+    )]
+    EarlierStep(u64),
     /// A failure to listen, or to start a thread.
     #[error(transparent)]
     System(#[from] io::Error),

@@ -36,4 +36,4 @@ mod step_size;
 
 pub use config::Config;
 pub use error::AgentError;
-pub use process::run;
+pub use process::{check_upgrade, run};

@@ -14,7 +14,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_aggregator::await_admission;
-use tidewater_connector::api::{self, Connector, ConnectorError, OpenRequest, PollRequest};
+use tidewater_connector::api::{
+    self, Connector, ConnectorError, LoadRequest, OpenRequest, PollRequest,
+};
 use tidewater_connector::pb::diagnostics_client::DiagnosticsClient;
 use tidewater_connector::pb::diagnostics_server::DiagnosticsServer;
 use tidewater_connector::pb::history_server::HistoryServer;
@@ -25,7 +27,7 @@ use tidewater_net::{
     Access, Contact, Dialer, Limits, Listing, MAX_MESSAGE, Network, RuntimeThread, Runtimes,
     keyfile, listen, run_on, serve_on,
 };
-use tidewater_protocol::Digest;
+use tidewater_protocol::{CommitteeChange, Digest};
 use tidewater_server::rpc::Frontend;
 use tidewater_server::{
     CertificateCache, LiveState, PollListener, RelayService, Sockets, poll_validators,
@@ -37,7 +39,7 @@ use crate::history::HistoryService;
 use crate::last_signed::LastSigned;
 use crate::ledger::{Agent, AgentLedger};
 use crate::metrics::AgentMetrics;
-use crate::records::{Records, with_timeout};
+use crate::records::{Log, Records, with_timeout};
 use crate::restore::RestoreGate;
 use crate::sequencer::Sequencer;
 use crate::state::State;
@@ -87,6 +89,41 @@ pub async fn run(config: &Config, connector: Arc<dyn Connector>) -> Result<Infal
         }
         sleep(RETRY).await;
     }
+}
+
+/// Checks that this release can replay the store of a stopped agent. It takes the lease, and makes no
+/// step. Returns the changes of committee that the ledger has accepted.
+pub async fn check_upgrade(
+    config: &Config,
+    connector: Arc<dyn Connector>,
+) -> Result<Vec<CommitteeChange>, AgentError> {
+    // A ledger without a step may not have been admitted yet.
+    let any_step = LoadRequest { log: Log::Steps.number(), start: 0, max_records: 1, max_bytes: 1 };
+    if with_timeout(connector.load(any_step)).await?.records.is_empty() {
+        return Ok(Vec::new());
+    }
+    let unadmitted =
+        |_| std::io::Error::other("this ledger has steps, but its admission is not stored here");
+    let mut process =
+        timeout(OWNER_CHECK, Process::new(config, connector)).await.map_err(unadmitted)??;
+    let Agent { host_config, records, certificates, .. } = &*process.agent;
+    State::check_owner(records).await?;
+    let last = with_timeout(records.connector.open(process.open_request(new_lease()))).await?;
+    let (state, _) = State::load(host_config.clone(), records, last, &mut &*certificates).await?;
+    // Each earlier header is the parent of a stored step.
+    let (header, signed) =
+        (state.host.header(), process.last_signed.read(&host_config.genesis, config.ledger));
+    if signed.is_ok_and(|it| {
+        it.is_some_and(|it| it.header().position() == header.position() && it.header() != header)
+    }) {
+        return Err(AgentError::EarlierStep(state.step()));
+    }
+    let own = state.host.relay_state().epoch_changes().iter().map(|it| &it.change);
+    Ok(host_config.admission.0.iter().chain(own).cloned().collect())
+}
+
+fn new_lease() -> u64 {
+    rand::random_range(1..1 << 63)
 }
 
 struct Process<'a> {
@@ -184,6 +221,11 @@ impl<'a> Process<'a> {
         Dialer::new(&self.agent.key).through(self.config.proxy.clone())
     }
 
+    fn open_request(&self, lease: u64) -> OpenRequest {
+        let ledger = &self.agent.host_config.genesis.register.ledgers()[self.config.ledger.index()];
+        OpenRequest { version: api::VERSION, lease, ledger: ledger.name.clone() }
+    }
+
     fn takeover(&self) -> Duration {
         Duration::from_millis(self.config.takeover_ms.unwrap_or(3000))
     }
@@ -236,7 +278,7 @@ impl<'a> Process<'a> {
         // Only a standby on this machine needs the lock, so the ledger goes on without it.
         let _lock = listener_lock::hold(&self.folder, address)
             .inspect_err(|error| tracing::debug!(%error, "cannot take the listener's lock"));
-        let (agent, lease) = (self.agent.clone(), rand::random_range(1..1 << 63));
+        let (agent, lease) = (self.agent.clone(), new_lease());
         let Agent { host_config, records, certificates, .. } = &*agent;
         // Nor must one that cannot sign.
         self.last_signed.read(&host_config.genesis, host_config.ledger)?;
@@ -247,9 +289,7 @@ impl<'a> Process<'a> {
         {
             return Err(error);
         }
-        let name = host_config.genesis.register.ledgers()[self.config.ledger.index()].name.clone();
-        let open = OpenRequest { version: api::VERSION, lease, ledger: name };
-        let last = with_timeout(records.connector.open(open)).await?;
+        let last = with_timeout(records.connector.open(self.open_request(lease))).await?;
         let loaded = State::load(host_config.clone(), records, last, &mut &*certificates).await;
         // The records seem broken if another agent has taken the lease and changed them meanwhile.
         with_timeout(records.connector.poll(PollRequest { lease })).await?;

@@ -18,7 +18,9 @@ use tokio::runtime::Handle;
 
 use crate::AgentError;
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
+/// The same layout, from a release with other rules of execution.
+const EARLIER_VERSION: u8 = 1;
 const TAG_BYTES: usize = 32;
 /// The bytes that one `Load` asks for.
 const LOAD_BYTES: u32 = 4 << 20;
@@ -110,7 +112,7 @@ impl Records {
         let tag = data.split_off(data.len().saturating_sub(TAG_BYTES));
         let problem = if Digest::of(&tag) != Digest::of(&self.tag(log, position, &data).0) {
             "is damaged, or was written with another key or network file".to_owned()
-        } else if data[0] != VERSION {
+        } else if ![VERSION, EARLIER_VERSION].contains(&data[0]) {
             format!("has version {}, and this release reads version {VERSION}", data[0])
         } else {
             match T::from_bytes(data.slice(1..)) {
@@ -128,6 +130,16 @@ impl Records {
         start: u64,
         max_records: u32,
     ) -> Result<Vec<(u64, T)>, AgentError> {
+        self.load_with_releases(log, start, max_records).await.map(without_releases)
+    }
+
+    /// Like [`load`](Self::load), and says of each record whether an earlier release wrote it.
+    pub async fn load_with_releases<T: Decode>(
+        &self,
+        log: Log,
+        start: u64,
+        max_records: u32,
+    ) -> Result<Vec<(u64, bool, T)>, AgentError> {
         let request = LoadRequest { log: log.number(), start, max_records, max_bytes: LOAD_BYTES };
         let reply = with_timeout(self.connector.load(request)).await?;
         self.decode_all(log, request, reply)
@@ -138,13 +150,14 @@ impl Records {
         log: Log,
         request: LoadRequest,
         reply: LoadReply,
-    ) -> Result<Vec<(u64, T)>, AgentError> {
+    ) -> Result<Vec<(u64, bool, T)>, AgentError> {
         let (mut least, mut values) = (request.start, Vec::new());
         for Record { position, data, .. } in reply.records {
             if position < least || values.len() == request.max_records as usize {
                 return Err(log.error(position, "was returned out of order, or unasked"));
             }
-            values.push((position, self.decode(log, position, data)?));
+            let is_earlier = data.first() == Some(&EARLIER_VERSION);
+            values.push((position, is_earlier, self.decode(log, position, data)?));
             least = position + 1;
         }
         Ok(values)
@@ -171,8 +184,12 @@ impl Records {
             (reply, READ_COST + BYTE_COST * bytes as u32)
         };
         let reply = self.reads.run(deadline, read).ok_or_else(timed_out)??;
-        self.decode_all(log, request, reply)
+        self.decode_all(log, request, reply).map(without_releases)
     }
+}
+
+fn without_releases<T>(values: Vec<(u64, bool, T)>) -> Vec<(u64, T)> {
+    Vec::from_iter(values.into_iter().map(|(position, _, value)| (position, value)))
 }
 
 /// Makes a call to the connector fail if it takes too long.

@@ -78,6 +78,11 @@ impl SendQueues {
         self.0.get(destination.index()).map_or(0, |queue| queue.sends.len())
     }
 
+    /// Whether no send waits here.
+    pub fn is_empty(&self) -> bool {
+        self.0.iter().all(|queue| queue.sends.is_empty())
+    }
+
     /// Whether a block at `time_ms` could send something that waits here.
     pub fn is_due(&self, time_ms: u64) -> bool {
         self.0.iter().any(|queue| !queue.sends.is_empty() && queue.retry_ms <= time_ms)

@@ -133,11 +133,13 @@ impl State {
         let mut headers = VecDeque::from([state.host.header().clone()]);
         let (mut step, mut unexecuted) = (state.step() + 1, None);
         loop {
-            let steps = records.load::<(Bytes, Option<StepInput>)>(Log::Steps, step, 64).await?;
+            let steps =
+                records.load_with_releases::<(Bytes, Option<StepInput>)>(Log::Steps, step, 64);
+            let steps = steps.await?;
             if steps.is_empty() {
                 break;
             }
-            for (position, (previous, input)) in steps {
+            for (position, is_earlier, (previous, input)) in steps {
                 if position != step {
                     return Err(Log::Steps.error(step, "is missing"));
                 }
@@ -154,14 +156,17 @@ impl State {
                     headers.push_back(state.replay(unexecuted, previous, records, verifier).await?);
                 }
                 if input.parent != state.host.header().digest() {
-                    return Err(Log::Steps.error(step, "belongs to another history"));
+                    return Err(match is_earlier {
+                        true => AgentError::EarlierStep(step),
+                        false => Log::Steps.error(step, "belongs to another history"),
+                    });
                 }
-                (step, unexecuted) = (step + 1, Some(input));
+                (step, unexecuted) = (step + 1, Some((input, is_earlier)));
             }
         }
         match unexecuted {
-            Some(input) if step - 1 == last.step => {
-                headers.push_back(state.replay(input, last, records, verifier).await?);
+            Some(stored) if step - 1 == last.step => {
+                headers.push_back(state.replay(stored, last, records, verifier).await?);
             }
             None if (step, last.step) == (1, 0) => {}
             _ => {
@@ -175,11 +180,17 @@ impl State {
     /// Executes a stored step, and returns its header.
     async fn replay(
         &mut self,
-        input: StepInput,
+        (input, is_earlier): (StepInput, bool),
         result: StepResult,
         records: &Records,
         verifier: &mut impl Verifier,
     ) -> Result<Header, AgentError> {
+        // agent.md, "Upgrades": what a step told the connector is in no header, so nothing could show
+        // that other rules agree with it. An idle step tells it nothing.
+        let is_idle = input.submissions.is_empty() && result.sends.is_empty();
+        if is_earlier && !(is_idle && self.queues.is_empty()) {
+            return Err(AgentError::EarlierStep(self.step() + 1));
+        }
         let planned = self.plan(&input, &mut CommitRequest::default(), records, verifier).await?;
         self.execute(&input, &planned, result, records, verifier)?;
         Ok(self.host.header().clone())

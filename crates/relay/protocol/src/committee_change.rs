@@ -155,7 +155,8 @@ impl ApprovedProposal {
 pub struct CommitteeChange {
     /// The decided proposal.
     pub proposal: Proposal,
-    /// Always 0. A member signs that number once in an epoch, whichever attempt decides.
+    /// 0, except in [`Genesis::earlier_changes`]. A member signs that number once in an epoch, whichever
+    /// attempt decides.
     pub attempt: u32,
     /// Their commit votes.
     pub commits: QuorumSignature,
@@ -164,7 +165,7 @@ pub struct CommitteeChange {
 canonical!(struct CommitteeChange { proposal, attempt, commits });
 
 impl CommitteeChange {
-    /// What a validator signs to commit to the proposal with this digest. Only `attempt` 0 is valid.
+    /// What a validator signs to commit to the proposal with this digest.
     pub fn commit_digest(proposal: Digest, attempt: u32) -> Digest {
         Digest::tagged("tidewater/commit/1", &(proposal, attempt).to_bytes())
     }
@@ -180,11 +181,13 @@ impl CommitteeChange {
         // Section 6: a quorum of the committee that the proposal names committed to it, and it is
         // sound.
         self.proposal.check_current(current)?;
-        let digest = Self::commit_digest(self.proposal.digest(genesis.network), self.attempt);
-        self.commits.verify(current, &digest)?;
+        let proposal = self.proposal.digest(genesis.network);
+        self.commits.verify(current, &Self::commit_digest(proposal, self.attempt))?;
         // Section 6: the votes are of attempt 0, so that two changes convict their common signers.
-        if self.attempt != 0 {
-            return Err(DecodeError::Invalid("attempt of a committee change").into());
+        // The exceptions were decided before that rule, and the trusted network file names each.
+        if self.attempt != 0 && !genesis.earlier_changes.contains(&proposal) {
+            let what = "attempt of a committee change that `earlier_changes` does not list";
+            return Err(DecodeError::Invalid(what).into());
         }
         self.proposal.check(genesis, current)
     }

@@ -37,6 +37,10 @@ pub struct Genesis {
     /// committee changes may begin at one. They are the verifier's own choice, and are not encoded.
     #[cfg_attr(feature = "serde", serde(skip))]
     pub anchors: Vec<(Epoch, Committee)>,
+    /// The digests of the proposals that an earlier release decided after attempt 0, as the network
+    /// file lists them (section 6). They are not encoded either.
+    #[cfg_attr(feature = "serde", serde(skip))]
+    pub earlier_changes: Vec<Digest>,
 }
 
 impl Encode for Genesis {
@@ -57,6 +61,7 @@ impl Decode for Genesis {
             handover_deadline_ms: reader.read()?,
             recovery_delay_ms: reader.read()?,
             anchors: Vec::new(),
+            earlier_changes: Vec::new(),
         })
     }
 }

@@ -25,5 +25,5 @@ pub use rotation::{DurableRotation, Phase, Rotation};
 pub use signer::{Batch, Signer, UnsyncedVotes};
 pub use tidewater_wal::{Damage, Durable, WalStorage};
 pub use timing::{TIMERS, Timers};
-pub use vote_log::{VoteLog, VoteLogError, VoteLogFile, new_vote_log};
+pub use vote_log::{ConvertedLog, VoteLog, VoteLogError, VoteLogFile, new_vote_log};
 pub use voting::{SourceQuery, SourceReply, Voting, VotingOutcome, VotingStep};

@@ -209,6 +209,10 @@ pub struct NetworkFile {
     /// committee decided on. Relayers, gateways and commands use it. Each operator may edit this too.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub addresses: BTreeMap<NodeName, String>,
+    /// The changes of committee that an earlier release decided after attempt 0, by the digests of their
+    /// proposals. `tidewater upgrade` lists them. This is not part of the network's id.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier_changes: Vec<Digest>,
     /// The ledgers' rules.
     pub parameters: Parameters,
     /// The ledgers, by id.
@@ -354,6 +358,7 @@ impl Network {
             min_committee: network_file.min_committee(),
             handover_deadline_ms: network_file.parameters.handover_deadline_ms,
             anchors: Vec::new(),
+            earlier_changes: network_file.earlier_changes.clone(),
         };
         genesis.network = genesis.derive_id();
         genesis.check().map_err(invalid)?;

@@ -27,6 +27,7 @@ fn network_file() -> NetworkFile {
     };
     let key = VoteKey::from_seed([4; 32]);
     NetworkFile {
+        earlier_changes: Vec::new(),
         addresses: Default::default(),
         relayers: Vec::new(),
         clients: Vec::new(),

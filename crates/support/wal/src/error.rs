@@ -10,6 +10,13 @@ pub enum WalError {
     Io(#[from] io::Error),
     #[error("its format is version {found}, and this program reads only version {expected}")]
     UnknownVersion { found: u32, expected: u32 },
+    #[error(
+        "an earlier release wrote it, with version {found}, and only `tidewater upgrade` converts \
+         it (see \"Upgrading\" in the changelog)"
+    )]
+    NotUpgraded { found: u32 },
+    #[error("it is damaged: run the earlier release until this node votes again")]
+    DamagedEarlier,
     #[error("it holds a record in a format that this program does not know")]
     UnknownRecord,
 }

@@ -75,7 +75,10 @@ impl<S: WalStorage> Wal<S> {
         let image = Bytes::from(storage.read()?);
         let version = format.version_of(&image);
         if let Some(found) = version.filter(|found| *found != format.version) {
-            return Err(WalError::UnknownVersion { found, expected: format.version });
+            return Err(match (3..format.version).contains(&found) {
+                true => WalError::NotUpgraded { found },
+                false => WalError::UnknownVersion { found, expected: format.version },
+            });
         }
         let segments = image.get(format.block_len..).unwrap_or_default();
         let mut records = format.scan(segments)?;

@@ -31,6 +31,13 @@ def main() -> int:
     verify.add_argument("file", type=Path)
     verify.add_argument("--genesis", type=Path, required=True, help="a file of encode(genesis)")
     verify.add_argument("--anchor", type=Path, help="a network-ID.anchor file to trust as well")
+    verify.add_argument(
+        "--earlier-change",
+        type=bytes.fromhex,
+        action="append",
+        default=[],
+        help="an entry of the network file's earlier_changes",
+    )
     verify.add_argument("--accept", default="delivered", help=f"any of {','.join(ACCEPTS)}")
     args = parser.parse_args()
     accepted = args.accept.split(",")
@@ -38,6 +45,7 @@ def main() -> int:
         verify.error(f"--accept takes any of {','.join(ACCEPTS)}")
     try:
         genesis = decode(Genesis, args.genesis.read_bytes())
+        genesis = genesis.with_earlier_changes(*args.earlier_change)
         if args.anchor:
             genesis = genesis.trusting(*read_anchors(args.anchor.read_bytes(), genesis))
         proof, genesis = read_proof_file(args.file.read_bytes(), genesis)

@@ -67,7 +67,8 @@ class CommitteeChange:
         require(proposal.current == current.digest(), "WrongCommittee", proposal.current.hex())
         digest = tagged("tidewater/commit/1", proposal.digest(genesis), encode(self.attempt, U32))
         current.verify_signed(current.quorum_in(self.signers), digest, self.signature)
-        require(self.attempt == 0, "Malformed", "commit votes of a later attempt")
+        is_listed = proposal.digest(genesis) in genesis.earlier_changes
+        require(self.attempt == 0 or is_listed, "Malformed", "commit votes of a later attempt")
         proposal.verify_sound(genesis, current)
 
 

@@ -213,6 +213,8 @@ class RivalChanges:
     def verify(self, genesis: Genesis) -> VerifiedEvidence:
         a, b = self.first.proposal, self.second.proposal
         require(a != b and a.epoch == b.epoch, "NoClash", "one proposal, or two epochs")
+        attempts = self.first.attempt, self.second.attempt
+        require(attempts == (0, 0), "Malformed", "commit votes of a later attempt")
         start, committee = root_of((*self.path, self.first), genesis)
         for epoch, change in enumerate((*self.path, self.first), start):
             require(change.proposal.epoch == epoch, "EpochAhead", change.proposal.epoch)

@@ -115,6 +115,13 @@ class Genesis:
 
     _added: ClassVar[Entries] = Entries()
     anchors: ClassVar[tuple[tuple[int, Committee], ...]] = ()
+    earlier_changes: ClassVar[tuple[bytes, ...]] = ()
+
+    def with_earlier_changes(self, *proposals: bytes) -> "Genesis":
+        """A copy that accepts the changes which the network file lists as `earlier_changes`."""
+        listing = copy(self)
+        object.__setattr__(listing, "earlier_changes", self.earlier_changes + proposals)
+        return listing
 
     def trusting(self, *anchors: tuple[int, Committee]) -> "Genesis":
         """A copy for which committee changes may also begin at these epochs and committees."""

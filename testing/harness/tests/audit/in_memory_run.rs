@@ -56,6 +56,7 @@ pub fn network() -> Network {
         ..LedgerEntry::new(info, std::iter::repeat("127.0.0.1:1".into()))
     });
     let description = NetworkFile {
+        earlier_changes: Vec::new(),
         addresses: Default::default(),
         clients: Vec::new(),
         relayers: Vec::new(),

@@ -56,6 +56,11 @@ pub enum FatalError {
          up. Its data folder may be their last copy, so keep it. To rejoin, move the folder away"
     )]
     Abandoned(Height),
+    #[error(
+        "the other replicas were upgraded from the snapshot at height {0}, and this one from an earlier \
+         state, so it may compute other results. Move its `store` folder away"
+    )]
+    OtherUpgrade(Height),
     #[error("a task of the replica has stopped; see the log above")]
     Stopped,
 }

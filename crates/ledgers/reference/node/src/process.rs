@@ -86,6 +86,28 @@ impl Config {
         Ok(ledger_config.admitted_by(network.admission(self.ledger).unwrap_or_default()))
     }
 
+    pub(crate) fn store_options(&self, network: &Network, ledger: &LedgerConfig) -> Options {
+        let mut options = Options::new(network.id(), self.ledger, network.ledgers().len() as u16);
+        options.genesis = ledger.genesis_digest();
+        options.retention_ms = self.retention_s.saturating_mul(1000);
+        if let Some(seconds) = self.proof_retention_s {
+            options.proof_retention_ms = seconds.saturating_mul(1000);
+        }
+        options
+    }
+
+    pub(crate) fn store_folder(&self) -> PathBuf {
+        self.data.join("store")
+    }
+
+    pub(crate) fn votes_folder(&self) -> PathBuf {
+        self.data.join("engine")
+    }
+
+    pub(crate) fn admission_file(&self) -> PathBuf {
+        self.data.join("admission")
+    }
+
     /// The default retention period: ten minutes.
     pub fn default_retention_s() -> u64 {
         600
@@ -94,7 +116,7 @@ impl Config {
     /// Reads the network file. If this ledger is not in it, waits until the committee has admitted
     /// the ledger, and returns the network with it.
     pub fn await_admission(&self) -> Result<Network, FatalError> {
-        let (network, file) = (Network::load(&self.network)?, self.data.join("admission"));
+        let (network, file) = (Network::load(&self.network)?, self.admission_file());
         if network.has_joined(self.ledger) {
             let dialer =
                 Dialer::new(&keyfile::read_signing_key(&self.key)?).through(self.proxy.clone());
@@ -173,7 +195,7 @@ impl<'a> Process<'a> {
         let network = config.await_admission()?;
         let key = keyfile::read_signing_key(&config.key)?;
         let ledger_config = config.ledger_config(&network)?;
-        let disk = Arc::new(Directory::open(config.data.join("store"))?);
+        let disk = Arc::new(Directory::open(config.store_folder())?);
         Ok(Self { config, network, ledger_config, key, disk })
     }
 
@@ -213,15 +235,10 @@ impl<'a> Process<'a> {
         let (listener, metrics_listener) =
             (listen(config.listen)?, config.metrics.map(listen).transpose()?);
 
-        let mut options = Options::new(network.id(), config.ledger, network.ledgers().len() as u16);
-        options.genesis = ledger_config.genesis_digest();
-        options.retention_ms = config.retention_s.saturating_mul(1000);
-        if let Some(seconds) = config.proof_retention_s {
-            options.proof_retention_ms = seconds.saturating_mul(1000);
-        }
+        let options = config.store_options(network, ledger_config);
         // Both versions are checked before either directory is changed.
         Store::check_versions(disk.clone(), options)?;
-        let votes = config.data.join("engine");
+        let votes = config.votes_folder();
         let wal = ConsensusWal::open(&Directory::open(&votes)?)
             .map_err(|e| FatalError::File(votes, e))?;
         if wal.was_damaged() {

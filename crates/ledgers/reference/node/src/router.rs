@@ -181,6 +181,8 @@ impl Router {
     fn send_block(self: &Arc<Self>, quota: &Arc<PeerQuota>, digest: Digest) {
         let requester = quota.clone();
         self.on_worker(quota, move |router| match router.ledger.store.block(&digest) {
+            // ledger.md, "Upgrades": the peer would execute it under other rules.
+            Ok(Some(block)) if block.height <= router.ledger.store.upgraded_at() => {}
             Ok(Some(block)) => router.peers.send([requester.peer], &Frame::Block(block.into())),
             Ok(None) => drop(router.driver.try_send(Arrival::Requested(requester, digest))),
             Err(error) => router.ledger.fail(error),

@@ -42,7 +42,7 @@ pub use outcome_proof::{
 pub use rate_limit::RateLimiter;
 pub use receipt::{Receipt, VerifiedReceipt};
 pub use signatures::FastSigningKey;
-pub use snapshot::{READABLE_SNAPSHOTS, SNAPSHOT_VERSION};
+pub use snapshot::{READABLE_SNAPSHOTS, SNAPSHOT_VERSION, snapshot_upgraded_at};
 pub use sponsors::Sponsors;
 pub use state::{Account, ExecutedBlock, LedgerState};
 pub use tidewater_host::{

@@ -7,15 +7,29 @@ use std::{ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
 use tidewater_host::{Host, HostSnapshot};
-use tidewater_protocol::{DecodeError, Encode, Reader};
+use tidewater_protocol::{DecodeError, Encode, Height, Reader};
 
 use crate::{LedgerConfig, LedgerState, Sponsors};
 use crate::{accounts::Accounts, application::Application, contracts::Contracts, quotas::Quotas};
 
-/// The first byte of a snapshot.
-pub const SNAPSHOT_VERSION: u8 = 7;
+/// The first byte of a snapshot. Each release that changes the rules of execution raises it.
+pub const SNAPSHOT_VERSION: u8 = 8;
 /// The versions that this release reads. Version 5 had no claims, and version 6 no confirmations.
 pub const READABLE_SNAPSHOTS: RangeInclusive<u8> = 5..=SNAPSHOT_VERSION;
+
+/// The [`LedgerState::upgraded_at`] of the snapshot at `height` that begins with these bytes.
+pub fn snapshot_upgraded_at(beginning: Bytes, height: Height) -> Result<Height, DecodeError> {
+    Ok(read_version(&mut Reader::new(beginning))?.unwrap_or(height))
+}
+
+/// Reads the version, and then `upgraded_at` unless the snapshot is an earlier release's.
+fn read_version(reader: &mut Reader) -> Result<Option<Height>, DecodeError> {
+    match reader.read()? {
+        SNAPSHOT_VERSION => reader.read().map(Some),
+        earlier if READABLE_SNAPSHOTS.contains(&earlier) => Ok(None),
+        _ => Err(DecodeError::Invalid("version of a snapshot")),
+    }
+}
 
 impl LedgerState {
     /// Encodes the whole state. This reads every account, so call it on a clone.
@@ -23,7 +37,8 @@ impl LedgerState {
         let HostSnapshot { tip, lanes, history, limits, limiter } = self.host.snapshot();
         let Application { accounts, contracts, sponsors, quotas, .. } = &self.application;
         let mut out = Vec::new();
-        (SNAPSHOT_VERSION, tip, self.since_snapshot, lanes, history, limits).encode(&mut out);
+        (SNAPSHOT_VERSION, self.upgraded_at).encode(&mut out);
+        (tip, self.since_snapshot, lanes, history, limits).encode(&mut out);
         accounts.save(&mut out);
         contracts.save(&mut out);
         (limiter, Vec::from_iter(sponsors.iter())).encode(&mut out);
@@ -39,9 +54,7 @@ impl LedgerState {
     ) -> Result<Self, DecodeError> {
         let config: Arc<LedgerConfig> = config.into();
         let mut reader = Reader::new(snapshot);
-        if !READABLE_SNAPSHOTS.contains(&reader.read()?) {
-            return Err(DecodeError::Invalid("version of a snapshot"));
-        }
+        let upgraded_at = read_version(&mut reader)?;
         let (tip, since_snapshot, lanes, history, limits) = reader.read()?;
         let mut accounts = Accounts::load(&config, &mut reader)?;
         let contracts = Contracts::load(&mut reader)?;
@@ -58,6 +71,7 @@ impl LedgerState {
         let (host, notices) = (Host::restore(config.host(), host)?, Vec::new());
         let application =
             Application { config, accounts, contracts, sponsors, quotas, notices, restore };
-        Ok(Self { host, application, since_snapshot })
+        let upgraded_at = upgraded_at.unwrap_or(host.header().height);
+        Ok(Self { host, application, since_snapshot, upgraded_at })
     }
 }

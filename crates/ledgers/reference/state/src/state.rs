@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use tidewater_host::{BlockOutput, Host, InvalidSend, PREFETCH_MESSAGES};
 use tidewater_protocol::{
-    Digest, Header, LedgerId, LightClient, LimitOrder, MAX_ASSETS, MAX_LEDGERS, MessageBatch,
-    MessageId, Pause, Submission, VerifyError, VerifyingKey, canonical,
+    Digest, Header, Height, LedgerId, LightClient, LimitOrder, MAX_ASSETS, MAX_LEDGERS,
+    MessageBatch, MessageId, Pause, Submission, VerifyError, VerifyingKey, canonical,
 };
 
 use crate::accounts::NUMBERS_PER_ERA;
@@ -25,6 +25,7 @@ pub struct LedgerState {
     pub(crate) host: Host,
     pub(crate) application: Application,
     pub(crate) since_snapshot: SinceSnapshot,
+    pub(crate) upgraded_at: Height,
 }
 
 /// The result of executing one block.
@@ -67,7 +68,7 @@ impl LedgerState {
         let mut application = Application::new(config.into());
         let host = Host::new(application.config.host());
         application.accounts.add_assets(&application.config, host.register());
-        Self { host, application, since_snapshot: SinceSnapshot::default() }
+        Self { host, application, since_snapshot: SinceSnapshot::default(), upgraded_at: Height(0) }
     }
 
     /// The digest that the first block names as its parent.
@@ -122,6 +123,12 @@ impl LedgerState {
         let snapshot_due =
             self.since_snapshot.count(&parent, &header, block, application.config.snapshots);
         ExecutedBlock { header, events, sent, notices, acknowledged, snapshot_due }
+    }
+
+    /// The height of the earlier release's snapshot from which this state descends, or 0 if it descends
+    /// from genesis. This release's rules apply only after it (ledger.md, "Upgrades").
+    pub fn upgraded_at(&self) -> Height {
+        self.upgraded_at
     }
 
     /// The relay's part of the state.

@@ -38,6 +38,17 @@ pub enum Error {
          run the release that wrote it"
     )]
     UnknownVersion { what: &'static str, found: u16, known: u16 },
+    /// The store is an earlier release's. See [`crate::EarlierStore`].
+    #[error(
+        "an earlier release wrote this store. Nothing was changed, so that release still runs on \
+         it. To upgrade, follow \"Upgrading\" in the changelog, which leads to `tidewater upgrade`"
+    )]
+    NotUpgraded,
+    /// An earlier release's store has quarantined stores beside it.
+    #[error(
+        "the store is being repaired. Run the earlier release until no `damaged-*` file is left"
+    )]
+    UnfinishedRepair,
     /// Another process has locked the directory.
     #[error("another process is using {folder}; stop it or choose another folder")]
     Locked { folder: PathBuf },

@@ -12,7 +12,9 @@ use crate::volume::{self, Kind, PERMANENT, Volume};
 use crate::{Error, Options, Result};
 
 /// Each frame of the file begins with the version, in every release.
-const VERSION: u16 = 6;
+const VERSION: u16 = 7;
+/// The same layout, in a store whose blocks have not been checked under this release's rules.
+pub const EARLIER_VERSION: u16 = 6;
 const COPIES: usize = 2;
 
 #[derive(Clone, Copy)]
@@ -48,23 +50,32 @@ impl Identity {
 
     /// Reads any intact copy of the identity, and changes nothing.
     pub fn salvage(root: &Volume, options: &Options) -> Result<Self> {
+        match Self::read(root)? {
+            (EARLIER_VERSION, _) => Err(Error::NotUpgraded),
+            (_, found) => found.checked(options),
+        }
+    }
+
+    /// Reads the version and the identity from any intact copy.
+    pub fn read(root: &Volume) -> Result<(u16, Self)> {
         let (file, mut intact) = (root.open(&root.name(Kind::Identity, &[]))?, None);
         Log::salvage(&file, |_, payload| _ = intact.get_or_insert(payload))?;
         let payload = intact.ok_or_else(|| file.damaged(0))?;
         match file.decode(payload.slice(..payload.len().min(2)))? {
-            VERSION => {}
-            found => {
-                return Err(Error::UnknownVersion { what: "the store", found, known: VERSION });
-            }
+            known @ (VERSION | EARLIER_VERSION) => Ok((known, file.decode(payload.slice(2..))?)),
+            found => Err(Error::UnknownVersion { what: "the store", found, known: VERSION }),
         }
-        let found: Self = file.decode(payload.slice(2..))?;
-        if (found.network, found.ledger) != (options.network, options.ledger) {
-            return Err(Error::Foreign { network: found.network, ledger: found.ledger });
+    }
+
+    /// Fails unless this is the identity that `options` describe.
+    pub fn checked(self, options: &Options) -> Result<Self> {
+        if (self.network, self.ledger) != (options.network, options.ledger) {
+            return Err(Error::Foreign { network: self.network, ledger: self.ledger });
         }
-        if found.genesis != options.genesis {
+        if self.genesis != options.genesis {
             return Err(Error::OtherGenesis);
         }
-        Ok(found)
+        Ok(self)
     }
 
     pub fn with_generation(self, generation: u64) -> Self {

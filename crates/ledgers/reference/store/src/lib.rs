@@ -16,6 +16,7 @@
 mod backfill_progress;
 mod block_log;
 mod disk;
+mod earlier_store;
 mod error;
 mod frame;
 mod generation;
@@ -35,6 +36,7 @@ mod store;
 mod volume;
 
 pub use disk::{Directory, Disk, Fault, File, MemoryDisk};
+pub use earlier_store::EarlierStore;
 pub use error::{Error, Result};
 pub use lookup::{Lookup, Notice, Notices, Record};
 pub use options::Options;

@@ -41,7 +41,8 @@ fn prefix(number: u64) -> String {
     format!("{PREFIX}{number}.")
 }
 
-fn numbers(names: &[String]) -> BTreeSet<u64> {
+/// The numbers of the quarantined stores that have files among `names`.
+pub fn numbers(names: &[String]) -> BTreeSet<u64> {
     let number = |name: &String| name.strip_prefix(PREFIX)?.split_once('.')?.0.parse().ok();
     names.iter().filter_map(number).collect()
 }
@@ -53,7 +54,9 @@ impl Quarantined {
         let open = |number| {
             let root =
                 Volume::new(Arc::new(ReadOnly { disk: disk.clone(), prefix: prefix(number) }));
-            Arc::new(Self { number, store: salvage(root, options).ok() })
+            let store =
+                Identity::salvage(&root, &options).and_then(|it| salvage(root, it, options));
+            Arc::new(Self { number, store: store.ok() })
         };
         Ok(numbers(&names).into_iter().rev().map(open).collect())
     }
@@ -82,8 +85,8 @@ impl Quarantined {
     }
 }
 
-fn salvage(root: Volume, options: Options) -> Result<Store> {
-    let identity = Identity::salvage(&root, &options)?;
+/// Opens the intact parts of the store on a read-only volume.
+pub fn salvage(root: Volume, identity: Identity, options: Options) -> Result<Store> {
     let current = Generation::salvage(root.with(identity.generation, identity.salt), options)?;
     let sealed = Height(current.history.view().first_unsealed.0 - 1);
     let blocks = BlockLog::salvage(root.with(PERMANENT, identity.salt), sealed)?;

@@ -46,6 +46,12 @@ impl Store {
         self.current().snapshots.newest().map(|snapshot| snapshot.manifest.height)
     }
 
+    /// The `upgraded_at` of the kept snapshots. The blocks up to it were executed under an earlier
+    /// release's rules, so no replica may execute them again.
+    pub fn upgraded_at(&self) -> Height {
+        self.current().snapshots.upgraded_at()
+    }
+
     /// The manifest of each kept snapshot, oldest first, and whether it has a certificate.
     pub fn manifests(&self) -> Vec<(Manifest, bool)> {
         let kept = self.current().snapshots.kept().into_iter();

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
-use tidewater_ledger_state::{READABLE_SNAPSHOTS, SNAPSHOT_VERSION};
+use tidewater_ledger_state::{READABLE_SNAPSHOTS, SNAPSHOT_VERSION, snapshot_upgraded_at};
 use tidewater_protocol::{
     Digest, Encode, Height, MAX_LEDGERS, Signature, SigningKey, VerifyingKey, canonical, faults,
 };
@@ -98,6 +98,8 @@ pub type SnapshotCertificate = Vec<(u16, Signature)>;
 pub struct Snapshot {
     pub manifest: Manifest,
     pub certificate: Option<SnapshotCertificate>,
+    /// See [`crate::Store::upgraded_at`]. It is 0 if the first chunk cannot be read.
+    upgraded_at: Height,
     file: FrameFile,
     first_chunk: u64,
 }
@@ -108,7 +110,9 @@ impl Snapshot {
         let (manifest, first_chunk) = file.payload(0)?;
         // A certificate that cannot be read is collected again.
         let certificate = read_certificate(volume, height).ok();
-        Ok(Self { manifest: file.decode(manifest)?, certificate, file, first_chunk })
+        let beginning = file.payload(first_chunk).map(|(chunk, _)| chunk).unwrap_or_default();
+        let upgraded_at = snapshot_upgraded_at(beginning, Height(height)).unwrap_or_default();
+        Ok(Self { manifest: file.decode(manifest)?, certificate, upgraded_at, file, first_chunk })
     }
 
     pub fn chunk(&self, index: u32) -> Result<Option<Bytes>> {
@@ -176,6 +180,10 @@ impl Snapshots {
 
     pub fn kept(&self) -> Vec<Snapshot> {
         self.kept.read().clone()
+    }
+
+    pub fn upgraded_at(&self) -> Height {
+        self.kept.read().iter().map(|it| it.upgraded_at).max().unwrap_or_default()
     }
 
     pub fn newest(&self) -> Option<Snapshot> {

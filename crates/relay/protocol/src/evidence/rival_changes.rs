@@ -6,7 +6,7 @@
 use alloc::vec::Vec;
 
 use super::Offender;
-use crate::{CommitteeChange, Digest, Encode, Epoch, Genesis, VerifyError, canonical};
+use crate::{CommitteeChange, DecodeError, Digest, Encode, Epoch, Genesis, VerifyError, canonical};
 
 /// Two unverified changes of one epoch and committee.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,6 +50,11 @@ impl RivalChanges {
         // Section 8, rival changes: the proposals differ, and end the same epoch.
         if first.proposal == second.proposal || first.proposal.epoch != second.proposal.epoch {
             return Err(VerifyError::NoClash);
+        }
+        // Section 8, rival changes: both are of attempt 0. An honest member of an earlier release could
+        // sign two proposals in different attempts.
+        if (first.attempt, second.attempt) != (0, 0) {
+            return Err(DecodeError::Invalid("attempt of a committee change").into());
         }
         // Section 8, rival changes: the path leads to that epoch, and every change is valid for
         // the committee that it ends.

@@ -248,6 +248,7 @@ impl Testnet {
         let committee = committee(0..validators);
         let genesis = Genesis {
             anchors: Vec::new(),
+            earlier_changes: Vec::new(),
             network: NetworkId(Digest(seed("network"))),
             addresses: addresses(&committee),
             committee,

@@ -44,6 +44,11 @@ impl Config {
         .map_err(Error::file(path))
     }
 
+    /// The path of the write-ahead log.
+    pub fn log_path(&self) -> PathBuf {
+        self.data.join("journal")
+    }
+
     /// A dialer with this validator's identity.
     pub fn dialer(&self) -> Result<Dialer, Error> {
         let identity = keyfile::read_signing_key(&self.identity_key)?;

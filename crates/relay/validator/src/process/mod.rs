@@ -114,7 +114,7 @@ pub async fn run(
     let data = &config.data;
     tidewater_net::durable_file::create_folder(data).map_err(Error::file(data))?;
 
-    let log_path = data.join("journal");
+    let log_path = config.log_path();
     let mut coverage =
         LogCoverage::before_opening(&log_path, &config.vote_key).map_err(Error::file(data))?;
     let log = open_log(&log_path, &genesis)?;

@@ -23,8 +23,7 @@ pub struct VoteLogFile(File);
 impl VoteLog<VoteLogFile> {
     /// Opens the log at `path`, or creates one. A damaged log is reported, and kept under another
     /// name. The validator then goes on with the records before the damage if they are complete,
-    /// and otherwise with an empty log. An intact log of version 3 is converted first. Otherwise an
-    /// error leaves the file unchanged.
+    /// and otherwise with an empty log. An error leaves the file unchanged.
     pub fn open_file(path: &Path, genesis: &Genesis) -> Result<Self, VoteLogError> {
         let open = || VoteLogFile::open(path, genesis.founding_ledgers());
         let file = open()?;
@@ -56,6 +55,31 @@ impl VoteLog<VoteLogFile> {
     }
 }
 
+/// An earlier release's log in this release's format, which has not replaced it yet.
+pub struct ConvertedLog {
+    path: PathBuf,
+    image: Vec<u8>,
+    _lock: VoteLogFile,
+}
+
+impl ConvertedLog {
+    /// Returns `None` if there is no log at `path`, or it is this release's. Changes nothing.
+    pub fn read(path: &Path, genesis: &Genesis) -> Result<Option<Self>, VoteLogError> {
+        if !path.try_exists()? {
+            return Ok(None);
+        }
+        let mut file = VoteLogFile::open(path, genesis.founding_ledgers())?;
+        let converted = super::format(genesis.founding_ledgers()).convert(&file.read()?);
+        let converted = converted.map_err(VoteLogError::Format)?;
+        Ok(converted.map(|image| Self { path: path.into(), image, _lock: file }))
+    }
+
+    /// Replaces the earlier log atomically.
+    pub fn save(self) -> io::Result<()> {
+        durable_file::create(&self.path, &self.image)
+    }
+}
+
 fn damaged_path(path: &Path, number: usize) -> PathBuf {
     path.with_extension(format!("damaged-{number}"))
 }
@@ -72,10 +96,6 @@ impl VoteLogFile {
         }
         let file = File::options().read(true).write(true).open(path)?;
         file.try_lock().map_err(|_| io::Error::other("another process is using it"))?;
-        if let Some(converted) = super::format(ledgers).convert_version_3(&fs::read(path)?) {
-            durable_file::create(path, &converted)?;
-            return Self::open(path, ledgers);
-        }
         // A killed process may have renamed the file, so the name is always synced.
         durable_file::sync_name(path)?;
         Ok(Self(file))

@@ -8,7 +8,7 @@ mod file;
 
 use std::{collections::BTreeMap, io};
 
-pub use file::VoteLogFile;
+pub use file::{ConvertedLog, VoteLogFile};
 use tidewater_aggregator::largest_checkpoint;
 use tidewater_protocol::{Bytes, Checkpoint, Decode, Encode, Genesis, LedgerId, SigningHistory};
 use tidewater_wal::{Damage, Durable, Format, Wal, WalError, WalStorage};
@@ -18,12 +18,13 @@ use crate::signer::Batch;
 const SECTOR: usize = 512;
 
 /// The log's format in a network that began with so many ledgers. A segment has room for four snapshots.
-/// Raise the version whenever the encoding of a checkpoint changes.
+/// Raise the version whenever the encoding of a checkpoint changes, or the ledgers need an upgrade: a
+/// validator must change none of its files while its network may still have to go back.
 fn format(ledgers: usize) -> Format {
     let remembered = ledgers * (SigningHistory::HEIGHTS + SigningHistory::EPOCHS);
     Format {
         magic: b"tidewater validator log\n",
-        version: 4,
+        version: 5,
         checksum_tag: "tidewater/validator-log-record",
         block_len: SECTOR,
         segment_len: (4 * remembered * largest_checkpoint(ledgers)).next_multiple_of(SECTOR),

@@ -41,6 +41,7 @@ impl NetworkDir {
             LedgerEntry::new(&ledger_keys(ledger), std::iter::repeat("127.0.0.1:1".into()))
         };
         let network = Network::new(NetworkFile {
+            earlier_changes: Vec::new(),
             addresses: Default::default(),
             clients: Vec::new(),
             relayers: Vec::new(),

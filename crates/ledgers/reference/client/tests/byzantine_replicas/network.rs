@@ -61,6 +61,7 @@ impl TestNetwork {
         let port = |_| listen(([127, 0, 0, 1], 0).into()).expect("a free port");
         let ledgers = [0, 1].map(|ledger| (LedgerId(ledger), [0; 4].map(port)));
         let network_file = NetworkFile {
+            earlier_changes: Vec::new(),
             addresses: Default::default(),
             clients: Vec::new(),
             relayers: Vec::new(),

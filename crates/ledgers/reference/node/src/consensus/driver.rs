@@ -309,6 +309,7 @@ impl<R: Runtime> ConsensusDriver<R> {
         if !self.dispatched.is_parent_of(&candidate.block)
             || !self.has_room()
             || self.is_given_up(candidate, &basis)
+            || candidate.block.height <= self.deps.peers.upgraded_at()
         {
             return;
         }

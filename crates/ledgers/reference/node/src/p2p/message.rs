@@ -87,6 +87,8 @@ pub struct Status {
     pub sealed: Height,
     /// The height of its newest snapshot.
     pub snapshot: Height,
+    /// The height after which this release's rules apply: see `LedgerState::upgraded_at`.
+    pub upgraded_at: Height,
     /// Its clock in Unix milliseconds, corrected by the validators' clocks.
     pub clock_ms: u64,
     /// Whether it votes, and so knows that the ledger has lost no block of its era.
@@ -112,7 +114,7 @@ pub struct Status {
 
 canonical!(enum Channel { 0 => Votes, 1 => Certificates, 2 => Repairs });
 canonical!(struct Status {
-    sealed, snapshot, clock_ms, is_running, is_new, logged_view, decision, your_vote,
+    sealed, snapshot, upgraded_at, clock_ms, is_running, is_new, logged_view, decision, your_vote,
     voting_era, era_starts <= MAX_ERA_STARTS, opening, signed_snapshots
 });
 canonical!(enum PeerRequest { 0 => Status(nonce), 1 => StateSync(request) });

@@ -178,6 +178,12 @@ impl Peers {
         values.into_iter().rev().nth(self.faults())
     }
 
+    /// The height up to which f + 1 peers say that an earlier release's rules apply. This replica must
+    /// execute none of those blocks (ledger.md, "Upgrades").
+    pub fn upgraded_at(&self) -> Height {
+        self.vouched(|status| status.upgraded_at).unwrap_or_default()
+    }
+
     /// Whether enough peers have been heard for [`Self::has_abandoned`]: f + 1 that list the same
     /// eras, or else all that will answer.
     pub fn knows_eras(&self) -> bool {

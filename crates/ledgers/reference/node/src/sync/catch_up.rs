@@ -89,6 +89,10 @@ impl<R: Runtime> CatchUp<R> {
             if self.peers.has_abandoned(era, height) || self.is_superseded(era, height) {
                 return self.ledger.fail(FatalError::Abandoned(height));
             }
+            let (store, upgraded_at) = (&self.ledger.store, self.peers.upgraded_at());
+            if store.committed() >= upgraded_at && store.upgraded_at() < upgraded_at {
+                return self.ledger.fail(FatalError::OtherUpgrade(upgraded_at));
+            }
             // While consensus keeps delivering blocks, a small lead is normal and needs no
             // download.
             let lead = if self.dispatched() == before { 0 } else { MAX_LAG };
@@ -220,7 +224,7 @@ impl<R: Runtime> CatchUp<R> {
             let snapshot = self.snapshot().0;
             let is_far = snapshot > download.next() + FAR_BEHIND_BLOCKS
                 || download.bytes_below(snapshot) > FAR_BEHIND_BYTES;
-            if may_skip && is_far {
+            if (may_skip && is_far) || download.next() <= self.peers.upgraded_at().0 {
                 break;
             }
             for (peer, sealed) in self.sources() {

@@ -105,6 +105,7 @@ impl StatusResponder {
         Status {
             sealed: progress.sealed_height().max(sealed).max(stored),
             snapshot: store.snapshot_height().unwrap_or_default().max(snapshot),
+            upgraded_at: store.upgraded_at(),
             clock_ms: self.clock.clock_ms(),
             is_running: progress.is_voting() && !progress.awaits_recovery(),
             is_new: store.committed().0 == 0 && salvageable.is_none(),

@@ -40,7 +40,8 @@ pub fn serve_ancestors(
             }
             recent => recent,
         };
-        let Some(block) = block.filter(|_| bytes < RESPONSE_BYTES) else { break };
+        let is_served = |it: &Block| bytes < RESPONSE_BYTES && it.height > store.upgraded_at();
+        let Some(block) = block.filter(is_served) else { break };
         (digest, bytes) = (block.parent, bytes + block.to_bytes().len());
         blocks.push(block);
     }
@@ -91,6 +92,12 @@ fn answer(store: &Store, request: &Request) -> Result<Response> {
         Request::Messages { destination, ref range } => store
             .read_messages(destination, range.clone(), range.end.0, RESPONSE_BYTES)?
             .map(Response::Messages),
+        // ledger.md, "Upgrades": the requester would execute these blocks under other rules.
+        Request::Blocks { ref heights }
+            if (Height(1)..=store.upgraded_at()).contains(&heights.start) =>
+        {
+            Lookup::Pruned
+        }
         Request::Blocks { ref heights } => {
             let sealed = |height| {
                 // The events only save the requester work, so damage to them must not withhold the

@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use futures::executor::block_on;
 use tidewater_ledger_state::SNAPSHOT_VERSION;
-use tidewater_ledger_store::state_sync::{Manifest, Request, Response, backfill, restore, serve};
+use tidewater_ledger_store::state_sync::{
+    Manifest, Request, Response, backfill, restore, serve, serve_ancestors,
+};
 use tidewater_ledger_store::{Disk, Fault, Result, Store};
 use tidewater_protocol::Height;
 use tidewater_protocol::testing::replica_key;
@@ -192,5 +194,22 @@ fn a_snapshot_of_many_chunks_is_read_and_transferred_whole() {
         ))
         .unwrap();
         assert!(empty.latest_snapshot().unwrap() == Some((Height(5), state)));
+    }
+}
+
+#[test]
+fn no_block_up_to_an_earlier_releases_snapshot_is_served_for_execution() {
+    let earlier = vec![5; 50];
+    let later = [&[SNAPSHOT_VERSION][..], &5u64.to_be_bytes(), &earlier].concat();
+    for (height, snapshot) in [(5, earlier), (7, later)] {
+        let (_, store) = played(9);
+        let blocks = |first| serve(&store, &Request::Blocks { heights: Height(first)..Height(9) });
+        let ancestors = || serve_ancestors(&store, step(8).block.digest(), Height(1)..Height(9));
+        assert!(matches!(blocks(5), Ok(Response::Blocks(_))) && ancestors().unwrap().len() == 8);
+        store.save_snapshot(Height(height), snapshot.into()).unwrap();
+        assert!(matches!(blocks(5), Ok(Response::Pruned)) && ancestors().unwrap().len() == 3);
+        assert!(matches!(blocks(6), Ok(Response::Blocks(_))));
+        let history = serve(&store, &Request::History { from: Height(5) });
+        assert!(matches!(history, Ok(Response::History(it)) if it.len() == 5));
     }
 }

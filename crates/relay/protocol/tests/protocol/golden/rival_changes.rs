@@ -106,3 +106,25 @@ fn evidence_under_a_trust_anchor_keeps_its_bytes_and_verdicts() {
     let committee = hex::encode(anchor.to_bytes());
     pin("anchors.json", json!({ "epoch": epoch.0, "committee": committee, "cases": cases.cases }));
 }
+
+#[test]
+fn a_change_of_a_later_attempt_verifies_only_if_it_is_listed_and_convicts_nobody() {
+    let net = network();
+    let founders = &net.genesis.committee;
+    let [first, rival] = [1..8, 3..7].map(|it| net.change(Epoch(0), founders, &committee(it)));
+    let proposal = |it: &CommitteeChange| it.proposal.digest(net.genesis.network);
+    let in_attempt_1 = |change: &CommitteeChange| {
+        let digest = CommitteeChange::commit_digest(proposal(change), 1);
+        let votes = (0..5).map(|it| (ValidatorIndex(it), testing::vote_key(it).sign(&digest)));
+        let votes = Vec::from_iter(votes);
+        let commits = QuorumSignature::aggregate(founders, votes.iter().map(|(by, it)| (*by, it)));
+        CommitteeChange { attempt: 1, commits: commits.unwrap(), ..change.clone() }
+    };
+    let listing = Genesis { earlier_changes: vec![proposal(&first)], ..net.genesis.clone() };
+    let earlier = in_attempt_1(&first);
+    assert!(earlier.verify(&net.genesis, founders).is_err());
+    assert_eq!(earlier.verify(&listing, founders), Ok(()));
+    assert!(in_attempt_1(&rival).verify(&listing, founders).is_err());
+    assert!(accuse(&[], &earlier, &rival).verify(&listing).is_err());
+    assert!(accuse(&[], &first, &rival).verify(&listing).is_ok());
+}

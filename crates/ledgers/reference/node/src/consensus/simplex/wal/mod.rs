@@ -104,6 +104,16 @@ impl ConsensusWal {
         Ok(Self { blobs, log, was_damaged, failure: watch::Sender::default() })
     }
 
+    /// The log on `disk` in this release's format, if it is an earlier release's. Changes nothing.
+    pub(crate) fn converted(disk: &dyn Disk) -> io::Result<Option<Vec<u8>>> {
+        storage::converted(disk, storage::format(LAP_BYTES as usize))
+    }
+
+    /// Durably replaces the log on `disk` by its [conversion](Self::converted).
+    pub(crate) fn replace(disk: &dyn Disk, converted: &[u8]) -> io::Result<()> {
+        storage::replace(disk, converted).and_then(|()| disk.sync())
+    }
+
     /// Whether records were found damaged at the start.
     pub fn was_damaged(&self) -> bool {
         self.was_damaged

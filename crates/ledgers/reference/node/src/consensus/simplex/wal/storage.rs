@@ -25,7 +25,7 @@ pub fn format(segment_len: usize) -> Format {
 }
 
 /// Opens the log on `disk`. If there is none, creates one whose only record is `empty_snapshot`.
-/// An intact log of version 3 is converted, and one with an unreadable sector is copied.
+/// One with an unreadable sector is copied.
 pub fn open(
     disk: &dyn Disk,
     format: Format,
@@ -41,18 +41,12 @@ pub fn open(
     let new_file = match names.iter().any(|name| name == FILE) {
         true => match LogFile(disk.open(FILE)?).read() {
             Err(error) if is_unreadable(&error) => Some(salvage(&*disk.open(FILE)?)?),
-            image => format.convert_version_3(&image?),
+            image => image.map(|_| None)?,
         },
         false => Some(format.new_file(empty_snapshot)),
     };
     if let Some(new_file) = new_file {
-        let draft = disk.create(DRAFT)?;
-        // Page by page, or the kernel would cache the file in large folios and sync each one whole.
-        for (offset, page) in (0..).step_by(PAGE).zip(new_file.chunks(PAGE)) {
-            draft.write(offset, page)?;
-        }
-        draft.sync()?;
-        disk.rename(DRAFT, FILE)?;
+        replace(disk, &new_file)?;
     }
     let opened = Wal::open(LogFile(disk.open(FILE)?), format).map_err(|error| match error {
         WalError::Io(error) => error,
@@ -60,6 +54,25 @@ pub fn open(
     })?;
     // This run or a killed one may have renamed the file, so the name is always synced.
     disk.sync().map(|()| opened)
+}
+
+/// Atomically replaces the log. The caller syncs the name.
+pub fn replace(disk: &dyn Disk, image: &[u8]) -> io::Result<()> {
+    let draft = disk.create(DRAFT)?;
+    // Page by page, or the kernel would cache the file in large folios and sync each one whole.
+    for (offset, page) in (0..).step_by(PAGE).zip(image.chunks(PAGE)) {
+        draft.write(offset, page)?;
+    }
+    draft.sync()?;
+    disk.rename(DRAFT, FILE)
+}
+
+/// The log on `disk` in `format`, if it is an earlier release's.
+pub fn converted(disk: &dyn Disk, format: Format) -> io::Result<Option<Vec<u8>>> {
+    if !disk.list()?.iter().any(|name| name == FILE) {
+        return Ok(None);
+    }
+    format.convert(&LogFile(disk.open(FILE)?).read()?).map_err(io::Error::other)
 }
 
 fn is_unreadable(error: &io::Error) -> bool {

@@ -1,18 +1,30 @@
-//! Converts a log of version 3, whose sectors had no stamps, to the current layout.
+//! Converts the log of an earlier release. Version 4 has the current layout, and the sectors of
+//! version 3 had no stamps.
 //!
-//! In that version a payload could spell a record. So the records are read only in sequence, from a
-//! snapshot at the start of a segment. A log that may be damaged is not converted, and opening it
-//! then reports its version.
+//! In version 3 a payload could spell a record. So the records are read only in sequence, from a
+//! snapshot at the start of a segment. A log that may be damaged is not converted.
 
 use tidewater_protocol::{Bytes, Digest, Reader};
 
+use crate::WalError;
 use crate::format::{Format, unframe};
 use crate::record::{MARKER, Record};
 
 impl Format {
-    /// The contents of a current log with the records of `image`, if that is an intact log of
-    /// version 3. The caller replaces the file atomically.
-    pub fn convert_version_3(&self, image: &[u8]) -> Option<Vec<u8>> {
+    /// The contents of a current log with the records of `image`, or `None` if that needs no
+    /// conversion. The caller replaces the file atomically.
+    pub fn convert(&self, image: &[u8]) -> Result<Option<Vec<u8>>, WalError> {
+        let version = self.version_of(&Bytes::copy_from_slice(image));
+        let Some(found) = version.filter(|it| *it != self.version) else { return Ok(None) };
+        match found {
+            3 => self.convert_version_3(image).map(Some).ok_or(WalError::DamagedEarlier),
+            4 => Ok(Some([&self.header(), &image[self.block_len..]].concat())),
+            _ => Err(WalError::UnknownVersion { found, expected: self.version }),
+        }
+    }
+
+    /// Converts `image` if it is an intact log of version 3.
+    fn convert_version_3(&self, image: &[u8]) -> Option<Vec<u8>> {
         let blocks = image.strip_prefix(&Self { version: 3, ..*self }.header()[..])?;
         let data = blocks.chunks(self.block_len).map(|block| block.strip_suffix(&MARKER));
         let data = Bytes::from(data.collect::<Option<Vec<_>>>()?.concat());

@@ -1,0 +1,192 @@
+//! `tidewater upgrade`: checks that this release can continue every node of a stopped host, and only
+//! then converts their data. No node converts anything by itself, so until then the earlier release
+//! still runs on it.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use tidewater_cli::{Output, block_on};
+use tidewater_connector::api::socket;
+use tidewater_deploy::{Host, Kind};
+use tidewater_ledger_node::CheckedReplica;
+use tidewater_net::{Network, NodeName};
+use tidewater_postgres::ReplayConnector;
+use tidewater_protocol::{CommitteeChange, Digest, LedgerId};
+use tidewater_validator::ConvertedLog;
+
+use super::postgres::read_url_file;
+use crate::network_dir::NetworkDirArg;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Only check, and change nothing. Do this on every host before you upgrade any
+    #[arg(long)]
+    check: bool,
+
+    /// The host, in a network that `tidewater init` created
+    #[arg(long, value_name = "NAME")]
+    host: Option<String>,
+
+    /// Require TLS to the agents' databases, and trust only the certificate authorities in this PEM file
+    #[arg(long, value_name = "FILE")]
+    ca_file: Option<PathBuf>,
+
+    #[command(flatten)]
+    dir_arg: NetworkDirArg,
+}
+
+/// A node that has passed its check, with what is left to convert.
+enum Checked {
+    Replica(Box<CheckedReplica>),
+    /// An agent's records need no conversion. It has the changes of committee that its ledger accepted.
+    Agent(Vec<CommitteeChange>),
+    Validator(ConvertedLog),
+    Database(LedgerId),
+}
+
+pub fn run(args: Args, out: Output) -> Result<ExitCode> {
+    let dir = args.dir_arg.open()?;
+    let host = args.host.as_ref().map_or_else(|| dir.own_host(), |name| dir.host(name))?;
+    let _lock = host.lock()?;
+    let (mut passed, mut problems) = (Vec::new(), Vec::new());
+    for name in host.nodes() {
+        match check(&host, name, dir.network(), &args) {
+            Ok(checked) => passed.extend(checked.map(|it| (name, it))),
+            Err(error) => problems.push(format!("{name}: {error:#}")),
+        }
+    }
+    ensure!(
+        problems.is_empty(),
+        "this host cannot be upgraded yet, and nothing was changed:\n{}",
+        problems.join("\n")
+    );
+
+    let later = passed.iter().flat_map(|(_, it)| it.changes()).filter(|it| it.attempt != 0);
+    let earlier_changes =
+        BTreeSet::from_iter(later.map(|it| it.proposal.digest(dir.network().id())));
+    let mut lines =
+        Vec::from_iter(passed.iter().map(|(name, it)| format!("{name}: {}", it.summary())));
+    let names = Vec::from_iter(passed.iter().map(|(name, _)| *name));
+    if args.check {
+        lines.push("This host can be upgraded. Nothing was changed.".into());
+    } else {
+        // This comes first, since a repeat after a crash does not read the converted stores.
+        for file in [dir.network_path(), host.network_path()] {
+            list_changes(&file, &earlier_changes)?;
+        }
+        for (name, checked) in passed {
+            checked
+                .convert(&host)
+                .with_context(|| format!("cannot convert {name}: run this again"))?;
+        }
+        lines.push("This host is upgraded. Start it once every host is.".into());
+    }
+    if !earlier_changes.is_empty() {
+        lines.push(format!(
+            "After the upgrade, every other copy of network.toml needs this as its second line:\n\
+             earlier_changes = {}",
+            json!(earlier_changes)
+        ));
+    }
+    let result =
+        json!({ "upgraded": !args.check, "nodes": names, "earlier_changes": earlier_changes });
+    out.result(&result, lines.join("\n"))?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Checks one node. Returns `None` if it has nothing of an earlier release.
+fn check(host: &Host, name: NodeName, network: &Network, args: &Args) -> Result<Option<Checked>> {
+    Ok(match name {
+        NodeName::Replica(..) if host.kind(name) == Kind::Reference => {
+            let checked =
+                tidewater_ledger_node::Config::load(&host.config(name))?.check_upgrade()?;
+            checked.is_earlier().then(|| Checked::Replica(checked.into()))
+        }
+        NodeName::Replica(ledger, _) => {
+            Some(Checked::Agent(check_agent(host, name, ledger, args)?))
+        }
+        NodeName::Validator(_) => {
+            let path = tidewater_validator::Config::load(host.config(name))?.log_path();
+            let log = ConvertedLog::read(&path, network.genesis());
+            log.with_context(|| path.display().to_string())?.map(Checked::Validator)
+        }
+        NodeName::Database(ledger) => {
+            let is_earlier = host.data(name).exists() && host.database(ledger)?.is_outdated();
+            is_earlier.then_some(Checked::Database(ledger))
+        }
+        NodeName::Relayer(_) => None,
+    })
+}
+
+fn check_agent(
+    host: &Host,
+    name: NodeName,
+    ledger: LedgerId,
+    args: &Args,
+) -> Result<Vec<CommitteeChange>> {
+    let config = tidewater_agent::Config::load(&host.config(name))?;
+    let replay = async {
+        let connector: Arc<dyn tidewater_connector::api::Connector> = match &config.connector {
+            Some(path) => Arc::new(socket::connect(path.clone())),
+            None => {
+                let database = read_url_file(&host.url_file(ledger), args.ca_file.clone())?;
+                Arc::new(ReplayConnector::connect(&database).await?)
+            }
+        };
+        Ok(tidewater_agent::check_upgrade(&config, connector).await?)
+    };
+    if !host.databases().contains(&ledger) {
+        block_on(replay)
+    } else if host.data(NodeName::Database(ledger)).exists() {
+        host.with_database(ledger, replay)?
+    } else {
+        Ok(Vec::new())
+    }
+}
+
+impl Checked {
+    fn changes(&self) -> &[CommitteeChange] {
+        match self {
+            Self::Replica(replica) => &replica.changes,
+            Self::Agent(changes) => changes,
+            Self::Validator(_) | Self::Database(_) => &[],
+        }
+    }
+
+    fn summary(&self) -> String {
+        match self {
+            Self::Replica(replica) => match replica.snapshot {
+                Some(height) => format!("its blocks after height {height} have the same results"),
+                None => "its log is intact".into(),
+            },
+            Self::Agent(_) => "its steps can be replayed".into(),
+            Self::Validator(_) => "its log can be converted".into(),
+            Self::Database(_) => "its schema is an earlier release's".into(),
+        }
+    }
+
+    fn convert(self, host: &Host) -> Result<()> {
+        match self {
+            Self::Replica(replica) => replica.upgrade()?,
+            Self::Agent(_) => {}
+            Self::Validator(log) => log.save()?,
+            Self::Database(ledger) => host.upgrade_database(ledger)?,
+        }
+        Ok(())
+    }
+}
+
+/// Adds `changes` to the network file at `path`, unless it lists them.
+fn list_changes(path: &Path, changes: &BTreeSet<Digest>) -> Result<()> {
+    let mut file = Network::load(path)?.file().clone();
+    let missing = Vec::from_iter(changes.iter().filter(|it| !file.earlier_changes.contains(it)));
+    if !missing.is_empty() {
+        file.earlier_changes.extend(missing);
+        Network::new(file)?.save(path)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,48 @@
+//! An earlier release's store, which can be read, and then marked as this release's.
+//!
+//! Its files have today's layout. Only its version differs, so that no replica opens it before its
+//! blocks have been checked under this release's rules of execution (ledger.md, "Upgrades").
+
+use std::sync::Arc;
+
+use crate::disk::ReadOnly;
+use crate::identity::{EARLIER_VERSION, Identity};
+use crate::volume::{self, Volume};
+use crate::{Disk, Error, Options, Result, Store, quarantine};
+
+/// The store of an earlier release.
+pub struct EarlierStore {
+    disk: Arc<dyn Disk>,
+    identity: Identity,
+}
+
+impl EarlierStore {
+    /// Returns `None` if the disk holds no store, or this release's.
+    pub fn find(disk: Arc<dyn Disk>) -> Result<Option<Self>> {
+        let root = Volume::new(disk.clone());
+        let names = root.names()?;
+        if !names.iter().any(|name| volume::parse(name).is_some()) {
+            return Ok(None);
+        }
+        match Identity::read(&root)? {
+            (EARLIER_VERSION, _) if !quarantine::numbers(&names).is_empty() => {
+                Err(Error::UnfinishedRepair)
+            }
+            (version, identity) => {
+                Ok((version == EARLIER_VERSION).then_some(Self { disk, identity }))
+            }
+        }
+    }
+
+    /// Opens the store for queries by height. Nothing that is done with it changes the disk.
+    pub fn read(&self, options: Options) -> Result<Store> {
+        let root =
+            Volume::new(Arc::new(ReadOnly { disk: self.disk.clone(), prefix: String::new() }));
+        quarantine::salvage(root, self.identity.checked(&options)?, options)
+    }
+
+    /// Atomically makes it this release's store, which the earlier release refuses.
+    pub fn upgrade(self) -> Result<()> {
+        self.identity.save(&Volume::new(self.disk))
+    }
+}

@@ -1,0 +1,93 @@
+"""Upgrades the data that 3dea7f5b left: `earlier_network.py busy|quiet [ARCHIVE]`. `make_earlier_network.py` describes it.
+
+busy: every node and `upgrade` refuse, and change nothing. quiet: the network goes on, with its balances, its proof and its laggard."""
+import hashlib, re, subprocess, sys, tomllib
+from decimal import Decimal
+from pathlib import Path
+from ops import main, need, until
+
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "database"))
+from bank import Server, sql
+import tidewater
+
+MOMENT, ARCHIVE = [*sys.argv, Path(__file__).with_suffix(".tar.xz")][1:3]
+ROLES = "create role tidewater_sender; create role tidewater_agent; create role tidewater_app; create role ledger_owner login createrole;"
+ROLES += "create role ledger_agent login in role tidewater_agent; create role ledger_app in role tidewater_app"
+
+
+def unpack(net, server):
+    """Returns the URL of frankfurt's database, which is now one of its owner's own."""
+    subprocess.run(["tar", "-xJf", ARCHIVE, "-C", net.root, MOMENT], check=True)
+    (net.root / MOMENT).rename(net.dir)
+    server.empty(), server.tool("initdb", "-D", server.data, "-U", "postgres", "-A", "trust", "-E", "UTF8", "--locale=C", "--no-sync")
+    server.start("unix_socket_directories=")
+    url = lambda role, name="ledger": f"postgresql://{role}@127.0.0.1:{server.port}/{name}?sslmode=disable"
+    sql(url("postgres", "postgres"), ROLES), sql(url("postgres", "postgres"), "create database ledger owner ledger_owner")
+    server.tool("psql", "-qv", "ON_ERROR_STOP=1", "-f", net.dir / "dump.sql", url("postgres"))
+    (net.host / "keys/ledger-1-0.url").write_text(url("ledger_agent"))
+    return url("postgres")
+
+
+def fingerprint(net, url):
+    files = {it: hashlib.sha256(it.read_bytes()).digest() for it in net.dir.rglob("*") if it.is_file() and it.suffix != ".lock"}
+    records = sql(url, "select *, tidewater_private.schema_version() from tidewater_private.records order by 1, 2")
+    return {*files.items(), ("the database", hashlib.sha256(repr(records).encode()).digest())}
+
+
+def busy(net, url, expect):
+    before = fingerprint(net, url)
+    agent = ["postgres", "agent", "--url-file", net.host / "keys/ledger-1-0.url"]
+    for role, name in ((["replica"], "ledger-0-0"), (["validator"], "validator-1"), (agent, "ledger-1-0")):
+        done = net.show(*role, "--config", net.host / f"{name}.toml", timeout=60)
+        expect(done.returncode != 0 and "`tidewater upgrade`" in done.stderr, f"{name} does not say what to do")
+    expect(net.show("postgres", "install", "--database", url).returncode != 0, "the schema was upgraded unchecked")
+    done = net.show("upgrade")
+    expect(done.returncode != 0 and re.search(r"ledger/0/0: block \d+ has another result", done.stderr), "london's blocks passed the check")
+    expect("ledger/1/0: an earlier release made step" in done.stderr, "frankfurt's steps passed the check")
+    expect(not (changed := fingerprint(net, url) ^ before), f"{[it for it, _ in changed]} changed")
+    # An operator who gives a false word still gets no replay under other rules.
+    net.run("postgres", "install", "--database", url, "--checked")
+    expect("an earlier release made step" in net.show(*agent, "--config", net.host / "ledger-1-0.toml", timeout=60).stderr, "the agent ran")
+
+
+def quiet(net, url, expect):
+    before = fingerprint(net, url)
+    expect(net.show("upgrade", "--check").returncode == 0 and fingerprint(net, url) == before, "the check failed, or changed the data")
+    for _ in range(2):
+        need(net.show("upgrade").returncode == 0, "the upgrade")
+    net.run("postgres", "install", "--database", url, "--checked")
+    listed = tomllib.loads((net.dir / "network.toml").read_text()).get("earlier_changes", [])
+    expect(len(listed) == 1, "the contested change is not listed")
+    if not net.up():
+        return expect(False, "the upgraded network does not start: " + net.errors())
+    expect(net.show("verify", net.dir / "paid.proof").returncode == 0, "a proof no longer verifies")
+    genesis = tidewater.reported_genesis(net.url).with_earlier_changes(*map(bytes.fromhex, listed))
+    with tidewater.Client(net.url, genesis) as client:
+        expect(until(lambda: client.discover() or len(client.genesis.assets) > len(genesis.assets), 120), "Python does not follow the change")
+
+    money = lambda it: (found := net.json("balance", f"london/{it}", check=False).get("balances")) and Decimal(found["EUR"])
+    opening = need(until(lambda: money(5), 120), "a balance")
+    expected = [opening - 92, opening + 1, opening + 2]
+    expect(until(lambda: [money(it) for it in (1, 2, 3)] == expected, 120), "a balance is wrong, or the payment in the lane did not arrive")
+    statuses = lambda: sql(url, "select status from tidewater.sends where key in ('paid', 'refused') order by key")
+    expect(until(lambda: statuses() == [("delivered",), ("refused",)], 120), "frankfurt's outcomes are wrong")
+
+    log = net.host / "logs/ledger-0-3.log"
+    expect(until(lambda: "restored from the peers' snapshot" in log.read_text(), 120), "the laggard executed the earlier release's blocks")
+    need(until(lambda: "ledger/0/3" not in net.run("health", check=False).stdout, 120), "the laggard's readiness")
+    net.run("nodes", "stop", "ledger/0/0")
+    done = net.show("limits", "pause", "frankfurt/london", *net.governors(0))
+    expect(done.returncode == 0, "london stops when one replica does")
+
+
+def play(net):
+    net.servers, bugs = [], []
+    server = Server(net, "postgres")
+    try:
+        {"busy": busy, "quiet": quiet}[MOMENT](net, unpack(net, server), lambda holds, words: holds or bugs.append(words))
+    finally:
+        server.crash()
+    return bugs
+
+
+main(play)

@@ -1,0 +1,53 @@
+"""Makes the archive that `earlier_network.py` plays, with $TIDEWATER_OLD_BIN. Its argument is the file to write. Add --hurry.
+
+Run it with the clock set back, as by `faketime`, so that no machine finds the blocks to be from the future.
+The archive has the network at two moments. frankfurt's database is a dump, and its server is not part of the host.
+busy: london has refused a payment as OverCap, and frankfurt has made payments, since their last snapshots.
+quiet: the changelog's steps were followed. ledger/0/3 has a store from before the first payment, and has no snapshot."""
+import re, shutil, subprocess, sys, time
+from pathlib import Path
+from ops import main, need, until
+from upgrade import OLD, await_snapshot, contest_a_change, idle_agent, pay, pay_from_frankfurt, use
+
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "database"))
+from bank import Db, program
+
+
+def save(net, name):
+    net.run("nodes", "stop", "relayer/0", "ledger/1/0"), time.sleep(1)
+    dump = subprocess.run([program("pg_dump"), Db(net, 1).root.replace("/postgres?", "/ledger?")], capture_output=True, text=True, check=True).stdout
+    net.down()
+    shutil.copytree(net.dir, net.root / name, ignore=shutil.ignore_patterns("database-1*", "logs", "run", "relayer-0"))
+    (net.root / name / "hosts/local/logs").mkdir()
+    (net.root / name / "dump.sql").write_text(re.sub(r"(?m)^\\(un)?restrict .*\n", "", dump))
+    shutil.copy(net.root / "paid.proof", net.root / name)
+
+
+def play(net):
+    use(OLD)
+    need(net.up("--kinds", "reference,postgres", "--ledgers", 2, "--validators", 5, "--relayers", 1, "--accounts", 200, "--checkpoint-ms", 100), "up")
+    net.run("nodes", "stop", "ledger/0/3"), time.sleep(1)
+    shutil.copytree(net.host / "data/ledger-0-3", net.root / "laggard")
+    net.run("nodes", "start", "ledger/0/3")
+    need(pay(net, "london/1", "frankfurt/1", 1, "--wait"), "a payment")
+    pay_from_frankfurt(net, "paid", "2", 1), pay_from_frankfurt(net, "refused", "nobody", 5)
+    contest_a_change(net)
+    said = net.run("send", "transfer", "--from", "london/1", "--to", "frankfurt/1", "--amount", 1, "--wait").stdout
+    net.run("proof", re.search(r"london/frankfurt/\d+", said)[0], "-o", "paid.proof")
+    net.run("limits", "set", "london/frankfurt", "--asset", "EUR", "--cap", 100, *net.governors(1)), time.sleep(3)
+    net.run("limits", "pause", "london/frankfurt", *net.governors(1))
+    need(pay(net, "london/1", "frankfurt/1", 90) and not pay(net, "london/1", "frankfurt/1", 20), "a payment over the cap")
+    save(net, "busy")
+
+    need(net.up(), "the second start")
+    net.run("nodes", "stop", "relayer/0", "ledger/0/3")
+    pay_from_frankfurt(net, "waits", "3", 2)
+    idle_agent(net), await_snapshot(net, 0, "london", "frankfurt/1")
+    save(net, "quiet")
+    shutil.rmtree(net.root / "quiet/hosts/local/data/ledger-0-3/store")
+    shutil.copytree(net.root / "laggard/store", net.root / "quiet/hosts/local/data/ledger-0-3/store")
+    subprocess.run(["tar", "-I", "xz -9", "--owner=0", "--group=0", "-cf", Path(sys.argv[1]).resolve(), "-C", net.root, "busy", "quiet"], check=True)
+    return []
+
+
+main(play)
