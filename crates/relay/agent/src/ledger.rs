@@ -314,6 +314,10 @@ impl FinalChain for AgentLedger {
         _ = held_at.wait_for(|it| *it > asked).await;
     }
 
+    fn released(&self, destination: LedgerId) -> u64 {
+        self.executed().1.get(destination.index()).map_or(0, Outbox::released)
+    }
+
     fn header_at(&self, height: Height) -> Result<SignedHeader, LedgerError> {
         let tip = self.tip.borrow().as_ref().map(|tip| tip.header.header().height);
         if Some(height) > tip {

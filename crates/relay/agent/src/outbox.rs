@@ -73,6 +73,11 @@ impl Outbox {
         self.kept_leaves = released(Log::Leaves(self.lane.destination));
     }
 
+    /// How many messages the ledger's owner may prune.
+    pub fn released(&self) -> u64 {
+        self.kept_messages
+    }
+
     /// Fails for a page that was written and not released, since nobody may have pruned that.
     fn check_absence(&self, log: Log, sequence: u64) -> Result<(), AgentError> {
         let kept = if let Log::Leaves(_) = log { self.kept_leaves } else { self.kept_messages };

@@ -82,6 +82,12 @@ pub trait FinalChain: LiveState {
         std::future::ready(())
     }
 
+    /// How many messages to `destination` this replica may still show, but can no longer promise to
+    /// keep. One that prunes its own store has none.
+    fn released(&self, _destination: LedgerId) -> u64 {
+        0
+    }
+
     /// Reads the signed header at `height`.
     fn header_at(&self, height: Height) -> Result<SignedHeader, LedgerError>;
 

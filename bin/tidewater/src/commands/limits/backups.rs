@@ -42,6 +42,9 @@ pub fn show(lane: &str, dir_arg: &NetworkDirArg, out: Output) -> Result<()> {
                 "Ledger {source} has the messages from {oldest} on, and holds at most {limit} bytes."
             ),
         ];
+        lines.extend((hold.released > oldest.0).then(|| {
+            format!("Its owner may prune those before {}, even under a hold.", hold.released)
+        }));
         lines.extend(match &skipped {
             None => Some(format!("Cannot tell what ledger {destination} has skipped.")),
             Some(none) if none.is_empty() => None,
@@ -51,7 +54,8 @@ pub fn show(lane: &str, dir_arg: &NetworkDirArg, out: Output) -> Result<()> {
         });
         let result = json!({
             "lane": lane, "hold_from": hold.hold_from, "hold_limit": hold.hold_limit,
-            "oldest": oldest, "confirmed": hold.confirmed, "sent": sent.size, "skipped": skipped,
+            "oldest": oldest, "released": hold.released,
+            "confirmed": hold.confirmed, "sent": sent.size, "skipped": skipped,
         });
         out.result(&result, lines.join("\n"))
     })
@@ -78,7 +82,7 @@ pub async fn skip(client: &Client, lane: Lane, without_unready: bool) -> Result<
     Ok(LimitChange::Skip { from: gone.start, to: to.into() })
 }
 
-/// Fails if the source of `lane` has pruned any message from `first` on.
+/// Fails if the source of `lane` has pruned any message from `first` on, or has let its owner do so.
 pub async fn ensure_kept(
     client: &Client,
     lane: Lane,
@@ -97,6 +101,16 @@ pub async fn ensure_kept(
         "ledger {source} has pruned {}, so no hold protects a backup that lacks them. Order a hold \
          from the lane's present count, and then take a new backup",
         Gone::from(pruned)
+    );
+    let summary =
+        retry(timeout, is_transient, async || client.backups(lane.source, lane.destination).await);
+    let released =
+        summary.await.with_context(|| format!("cannot tell what ledger {source} keeps"))?.released;
+    ensure!(
+        released <= first.0,
+        "ledger {source} has released {}, which its owner may prune at any time, so no hold protects a \
+         backup that lacks them. Order a hold from the lane's present count, and then take a new backup",
+        Gone::from(first..Sequence(released))
     );
     Ok(())
 }

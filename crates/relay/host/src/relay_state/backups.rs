@@ -20,9 +20,12 @@ pub struct BackupSummary {
     pub hold_limit: u64,
     /// The inbound messages that this ledger's governors have skipped. None of them has any effect.
     pub skipped: Vec<Range<Sequence>>,
+    /// How many outbound messages an agent has released. Its owner may delete those at any time, so no
+    /// hold keeps them. The host does not know this, and reports 0.
+    pub released: u64,
 }
 
-canonical!(struct BackupSummary { confirmed, hold_from, hold_limit, skipped });
+canonical!(struct BackupSummary { confirmed, hold_from, hold_limit, skipped, released });
 
 /// The state of both lanes between this ledger and another.
 #[derive(Clone, Default)]
@@ -89,6 +92,7 @@ impl RelayState {
             hold_from: hold.from,
             hold_limit: hold.limit,
             skipped,
+            released: 0,
         }
     }
 

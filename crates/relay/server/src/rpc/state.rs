@@ -6,6 +6,7 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use tidewater_connector::{CheckpointId, HANDOVERS_PER_PAGE, pb};
+use tidewater_host::BackupSummary;
 use tidewater_net::tonic::Status;
 use tidewater_protocol::{Encode, Epoch, Era, Height, LedgerId, Sequence};
 
@@ -40,6 +41,7 @@ impl<L: FinalChain> Frontend<L> {
         let (claims, leaves) =
             (ledger(request.claims_of_source)?, ledger(request.unconfirmed_of_source)?);
         let (backups, outcomes) = (ledger(request.backups_of)?, ledger(request.outcomes_to)?);
+        let chain = self.ledger.clone();
         let read = self.query_host(connection, move |host| {
             Some(if let Some(source) = claims {
                 host.limits().inbound(source)?.claims().page(request.first_claim).to_bytes()
@@ -48,7 +50,9 @@ impl<L: FinalChain> Frontend<L> {
                     .unconfirmed_leaves(source, Sequence(request.first_leaf))
                     .to_bytes()
             } else if let Some(other) = backups {
-                host.relay_state().backup_summary(other).to_bytes()
+                // This is read after the host, so it counts all that was released before a hold there.
+                let released = chain.released(other);
+                BackupSummary { released, ..host.relay_state().backup_summary(other) }.to_bytes()
             } else if let Some(destination) = outcomes {
                 host.relay_state().outcome_log(destination, host.header()).to_bytes()
             } else {
