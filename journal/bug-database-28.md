@@ -13,4 +13,4 @@
 **Cost.** Those answers take one more round trip to the store, or up to two steps under load. That was not measured. While steps take over a second, or the store is down, the agent may not give them. A timed lease would have been faster, but it would rest on clocks.
 
 **What failed on the way (database-33).** A tester of this fix found that an agent with steps of over two seconds answered nothing, so its lane could not be paused during a flood. The PostgreSQL connector now checks the lease on its reading connection, beside the step, and `answers_during_long_steps.py` shows it.
-A connector behind a socket takes one such call at a time. There the agent polls before each step, so with long steps it answers only in each step's last two seconds.
+A connector behind a socket takes one such call at a time. There the agent [reads its log of steps](bug-database-45.md) instead.

@@ -10,4 +10,7 @@
 
 **Tests.** `a_function_that_takes_20_ms_for_a_credit_clears_a_backlog` and `a_function_that_takes_2_ms_for_a_credit_clears_a_backlog_of_payments_that_it_refuses`.
 
-**Cost.** After a failure, up to three steps are smaller than they could be. Not measured. One message for which the function itself takes over 30 s still stops the ledger until the owner mends the function.
+**Cost.** After a failure, up to three steps are smaller than they could be. Not measured.
+
+**One message that takes over 30 s** still stopped the whole ledger, since a step of one message cannot shrink. Now a lane that was in two slow, failed steps without moving is tried alone, and waits 4 to 16 times as long as each further failure took.
+`a_message_that_no_step_can_finish_holds_only_its_own_lane` failed before. The message is never refused for its time, and each attempt still holds the other lanes for 30 s. After the owner mends the function, the lane waits for up to eight minutes, or until the agent restarts.

@@ -104,6 +104,12 @@ scripts! {
     // clients-55
     a_batch_may_send_from_its_loop_too:
         "database/batch_that_also_notifies.py";
+    // database-45
+    no_credited_payment_is_called_not_yet_applied:
+        "database/not_yet_after_credit.py";
+    // known-18
+    refused_notices_fill_no_database:
+        "database/refused_bodies.py";
     // database-2
     no_trigger_hides_a_cancelled_wait_for_the_standby:
         "database/hidden_warning.py";
@@ -659,10 +665,6 @@ mod open {
         #[should_panic(expected = "was debited again and is credited to nobody")]
         a_payment_that_was_debited_again_outlives_its_destinations_restore:
             "governors/two_restores.py payment";
-        // Known issue known-18
-        #[should_panic(expected = "and its database grew by")]
-        refused_notices_fill_no_database:
-            "agent/refused-bodies.sh";
         // Known issue promises-18
         #[should_panic(expected = "BUG: it looked for a restored ledger that signed on the word of witnesses")]
         witnesses_with_empty_disks_confirm_no_restored_ledger:

@@ -257,15 +257,15 @@ impl Connector for PostgresConnector {
         Ok(PollReply { destinations: row.and_then(|row| row.try_get(0)).map_err(Error::from)? })
     }
 
-    async fn has_lease(&self, lease: u64) -> bool {
+    async fn is_current(&self, lease: u64, step: u64) -> Option<bool> {
         let ask = async {
             let session = self.opened.lock().clone()?;
-            let (lease, (reader, _)): (i64, _) =
-                (signed(lease).ok()?, session.reader().await.ok()?);
-            let row = reader.query_one("select tidewater_private.has_lease($1)", &[&lease]).await;
-            row.ok()?.try_get(0).ok()
+            let (lease, step): (i64, i64) = (signed(lease).ok()?, signed(step).ok()?);
+            let (reader, _) = session.reader().await.ok()?;
+            let query = "select tidewater_private.has_lease($1, $2)";
+            reader.query_one(query, &[&lease, &step]).await.ok()?.try_get(0).ok()
         };
-        ask.await == Some(true)
+        Some(ask.await == Some(true))
     }
 
     async fn load(&self, request: LoadRequest) -> Result<LoadReply, ConnectorError> {

@@ -8,7 +8,7 @@ use crate::{database::Database, error::Error};
 
 /// The migrations, in order. A released migration never changes, so a function's last definition
 /// is the current one.
-const MIGRATIONS: [&str; 16] = [
+const MIGRATIONS: [&str; 18] = [
     include_str!("../sql/migrations/001_tables.sql"),
     include_str!("../sql/migrations/002_send.sql"),
     include_str!("../sql/migrations/003_sequencer.sql"),
@@ -25,6 +25,8 @@ const MIGRATIONS: [&str; 16] = [
     include_str!("../sql/migrations/014_restores.sql"),
     include_str!("../sql/migrations/015_callers.sql"),
     include_str!("../sql/migrations/016_types.sql"),
+    include_str!("../sql/migrations/017_returns.sql"),
+    include_str!("../sql/migrations/018_quotas.sql"),
 ];
 
 /// The version of the schema that this program installs and needs.

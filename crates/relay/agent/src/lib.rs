@@ -31,6 +31,7 @@ mod retention;
 mod selection;
 mod sends;
 mod sequencer;
+mod slow_lanes;
 mod state;
 mod step_size;
 

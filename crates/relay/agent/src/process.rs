@@ -30,7 +30,7 @@ use tidewater_net::{
 use tidewater_protocol::{CommitteeChange, Digest};
 use tidewater_server::rpc::Frontend;
 use tidewater_server::{
-    CertificateCache, LiveState, PollListener, RelayService, Sockets, poll_validators,
+    CertificateCache, FinalChain, LiveState, PollListener, RelayService, Sockets, poll_validators,
     submit_conflicts, submit_handover_proofs,
 };
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -42,6 +42,7 @@ use crate::metrics::AgentMetrics;
 use crate::records::{Log, Records, with_timeout};
 use crate::restore::RestoreGate;
 use crate::sequencer::Sequencer;
+use crate::slow_lanes::SlowLanes;
 use crate::state::State;
 use crate::step_size::StepSize;
 use crate::{AgentError, Config, listener_lock};
@@ -52,6 +53,8 @@ const RETRY: Duration = Duration::from_millis(250);
 const OWNER_CHECK: Duration = Duration::from_secs(10);
 /// The pause between two checks of the lease for callers.
 const LEASE_CHECK: Duration = Duration::from_millis(5);
+/// The same for a connector that can show its last step only by returning that step's record.
+const RECORD_CHECK: Duration = Duration::from_millis(250);
 /// How often a fenced agent doubles its wait for the other.
 const MAX_DOUBLINGS: u32 = 8;
 
@@ -137,6 +140,7 @@ struct Process<'a> {
     folder: PathBuf,
     timings: Option<File>,
     step_size: StepSize,
+    slow_lanes: SlowLanes,
     /// How often this agent has been fenced before its first step, since either agent was active.
     lost_races: u32,
     /// Whether a replay has shown that the store is this ledger's.
@@ -202,7 +206,7 @@ impl<'a> Process<'a> {
             host_config,
             key,
         });
-        let (step_size, lost_races, is_own_store) = Default::default();
+        let (step_size, slow_lanes, lost_races, is_own_store) = Default::default();
         Ok(Self {
             config,
             network,
@@ -212,6 +216,7 @@ impl<'a> Process<'a> {
             folder,
             timings,
             step_size,
+            slow_lanes,
             lost_races,
             is_own_store,
         })
@@ -320,6 +325,7 @@ impl<'a> Process<'a> {
                 last_signed,
                 timings,
                 step_size,
+                slow_lanes: &mut self.slow_lanes,
                 held,
                 turns,
             }
@@ -380,13 +386,25 @@ async fn keep_lease(records: &Records, lease: u64) -> Result<Infallible, Connect
     }
 }
 
-/// Confirms the lease for callers while a step runs, where the connector can.
+/// Confirms for callers, while a step runs, that the store has no step beyond the one that they are
+/// shown. An agent that has taken over shows nothing before its own first step.
 async fn confirm_lease(ledger: &AgentLedger, lease: u64) -> Infallible {
+    let records = &ledger.agent.records;
     loop {
         ledger.lease_awaited.notified().await;
-        let began = std::time::Instant::now();
-        if ledger.agent.records.connector.has_lease(lease).await {
+        let (began, step) = (std::time::Instant::now(), ledger.signed_height().0);
+        let is_current = match records.connector.is_current(lease, step).await {
+            Some(is_current) => is_current,
+            None => {
+                // Unless a step is long, the sequencer's own calls answer first.
+                sleep(RECORD_CHECK).await;
+                ledger.is_lease_awaited() && records.ends_at(step).await
+            }
+        };
+        if is_current {
             ledger.on_lease_held(began);
+        } else if ledger.is_lease_awaited() {
+            ledger.lease_awaited.notify_one();
         }
         sleep(LEASE_CHECK).await;
     }

@@ -145,6 +145,22 @@ impl Records {
         self.decode_all(log, request, reply)
     }
 
+    /// Whether `step` is known to be the store's last. Each step stores a record at its own number,
+    /// which only a later step deletes.
+    pub async fn ends_at(&self, step: u64) -> bool {
+        let first_from = async |start| {
+            let request = LoadRequest {
+                log: Log::Steps.number(),
+                start,
+                max_records: 1,
+                max_bytes: LOAD_BYTES,
+            };
+            let reply = with_timeout(self.connector.load(request)).await;
+            reply.map(|it| it.records.first().map(|record| record.position))
+        };
+        first_from(step + 1).await == Ok(None) && first_from(step).await == Ok(Some(step))
+    }
+
     fn decode_all<T: Decode>(
         &self,
         log: Log,

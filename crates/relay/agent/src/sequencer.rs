@@ -4,7 +4,7 @@
 //! the checkpoint interval. An idle ledger only polls, and makes one empty step a second: its newest
 //! header is what refutes a certificate that was forged for a later height.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::fs::File;
 use std::io::Write;
 use std::time::Duration;
@@ -23,8 +23,9 @@ use crate::ledger::AgentLedger;
 use crate::records::with_timeout;
 use crate::selection;
 use crate::sends::{self, Takes};
+use crate::slow_lanes::SlowLanes;
 use crate::state::{State, StepInput};
-use crate::step_size::StepSize;
+use crate::step_size::{SLOW, StepSize};
 use crate::{AgentError, Config};
 
 /// The longest time between two steps, and between two polls.
@@ -55,6 +56,7 @@ pub struct Sequencer<'a> {
     pub last_signed: &'a mut LastSigned,
     pub timings: Option<&'a File>,
     pub step_size: &'a mut StepSize,
+    pub slow_lanes: &'a mut SlowLanes,
     /// By source, the time until which steps leave out a lane whose effects the ledger cannot apply.
     pub held: HashMap<LedgerId, Instant>,
     /// After effects of different lanes have failed together, the sources that get a step each. This
@@ -189,6 +191,12 @@ impl Sequencer<'_> {
         };
         let mut selected = self.ledger.with_pool(|pool| pool.select(is_held, &[], STEP_BYTES));
         selected.retain(|it| !is_held(it));
+        let retry_at =
+            |it: &Submission| self.slow_lanes.retry_at(source_of(it)?, self.state.host.header());
+        if let Some(due) = selected.iter().find(|it| retry_at(it).is_some_and(|at| at <= now)) {
+            return selection::for_step(&self.state.host, vec![due.clone()], 1);
+        }
+        selected.retain(|it| retry_at(it).is_none());
         selection::for_step(&self.state.host, selected, self.lane_share().0 as u64)
     }
 
@@ -285,6 +293,13 @@ impl Sequencer<'_> {
         let result = result.inspect_err(|error| {
             if !matches!(error, ConnectorError::Held { .. }) {
                 self.step_size.on_failure(share, commit_time);
+                if commit_time >= SLOW {
+                    for source in
+                        BTreeSet::from_iter(input.submissions.iter().filter_map(source_of))
+                    {
+                        self.slow_lanes.on_slow_failure(source, state.host.header(), commit_time);
+                    }
+                }
             }
         })?;
         let was_full = input.delivered().max(result.sends.len()) >= share || state.is_settling();
@@ -301,6 +316,14 @@ impl Sequencer<'_> {
             _ = file.write_all(format!("{} {committed} {committed}\n", state.step()).as_bytes());
         }
         Ok(())
+    }
+}
+
+/// The source of a submission's messages, if it has any.
+fn source_of(submission: &Submission) -> Option<LedgerId> {
+    match submission {
+        Submission::Delivery(it) if !it.range().is_empty() => Some(it.lane().source),
+        _ => None,
     }
 }
 

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 /// A step that takes this long is too large. The limit on a call is three times as much.
-const SLOW: Duration = Duration::from_secs(10);
+pub const SLOW: Duration = Duration::from_secs(10);
 /// A step that takes less than this could be twice as large.
 const QUICK: Duration = Duration::from_secs(4);
 

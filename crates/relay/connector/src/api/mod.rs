@@ -38,10 +38,11 @@ pub trait Connector: Send + Sync + 'static {
     /// Reports which destinations have a waiting send.
     async fn poll(&self, request: PollRequest) -> Result<PollReply, ConnectorError>;
 
-    /// Returns whether `lease` is known to be current. Unlike [`Self::poll`], it may be called while a
-    /// step runs. A connector that cannot tell meanwhile, as none behind a socket can, returns false.
-    async fn has_lease(&self, _lease: u64) -> bool {
-        false
+    /// Returns whether `lease` is known to be current, and `step` to be the last that is committed.
+    /// Unlike [`Self::poll`], it may be called while a step runs. A connector that has no such call, as
+    /// none behind a socket has, returns `None`.
+    async fn is_current(&self, _lease: u64, _step: u64) -> Option<bool> {
+        None
     }
 
     /// Reads records of one log. It may be called while any other call is running.
