@@ -14,7 +14,7 @@ use tidewater_connector::api::socket;
 use tidewater_deploy::{Host, Kind};
 use tidewater_ledger_node::CheckedReplica;
 use tidewater_net::{Network, NodeName};
-use tidewater_postgres::ReplayConnector;
+use tidewater_postgres::{Login, ReplayConnector};
 use tidewater_protocol::{CommitteeChange, Digest, LedgerId};
 use tidewater_validator::ConvertedLog;
 
@@ -129,9 +129,15 @@ fn check_agent(
     args: &Args,
 ) -> Result<Vec<CommitteeChange>> {
     let config = tidewater_agent::Config::load(&host.config(name))?;
+    let is_own_server = host.databases().contains(&ledger);
     let replay = async {
         let connector: Arc<dyn tidewater_connector::api::Connector> = match &config.connector {
             Some(path) => Arc::new(socket::connect(path.clone())),
+            // An interrupted upgrade may have changed the agent's login, but never the owner's.
+            None if is_own_server => {
+                let database = host.database(ledger)?.database(Login::Owner)?;
+                Arc::new(ReplayConnector::connect(&database).await?)
+            }
             None => {
                 let database = read_url_file(&host.url_file(ledger), args.ca_file.clone())?;
                 Arc::new(ReplayConnector::connect(&database).await?)
@@ -139,7 +145,7 @@ fn check_agent(
         };
         Ok(tidewater_agent::check_upgrade(&config, connector).await?)
     };
-    if !host.databases().contains(&ledger) {
+    if !is_own_server {
         block_on(replay)
     } else if host.data(NodeName::Database(ledger)).exists() {
         host.with_database(ledger, replay)?

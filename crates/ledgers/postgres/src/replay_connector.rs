@@ -18,7 +18,7 @@ pub struct ReplayConnector {
 }
 
 impl ReplayConnector {
-    /// Connects with the agent's login.
+    /// Connects with the agent's login, or the owner's.
     pub async fn connect(database: &Database) -> Result<Self, Error> {
         let client = database.connect().await?;
         Ok(Self { load: client.prepare(LOAD).await?, client })
