@@ -89,6 +89,18 @@ scripts! {
     // safety-23, safety-26
     an_earlier_releases_quiet_network_is_upgraded_and_its_laggard_agrees:
         "governors/earlier_network.py quiet";
+    // governors-69
+    an_adoption_that_skips_a_restore_passes_over_no_payment:
+        "governors/skipped_restore.py";
+    // governors-70
+    a_backup_that_an_earlier_restore_abandoned_pays_nothing_twice:
+        "governors/abandoned_backup.py";
+    // governors-71
+    no_governor_has_later_refunds_dropped:
+        "governors/edited_answers_end.py";
+    // clients-65
+    the_faucet_names_an_account_that_it_could_not_fund:
+        "clients/faucet_names_account.py";
     // promises-1
     two_lost_disks_undo_no_receipt:
         "promises/two-lost-disks.sh";

@@ -46,8 +46,8 @@ pub use host::Host;
 pub use ledger::{Call, CallOutput, Ledger, Outgoing, PREFETCH_MESSAGES, Recipient};
 pub use loss::Loss;
 pub use relay_state::{
-    BackupSummary, EpochChange, EraStart, History, KEPT_REFUSALS, LeafRun, LostSends, OutcomeLog,
-    RelayState, ScheduledRecovery, settlement_position,
+    BackupSummary, EpochChange, EraLog, EraStart, History, KEPT_REFUSALS, LeafRun, LostSends,
+    OutcomeLog, RelayState, ScheduledRecovery, settlement_position,
 };
 pub use send_request::{Costs, MAX_HOPS, Payload, SendRequest, send_costs};
 pub use snapshot::HostSnapshot;

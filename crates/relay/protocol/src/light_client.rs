@@ -399,6 +399,11 @@ impl LightClient {
         (self.applied, self.last_applied) = (head, None);
     }
 
+    /// The latest era that the source is known to have begun.
+    pub fn newest_era(&self) -> Era {
+        self.newest_era
+    }
+
     /// Whether `adoption` could change anything. No signature is verified.
     pub fn needs(&self, adoption: &Adoption) -> bool {
         let page = &adoption.resumption;
@@ -427,7 +432,8 @@ impl LightClient {
         let sent = adoption.proof.signed_header.header.outbound.get(expected.index()).copied();
         let sent = sent.unwrap_or(TreeHead::empty());
         let (resumption, listed) = (&adoption.resumption, self.listed.unwrap_or(self.cursor()));
-        resumption.verify(&self.applied, &sent, listed)?;
+        let skips_an_era = epoch_state.era() > self.era().next();
+        resumption.verify(&self.applied, &sent, listed, skips_an_era)?;
 
         Arc::make_mut(&mut self.reopened).extend(&resumption.reopened);
         self.reopened_end = self.reopened_end.max(self.cursor());

@@ -79,6 +79,7 @@ impl Resumption {
         applied: &TreeHead,
         sent: &TreeHead,
         listed: Sequence,
+        skips_an_era: bool,
     ) -> Result<(), VerifyError> {
         // Section 7, adoption: the lane resumes from a prefix of the source's lane. Otherwise a
         // later adoption could present an applied message as a new one.
@@ -87,9 +88,10 @@ impl Resumption {
         // Section 7, adoption: the cursor never moves forward, and the pages leave no gap.
         let is_ordered = [self.from.size, self.list_from.0, page.start].is_sorted()
             && (listed.0..=applied.size).contains(&page.end);
-        // Section 7, adoption: every number that was both sent and applied is listed.
+        // Section 7, adoption: every number that was both sent and applied is listed. What was
+        // sent in a skipped era is new, whatever was applied under its numbers.
         let omits_none_sent = self.list_from.0 == self.from.size || self.from.size == sent.size;
-        if !is_ordered || !omits_none_sent {
+        if !is_ordered || !(omits_none_sent || skips_an_era) {
             return Err(VerifyError::CannotReopen { cursor: Sequence(applied.size) });
         }
         // Section 7, adoption: the listed leaves are the applied ones.

@@ -30,13 +30,14 @@ class Resumption:
     reopened: Annotated[tuple[Digest, ...], AtMost(16_384)]
     reopened_proof: RangeProof
 
-    def verify(self, applied: TreeHead, sent: TreeHead, listed: int) -> None:
+    def verify(self, applied: TreeHead, sent: TreeHead, listed: int, skips_an_era: bool) -> None:
         """Earlier pages have listed the leaves from `listed` on."""
         verify_consistency(self.start, sent, self.proof)
         ordered = self.start.size <= self.list_from <= self.first
         adjoins = listed <= self.first + len(self.reopened) <= applied.size
         omits_none_sent = self.start.size in (self.list_from, sent.size)
-        require(ordered and adjoins and omits_none_sent, "CannotReopen", applied.size)
+        is_complete = omits_none_sent or skips_an_era
+        require(ordered and adjoins and is_complete, "CannotReopen", applied.size)
         if self.reopened:
             self.reopened_proof.verify(applied, self.first, self.reopened)
         else:
@@ -154,7 +155,7 @@ class LightClient:
         lanes, resumption = adoption.proof.signed_header.header.outbound, adoption.resumption
         sent = lanes[self.destination] if self.destination < len(lanes) else EMPTY_TREE
         listed = self.cursor if self._listed is None else self._listed
-        resumption.verify(self.applied, sent, listed)
+        resumption.verify(self.applied, sent, listed, epoch_state.era > self.epoch_state.era + 1)
         self._reopened.update(resumption.reopened)
         self.newest_era = epoch_state.era
         if resumption.first > resumption.list_from:

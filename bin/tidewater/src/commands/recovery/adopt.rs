@@ -21,7 +21,7 @@ use tidewater_protocol::{
 use super::plan::Plan;
 use super::report::Report;
 use super::survey::{SILENCE_TIMEOUT, Survey};
-use super::{REPEAT_ADVICE, SigningArgs};
+use super::{REPEAT_ADVICE, SigningArgs, abandoned};
 use crate::consent::ask_to_sign;
 use crate::governance::GovernanceClient;
 use crate::names;
@@ -99,8 +99,16 @@ pub async fn run(
     let examinations =
         if open.is_empty() { Vec::new() } else { client.diff_lanes(destination, &sources).await? };
     for ((mut adoption, _), examination) in open.into_iter().zip(examinations) {
-        let sent = adoption.proof.signed_header.header.lane_head(destination);
-        let pages = client.resumption(&examination, sent).await?;
+        match abandoned::check(examination.lane, signing, client).await {
+            Ok(warning) => contents += &warning,
+            Err(error) => {
+                let (lane, source) = (examination.lane, names::ledger(examination.lane.source));
+                let stage = Stage::Unanswered { why: format!("ledger {source}: {error:#}") };
+                outcomes.push(Outcome { lane, stage, report: None, unlisted: 0 });
+                continue;
+            }
+        }
+        let pages = client.resumption(&examination, &adoption.proof.signed_header.header).await?;
         adoption.resumption = pages[0].clone();
         let unlisted = adoption.resumption.list_from.0 - adoption.resumption.from.size;
         let report =

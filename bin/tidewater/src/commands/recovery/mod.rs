@@ -5,6 +5,7 @@
 //! ledger adopt it. Each governor signs separately, and the signature that completes a quorum
 //! submits the order. No step needs the old committee.
 
+mod abandoned;
 mod adopt;
 mod defer;
 mod entries;

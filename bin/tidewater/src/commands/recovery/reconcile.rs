@@ -20,7 +20,7 @@ use tidewater_protocol::{
 
 use super::plan::Plan;
 use super::statement::Statement;
-use super::{REPEAT_ADVICE, SigningArgs};
+use super::{REPEAT_ADVICE, SigningArgs, abandoned};
 use crate::connection::retry;
 use crate::consent::ask_to_sign;
 use crate::governance::GovernanceClient;
@@ -95,18 +95,21 @@ pub async fn run(
             stages.push((lane, Stage::Reconciled { report: None }));
             continue;
         };
-        let (mut history, adopted, cursor) =
-            match read(lane, loss, &plan, signing, governance, client).await {
-                Ok(read) => read,
-                Err(error) => {
-                    writeln!(
-                        text,
-                        "Nothing was signed about ledger {other}, so its lanes wait: {error:#}"
-                    )?;
-                    stages.push((lane, Stage::Unanswered { why: format!("{error:#}") }));
-                    continue;
-                }
-            };
+        let checked = async {
+            let warning = abandoned::check(lane.reverse(), signing, client).await?;
+            anyhow::Ok((warning, read(lane, loss, &plan, signing, governance, client).await?))
+        };
+        let (warning, (mut history, adopted, cursor)) = match checked.await {
+            Ok(read) => read,
+            Err(error) => {
+                writeln!(
+                    text,
+                    "Nothing was signed about ledger {other}, so its lanes wait: {error:#}"
+                )?;
+                stages.push((lane, Stage::Unanswered { why: format!("{error:#}") }));
+                continue;
+            }
+        };
         statement.add_to(&mut history, loss).with_context(|| format!("about ledger {other}"))?;
         let LostHistory { order, pages, bodies } = history;
         if adopted < order.source_era {
@@ -121,6 +124,7 @@ pub async fn run(
             unadopted.push(lane.source);
         }
         // Records are pruned all the time, so an earlier governor may have seen more of them.
+        let is_complete = order.has_all_sends;
         let draft = plan.reconciliation(lane, loss.new_era);
         let (mut order, pages, unchecked) = match draft
             .and_then(|it| with_older_sends(&order, &pages, it))
@@ -142,7 +146,10 @@ pub async fn run(
             _ => (order, pages, 0),
         };
         let report = Report { unchecked, ..Report::of(&order, &pages, &bodies, cursor) };
-        let mut question = report.describe(lane, governance, dir_arg)?;
+        let mut question = report.describe(lane, governance, dir_arg)? + &warning;
+        if order.has_all_sends && !is_complete {
+            question += "That the list is complete is from the plan, and could NOT be checked. If it is not, a refund of a payment that it lacks is dropped.\n";
+        }
         if loss.backup_era.next() < loss.new_era {
             question += "The lost history had a recovery. If its committee had forged messages, this list has those too.\n";
         }
@@ -203,7 +210,6 @@ fn with_older_sends(
     let refusals = Vec::from_iter(fresh_pages.iter().flat_map(|it| it.refusals.iter().copied()));
     let pages = ReconciliationPage::split(&refusals, &listed);
     let order = Reconciliation {
-        answers_end: draft.answers_end,
         has_all_sends: draft.has_all_sends,
         pages: pages.iter().map(ReconciliationPage::digest).collect(),
         ..fresh.clone()

@@ -264,7 +264,8 @@ pub async fn open_account(
     let funding = payment(lane, AccountId(account).address(), gift);
     let paid = gateway.spend(&headers, deadline, (lane.source, 0), funding).await;
     let paid = paid.map_err(|it| it.after(format!("account {account} is open")))?;
-    let sequence = Sequence(paid.spans.first().ok_or_else(|| failed(&paid))?.start);
+    let unpaid = || failed(&paid).after(format!("account {account} is open"));
+    let sequence = Sequence(paid.spans.first().ok_or_else(unpaid)?.start);
     let id = MessageId { lane, sequence };
     let applied = async {
         let _permit =

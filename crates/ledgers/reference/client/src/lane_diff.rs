@@ -12,10 +12,10 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, future::ready, stream};
 use tidewater_connector::{GrpcLedger, LedgerError, Source, replicas::Replicas};
-use tidewater_ledger_state::{Applied, LedgerEvent, MessageFailure};
+use tidewater_ledger_state::{Applied, Body, Content, LedgerEvent, MessageFailure};
 use tidewater_protocol::{
-    BatchWithProof, ConsistencyProof, Delivery, Era, Header, Height, Lane, LedgerId, MemoryTree,
-    Resumption, Sequence, TreeHead,
+    Announcement, BatchWithProof, ConsistencyProof, Delivery, Era, Header, Height, Lane, LedgerId,
+    MemoryTree, Resumption, Sequence, TreeHead,
 };
 use tokio::sync::OnceCell;
 
@@ -48,6 +48,8 @@ pub struct LaneDiff {
     pub compared: u64,
     /// The applied messages that differ from the source's.
     pub differences: BTreeMap<Sequence, Difference>,
+    /// The source's era that the destination has adopted.
+    adopted: Era,
     /// The end of the last range that was counted in `compared`.
     seen: Sequence,
     /// The destination's tree from some sequence number on. It is kept while every message since
@@ -56,9 +58,10 @@ pub struct LaneDiff {
 }
 
 impl LaneDiff {
-    fn new(lane: Lane, applied: u64) -> Self {
+    fn new(lane: Lane, applied: u64, adopted: Era) -> Self {
         Self {
             lane,
+            adopted,
             applied,
             compared: 0,
             differences: BTreeMap::new(),
@@ -156,13 +159,14 @@ impl Client {
         let (mut ends, mut diffs) = (Vec::new(), Vec::new());
         for &source in sources {
             let source_head = self.newest(source).await?.header().lane_head(destination);
+            let adopted = tip.adopted.get(source.index()).copied().unwrap_or_default();
             ends.push(LaneEnds {
                 source: GrpcLedger::new(self.ledger(source)?.clone()),
                 destination: self.ledger(destination)?.clone(),
                 source_head,
-                adopted: tip.adopted.get(source.index()).copied().unwrap_or_default(),
+                adopted,
             });
-            diffs.push(LaneDiff::new(Lane { source, destination }, tip.cursor(source)));
+            diffs.push(LaneDiff::new(Lane { source, destination }, tip.cursor(source), adopted));
         }
 
         let oldest = self.oldest_block(destination, gap, tip.height).await?;
@@ -194,15 +198,17 @@ impl Client {
     }
 
     /// Returns the pages that resume a lane after a governance recovery (protocol.md, section 6).
-    /// `sent` is the lane's head in the recovery's header. The lane resumes where the two trees
-    /// diverge, as far back as both ledgers hold them, or else at the end of `sent`. A forgery is never
-    /// too far back, since neither ledger forgets what the other has not confirmed.
+    /// `began` is the recovery's header. The lane resumes where the two trees diverge, as far back as
+    /// both ledgers hold them, or else at its end in that header, and never after a restore that the
+    /// destination has not adopted. A forgery is never too far back, since neither ledger forgets what
+    /// the other has not confirmed.
     pub async fn resumption(
         &self,
         diff: &LaneDiff,
-        sent: TreeHead,
+        began: &Header,
     ) -> Result<Vec<Resumption>, Error> {
-        let LaneDiff { lane, applied, suffix, .. } = diff;
+        let LaneDiff { lane, applied, suffix, adopted, .. } = diff;
+        let sent = began.lane_head(lane.destination);
         let unconfirmed = self.unconfirmed_suffix(*lane, *applied).await?;
         let in_blocks = suffix.as_ref().filter(|(_, tree)| tree.size() == *applied);
         let (held_from, tree) =
@@ -220,6 +226,10 @@ impl Client {
                 batch => head_after(&batch?) != tree.head_at(probe.next().0),
             };
             if have_diverged { first = probe } else { shared = probe.next() }
+        }
+        // The trees were not compared before `held_from`, and a skipped era may have sent others there.
+        if first <= *held_from && began.era > adopted.next() {
+            first = first_restore(&source, *lane, first, sent, *adopted).await?.unwrap_or(first);
         }
         let prefix = if first.0 == sent.size {
             Some((sent, ConsistencyProof::default()))
@@ -277,6 +287,46 @@ impl Client {
         }
         Ok(Height(held))
     }
+}
+
+/// Returns the number of the first message before `end` that announces a restore after era `adopted`.
+/// The source has not pruned one that its destination has never seen.
+async fn first_restore(
+    source: &GrpcLedger,
+    lane: Lane,
+    end: Sequence,
+    sent: TreeHead,
+    adopted: Era,
+) -> Result<Option<Sequence>, LedgerError> {
+    let is_restore = |(_, body): &(Sequence, &[u8])| {
+        let content = Body::parse(body).map(|it| it.content);
+        matches!(content, Some(Content::Announcement(Announcement::Restored { era })) if era > adopted)
+    };
+    let mut next = Sequence(0);
+    while next < end {
+        match source.read(lane.destination, next..end, sent, READ_BYTES).await {
+            Err(LedgerError::Pruned) => {
+                // This is a binary search for the oldest message that is kept.
+                let mut kept = end;
+                next = next.next();
+                while next < kept {
+                    let probe = Sequence(next.0.midpoint(kept.0));
+                    match source.read(lane.destination, probe..probe.next(), sent, 0).await {
+                        Err(LedgerError::Pruned) => next = probe.next(),
+                        read => kept = read.map(|_| probe)?,
+                    }
+                }
+            }
+            read => {
+                let run = read?.messages;
+                if let Some((sequence, _)) = run.iter().find(is_restore) {
+                    return Ok(Some(sequence));
+                }
+                next = run.end();
+            }
+        }
+    }
+    Ok(None)
 }
 
 /// Ends a stream after its first block at or above `end`, without waiting for another.

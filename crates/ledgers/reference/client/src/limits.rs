@@ -2,7 +2,7 @@
 
 use tidewater_connector::{pb, replicas::Stub};
 use tidewater_ledger_state::limits::{ClaimsPage, LaneSummary};
-use tidewater_ledger_state::{LeafRun, OutcomeLog};
+use tidewater_ledger_state::{EraLog, LeafRun, OutcomeLog};
 use tidewater_net::MAX_FRAME;
 use tidewater_protocol::{Decode, Height, Lane, LedgerId, Sequence};
 
@@ -28,6 +28,17 @@ impl Client {
             Ok((Height(reply.height), OutcomeLog::from_bytes(reply.answer)?))
         };
         Ok(self.ledger(lane.source)?.agree(request_fn).await?)
+    }
+
+    /// Returns what the destination of `lane` remembers of its source's eras.
+    pub async fn era_log(&self, lane: Lane) -> Result<EraLog, Error> {
+        let eras_of = Some(lane.source.0.into());
+        let request_fn = |stub: Stub| async move {
+            let request = pb::LimitsRequest { eras_of, ..Default::default() };
+            let reply = stub.relay().limits(request).await?.into_inner();
+            Ok((Height(reply.height), EraLog::from_bytes(reply.answer)?))
+        };
+        Ok(self.ledger(lane.destination)?.agree(request_fn).await?)
     }
 
     /// Returns the first open claims on the suspense accounts of `lane`, from number `first_claim` on.

@@ -35,8 +35,6 @@ pub struct LostHistory {
 struct Found {
     /// Each with its body, and the root of its lane up to and including it.
     sends: Vec<(LostSend, Bytes, Digest)>,
-    /// One past the last refusal that they caused.
-    answers_end: Sequence,
     /// Whether some have no certificate of a known committee.
     has_unproved: bool,
 }
@@ -71,13 +69,17 @@ impl Client {
         let (restored, replicas) = (lane.destination, &**self.ledger(lane.source)?);
         let oldest = self.oldest_block(lane.source, gap, tip.height).await?;
         let outcomes = self.outcome_log(lane).await?;
+        let eras = self.era_log(lane.reverse()).await?;
+        if eras.newest < loss.new_era {
+            return Err(LedgerError::Unavailable("it has not learnt of the restore".into()).into());
+        }
         let mut order = Reconciliation {
             lane,
             era: loss.new_era,
             source_era: tip.era,
             known_from: outcomes.known_from,
             decided: outcomes.decided,
-            answers_end: Sequence(0),
+            answers_end: eras.answers_end,
             has_all_sends: true,
             pages: Vec::new(),
             approvals: Vec::new(),
@@ -98,7 +100,6 @@ impl Client {
             };
             if has_gap && before > (loss.backup_era, loss.sent.0) {
                 order.has_all_sends = false;
-                order.answers_end = Sequence(header.lane_head(restored).size);
             }
             let may_have_lost = adopted(header, restored) >= loss.backup_era
                 && previous.as_ref().is_none_or(|it| adopted(it, restored) < loss.new_era);
@@ -116,10 +117,7 @@ impl Client {
         if last < tip.height {
             return self.broken(last, tip);
         }
-        for block in &found {
-            order.answers_end = order.answers_end.max(block.answers_end);
-            order.has_all_sends &= !block.has_unproved;
-        }
+        order.has_all_sends &= !found.iter().any(|block| block.has_unproved);
         let (sends, bodies) = distinct_sends(found);
         let refusals = BTreeMap::from_iter(outcomes.refusals().map(|it| (it.0, tag(it.1))));
         let pages = ReconciliationPage::split(&Vec::from_iter(refusals), &sends);
@@ -176,8 +174,6 @@ async fn lost_in_block(
         if era.is_some_and(|it| !(loss.backup_era..loss.new_era).contains(&it)) {
             continue;
         }
-        let answers = event.failures.iter().filter_map(|it| Some(it.refusal?.0.saturating_add(1)));
-        found.answers_end = answers.map(Sequence).fold(found.answers_end, Ord::max);
         found.has_unproved |= delivery.is_none();
         found.sends.extend(delivery.into_iter().flat_map(|it| lost_sends(&event, it, loss.sent)));
     }

@@ -291,8 +291,8 @@ impl<T> BlockExecution<'_, T> {
             (Content::Announcement(Announcement::HoldFrom(sequence)), _) => {
                 self.host.relay_state.on_hold_announced(id, sequence);
             }
-            (Content::Announcement(Announcement::Restored { .. }), _) => {
-                self.host.relay_state.on_source_restored(source);
+            (Content::Announcement(Announcement::Restored { era }), _) => {
+                self.host.relay_state.on_source_restored(id, era);
             }
             (Content::Announcement(Announcement::Cap { asset, cap }), _)
                 if self.host.relay_state.lacking_assets(source).contains(&asset.index()) =>

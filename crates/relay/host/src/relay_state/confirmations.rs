@@ -8,8 +8,8 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use tidewater_protocol::{
-    Confirmation, Era, Header, LedgerId, LedgerKind, ProvenDelivery, Resumption, Sequence,
-    TreeHead, VerifyError, canonical,
+    Adoption, Confirmation, Era, Header, LedgerId, LedgerKind, ProvenDelivery, Recovery,
+    Resumption, Sequence, TreeHead, VerifyError, canonical,
 };
 
 use super::RelayState;
@@ -184,14 +184,20 @@ impl RelayState {
 
     /// Whether an adoption's last page may leave the cursor after a true message that was never
     /// applied, because `from` is not known to be a prefix of the applied messages.
-    pub(super) fn may_pass_over(&self, source: LedgerId, resumption: &Resumption) -> bool {
+    pub(super) fn may_pass_over(&self, adoption: &Adoption) -> bool {
+        let (Recovery { source, era, .. }, resumption) =
+            (&adoption.proof.recovery, &adoption.resumption);
+        let source = *source;
         let Some(client) = self.light_client(source) else { return false };
         let (from, lanes) = (resumption.from, self.confirmations.get(&source));
         // A source that has only lost blocks resumes within what it had confirmed. One whose lane
-        // froze may have forked.
+        // froze may have forked. In an era that is skipped it may have sent others in their place, and
+        // has pruned the announcement of that if this ledger's own lost history confirmed it.
+        let may_differ =
+            client.is_frozen() || (*era > client.era().next() && self.restored_era() > Era(0));
         let is_prefix = |it: &Confirmations| {
             it.unconfirmed.head_at(from.size) == Some(from)
-                || (from.size <= it.applied && !client.is_frozen())
+                || (from.size <= it.applied && !may_differ)
         };
         from.size > 0 && !resumption.continues(&client.applied()) && !lanes.is_some_and(is_prefix)
     }

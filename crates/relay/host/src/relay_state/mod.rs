@@ -7,6 +7,7 @@
 mod backups;
 mod confirmations;
 mod epochs;
+mod era_log;
 mod evidence_log;
 mod history;
 mod hold;
@@ -30,6 +31,7 @@ use backups::Backups;
 use confirmations::Confirmations;
 use epochs::Epochs;
 pub use epochs::{EpochChange, EraStart, ScheduledRecovery};
+pub use era_log::EraLog;
 use evidence_log::EvidenceLog;
 pub use history::History;
 pub use outcome_log::{KEPT_REFUSALS, OutcomeLog};
@@ -324,6 +326,7 @@ impl RelayState {
         self.sent = header.outbound.iter().map(|head| head.size).collect();
         self.epochs.record(header);
         self.remember_heads(header);
+        self.log_newest_eras(header);
         if std::mem::take(&mut self.extends_retention) {
             self.disputed_ms = Some(header.time_ms);
         }

@@ -12,7 +12,7 @@ use tidewater_protocol::{
     ReconciliationPage, Sequence, VerifyError, canonical,
 };
 
-use super::{OutcomeLog, RelayState};
+use super::{EraLog, OutcomeLog, RelayState};
 use crate::{Loss, MessageError};
 
 /// The lost messages that one destination has applied. The ledger must debit their senders, except
@@ -49,11 +49,13 @@ pub(super) struct Restores {
     records: BTreeMap<LedgerId, Vec<Record>>,
     /// By destination, what this ledger would tell it after a restore of its own.
     pub outcomes: BTreeMap<LedgerId, OutcomeLog>,
+    /// By source, what this ledger would tell it of its eras.
+    pub eras: BTreeMap<LedgerId, EraLog>,
     /// By source, the number of its last announcement of a limit.
     announced_at: BTreeMap<LedgerId, Sequence>,
 }
 
-canonical!(struct Restores { era, waiting, records, outcomes, announced_at });
+canonical!(struct Restores { era, waiting, records, outcomes, eras, announced_at });
 
 #[derive(Clone, PartialEq, Eq)]
 struct Waiting {
@@ -227,9 +229,11 @@ impl RelayState {
             .map(|it| it.has_all_sends || it.refused_sends.contains(&of))
     }
 
-    /// Notes that every later message of `source` is a new one, whatever its lost history sent.
-    pub(crate) fn on_source_restored(&mut self, source: LedgerId) {
-        self.clients[source.index()].forget_reopened(Sequence(u64::MAX));
+    /// Notes that message `id` announces the restore that began `era`. Every later message of its lane
+    /// is a new one, whatever the lost history sent.
+    pub(crate) fn on_source_restored(&mut self, id: MessageId, era: Era) {
+        self.clients[id.lane.source.index()].forget_reopened(Sequence(u64::MAX));
+        self.log_beginning(id.lane.source, era, id.sequence);
     }
 
     /// Notes that message `id` announces a limit.

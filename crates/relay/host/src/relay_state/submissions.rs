@@ -219,7 +219,7 @@ impl RelayState {
         }
         // Section 7, "adoption": no leaf that may be forged is left out, or it could be applied twice.
         self.check_listing(source, &adoption.resumption)?;
-        let passes_over = self.may_pass_over(source, &adoption.resumption);
+        let passes_over = self.may_pass_over(adoption);
         let client = self.client(source)?;
         client.adopt(adoption, &config.genesis)?;
         if !adoption.resumption.is_last_page() {
@@ -230,6 +230,7 @@ impl RelayState {
         self.reset_refusals(source, passes_over);
         let sent = Sequence(adoption.proof.signed_header.header.lane_head(config.ledger).size);
         self.epochs.restores.on_adoption(source, adoption.proof.recovery.era, sent);
+        self.log_beginning(source, adoption.proof.recovery.era, sent);
         // Section 7, "evidence": a fork of the new era that was recorded before the adoption
         // freezes the lane now.
         let (client, era) = (&mut self.clients[source.index()], adoption.proof.recovery.era);

@@ -42,6 +42,7 @@ impl<L: FinalChain> Frontend<L> {
             (ledger(request.claims_of_source)?, ledger(request.unconfirmed_of_source)?);
         let (backups, outcomes) = (ledger(request.backups_of)?, ledger(request.outcomes_to)?);
         let chain = self.ledger.clone();
+        let eras = ledger(request.eras_of)?;
         let read = self.query_host(connection, move |host| {
             Some(if let Some(source) = claims {
                 host.limits().inbound(source)?.claims().page(request.first_claim).to_bytes()
@@ -49,6 +50,8 @@ impl<L: FinalChain> Frontend<L> {
                 host.relay_state()
                     .unconfirmed_leaves(source, Sequence(request.first_leaf))
                     .to_bytes()
+            } else if let Some(source) = eras {
+                host.relay_state().era_log(source).to_bytes()
             } else if let Some(other) = backups {
                 // This is read after the host, so it counts all that was released before a hold there.
                 let released = chain.released(other);

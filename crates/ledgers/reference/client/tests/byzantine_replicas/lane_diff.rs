@@ -25,8 +25,7 @@ async fn a_leaders_copies_of_a_forged_delivery_with_another_era_do_not_make_the_
     let client = Client::new(&network.file, &Dialer::anonymous());
     let lane = &client.diff_lanes(LedgerId(1), &[LedgerId(0)]).await.expect("an answer")[0];
     assert_eq!(Vec::from_iter(lane.differences.keys()), [&Sequence(0)]);
-    let sent = network.chains[0].tip().header.outbound[1];
-    let pages = client.resumption(lane, sent).await.expect("an answer");
+    let pages = client.resumption(lane, &network.chains[0].tip().header).await.expect("an answer");
     assert_eq!((pages[0].from.size, pages[0].reopened.len()), (0, 1));
 }
 

@@ -1,0 +1,105 @@
+//! What a ledger remembers of another one's eras, for the day on which that one is restored from a
+//! backup (protocol.md, section 6, "After a restore").
+
+use tidewater_protocol::{Era, Header, LedgerId, Sequence, canonical};
+
+use super::RelayState;
+use crate::Loss;
+
+/// The most beginnings of eras that are kept apart. Merging older ones can only refuse more backups.
+const KEPT_BEGINNINGS: usize = 16;
+
+/// Where one source's eras began and ended, in the lanes between it and this ledger.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct EraLog {
+    /// The source's newest era that this ledger knows of.
+    pub newest: Era,
+    /// The size of the lane to the source when this ledger learnt of that era. Every answer to a message
+    /// of an earlier era is below it.
+    pub answers_end: Sequence,
+    /// Adopted eras, each with the most messages that its lane can have kept from earlier eras. Both rise.
+    beginnings: Vec<(Era, Sequence)>,
+}
+
+canonical!(struct EraLog { newest, answers_end, beginnings });
+
+impl EraLog {
+    /// If the backup of this `loss` has messages that an adopted era had abandoned, returns that era.
+    /// The backup is then no prefix of the lost history, which a reconciliation assumes.
+    pub fn abandoned_by(&self, loss: &Loss) -> Option<Era> {
+        let is_lost = |era| loss.backup_era < era && era < loss.new_era;
+        self.beginnings.iter().find(|it| is_lost(it.0) && it.1 < loss.sent).map(|it| it.0)
+    }
+
+    fn begin(&mut self, era: Era, kept: Sequence) {
+        if self.beginnings.iter().any(|it| it.0 >= era && it.1 <= kept) {
+            return;
+        }
+        self.beginnings.retain(|it| it.0 > era || it.1 < kept);
+        self.beginnings.push((era, kept));
+        self.beginnings.sort_unstable();
+        if self.beginnings.len() > KEPT_BEGINNINGS {
+            self.beginnings[0].1 = self.beginnings.remove(0).1;
+        }
+    }
+}
+
+impl RelayState {
+    /// What this ledger remembers of the eras of `source`.
+    pub fn era_log(&self, source: LedgerId) -> EraLog {
+        self.epochs.restores.eras.get(&source).cloned().unwrap_or_default()
+    }
+
+    /// Notes that the lane from `source` has at most `kept` messages from before `era`.
+    pub(super) fn log_beginning(&mut self, source: LedgerId, era: Era, kept: Sequence) {
+        // Only a forged announcement names an era that was not adopted.
+        if self.light_client(source).is_some_and(|it| era <= it.era()) {
+            self.epochs.restores.eras.entry(source).or_default().begin(era, kept);
+        }
+    }
+
+    /// Notes the eras of which the block with this finished `header` has learnt.
+    pub(super) fn log_newest_eras(&mut self, header: &Header) {
+        for (source, head) in header.lanes() {
+            let Some(newest) = self.light_client(source).map(|it| it.newest_era()) else {
+                continue;
+            };
+            let logs = &mut self.epochs.restores.eras;
+            if newest != logs.get(&source).map_or(Era(0), |it| it.newest) {
+                let log = logs.entry(source).or_default();
+                (log.newest, log.answers_end) = (newest, Sequence(head.size));
+                // The successor of a replaced ledger begins in era 0 again.
+                log.beginnings.retain(|it| it.0 <= newest);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn abandoned_by(log: &EraLog, backup_era: u64, sent: u64) -> Option<u64> {
+        let loss = Loss { backup_era: Era(backup_era), sent: Sequence(sent), new_era: Era(99) };
+        log.abandoned_by(&loss).map(|it| it.0)
+    }
+
+    #[test]
+    fn a_backup_is_abandoned_only_if_a_later_era_began_with_fewer_messages() {
+        let mut log = EraLog::default();
+        for (era, kept) in [(1, 5), (1, 7), (3, 30), (2, 20), (4, 40), (5, 35)] {
+            log.begin(Era(era), Sequence(kept));
+        }
+        let backups = [(0, 5), (0, 6), (1, 20), (1, 21), (3, 35), (3, 36), (5, 1000)];
+        let found = backups.map(|(era, sent)| abandoned_by(&log, era, sent));
+        assert_eq!(found, [None, Some(1), None, Some(2), None, Some(5), None]);
+    }
+
+    #[test]
+    fn a_full_log_still_knows_every_abandoned_backup() {
+        let mut log = EraLog::default();
+        (1..50).for_each(|era| log.begin(Era(era), Sequence(10 * era)));
+        assert_eq!(log.beginnings.len(), KEPT_BEGINNINGS);
+        assert!((1..50).all(|era| abandoned_by(&log, era - 1, 10 * era + 1).is_some()));
+    }
+}
