@@ -17,6 +17,9 @@ pub struct MessageOutcome {
     time_ms: u64,
     /// Why the destination refused the message, if it did.
     refused: Option<String>,
+    /// Whether the destination holds the value as a claim of the recipient.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    held: bool,
     /// The message that refunds a refused transfer.
     refund: Option<MessageId>,
     /// The message that the contract sent in reply.
@@ -35,6 +38,7 @@ impl MessageOutcome {
             height: receipt.height,
             time_ms: receipt.time_ms,
             refused: refusal.map(|it| it.reason.clone()),
+            held: refusal.is_some_and(|it| it.is_held()),
             refund: refusal.and_then(|it| it.refund),
             reply: reply.map(|it| it.reply),
             fuel_burned: burned.map(|it| it.fuel),
@@ -54,6 +58,7 @@ impl MessageOutcome {
 
     pub fn stage(&self) -> Stage {
         match self.refused {
+            Some(_) if self.held => Stage::Suspended,
             Some(_) => Stage::Refused,
             None => Stage::Applied,
         }
@@ -64,6 +69,10 @@ impl fmt::Display for MessageOutcome {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (ledger, height) = (names::ledger(self.message.lane.destination), self.height);
         match &self.refused {
+            Some(_) if self.held => write!(
+                f,
+                "Ledger {ledger} could not credit it at height {height}, and made its value a claim of the recipient, which governors decide. Do not send it again."
+            ),
             Some(reason) => write!(f, "Ledger {ledger} refused it at height {height}: {reason}."),
             None => write!(f, "Ledger {ledger} applied it at height {height}."),
         }?;

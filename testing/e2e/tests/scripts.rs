@@ -101,6 +101,9 @@ scripts! {
     // clients-65
     the_faucet_names_an_account_that_it_could_not_fund:
         "clients/faucet_names_account.py";
+    // clients-66
+    a_payment_that_became_a_claim_is_not_called_failed:
+        "database/restored_claim_status.py";
     // promises-1
     two_lost_disks_undo_no_receipt:
         "promises/two-lost-disks.sh";

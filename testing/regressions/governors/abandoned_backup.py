@@ -34,7 +34,9 @@ def play(net):
     need(runbook(net, "monday", "first.toml") and books() == opening, "the first restore")
     pay(2, 7), time.sleep(2)
     if not runbook(net, "monday" if CONTROL else "tuesday", "second.toml"):
-        return []
+        # The other ledger's governors do not wait for the reconciliation, and london follows the advice.
+        net.adopt("second.toml", 1, "london", run=net.show), time.sleep(2)
+        need(runbook(net, "monday", "third.toml"), "the third restore")
     time.sleep(2)
     net.show("positions"), net.show("limits", "claims", "frankfurt/london")
     extra = {who: it - opening[who] for who, it in books().items()}

@@ -150,7 +150,7 @@ fn strength(outcome: ProvenOutcome) -> u8 {
         Sent => 0,
         SourceSaysDelivered | SourceSaysRefused(_) => 1,
         RefundNotShown(_) => 2,
-        Delivered | Refunded(_) | RefundSuspended(_) | Failed(_) => 3,
+        Delivered | Refunded(_) | RefundSuspended(_) | Failed(_) | Held => 3,
     }
 }
 

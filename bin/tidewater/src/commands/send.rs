@@ -210,6 +210,11 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
             "receipt": outcome,
         });
         out.result(&result, text)?;
-        Ok(if stage == Stage::Refused { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+        Ok(match stage {
+            Stage::Refused => ExitCode::FAILURE,
+            // The governors have yet to decide whether it is paid.
+            Stage::Suspended => ExitCode::from(crate::undecided::Undecided::EXIT_CODE),
+            _ => ExitCode::SUCCESS,
+        })
     })
 }

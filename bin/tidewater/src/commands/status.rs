@@ -8,6 +8,7 @@ use tidewater_cli::Output;
 use tidewater_connector::LedgerError;
 use tidewater_gateway::{Clock, Span, Stage, Status, Step, TransactionStatus, Waiting};
 use tidewater_ledger_client::{Error, TransactionId};
+use tidewater_protocol::LedgerId;
 
 use crate::connection::with_observer;
 use crate::message_outcome::MessageOutcome;
@@ -75,8 +76,8 @@ fn for_message(
             names::ledger(message.lane.destination)
         )),
         Stage::Resolved => Some(format!(
-            "Its refund was suspended, and the governors of ledger {} have since paid or dismissed the claim.",
-            names::ledger(message.lane.source)
+            "Its value was suspended, and the governors of ledger {} have since paid or dismissed the claim.",
+            names::ledger(timeline.last().map_or(message.lane.source, |step| LedgerId(step.ledger)))
         )),
         Stage::Pruned => Some("Too old to know: the record of its outcome has been pruned.".into()),
         _ => None,

@@ -4,7 +4,8 @@
 use serde::Serialize;
 use tidewater_ledger_client::TransactionId;
 use tidewater_ledger_state::{
-    BoundReceipt, LedgerEvent, MessageFailure, Receipt, TransactionEvent, TransactionResult,
+    BoundReceipt, LedgerEvent, MessageError, MessageFailure, Receipt, TransactionEvent,
+    TransactionResult,
 };
 use tidewater_protocol::{Encode, Lane, MessageId, Register, Sequence};
 use utoipa::ToSchema;
@@ -51,6 +52,11 @@ pub struct RefusedMessage {
 }
 
 impl RefusedMessage {
+    /// Whether the destination holds the value as a claim of the recipient, so that it has not failed.
+    pub fn is_held(&self) -> bool {
+        self.reason == MessageError::Suspended.to_string()
+    }
+
     fn of(refused: &MessageFailure, reverse: Lane) -> Self {
         Self {
             sequence: refused.sequence.0,

@@ -52,6 +52,11 @@ class Outcome:
     fuel_burned: int | None
     """By a call that succeeded. A budget is charged what a call grants, so grant little more."""
 
+    @property
+    def held(self) -> bool:
+        """Whether the value became a claim of the recipient. Do not send it again."""
+        return self.refused == "Suspended"
+
 
 def _name(message: Message | MessageId) -> MessageId:
     return message.id if isinstance(message, Message) else message

@@ -25,6 +25,7 @@ Proven = Literal[
     "failed, refund in suspense",
     "failed, refund not shown",
     "failed, nothing to refund",
+    "held as a claim by its destination",
     "applied, and delivered on its source's word",
     "applied, and refused on its source's word",
     "sent, outcome not shown",
@@ -120,6 +121,8 @@ class Settled:
             if refused is not None:
                 return Verified(message, "failed, refund in suspense", reason)
             return Verified(message, "failed and refunded", reason)
+        if outcome.refund is None and reason == "Suspended":
+            return Verified(message, "held as a claim by its destination")
         if outcome.refund is None:
             return Verified(message, "failed, nothing to refund", reason)
         return Verified(message, "failed, refund not shown", reason)

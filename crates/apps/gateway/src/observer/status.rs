@@ -116,6 +116,7 @@ impl Status {
 fn stage_of(outcome: Outcome) -> Stage {
     match outcome {
         Outcome::Delivered => Stage::Applied,
+        Outcome::Failed(it) if it.reason == MessageError::Suspended => Stage::Suspended,
         Outcome::Failed(_) => Stage::Refused,
     }
 }
@@ -308,6 +309,9 @@ impl Observer {
                 now_ms(),
             )));
         }
+        if status.stage == Stage::Suspended {
+            return self.follow_claim(status, message).await;
+        }
         let Some(refund) = refund else { return };
         match self.resolution(refund).await {
             Ok(Resolution::Applied(bound)) => {
@@ -337,32 +341,43 @@ impl Observer {
         }
     }
 
-    /// Adds whether the governors have decided the claim on a suspended refund.
-    async fn follow_claim(&self, status: &mut Status, refund: MessageId) {
-        let message = status.message;
-        match timeout(SEARCH, self.is_claim_open(message.sequence, refund)).await {
+    /// Adds whether the governors have decided the claim on the value of `held`, which is the message
+    /// itself or its refund.
+    async fn follow_claim(&self, status: &mut Status, held: MessageId) {
+        let answered = match &status.body {
+            _ if held != status.message => Some(status.message.sequence),
+            Some(body) => body.of.map(|it| it.sequence),
+            None => None,
+        };
+        let holder = held.lane.destination;
+        let cause = if held == status.message { Cause::Destination } else { Cause::Source };
+        match timeout(SEARCH, self.is_claim_open(held, answered)).await {
             Ok(Ok(true)) => {}
-            Ok(Ok(false)) => status.reach(Step::by(Stage::Resolved, message.lane.source, now_ms())),
+            Ok(Ok(false)) => status.reach(Step::by(Stage::Resolved, holder, now_ms())),
             Ok(Err(_)) | Err(_) => status.cannot_tell(Waiting::unknown(
                 "has left the suspense account",
-                Cause::Source,
-                &self.ledger_name(message.lane.source),
+                cause,
+                &self.ledger_name(holder),
                 Some(0),
             )),
         }
     }
 
-    /// Whether an open claim holds the value of `refund`, which answers `transfer`.
-    async fn is_claim_open(&self, transfer: Sequence, refund: MessageId) -> Result<bool, Error> {
+    /// Whether an open claim holds the value of message `held`, which may be the refund of `answered`.
+    async fn is_claim_open(
+        &self,
+        held: MessageId,
+        answered: Option<Sequence>,
+    ) -> Result<bool, Error> {
         let holds_it = |cause| match cause {
-            ClaimCause::Refund(of) | ClaimCause::LostRefund(of) => of == transfer,
-            ClaimCause::Delivered(held) | ClaimCause::InDoubt(held) => held == refund.sequence,
+            ClaimCause::Refund(of) | ClaimCause::LostRefund(of) => Some(of) == answered,
+            ClaimCause::Delivered(it) | ClaimCause::InDoubt(it) => it == held.sequence,
             // The sum that an earlier release left does not say whose refunds it holds.
-            ClaimCause::Earlier => true,
+            ClaimCause::Earlier => answered.is_some(),
         };
         let mut first = 0;
         loop {
-            let claims = self.client.claims(refund.lane, first).await?.claims;
+            let claims = self.client.claims(held.lane, first).await?.claims;
             if claims.iter().any(|(_, claim)| holds_it(claim.cause)) {
                 return Ok(true);
             }

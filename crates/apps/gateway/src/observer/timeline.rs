@@ -47,9 +47,10 @@ pub enum Stage {
     /// The message failed on the destination, and its value is back with the sender.
     Refunded,
     /// The message failed on the destination, and its refund went to the source's suspense account,
-    /// which governors pay out.
+    /// which governors pay out. Or a restored destination holds the message's own value in its suspense
+    /// account, for the recipient. The step names the ledger.
     Suspended,
-    /// The refund was suspended, and the source's governors have since paid or dismissed its claim.
+    /// The value was suspended, and that ledger's governors have since paid or dismissed its claim.
     Resolved,
     /// The replicas or validators that would know the stage do not answer. The message may have
     /// reached any stage after those in its timeline.

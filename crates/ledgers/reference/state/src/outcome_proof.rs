@@ -83,6 +83,9 @@ pub enum ProvenOutcome {
     RefundNotShown(MessageError),
     /// The message failed, and carried no value.
     Failed(MessageError),
+    /// The destination holds the message's value as a claim of its recipient, which governors pay out
+    /// or dismiss. Nothing is refunded, so the sender must not take this for a failure.
+    Held,
     /// The destination applied the message, and its source says that no refusal came back. The source
     /// is the payer's ledger, so a payee must not take this for a delivery.
     SourceSaysDelivered,
@@ -100,6 +103,7 @@ impl std::fmt::Display for ProvenOutcome {
             Self::RefundSuspended(_) => "failed, refund in suspense",
             Self::RefundNotShown(_) => "failed, refund not shown",
             Self::Failed(_) => "failed, nothing to refund",
+            Self::Held => "held as a claim by its destination",
             Self::SourceSaysDelivered => "applied, and delivered on its source's word",
             Self::SourceSaysRefused(_) => "applied, and refused on its source's word",
             Self::Sent => "sent, outcome not shown",
@@ -236,6 +240,7 @@ fn with_refund(
         return Ok(match outcome {
             Outcome::Delivered => ProvenOutcome::Delivered,
             Outcome::Failed(it) if it.is_refunded => ProvenOutcome::RefundNotShown(it.reason),
+            Outcome::Failed(it) if it.reason == MessageError::Suspended => ProvenOutcome::Held,
             Outcome::Failed(it) => ProvenOutcome::Failed(it.reason),
         });
     };

@@ -126,6 +126,11 @@ fn outcome_proofs_keep_their_bytes_and_results() {
     let mut unsigned_refund = refund.clone();
     unsigned_refund.receipt.signed_header.signatures.pop();
     let renumbered = |to| fabricated(applied, |_, it| it.failures[0].refusal = Some(Sequence(to)));
+    let held = fabricated(applied, |_, it| {
+        let failure = &mut it.failures[0];
+        (failure.reason, failure.refusal, failure.is_refunded) =
+            (MessageError::Suspended, None, false);
+    });
     let dropped = BoundReceipt {
         receipt: fabricated(&arrival, |_, it| it.failures[0].reason = MessageError::Malformed),
         ..suspended.clone()
@@ -157,6 +162,11 @@ fn outcome_proofs_keep_their_bytes_and_results() {
             "a refund that went to suspense",
             settled(&returning, turned_back, Some(suspended)),
             "failed, refund in suspense",
+        ),
+        (
+            "a transfer that became a claim",
+            settled(&astray, &held, None),
+            "held as a claim by its destination",
         ),
         ("other bytes under a final header", sent(&twin), "WrongRoot"),
         (

@@ -276,8 +276,11 @@ fn recovery(net: &Testnet) -> Vec<Value> {
         true
     );
     let (second, third) = (source.recover(&committee(14..18)), source.recover(&committee(18..22)));
-    story.valid("the end of two more eras", &Submission::EraEnded(third));
+    story.valid("the end of two more eras", &Submission::EraEnded(third.clone()));
     let stale = adoption(TO, &second, source.resumption(TO, 5, source.tree(TO)));
     story.refused("the adoption of an era that has ended", "EraReached", &adopt(stale));
+    let Resumption { from, proof, .. } = source.resumption(TO, 2, source.tree(TO));
+    let unlisted = adoption(TO, &third, Resumption::at(from, proof, Sequence(5)));
+    assert_eq!(story.valid("a skipped era", &adopt(unlisted))["cursor"], 2);
     story.cases
 }
