@@ -15,7 +15,7 @@ use crate::mempool::block_limits;
 use crate::timing::Timing;
 use crate::view::{View, ViewEnd};
 
-/// The lowest limit. A block with a single item may exceed it.
+/// The lowest limit. A block's last transaction, or a lane's first delivery, may exceed it.
 const MIN_BYTES: usize = 64 << 10;
 /// A block of this size is allowed however small the recent ones were.
 const INITIAL_BYTES: usize = 256 << 10;
