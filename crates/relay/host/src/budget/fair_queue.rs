@@ -8,6 +8,9 @@
 //! raise the level until their rates add up to the total, and a sponsor below its share is still
 //! admitted.
 //!
+//! An amount can be several steps. The part that would lift the level above its sponsor's ceiling is
+//! *deferred*: it enters the bucket as that drains, as if it had been sent in small parts.
+//!
 //! Nothing is admitted above the last step, so the bound holds for any number of sponsors. While
 //! the level is within the free steps, no sponsor's use is recorded.
 
@@ -49,11 +52,14 @@ pub(super) struct FairQueue {
     /// By sponsor: the amount admitted beyond its fair rate, divided by its weight. No result
     /// depends on the map's order.
     debts: HashMap<u64, u64>,
+    /// What was admitted and is not in the level yet, in thousandths, and the level at which it
+    /// enters. Both are 0, or neither.
+    deferred: (u64, u64),
 }
 
 impl FairQueue {
     pub fn new(per_s: u64, largest: u64) -> Self {
-        Self { per_s, largest, level: 0, peak: 0, debts: HashMap::new() }
+        Self { per_s, largest, level: 0, peak: 0, debts: HashMap::new(), deferred: (0, 0) }
     }
 
     /// The size of a step, in thousandths like the level.
@@ -66,12 +72,19 @@ impl FairQueue {
         (BURST_S * self.per_s.max(self.largest)) << FRACTION_BITS
     }
 
-    fn level_with(&self, amount: u64) -> u64 {
-        self.level.saturating_add(amount.saturating_mul(1000))
+    /// All that has not drained, with `amount` more.
+    fn total_with(&self, amount: u64) -> u64 {
+        self.level.saturating_add(self.deferred.0).saturating_add(amount.saturating_mul(1000))
+    }
+
+    /// Makes `total` the level, but defers what exceeds `limit`. That enters at `floor`.
+    fn fill(&mut self, total: u64, limit: u64, floor: u64) {
+        self.level = total.min(limit);
+        self.deferred = if total > limit { (total - limit, floor) } else { (0, 0) };
     }
 
     fn is_free(&self, amount: u64) -> bool {
-        amount == 0 || self.level_with(amount) <= FREE_STEPS * self.step()
+        amount == 0 || self.total_with(amount) <= FREE_STEPS * self.step()
     }
 
     fn debt_with(&self, sponsor: u64, weight: u16, amount: u64) -> u64 {
@@ -83,7 +96,8 @@ impl FairQueue {
     pub fn advance(&mut self, ms: u64) {
         let drained = self.per_s.saturating_mul(ms);
         self.peak = self.peak.max(self.level).saturating_sub(drained / PEAK_LAG);
-        self.level = self.level.saturating_sub(drained);
+        let (total, floor) = (self.total_with(0).saturating_sub(drained), self.deferred.1);
+        self.fill(total, self.level.saturating_sub(drained).max(floor), floor);
         if !self.debts.is_empty() {
             let halvings = (self.peak / self.step()).clamp(FREE_STEPS, LAST_STEP);
             let depth = self.deepest() >> (halvings - FREE_STEPS);
@@ -102,10 +116,22 @@ impl FairQueue {
         if self.is_free(amount) {
             return 0;
         }
+        let weight = weight().max(1);
+        let ceiling = self.ceiling(self.debt_with(sponsor, weight, amount));
         // The level after admission is compared, so each admission leaves room for every sponsor
-        // with less debt.
-        let ceiling = self.ceiling(self.debt_with(sponsor, weight(), amount));
-        self.level_with(amount).saturating_sub(ceiling).div_ceil(self.per_s)
+        // with less debt. What is deferred drains first wherever it holds the level up.
+        let (deferred, floor) = self.deferred;
+        let excess =
+            |level: u64| level.saturating_add(amount.saturating_mul(1000)).saturating_sub(ceiling);
+        let is_held = excess(floor) > 0;
+        let at_once = excess(self.level.saturating_add(if is_held { deferred } else { 0 }));
+        // Each step stands for a halving, so that alone would take a large amount for a debt of up
+        // to 256 times its size. All but what its sponsor already owes may therefore be deferred.
+        let owed =
+            self.debt_with(sponsor, weight, 0).saturating_mul(weight.into()) >> FRACTION_BITS;
+        let in_parts = self.total_with(amount.min(owed)).saturating_sub(ceiling);
+        let over_burst = self.total_with(amount).saturating_sub(LAST_STEP * self.step());
+        at_once.min(in_parts).max(over_burst).div_ceil(self.per_s)
     }
 
     /// The highest level at which a sponsor's bucket is deep enough for `debt`, which must not be
@@ -121,10 +147,17 @@ impl FairQueue {
     /// Charges `amount`, for which [`wait_ms`](Self::wait_ms) must be 0.
     #[inline]
     pub fn charge(&mut self, sponsor: u64, weight: impl FnOnce() -> u16, amount: u64) {
+        let mut level = self.level.saturating_add(amount.saturating_mul(1000));
+        let mut floor = self.deferred.1;
         if !self.is_free(amount) {
-            self.debts.insert(sponsor, self.debt_with(sponsor, weight(), amount));
+            let debt = self.debt_with(sponsor, weight(), amount);
+            self.debts.insert(sponsor, debt);
+            let ceiling = self.ceiling(debt);
+            if level > ceiling {
+                (level, floor) = (ceiling, ceiling);
+            }
         }
-        self.level = self.level_with(amount);
+        self.fill(self.total_with(amount), level, floor);
     }
 }
 
@@ -132,18 +165,26 @@ impl Encode for FairQueue {
     fn encode(&self, out: &mut Vec<u8>) {
         let mut debts = Vec::from_iter(&self.debts);
         debts.sort_unstable();
+        // No rate is 0, so that marks the field which an earlier release did not have.
+        if self.deferred != (0, 0) {
+            (0u64, self.deferred).encode(out);
+        }
         (self.per_s, self.largest, self.level, self.peak, debts).encode(out);
     }
 }
 
 impl Decode for FairQueue {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        let (per_s, largest, level, peak, debts): (_, _, _, _, Vec<(u64, u64)>) = reader.read()?;
+        let (deferred, per_s) = match reader.read()? {
+            0 => reader.read()?,
+            per_s => ((0, 0), per_s),
+        };
+        let (largest, level, peak, debts): (_, _, _, Vec<(u64, u64)>) = reader.read()?;
         let valid = 1..=super::Budget::MAX_PER_S;
         if !valid.contains(&per_s) || !valid.contains(&largest) {
             return Err(DecodeError::Invalid("budget"));
         }
-        Ok(Self { per_s, largest, level, peak, debts: debts.into_iter().collect() })
+        Ok(Self { per_s, largest, level, peak, debts: debts.into_iter().collect(), deferred })
     }
 }
 
@@ -212,6 +253,24 @@ mod tests {
         }
     }
 
+    /// Sixteen sponsors share the rate in turn, so that none of them ever owes much.
+    #[test]
+    fn senders_who_hold_the_level_at_any_height_do_not_keep_out_the_largest_amount() {
+        for steps in 1..=12 {
+            let (mut queue, mut turn) = (FairQueue::new(RATE, LARGEST), 0);
+            for _ in 0..2000 {
+                queue.advance(50);
+                while queue.level < steps * queue.step() && offer(&mut queue, 1 + turn, 1, 10_000) {
+                    turn = (turn + 1) % 16;
+                }
+            }
+            assert!(offer(&mut queue, 0, 1, LARGEST), "at {steps} steps");
+            assert!(offer(&mut queue, 17, 1, 500_000), "a smaller one need not wait for it");
+            let copy = FairQueue::from_bytes(queue.to_bytes()).unwrap();
+            assert_eq!((copy.level, copy.deferred), (queue.level, queue.deferred));
+        }
+    }
+
     #[test]
     fn nothing_is_remembered_of_sponsors_while_the_rate_is_not_contended() {
         let mut queue = FairQueue::new(RATE, LARGEST);
@@ -232,6 +291,9 @@ mod tests {
             for (ms, sponsor, weight, amount, halvings) in offers {
                 queue.advance(ms);
                 ahead = ahead.saturating_sub(per_s * ms);
+                let (mut later, asked) = (queue.clone(), amount >> halvings);
+                later.advance(queue.wait_ms(sponsor, || weight, asked));
+                prop_assert!(offer(&mut later, sponsor, weight, asked), "the wait that was told");
                 if offer(&mut queue, sponsor, weight, amount >> halvings) {
                     ahead += 1000 * (amount >> halvings);
                 }

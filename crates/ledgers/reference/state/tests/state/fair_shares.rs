@@ -51,14 +51,14 @@ fn contend(attack: &[SendRequest], payment: &[SendRequest]) -> u64 {
 #[test]
 fn fifty_funded_accounts_share_the_byte_rate_and_refuse_no_payer() {
     let taken = contend(&[notice(1 << 20), notice(200 << 10)], &vec![transfer(B, BOB, 1); 50]);
-    assert!((16..=19).contains(&taken), "{taken} times 1.2 MiB");
+    assert_eq!(taken, 20, "times 1.2 MiB");
 }
 
 #[test]
 fn fifty_funded_accounts_share_a_lanes_fuel_and_refuse_no_caller() {
     let honest = call(B, NETTING, netting::FUEL, "");
     let taken = contend(&vec![call(B, NETTING, MAX_FUEL, ""); 8], &[honest.clone(), honest]);
-    assert!((6..=8).contains(&taken), "{taken} times 8 million");
+    assert_eq!(taken, 9, "times 8 million");
 }
 
 /// Sends `action` from `account` in one block until it is over a limit. Returns the first
@@ -100,18 +100,18 @@ fn an_occasional_large_message_is_delivered_at_once_beside_one_sender_who_takes_
 fn a_transaction_over_a_budget_keeps_its_nonce_and_is_told_the_limit_and_the_time() {
     let mut net = crowded();
     let burn = |destination| Action::Send(vec![call(destination, NETTING, MAX_FUEL, ""); 16]);
-    act(&mut net, ALICE, burn(B));
-    let second = next(&net, ALICE, burn(B));
+    (0..2).for_each(|_| _ = act(&mut net, BOB, burn(B)));
+    let third = next(&net, ALICE, burn(B));
     let limit = Limit::Fuel { ledger: B, per_s: 8_000_000 };
     assert_eq!(
-        net.of(A).check_transaction(&second),
+        net.of(A).check_transaction(&third),
         Err(OverLimit { limit, retry_after_ms: 500 }.into())
     );
     assert_eq!(net.of(A).check_transaction(&next(&net, ALICE, burn(C))), Ok(()));
     net.time_ms += 499;
-    assert_eq!(net.execute(A, second.clone()).events, []);
+    assert_eq!(net.execute(A, third.clone()).events, []);
     net.time_ms += 1;
-    assert!(matches!(result(&net.execute(A, second)), TransactionResult::Accepted(_)));
+    assert!(matches!(result(&net.execute(A, third)), TransactionResult::Accepted(_)));
 }
 
 #[test]
