@@ -36,6 +36,7 @@ struct State {
     durable_names: BTreeMap<String, Inode>,
     directory_changes: Vec<DirectoryChange>,
     operations: u64,
+    bytes_read: u64,
     fault: Option<(u64, Fault)>,
     down: bool,
     /// The number of restarts. Handles that were opened before the last restart fail.
@@ -56,6 +57,11 @@ impl MemoryDisk {
     /// How many operations have changed or synced the disk.
     pub fn operations(&self) -> u64 {
         self.0.lock().operations
+    }
+
+    /// How many bytes have been read from its files.
+    pub fn bytes_read(&self) -> u64 {
+        self.0.lock().bytes_read
     }
 
     /// Lets `operations` more operations succeed, and then injects `fault`.
@@ -208,6 +214,7 @@ impl File for Handle {
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.disk.0.lock().bytes_read += buffer.len() as u64;
         let contents = self.contents()?;
         let found = contents.bytes.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));
         buffer.copy_from_slice(found.ok_or(ErrorKind::UnexpectedEof)?);

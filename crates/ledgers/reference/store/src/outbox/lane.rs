@@ -2,7 +2,7 @@
 //! segment files, and the newest are also cached in memory.
 //!
 //! A `pages` file has two frames for each page: its Merkle nodes and block boundaries, then its
-//! message bodies. The matching `offsets` file holds each page's offset. Neither is trusted beyond
+//! message bodies, which take several frames if they are large. The matching `offsets` file holds each page's offset. Neither is trusted beyond
 //! the last [`LanePosition`], so recovery truncates both there and reads one page.
 
 use std::collections::VecDeque;

@@ -7,16 +7,16 @@ use std::collections::btree_map::Entry;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Buf;
+use bytes::{Buf, Bytes};
 use tidewater_protocol::{
-    BatchWithProof, ConsistencyProof, Digest, Frontier, MessageBatch, Nodes, Sequence,
+    BatchWithProof, ConsistencyProof, DecodeError, Digest, Frontier, MessageBatch, Nodes, Sequence,
 };
 
 use super::LaneLog;
 use super::archive::{self, ArchiveChunk, CHUNK_PAGES, ChunkFile, ChunkNodes};
 use super::lane::chunk_name;
-use super::page::{self, LEVEL, MESSAGES, Page};
-use crate::frame::FrameFile;
+use super::page::{self, Index, LEVEL, MESSAGES, Page};
+use crate::frame::{FrameFile, OVERHEAD};
 use crate::{Error, Lookup, Result};
 
 pub struct Reader<'a> {
@@ -30,13 +30,39 @@ pub struct Reader<'a> {
     failure: Cell<Option<Error>>,
 }
 
-/// The first of a page's two frames, and the offset of the second.
+/// A page's first frame, and the offset of the second.
 struct PageHeader {
     before: Frontier,
     upper_nodes: Vec<Digest>,
     boundaries: u64,
+    /// Small pages have none, and neither have large ones that an earlier release wrote.
+    index: Option<Index>,
     file: FrameFile,
     bodies: u64,
+}
+
+impl PageHeader {
+    fn decode(file: FrameFile, payload: Bytes, bodies: u64) -> Result<Self, DecodeError> {
+        let mut reader = tidewater_protocol::Reader::new(payload);
+        let (before, upper_nodes, boundaries) = reader.read()?;
+        let index = (reader.remaining() > 0).then(|| reader.read()).transpose()?;
+        reader.finish()?;
+        Ok(Self { before, upper_nodes, boundaries, index, file, bodies })
+    }
+
+    /// The messages of the frame that holds message `sequence`, and that frame's offset.
+    fn frame_of(&self, sequence: u64) -> Option<(Range<u64>, u64)> {
+        let (mut first, mut offset) = (self.before.size(), self.bodies);
+        let Some(index) = &self.index else { return Some((first..first + MESSAGES, offset)) };
+        for &(messages, bytes) in &index.parts {
+            let end = first + u64::from(messages);
+            if sequence < end {
+                return Some((first..end, offset));
+            }
+            (first, offset) = (end, offset + OVERHEAD as u64 + u64::from(bytes));
+        }
+        None
+    }
 }
 
 impl<'a> Reader<'a> {
@@ -59,7 +85,7 @@ impl<'a> Reader<'a> {
         }
         let (mut parts, mut next, mut room) = (Vec::new(), start, max_bytes);
         while next < end {
-            let rest = self.batch(next / MESSAGES)?.skip_to(Sequence(next));
+            let rest = self.batch_with(next)?.skip_to(Sequence(next));
             let fitting = rest.iter().take_while(|(sequence, body)| {
                 let fits = sequence.0 < end && (4 + body.len() <= room || sequence.0 == start);
                 room = room.saturating_sub(4 + body.len());
@@ -133,7 +159,8 @@ impl<'a> Reader<'a> {
     /// The offset at which a full page ends in its file.
     pub fn end_of(&self, number: u64) -> Result<u64> {
         let page_header = self.page_header(number)?;
-        Ok(page_header.file.payload(page_header.bodies)?.1)
+        let last = page_header.frame_of((number + 1) * MESSAGES - 1);
+        Ok(page_header.file.payload(last.ok_or_else(|| self.lost())?.1)?.1)
     }
 
     fn built<T>(&self, proof: Option<T>) -> Result<Lookup<T>> {
@@ -151,16 +178,24 @@ impl<'a> Reader<'a> {
         tail.recent.get(number.saturating_sub(oldest) as usize).unwrap_or(&tail.open).clone()
     }
 
-    fn batch(&self, number: u64) -> Result<MessageBatch> {
+    /// The page, or the part of one, that holds message `sequence`.
+    fn batch_with(&self, sequence: u64) -> Result<MessageBatch> {
+        let number = sequence / MESSAGES;
         match self.nearest(number) {
             page if page.number() == number => Ok(page.batch.clone()),
-            _ => self.bodies(&self.page_header(number)?),
+            _ => self.bodies(&self.page_header(number)?, sequence),
         }
     }
 
-    fn bodies(&self, page_header: &PageHeader) -> Result<MessageBatch> {
-        let batch: MessageBatch = page_header.file.get(page_header.bodies)?;
-        let whole = batch.first().0 == page_header.before.size() && batch.len() as u64 == MESSAGES;
+    fn bodies(&self, page_header: &PageHeader, sequence: u64) -> Result<MessageBatch> {
+        let (range, offset) = page_header.frame_of(sequence).ok_or_else(|| self.lost())?;
+        let (file, first) = (&page_header.file, Sequence(range.start));
+        let batch = match page_header.index {
+            None => file.get(offset)?,
+            Some(_) => MessageBatch::from_packed(self.log.lane, first, file.payload(offset)?.0)
+                .map_err(|malformed| Error::corrupt(&file.name, malformed))?,
+        };
+        let whole = batch.range() == (first..Sequence(range.end));
         if whole { Ok(batch) } else { Err(self.lost()) }
     }
 
@@ -180,11 +215,12 @@ impl<'a> Reader<'a> {
         };
         // An offset needs no checksum: a wrong one leads to no valid frame, or to another page's.
         let (payload, bodies) = file.payload(offsets.bytes((number - first) * 8, 8)?.get_u64())?;
-        let (before, upper_nodes, boundaries): (Frontier, _, _) = file.decode(payload)?;
-        if before.size() != number * MESSAGES {
+        let page_header = PageHeader::decode(file.clone(), payload, bodies)
+            .map_err(|malformed| Error::corrupt(&file.name, malformed))?;
+        if page_header.before.size() != number * MESSAGES {
             return Err(self.lost());
         }
-        Ok(PageHeader { before, upper_nodes, boundaries, file: file.clone(), bodies })
+        Ok(page_header)
     }
 
     /// The oldest chunk that ends after the page.
@@ -236,7 +272,10 @@ impl<'a> Reader<'a> {
             return Ok(page_header.upper_nodes.get(usize::from(height)).copied());
         }
         let mut page = Page::new(self.log.lane, page_header.before.clone());
-        page.extend(&self.bodies(&page_header)?);
+        match page_header.index {
+            Some(index) => page.append_leaves(index.leaves),
+            None => page.append_leaves(self.bodies(&page_header, number * MESSAGES)?.leaf_hashes()),
+        }
         Ok(self.rehashed.borrow_mut().entry(number).or_insert(page).node(level, index))
     }
 }

@@ -1,10 +1,11 @@
 //! Tests of reads in edge cases: range limits, concurrent pruning, large backlogs and governance
 //! recoveries.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use tidewater_ledger_state::{Applied, Block, LedgerEvent};
-use tidewater_ledger_store::{Lookup, MemoryDisk};
+use tidewater_ledger_store::{Lookup, MemoryDisk, Store};
 use tidewater_protocol::{
     Epoch, Frontier, Height, Lane, LedgerId, MAX_BODY, MessageBatchBuilder, Sequence,
 };
@@ -122,4 +123,35 @@ fn a_backlog_larger_than_the_memory_for_it_is_proven_across_disk_and_memory() {
         next = proven.messages.end();
     }
     assert_eq!(next, Sequence(700));
+}
+
+/// The sizes give parts of one message and of several. The restart continues behind a large page.
+#[test]
+fn a_read_among_large_messages_costs_about_as_much_as_it_returns() {
+    let (disk, store) = played(0);
+    let (lane, mut tree) = (Lane { source: LedgerId(0), destination: STUCK }, Frontier::new());
+    let mut executed = step(1).executed.clone();
+    let mut batch = MessageBatchBuilder::new(lane, Sequence(0));
+    let body = |n: u64| vec![n as u8; [1 << 20, 0, 50_000, 50_000, 50_000][n as usize % 5]];
+    (0..130).for_each(|n| _ = batch.push(&body(n)));
+    let batch = batch.finish();
+    batch.leaf_hashes().for_each(|leaf| tree.append(leaf));
+    *executed.sent.iter_mut().find(|it| it.lane() == lane).unwrap() = batch.clone();
+    executed.header.outbound[STUCK.index()] = tree.head();
+    store.persist_block(&step(1).block).and(store.commit(&executed)).unwrap();
+    store.save_snapshot(Height(1), step(10).snapshot.clone().unwrap()).unwrap();
+    drop(store);
+    disk.restart();
+    let store = Store::open(Arc::new(disk.clone()), options()).unwrap();
+
+    for n in 0..130 {
+        let before = disk.bytes_read();
+        let proven = store.read_messages(STUCK, Sequence(n)..Sequence(n + 1), 130, 1).unwrap();
+        let (proven, read) = (proven.found().unwrap(), disk.bytes_read() - before);
+        proven.verify(&tree.head()).unwrap();
+        assert!(proven.messages.iter().eq([(Sequence(n), &body(n)[..])]));
+        assert!(read < body(n).len() as u64 + 200_000, "message {n} took {read} bytes");
+    }
+    let all = store.read_messages(STUCK, Sequence(0)..Sequence(130), 130, usize::MAX).unwrap();
+    assert_eq!(all.found().unwrap().messages, batch);
 }
