@@ -6,9 +6,9 @@
 use std::collections::{HashSet, VecDeque};
 
 use tidewater_connector::api::{CommitRequest, Numbered, Outgoing, Recalled, Returned, Take};
+use tidewater_host::budget::{Cost, Limit, OverLimit};
 use tidewater_host::{
-    AccountId, BlockExecution, Host, InvalidSend, Payload, SendError, SendRequest, budget::Cost,
-    send_costs,
+    AccountId, BlockExecution, Host, InvalidSend, Payload, SendError, SendRequest, send_costs,
 };
 use tidewater_protocol::{AccountAddress, AssetId, LedgerId, Register, canonical};
 
@@ -174,6 +174,13 @@ impl SendQueues {
                 let permit = match block.admit(SPONSOR, &send_costs(own, Cost::default(), requests))
                 {
                     Ok(permit) => permit,
+                    // A call that waited here would hold up the payments behind it.
+                    Err(OverLimit { limit: Limit::QueuedFuel { .. }, .. }) => {
+                        let detail = format!("too many calls wait for {}", ledger.name);
+                        next.returned.push(returned(*id, "try_later", detail));
+                        queue.sends.pop_front();
+                        continue;
+                    }
                     Err(over) => {
                         queue.retry_ms = time_ms.saturating_add(over.retry_after_ms);
                         break;

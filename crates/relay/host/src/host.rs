@@ -140,11 +140,18 @@ impl Host {
         if let Some(&(ledger, _)) = costs.iter().find(|it| self.relay_state.loss(it.0).is_some()) {
             return Err(OverLimit::indefinitely(Limit::Restored { ledger }));
         }
-        let backlog = |ledger: LedgerId| self.limits.backlogs.get(ledger.index());
-        match costs.iter().find(|(ledger, _)| backlog(*ledger).is_some_and(|it| it.is_full())) {
-            Some(&(ledger, _)) => Err(OverLimit::indefinitely(Limit::Backlog { ledger })),
-            None => costs.iter().try_for_each(|(ledger, _)| self.check_window(*ledger, 0)),
+        for &(ledger, cost) in costs {
+            let Some(backlog) = self.limits.backlogs.get(ledger.index()) else { continue };
+            if backlog.is_full() {
+                return Err(OverLimit::indefinitely(Limit::Backlog { ledger }));
+            }
+            // ledger.md, "Outages": a payment would have to wait until all that fuel is burned.
+            if cost.fuel > 0 && backlog.is_full_of_calls(self.backlog_budget(ledger)) {
+                return Err(OverLimit::indefinitely(Limit::QueuedFuel { ledger }));
+            }
+            self.check_window(ledger, 0)?;
         }
+        Ok(())
     }
 
     /// Whether the next block would execute `order`. False if it has been executed.

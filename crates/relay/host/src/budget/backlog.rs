@@ -4,11 +4,17 @@ use std::collections::VecDeque;
 
 use tidewater_protocol::{Budget, canonical};
 
-use super::Cost;
+use super::{Cost, fair_queue::burst};
 
 /// A lane's backlog holds this many seconds of its budget, so no user can fill it in a shorter
 /// outage.
 pub const BACKLOG_S: u64 = 2048;
+/// Calls may queue for this many seconds of a fuel budget, up to the default one. Payments wait
+/// behind them, and a destination burns that much for each of five lanes in 4 to 8 s.
+const CALLS_S: u64 = 64;
+/// The same for the fuel that governors grant beyond the default, which they do for honest calls. A
+/// budget of four times those then holds them for ten minutes, from twice the default on.
+const RAISED_CALLS_S: u64 = 320;
 /// The backlog is counted in chunks of about this many seconds of the budget.
 const CHUNK_S: u64 = 8;
 /// Twice the chunks of a full backlog. Further refunds are added to the last chunk.
@@ -49,6 +55,18 @@ impl Backlog {
         later.fold(0, |total, (_, cost)| total.saturating_add(cost.bytes))
     }
 
+    /// Whether the lane holds so much fuel that further calls must wait, while all else may be sent.
+    pub fn is_full_of_calls(&self, budget: Budget) -> bool {
+        let usual = budget.fuel_per_s.min(Budget::default().fuel_per_s);
+        let most = usual * CALLS_S + (budget.fuel_per_s - usual) * RAISED_CALLS_S;
+        // Even the smallest budget admits a burst.
+        self.total().fuel > most.max(burst(budget.fuel_per_s, Cost::LARGEST.fuel))
+    }
+
+    fn total(&self) -> Cost {
+        self.chunks.iter().fold(Cost::default(), |total, (_, cost)| total + *cost)
+    }
+
     /// Records that new messages of this `cost` have brought the lane to `size` messages, of which
     /// `acknowledged` are acknowledged. `window` is the lane's, in bytes, if it has one.
     pub fn update(
@@ -69,8 +87,7 @@ impl Backlog {
             }
         }
         while self.chunks.pop_front_if(|(end, _)| *end <= acknowledged).is_some() {}
-        let total = self.chunks.iter().fold(Cost::default(), |total, (_, cost)| total + *cost);
-        self.is_full = total.exceeds(Cost::of_seconds(budget, BACKLOG_S));
+        self.is_full = self.total().exceeds(Cost::of_seconds(budget, BACKLOG_S));
     }
 }
 

@@ -27,6 +27,8 @@ pub enum Limit {
     Fuel { ledger: LedgerId, per_s: u64 },
     #[error("the backlog that may wait for ledger {ledger}")]
     Backlog { ledger: LedgerId },
+    #[error("the fuel of the calls that may wait for ledger {ledger}")]
+    QueuedFuel { ledger: LedgerId },
     #[error("the room that transfers in flight leave under the cap of ledger {ledger}")]
     Room { ledger: LedgerId },
     #[error("what may leave for ledger {ledger} until the governors have reconciled the restore")]

@@ -34,13 +34,33 @@ impl BlockFuel {
             .max(SHARED_FUEL.checked_sub(self.total))
     }
 
+    /// The most that a leader gives any one source, if the sources have these `demands`: the max-min
+    /// fair share. Otherwise the last lane would wait until all the others have drained.
+    pub fn fair_share(mut demands: Vec<u64>) -> u64 {
+        demands.sort_unstable();
+        let mut left = SHARED_FUEL;
+        for (rivals, demand) in (1..=demands.len() as u64).rev().zip(demands) {
+            if demand > left / rivals {
+                return RESERVED_FUEL.max(left / rivals);
+            }
+            left -= demand;
+        }
+        SHARED_FUEL
+    }
+
     /// Records fuel used by `source`.
     pub fn add(&mut self, source: LedgerId, fuel: u64) {
         self.by_source[source.index()] += fuel;
         self.total += fuel;
     }
 
-    pub(super) fn of(&self, source: LedgerId) -> u64 {
+    /// The fuel that all sources have used.
+    pub fn total(&self) -> u64 {
+        self.total
+    }
+
+    /// The fuel that `source` has used.
+    pub fn of(&self, source: LedgerId) -> u64 {
         self.by_source[source.index()]
     }
 }

@@ -87,6 +87,11 @@ impl<T> BlockExecution<'_, T> {
         &self.host.config
     }
 
+    /// The fuel that inbound calls have burned so far, including those that failed.
+    pub fn burned_fuel(&self) -> u64 {
+        self.burned.total()
+    }
+
     /// Appends an event of the ledger's own, to which the header will commit.
     pub fn record_transaction(&mut self, event: T) {
         self.events.push(Event::Transaction(event));

@@ -121,6 +121,12 @@ impl LaneQueue {
         Some((Delivery { certificate: certificate.clone(), batch }, fuel))
     }
 
+    /// An upper bound on the fuel of the messages that could be proposed from `cursor` on.
+    pub(crate) fn fuel_from(&self, cursor: Sequence) -> u64 {
+        let run = std::iter::successors(self.containing(cursor), |it| self.containing(it.end));
+        run.map(|queued| queued.fuel).sum()
+    }
+
     fn containing(&self, from: Sequence) -> Option<&Queued> {
         self.queued
             .range(..=from)

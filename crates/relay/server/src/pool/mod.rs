@@ -195,6 +195,8 @@ impl SubmissionPool {
         selected: &mut Vec<Submission>,
     ) {
         let (mut used, mut fuel) = (0, BlockFuel::new(self.lanes.len()));
+        let demands = self.lanes.iter().zip(&cursors).map(|(lane, cursor)| lane.fuel_from(*cursor));
+        let share = BlockFuel::fair_share(demands.collect());
         for round in 0.. {
             let before = selected.len();
             for (lane, cursor) in self.lanes.iter().zip(&mut cursors) {
@@ -205,7 +207,8 @@ impl SubmissionPool {
                     || (round == 0 && is_exempt && used <= BLOCK_WEIGHT);
                 if fits
                     && selected.len() < BLOCK_SUBMISSIONS
-                    && let Some(fuel_room) = fuel.room(source)
+                    && let Some(fuel_room) =
+                        fuel.room(source).min(share.checked_sub(fuel.of(source)))
                     && let Some((delivery, granted)) = lane.next_to_propose(*cursor, fuel_room)
                 {
                     used += weight(&delivery.batch.messages);

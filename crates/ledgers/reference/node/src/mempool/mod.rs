@@ -183,6 +183,27 @@ mod tests {
     }
 
     #[test]
+    fn lanes_with_costly_calls_share_a_blocks_fuel_equally() {
+        use tidewater_ledger_state::{Body, Content, MAX_FUEL};
+        use tidewater_protocol::Encode;
+
+        let net = Testnet::new(4, 6);
+        let mut mempool = mempool(&net);
+        let content = Content::Call { fuel: MAX_FUEL, hops: 0, input: &[] };
+        let call = Body { from: b"0", to: b"0", expires_ms: None, content };
+        for (id, calls) in (1..).map(LedgerId).zip([100, 100, 4, 100, 100]) {
+            let mut source = net.source(id);
+            (0..calls).for_each(|_| _ = source.send(LedgerId(0), &call.to_bytes()));
+            let checkpoint = source.cut().checkpoint();
+            let delivery = source.delivery(&checkpoint, LedgerId(0), 0..calls);
+            mempool.submissions.lane(id).unwrap().insert(delivery.prove().unwrap());
+        }
+        let block = Block { items: select(&mempool, &[]), ..Block::default() };
+        let calls = Vec::from_iter(block.deliveries().map(|it| it.batch.messages.len()));
+        assert_eq!(calls, [11, 11, 4, 11, 11]);
+    }
+
+    #[test]
     fn a_delivery_of_costly_calls_is_stored_once_and_every_block_is_applied_whole() {
         use tidewater_ledger_state::{Body, Content, LedgerEvent, MAX_FUEL, UncachedVerifier};
         use tidewater_protocol::Encode;
@@ -213,6 +234,6 @@ mod tests {
             stored.push(Vec::from_iter(block.deliveries().map(|it| it.batch.messages.len())));
             mempool.on_executed(&block, &[], &executed.header, &[]);
         }
-        assert_eq!(stored, [&[48, 4][..], &[48, 4], &[48, 2], &[6], &[]]);
+        assert_eq!(stored, [&[38, 10][..], &[48], &[48], &[16], &[]]);
     }
 }

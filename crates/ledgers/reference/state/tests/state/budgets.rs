@@ -59,9 +59,11 @@ fn a_captured_source_is_paused_for_the_fuel_that_it_burns_and_not_for_what_it_gr
 /// The lane to B has a budget 20 times that of the lane back, which carries the replies.
 #[test]
 fn users_who_fill_both_lanes_in_every_outage_make_neither_pause() {
-    let mut net = Network::new();
+    // With the default fuel, the calls would have to wait before their bytes have filled the lane.
+    let fuel_per_s = 16_000_000;
+    let mut net = Network::with(|config| config.limits.budget.fuel_per_s = fuel_per_s);
     let replier = deploy(&mut net, B, "(call $reply (i32.const 0) (i32.const 58000))");
-    net.set_budget(A, B, Budget { bytes_per_s: 20_000, ..Budget::default() });
+    net.set_budget(A, B, Budget { bytes_per_s: 20_000, fuel_per_s });
     net.set_budget(B, A, Budget { bytes_per_s: 1000, ..Budget::default() });
     _ = (net.deliver_all(B, A), net.deliver_all(A, B));
     for _ in 0..4 {
@@ -196,4 +198,41 @@ fn a_leader_that_dates_its_blocks_ahead_gains_its_users_no_budget() {
         net.execute(A, next(&net, ALICE, calls.clone()));
     }
     assert!((3000..3100).contains(&net.sent(A, B)), "{} million fuel", net.sent(A, B));
+}
+
+/// Sends `calls` of the most fuel to B every two seconds for ten minutes, of which none is delivered.
+/// Returns how many were admitted.
+fn queue_calls(net: &mut Network, calls: usize) -> u64 {
+    for _ in 0..300 {
+        net.time_ms += 2000;
+        net.send(A, vec![call(B, NETTING, MAX_FUEL, ""); calls]);
+    }
+    net.sent(A, B)
+}
+
+#[test]
+fn an_outage_queues_only_a_minute_of_fuel_and_payments_still_leave() {
+    let mut net = Network::new();
+    let queued = queue_calls(&mut net, 16);
+    assert_eq!(queued, 64 * 8 + 16);
+    let deferred = next(&net, ALICE, Action::Send(vec![call(B, NETTING, 1, "")]));
+    let told = net.of(A).check_transaction(&deferred);
+    let limit = Limit::QueuedFuel { ledger: B };
+    assert!(matches!(told, Err(InvalidTransaction::OverLimit(it)) if it.limit == limit));
+    for other in [transfer(B, BOB, 1), call(C, NETTING, 1, "")] {
+        let other = next(&net, BOB, Action::Send(vec![other]));
+        assert!(matches!(result(&net.execute(A, other)), TransactionResult::Accepted(_)));
+    }
+
+    net.deliver_all(A, B);
+    net.execute(A, Submission::Acknowledgement(net.certificate(B)));
+    net.execute(A, testing::confirmation(net.of(B).header(), A));
+    assert!(matches!(result(&net.execute(A, deferred)), TransactionResult::Accepted(_)));
+}
+
+/// The busiest lane of `outage.toml` has 4.4 million fuel a second, and a budget of four times that.
+#[test]
+fn a_budget_of_four_times_the_calls_of_the_full_load_queues_ten_minutes_of_them() {
+    let mut net = Network::with(|config| config.limits.budget.fuel_per_s = 17_500_000);
+    assert_eq!(queue_calls(&mut net, 10), 3000);
 }
