@@ -712,9 +712,9 @@ mod heavy {
         // Known issue stall-9
         one_address_starves_no_unlisted_relayer:
             "stall/one_address_starves_unlisted_relayer.py" or "the longest wait was";
-        // Known issue load-3
+        // load-3
         a_quiet_ledger_restarts_quickly:
-            "load/quiet-restart.py" or "load-3: the restart took";
+            "load/quiet-restart.py --busy";
         // known-16. The bound on the backlog must hold, and only the time of its drain depends on the machine.
         a_backlog_drains_into_a_database_within_ten_seconds:
             "load/database-drain.py 45" or "s from the heal";

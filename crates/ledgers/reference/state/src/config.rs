@@ -47,7 +47,8 @@ pub struct LedgerConfig {
 pub struct SnapshotInterval {
     /// Milliseconds of block time.
     pub ms: u64,
-    /// Items executed, plus messages sent and applied, plus one for each 512 bytes of them.
+    /// Items executed, plus messages sent and applied, plus one for each 512 bytes of them and for each
+    /// 2,000 fuel, plus six for each signature of a certificate.
     pub work: u64,
     /// The number of blocks.
     pub blocks: u64,

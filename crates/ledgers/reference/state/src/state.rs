@@ -116,12 +116,13 @@ impl LedgerState {
         if !block.recovery_nonces.is_empty() {
             execution.mark_dirty();
         }
+        let burned = execution.burned_fuel();
         let BlockOutput { header, events, sent, acknowledged } =
             execution.finish(block.digest(), block.checkpoint_requested);
         application.accounts.add_assets(&application.config, self.host.register());
         let notices = std::mem::take(&mut application.notices);
-        let snapshot_due =
-            self.since_snapshot.count(&parent, &header, block, application.config.snapshots);
+        let interval = application.config.snapshots;
+        let snapshot_due = self.since_snapshot.count(&parent, &header, block, burned, interval);
         ExecutedBlock { header, events, sent, notices, acknowledged, snapshot_due }
     }
 

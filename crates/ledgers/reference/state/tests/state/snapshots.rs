@@ -1,8 +1,9 @@
 //! Snapshots. In addition, `Network` executes every block of every test on a restored snapshot.
 
 use tidewater_ledger_state::*;
-use tidewater_protocol::{Epoch, Submission};
+use tidewater_protocol::{Epoch, Submission, testing::Testnet};
 
+use crate::contracts::deploy;
 use crate::network::*;
 
 #[test]
@@ -35,6 +36,44 @@ fn snapshots_fall_due_by_the_chain_alone() {
         due.extend(executed.snapshot_due.then_some(executed.header.height.0));
     }
     assert_eq!(due, [2, 4, 9]);
+}
+
+/// Each `step` takes a second, and returns a block of ledger B. Counts them up to its first snapshot.
+fn steps_until_snapshot(
+    net: &mut Network,
+    mut step: impl FnMut(&mut Network) -> ExecutedBlock,
+) -> Option<usize> {
+    (1..=100).find(|_| {
+        net.time_ms += 1000;
+        step(net).snapshot_due
+    })
+}
+
+#[test]
+fn a_restart_burns_no_more_than_200_million_fuel_again_even_of_calls_that_failed() {
+    let mut net = Network::new();
+    let burner = deploy(&mut net, B, "(loop br 0)");
+    let steps = steps_until_snapshot(&mut net, |net| {
+        net.send(A, vec![call(B, burner, MAX_FUEL, ""); 8]);
+        net.deliver_all(A, B)
+    });
+    assert_eq!(steps, Some(24));
+}
+
+#[test]
+fn a_restart_compiles_no_more_than_200_million_fuel_of_contracts_again() {
+    let deployment = Action::Deploy { code: vec![0; 100_000].into() };
+    let steps = steps_until_snapshot(&mut Network::new(), |net| net.act(B, deployment.clone()));
+    assert_eq!(steps, Some(31));
+}
+
+#[test]
+fn a_restart_verifies_no_more_than_a_few_hundred_certificates_of_a_full_committee_again() {
+    let mut net = Network::under(Testnet::new(40, 3), |_| {});
+    net.send(A, [transfer(B, BOB, 1)]);
+    let items = vec![Item::from(net.delivery(A, B, 0..1)); 20];
+    let steps = steps_until_snapshot(&mut net, |net| net.execute_block(B, true, items.clone()));
+    assert!(steps.is_some_and(|steps| (25..=32).contains(&steps)), "{steps:?}");
 }
 
 #[test]
