@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use tidewater_host::Body;
 use tidewater_protocol::{
-    Delivery, Digest, InclusionProver, ProvenDelivery, Sequence, VerifyingKey,
+    Delivery, Digest, InclusionProver, MessageBatch, ProvenDelivery, Sequence, VerifyingKey,
 };
 
 use super::claims::{CHUNK, Claims};
-use super::limits::weight;
+use super::limits::{PENDING_WEIGHT, weight};
 
 /// How far past the cursor chunks are granted.
 const CLAIM_WINDOW: u64 = 48 * CHUNK;
@@ -69,11 +69,43 @@ pub struct LaneQueue {
     queued: BTreeMap<Sequence, Queued>,
     claims: Claims,
     is_paused: bool,
+    /// The weight that may be proposed beyond the cursor, after a pause has cut a delivery short. It
+    /// grows with what is applied, as in TCP's slow start. A captured source can pause its own lane
+    /// after every message, and would otherwise have a whole delivery stored for each.
+    window: Option<usize>,
 }
 
 impl LaneQueue {
     pub(crate) fn new(cursor: Sequence) -> Self {
-        Self { cursor, queued: BTreeMap::new(), claims: Default::default(), is_paused: false }
+        let (queued, claims) = Default::default();
+        Self { cursor, queued, claims, is_paused: false, window: None }
+    }
+
+    /// Updates the window for a `batch` of an executed block, which moves the cursor to `cursor`. Call
+    /// it after [`Self::set_paused`], and before [`Self::advance`].
+    pub(crate) fn on_executed(&mut self, batch: &MessageBatch, cursor: Sequence) {
+        if self.is_paused && batch.end() > cursor {
+            self.window = Some(0);
+        } else if let Some(window) = self.window.filter(|_| !self.is_paused) {
+            let applied = weight(&batch.skip_to(self.cursor).split_at(cursor).0);
+            self.window = Some(window + applied).filter(|window| *window < PENDING_WEIGHT);
+        }
+    }
+
+    /// The end of the window, which holds at least one message.
+    fn window_end(&self) -> Option<Sequence> {
+        let (mut left, mut end) = (self.window? + SMALL_OVERLAP, self.cursor);
+        while let Some(queued) = self.containing(end) {
+            let rest = queued.proven.messages().skip_to(end);
+            if weight(&rest) > left {
+                let sizes = rest.iter().map(|(_, body)| size_of::<u32>() + body.len());
+                let fits = |size| left.checked_sub(size).map(|rest| left = rest).is_some();
+                end.0 += sizes.map(fits).take_while(|fits| *fits).count() as u64;
+                break;
+            }
+            (left, end) = (left - weight(&rest), queued.end);
+        }
+        Some(end.max(self.cursor.next()))
     }
 
     /// Pauses or resumes the lane. A paused lane drops its deliveries, accepts none and grants no
@@ -101,14 +133,16 @@ impl LaneQueue {
 
     /// Like [`Self::next`], for a block with `room` for fuel. Returns the delivery and its fuel.
     ///
-    /// A delivery with too much fuel is trimmed to the part that fits. One that is mostly applied
+    /// A delivery with too much fuel, or beyond the window, is trimmed to the part that fits. One that is mostly applied
     /// is trimmed too, because a source's budget counts only what a block applies, not what it
     /// stores.
     pub(crate) fn next_to_propose(&self, cursor: Sequence, room: u64) -> Option<(Delivery, u64)> {
         let queued = self.containing(cursor)?;
         let Delivery { certificate, batch } = queued.proven.delivery();
         let (applied, rest) = batch.messages.split_at(cursor);
-        if queued.fuel <= room && weight(&applied) <= weight(&rest).max(SMALL_OVERLAP) {
+        let rest = rest.split_at(self.window_end().unwrap_or(queued.end)).0;
+        let fits = queued.fuel <= room && rest.end() == queued.end;
+        if fits && weight(&applied) <= weight(&rest).max(SMALL_OVERLAP) {
             return Some((queued.proven.delivery().clone(), queued.fuel));
         }
         let sums = rest.iter().scan(0, |sum, (sequence, body)| {

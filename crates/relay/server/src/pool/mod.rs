@@ -251,6 +251,13 @@ impl SubmissionPool {
         for (lane, state) in self.lanes.iter_mut().zip(inbound) {
             lane.set_paused(state.paused.is_some());
         }
+        for (submission, _) in executed {
+            let Submission::Delivery(delivery) = submission else { continue };
+            let (source, batch) = (delivery.lane().source, &delivery.batch.messages);
+            if let Some(lane) = self.lanes.get_mut(source.index()) {
+                lane.on_executed(batch, Sequence(header.cursor(source)));
+            }
+        }
         for (lane, cursor) in self.lanes.iter_mut().zip(header.cursors()) {
             let was_tried = |waiting: &Delivery| {
                 executed.iter().any(|(submission, _)| {
@@ -292,7 +299,7 @@ fn handover_checkpoint(submission: &Submission) -> Option<Checkpoint> {
 #[cfg(test)]
 mod tests {
     use tidewater_protocol::testing::{Testnet, finalize};
-    use tidewater_protocol::{ConflictKind, Evidence};
+    use tidewater_protocol::{ConflictKind, Evidence, Pause};
 
     use super::*;
 
@@ -315,6 +322,45 @@ mod tests {
         let mut pool = SubmissionPool::new(&net.source(LedgerId(0)).header);
         assert!((1..100).any(|time_ms| !pool.insert(fork(&net, 1, time_ms))));
         assert!(pool.insert(handover(&net, 2, 1)) && pool.insert(fork(&net, 2, 1)));
+    }
+
+    /// The source leaves the most refusals unacknowledged, and acknowledges them one at a time.
+    #[test]
+    fn a_lane_that_pauses_after_every_message_has_no_whole_delivery_stored_for_each() {
+        let (net, own, id) = (Testnet::new(4, 2), LedgerId(0), LedgerId(1));
+        let (mut header, mut source) = (net.source(own).header, net.source(id));
+        (0..1000).for_each(|_| _ = source.send(own, &[0; 1000]));
+        let checkpoint = source.cut().checkpoint();
+        let proven = source.delivery(&checkpoint, own, 0..1000).prove().unwrap();
+        let mut pool = SubmissionPool::new(&header);
+        // Returns how many messages a block stores, if it can apply only so many.
+        let mut block = |most: u64| {
+            pool.lane(id).unwrap().insert(proven.clone());
+            let [Submission::Delivery(it)] = &pool.select(|_| false, &[], usize::MAX)[..] else {
+                panic!()
+            };
+            let cursor = it.range().end.0.min(header.cursor(id).saturating_add(most));
+            header.applied[id.index()].size = cursor;
+            let inbound = |paused| {
+                [own, id].map(|source| InboundLane {
+                    source,
+                    cursor: Sequence(cursor),
+                    era: Era(0),
+                    epoch: Default::default(),
+                    acknowledged: 0,
+                    settled: 0,
+                    frozen: false,
+                    paused,
+                })
+            };
+            let pause = (most == 1).then_some(Pause::UnacknowledgedRefunds);
+            let executed = Submission::Delivery(it.clone());
+            pool.on_executed(&[(&executed, executed.id())], &header, &inbound(pause));
+            pool.on_executed(&[], &header, &inbound(None));
+            it.batch.messages.len()
+        };
+        assert_eq!([1; 4].map(&mut block), [1000, 1, 1, 1]);
+        assert_eq!([u64::MAX; 6].map(&mut block), [1, 2, 4, 8, 16, 32]);
     }
 
     #[test]
