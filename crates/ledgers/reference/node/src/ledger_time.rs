@@ -37,7 +37,7 @@ impl BlockTimeBound {
 }
 
 /// Measures the age of blocks on the monotonic clock, so that a wrong wall clock cannot cause early
-/// pruning. A process therefore prunes nothing until it has run for one retention period.
+/// pruning. Only the time for which the replica has run counts, in this process and in earlier ones.
 pub struct RetentionTimer {
     retention_ms: u64,
     /// Pairs of monotonic time and the newest block's timestamp, oldest first.
@@ -53,8 +53,24 @@ impl RetentionTimer {
         Self { retention_ms, samples: VecDeque::new(), expired_ms: None }
     }
 
+    /// Continues from the [`ages`](Self::ages) that an earlier process had measured.
+    pub fn resume(mut self, ages: &[(u64, u64)], monotonic_ms: u64) -> Self {
+        let sample =
+            |&(age_ms, block_ms): &(u64, u64)| (monotonic_ms.saturating_sub(age_ms), block_ms);
+        self.samples = ages.iter().map(sample).collect();
+        self
+    }
+
+    /// Pairs of an age and the timestamp of a block that is at least so old, oldest first.
+    pub fn ages(&self, monotonic_ms: u64) -> Vec<(u64, u64)> {
+        let expired = self.expired_ms.map(|block_ms| (self.retention_ms, block_ms));
+        let age =
+            |&(then_ms, block_ms): &(u64, u64)| (monotonic_ms.saturating_sub(then_ms), block_ms);
+        expired.into_iter().chain(self.samples.iter().map(age)).collect()
+    }
+
     /// Records the newest block's timestamp, and returns the latest time that pruning may use as
-    /// the present. This process has held, for a retention period, every block that is that much
+    /// the present. This replica has held, for a retention period, every block that is that much
     /// older.
     pub fn latest_present_ms(&mut self, monotonic_ms: u64, block_ms: u64) -> u64 {
         let age_ms = |&(then_ms, _): &(u64, u64)| monotonic_ms.saturating_sub(then_ms);
@@ -97,6 +113,16 @@ mod tests {
         }
         // It follows a block that the others have made final.
         assert_eq!(bound.offset_ms(wrong_ms, wrong_ms + 7), Some(7));
+    }
+
+    #[test]
+    fn a_restart_keeps_the_ages_and_adds_nothing_for_the_time_between() {
+        let mut timer = RetentionTimer::new(10_000);
+        (0..=6).for_each(|s| assert_eq!(timer.latest_present_ms(1000 * s, 1 + s), 0));
+        let later_ms = HOUR_MS as u64;
+        let mut timer = RetentionTimer::new(10_000).resume(&timer.ages(6000), later_ms);
+        assert_eq!(timer.latest_present_ms(later_ms + 3999, later_ms), 0);
+        assert_eq!(timer.latest_present_ms(later_ms + 4000, later_ms), 10_000);
     }
 
     #[test]

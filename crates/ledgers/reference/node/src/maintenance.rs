@@ -25,6 +25,8 @@ const SCRUB_BYTES: u64 = 1 << 20;
 /// The bytes scrubbed in each interval of the first pass. Damage is most likely after a crash, and
 /// it should be repaired before another replica fails.
 const FIRST_SCRUB_BYTES: u64 = 16 << 20;
+/// The ages of blocks are saved after this many maintenance intervals.
+const ROUNDS_PER_SAVE: u64 = 5;
 /// The extra retention during a dispute, when governors may need old data to repair a forged lane.
 const DISPUTE_MS: u64 = 24 * 60 * 60 * 1000;
 
@@ -58,8 +60,11 @@ pub struct Maintenance {
 impl Maintenance {
     /// Runs the maintenance loop until the store fails.
     pub async fn run(self, context: impl Runtime) -> Result<(), FatalError> {
+        let (store, monotonic_ms) = (&self.ledger.store, || unix_us(&context) / 1000);
+        let timer = RetentionTimer::new(store.retention_ms());
         let (mut scrubber, mut timer) =
-            (Scrubber::default(), RetentionTimer::new(self.ledger.store.retention_ms()));
+            (Scrubber::default(), timer.resume(&store.ages(), monotonic_ms()));
+        let mut rounds = 0u64;
         loop {
             context.sleep(TIMERS.maintenance_interval).await;
             let budget = if scrubber.passes == 0 { FIRST_SCRUB_BYTES } else { SCRUB_BYTES };
@@ -68,9 +73,13 @@ impl Maintenance {
             self.evict_invalid();
             let block_ms = self.progress.executed().time_ms;
             let ledger_ms = self.clock.time_ms().min(block_ms);
-            // A clock that has jumped ahead must not prune what this process has not held for long
+            // A clock that has jumped ahead must not prune what this replica has not held for long
             // enough.
-            let now_ms = ledger_ms.min(timer.latest_present_ms(unix_us(&context) / 1000, block_ms));
+            let now_ms = ledger_ms.min(timer.latest_present_ms(monotonic_ms(), block_ms));
+            rounds += 1;
+            if rounds.is_multiple_of(ROUNDS_PER_SAVE) {
+                store.save_ages(&timer.ages(monotonic_ms()))?;
+            }
             let keep =
                 set_retention(&self.ledger.store, self.ledger.state.read().relay_state(), now_ms);
             self.ledger.store.prune(now_ms, &keep)?;

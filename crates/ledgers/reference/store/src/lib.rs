@@ -8,11 +8,13 @@
 //! | `history` | each final block's events and finality proof, and the indexes | before any receipt |
 //! | `outbox` | each outbound lane's messages and Merkle tree | lazily: replay rebuilds it |
 //! | `snapshots` | the ledger state at two recent heights | in the background |
+//! | `ages` | how long the replica has held its blocks | never: its loss only delays pruning |
 //!
 //! [`state_sync`] brings an empty or old store up to date from peers that it does not trust.
 //! A [`Scrubber`] finds damage, and `quarantine` keeps a damaged store until it has been replaced.
 //! Nothing here starts a thread or reads a clock, so a simulation runs it on a [`MemoryDisk`].
 
+mod ages;
 mod backfill_progress;
 mod block_log;
 mod disk;
