@@ -6,10 +6,11 @@
 
 **Cause.** Each round of questions began with no answers.
 
-**Fix.** A starting ledger keeps the newest signed header and the newest certificate that it has been shown, for as long as its process runs. A replica drops the certificate when it catches up to a later committee.
+**Fix.** A starting ledger keeps the newest signed header and the newest certificate that it has been shown, in a file that is synced before `health` reports the loss, and removed once the ledger has started (`server/src/shown_proofs.rs`).
+A replica drops the certificate when it catches up to a later committee.
 
 **Test.** `testing/regressions/plain/forgotten_loss.py`, which failed before. A second reader found that an agent forgot the proofs with each session, and that a retired committee's forgery was kept. Both are mended, with no test of their own.
+At first the proofs were kept only in memory, so a restart while every witness was silent forgot them. The script shows that with `--restart`.
 
-**Cost.** A forged certificate now bars a start until its replicas are restarted, even once its lane has frozen, unless a quorum of validators is current. `health` shows it as a loss meanwhile.
-
-**What remains.** The proofs are not stored, so a restart while every witness is silent forgets them.
+**Cost.** A forged certificate now bars a start until that file is removed, even once its lane has frozen, unless a quorum of validators is current. `health` shows it as a loss meanwhile.
+Each start syncs one small file once or a few times.

@@ -5,8 +5,6 @@ The README's [known issues](../README.md#known-issues) say what each costs a use
 | entries | found by | cause | fix to try |
 | --- | --- | --- | --- |
 | agent-3 (what remains) | The fix's own tests | A restored ledger learns of its lost payments from their destination's blocks. Without a hold, or above its limit, those are pruned after the retention. `reconcile` says so, and takes a statement from that ledger's operators. Once it has taken effect, no order debits a sender or corrects the position. | Order a hold by default. Add an order that debits a named account, or writes the sum off. |
-| promises-18 | A tester of the fix of promises-15 | A replica that waits for any reason calls its testimony complete, even one with an empty disk. | Let one that has lost its disk, or knows of a loss, count only once its own recovery is in the pool. |
-| promises-20 | The same | A validator that once lost its log counts as lost for every ledger on which it has no vote, also one that joined later. | Record how many ledgers there were when it had caught up. |
 | governors-50 | A tester of the restore | A lost payment that a reconciliation has debited again is in no lane, and its source keeps no record of it. If its destination is later restored from a backup that is older than the payment, nobody holds the value, and `positions` disputes it. Only the output of the first `reconcile` names the payee. | Put the payee into `LostSend`, keep the reconciled sends in the source's state, and let the destination's reconciliation make claims of those that its backup had not applied. |
 | ledger-35 | A tester of the voting eras | The stores are restored, the logs of votes are newer, and no validator saw the lost blocks. The restore check passes, so no voting era begins, and the engines wait for a block that nobody has. Moving `engine` away on all four ends it. | Count a finalize vote for a block that no peer has as a loss: report it to `health`, and let an order without a lost header begin a voting era. |
 

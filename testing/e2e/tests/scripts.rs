@@ -236,6 +236,14 @@ scripts! {
     // promises-17
     a_restored_ledger_remembers_the_proof_of_its_loss:
         "plain/forgotten_loss.py";
+    a_restored_ledger_remembers_the_proof_of_its_loss_through_a_restart:
+        "plain/forgotten_loss.py --restart";
+    // promises-18
+    witnesses_with_empty_disks_confirm_no_restored_ledger:
+        "plain/witnesses_without_disks.py";
+    // promises-20
+    a_newcomer_waits_for_no_dead_ledger:
+        "plain/newcomer_awaits_dead_ledger.py";
     // clients-11
     a_caller_pins_little_of_a_gateways_memory:
         "clients/gateway_memory.py";
@@ -680,14 +688,6 @@ mod open {
         #[should_panic(expected = "was debited again and is credited to nobody")]
         a_payment_that_was_debited_again_outlives_its_destinations_restore:
             "governors/two_restores.py payment";
-        // Known issue promises-18
-        #[should_panic(expected = "BUG: it looked for a restored ledger that signed on the word of witnesses")]
-        witnesses_with_empty_disks_confirm_no_restored_ledger:
-            "plain/witnesses_without_disks.py";
-        // Known issue promises-20
-        #[should_panic(expected = "BUG: it looked for a newcomer that waits for a dead ledger")]
-        a_newcomer_waits_for_no_dead_ledger:
-            "plain/newcomer_awaits_dead_ledger.py";
         // Known issue stall-4
         a_faulty_replicas_frames_hold_up_no_validator:
             "stall/replica_floods_validators.py" or "the longest wait was";

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """promises-17: a restored ledger forgets the certificate that proved its loss, and signs when the ledger that showed it is next away.
 
-london and the validators are restored from one backup. london rightly refuses to sign. While it waits for its governors, frankfurt is paused. --control pauses nothing.
+london and the validators are restored from one backup. london rightly refuses to sign. While it waits for its governors, frankfurt is paused. With --restart, london is then restarted.
+--control pauses nothing.
 """
 
 import shutil
@@ -40,7 +41,9 @@ with Net() as net:
     until(lambda: "must order a recovery" in health(), 30) or failed("london did not notice its loss")
     time.sleep(2)
     paused = [] if CONTROL else net.signal(signal.SIGSTOP, *(f"ledger/1/{it}" for it in range(4)))
-    signs = until(is_signing, 70)  # A ledger begins a new poll each minute.
+    if "--restart" in sys.argv:
+        nodes("stop", LONDON), nodes("start", LONDON)
+    signs = until(is_signing, 20 if "--restart" in sys.argv else 70)  # A ledger begins a new poll each minute.
     for pid in paused:
         os.kill(pid, signal.SIGCONT)
     if signs:

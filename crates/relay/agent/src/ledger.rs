@@ -18,8 +18,7 @@ use tidewater_protocol::{
 };
 use tidewater_server::rpc::subscription;
 use tidewater_server::{
-    CertificateCache, FinalBlock, FinalChain, LiveState, Runtime, Shown, SubmissionPool,
-    inbound_lanes,
+    CertificateCache, FinalBlock, FinalChain, LiveState, Runtime, SubmissionPool, inbound_lanes,
 };
 use tokio::sync::{Notify, broadcast, watch};
 
@@ -41,8 +40,6 @@ pub struct Agent {
     pub records: Records,
     pub certificates: CertificateCache,
     pub metrics: AgentMetrics,
-    /// The proofs that the restore checks of earlier sessions were shown.
-    pub shown: Mutex<Shown>,
 }
 
 /// A handle to the ledger. Cloning is cheap.

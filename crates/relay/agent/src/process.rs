@@ -202,7 +202,6 @@ impl<'a> Process<'a> {
             records: Records::new(connector, &key, host_config.genesis_digest()),
             certificates: CertificateCache::new(Digest(rand::random())),
             metrics: AgentMetrics::new(),
-            shown: Default::default(),
             host_config,
             key,
         });
@@ -354,7 +353,10 @@ impl<'a> Process<'a> {
         if self.config.skip_validator_checks {
             tokio::spawn(check_alone(gate.clone()));
         } else {
-            let sockets = Sockets { dialer: self.dialer(), network: self.network.clone() };
+            let beside = self.config.last_signed.as_ref().unwrap_or(&self.config.key);
+            let proof_file = beside.with_extension("shown-proofs");
+            let sockets =
+                Sockets { dialer: self.dialer(), network: self.network.clone(), proof_file };
             tokio::spawn(poll_validators(ledger.clone(), gate.clone(), Arc::new(sockets)));
         }
         let frontend = Frontend::new(ledger.clone());

@@ -26,6 +26,8 @@ struct Findings {
     check: RestoreCheck,
     /// The submissions of the first step, once the ledger may go on: none, or a recovery.
     first_step: Option<Vec<Submission>>,
+    /// See [`Polls::may_testify`].
+    may_testify: bool,
 }
 
 /// One session's restore check.
@@ -103,17 +105,18 @@ impl PollListener for RestoreGate {
             memory: Memory::FromDisk,
         };
         let mut polls = polls.clone();
-        self.ledger.agent.shown.lock().merge(&mut polls);
         polls.own.reports.push(own);
         let has_failed = std::cell::Cell::new(false);
         let has = |id| self.has(id).inspect_err(|_| has_failed.set(true)).unwrap_or(false);
-        let check = polls.check(self.ledger.with_host(|host| host.header().era), has);
+        let era = self.ledger.with_host(|host| host.header().era);
+        let check = polls.check(era, has);
         let recoveries = self.ledger.with_pool(|pool| Vec::from_iter(pool.recoveries().cloned()));
+        let later = (!recoveries.is_empty()).then(|| self.era_after(&recoveries));
         let first_step = match check {
             RestoreCheck::Current => Some(Vec::new()),
-            _ if recoveries.is_empty() => None,
-            _ => polls.permit_recovery(self.era_after(&recoveries), has).then_some(recoveries),
+            _ => later.is_some_and(|it| polls.permit_recovery(it, has)).then_some(recoveries),
         };
+        let may_testify = polls.may_testify(era, later, has);
         if has_failed.get() || !self.is_starting() {
             return;
         }
@@ -129,7 +132,7 @@ impl PollListener for RestoreGate {
                  none, the governors must order a recovery: see `tidewater recovery --help`"
             );
         }
-        self.findings.send_replace(Findings { check, first_step });
+        self.findings.send_replace(Findings { check, first_step, may_testify });
     }
 
     fn on_committee_changed(&self) {}
@@ -165,6 +168,7 @@ impl Diagnostics for RestoreGate {
         &self,
         request: Request<pb::WitnessRequest>,
     ) -> Result<Response<pb::WitnessReply>, Status> {
-        Ok(Response::new(testify(&self.ledger, request.into_inner())))
+        let is_complete = self.findings.borrow().may_testify;
+        Ok(Response::new(testify(&self.ledger, is_complete, request.into_inner())))
     }
 }

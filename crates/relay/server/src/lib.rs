@@ -24,6 +24,7 @@ pub mod pool;
 pub mod restore_check;
 pub mod rpc;
 mod runtime;
+mod shown_proofs;
 mod timing;
 mod validator_poll;
 mod witness;
@@ -37,7 +38,5 @@ pub use outcomes::{first_header, source_receipt};
 pub use pool::SubmissionPool;
 pub use rpc::RelayService;
 pub use runtime::Runtime;
-pub use validator_poll::{
-    PollListener, Shown, Sockets, Validators, median_offset_ms, poll_validators,
-};
+pub use validator_poll::{PollListener, Sockets, Validators, median_offset_ms, poll_validators};
 pub use witness::{Witnesses, report_loss, testify};

@@ -135,6 +135,22 @@ impl Polls {
         polls.any(|poll| matches!(self.check_by(poll, era, &has), RestoreCheck::Current))
     }
 
+    /// Whether the ledger would go on, in its own `era` or by a waiting `recovery`, if no witness were
+    /// silent. Only then is it a witness for others. One that knows of a loss, or may yet learn of one,
+    /// may have accepted more than it holds. If it waited for its own witnesses too, two ledgers would
+    /// wait for each other.
+    pub fn may_testify(
+        &self,
+        era: Era,
+        recovery: Option<Era>,
+        has: impl Fn(HeaderId) -> bool,
+    ) -> bool {
+        let mut polls = self.clone();
+        polls.witnesses.silent.clear();
+        matches!(polls.check(era, &has), RestoreCheck::Current)
+            || recovery.is_some_and(|later| polls.permit_recovery(later, &has))
+    }
+
     /// Checks a replica whose next header will be in `era`, and which `has` certain headers. Headers of
     /// earlier eras are ignored, since they conflict with nothing that it will sign (protocol.md,
     /// section 6). Only `poll` counts towards the quorum.
@@ -233,6 +249,19 @@ mod tests {
         ));
         let answered = Testimony { is_overdue: true, ..Testimony::default() };
         assert!(matches!(beside_one(Memory::Lost, answered), RestoreCheck::Current));
+    }
+
+    #[test]
+    fn a_ledger_that_knows_of_a_loss_or_may_yet_learn_of_one_is_no_witness_until_its_recovery() {
+        let network = Testnet::new(4, 2);
+        let header = finalize(&network.source(LedgerId(0)).cut()).verify(&network.genesis).unwrap();
+        let testifies = |witnesses, recovery| {
+            let wiped = [(27, Report { memory: Memory::Lost, ..signed(0) })];
+            polls(&wiped, witnesses).may_testify(Era(0), recovery, |id| id.height.0 == 0)
+        };
+        assert_eq!([false, true].map(|it| testifies(one_silent(it), None)), [false, true]);
+        let shown = Testimony { proofs: vec![Finality::Header(header)], ..one_silent(true) };
+        assert_eq!([None, Some(Era(1))].map(|it| testifies(shown.clone(), it)), [false, true]);
     }
 
     /// Ledger 1 has accepted a later certificate. Nothing that answers tells this from an ordinary restart.

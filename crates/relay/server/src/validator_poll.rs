@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -17,8 +18,9 @@ use tidewater_net::{Contact, Dialer, Network};
 use tidewater_protocol::{Checkpoint, Decode, LedgerId, SignedHeader, Submission, faults, quorum};
 
 use crate::ledger::LiveState;
-use crate::restore_check::{Finality, Poll, Polls, Report};
+use crate::restore_check::{Poll, Polls, Report};
 use crate::runtime::Runtime;
+use crate::shown_proofs::ShownProofs;
 use crate::timing::{
     CLOCK_RETRY, RESTORE_CHECK_INTERVAL, VALIDATOR_POLL, VALIDATOR_RETRY, VALIDATOR_TIMEOUT,
 };
@@ -40,6 +42,11 @@ pub trait Validators: Send + Sync + 'static {
     fn witnesses(&self) -> Option<&dyn Witnesses> {
         None
     }
+
+    /// Returns the file that keeps the proofs which they have shown, through a restart.
+    fn proof_file(&self) -> Option<&Path> {
+        None
+    }
 }
 
 /// The transport over real sockets.
@@ -48,6 +55,8 @@ pub struct Sockets {
     pub dialer: Dialer,
     /// The network file, for the addresses of the other ledgers.
     pub network: Network,
+    /// See [`Validators::proof_file`].
+    pub proof_file: PathBuf,
 }
 
 impl Witnesses for Sockets {
@@ -69,6 +78,10 @@ impl Witnesses for Sockets {
 impl Validators for Sockets {
     fn witnesses(&self) -> Option<&dyn Witnesses> {
         Some(self)
+    }
+
+    fn proof_file(&self) -> Option<&Path> {
+        Some(&self.proof_file)
     }
 
     /// Opens a new connection, since one request a minute is not worth keeping one open.
@@ -105,31 +118,10 @@ pub async fn poll_validators(
     listener: Arc<dyn PollListener>,
     validators: Arc<dyn Validators>,
 ) {
-    let (has_clock, mut shown) = (AtomicBool::new(false), Shown::default());
+    let has_clock = AtomicBool::new(false);
+    let mut shown = ShownProofs::load(&ledger, validators.proof_file());
     loop {
         poll_once(&ledger, &listener, &*validators, &has_clock, &mut shown).await;
-    }
-}
-
-/// The newest signed header and the newest certificate that anybody has shown to the starting ledger.
-/// They prove a loss even after whoever showed them has fallen silent.
-#[derive(Default)]
-pub struct Shown([Option<Finality>; 2]);
-
-impl Shown {
-    /// Remembers the newest proofs in `polls`, and adds those that were shown before.
-    pub fn merge(&mut self, polls: &mut Polls) {
-        let reports =
-            polls.own.reports.iter().chain(polls.ordered.iter().flat_map(|it| &it.reports));
-        let headers = reports.filter_map(|it| it.finality.clone().map(Finality::Header));
-        let position = |it: &Finality| (it.id().era, it.id().height);
-        for proof in headers.chain(polls.witnesses.proofs.iter().cloned()) {
-            let newest = &mut self.0[usize::from(matches!(proof, Finality::Certificate(_)))];
-            if newest.as_ref().map(position) < Some(position(&proof)) {
-                *newest = Some(proof);
-            }
-        }
-        polls.witnesses.proofs.extend(self.0.iter().flatten().cloned());
     }
 }
 
@@ -140,7 +132,7 @@ async fn poll_once(
     listener: &Arc<dyn PollListener>,
     validators: &dyn Validators,
     has_clock: &AtomicBool,
-    shown: &mut Shown,
+    shown: &mut ShownProofs,
 ) {
     let (runtime, members) = (ledger.runtime(), committee(ledger));
     let ordered = ordered_committee(ledger, &members).filter(|_| listener.is_starting());
@@ -192,19 +184,22 @@ async fn poll_once(
                 witnesses: witnesses.testimony(),
             };
             shown.merge(&mut polls);
-            let (handle, receiver) = (ledger.clone(), listener.clone());
+            let (handle, receiver, save) = (ledger.clone(), listener.clone(), shown.save(true));
             let members_now = runtime.run_blocking(move || {
+                // A loss is on disk before anybody is told of it.
+                save.into_iter().for_each(|it| it());
                 receiver.on_reports(&polls);
                 committee(&handle)
             });
             if members_now.await != members {
-                // A committee that has left may have forged its certificate.
-                shown.0[1] = None;
+                shown.forget_certificate();
                 return listener.on_committee_changed();
             }
             if ordered_committee(ledger, &members) != ordered {
                 return;
             }
+        } else if let Some(remove) = shown.save(false) {
+            runtime.run_blocking(remove).await;
         }
     }
 }

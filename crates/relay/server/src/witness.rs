@@ -8,14 +8,13 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use tidewater_connector::pb;
 use tidewater_net::{Contact, NodeName};
 use tidewater_protocol::{Decode, Encode, Epoch, Era, LedgerId, LightClient, LossProof, quorum};
 
-use crate::ledger::{FinalChain, LiveState};
+use crate::ledger::LiveState;
 use crate::restore_check::{Finality, Testimony};
 use crate::runtime::Runtime;
 use crate::timing::{VALIDATOR_RETRY, VALIDATOR_TIMEOUT, WITNESS_WAIT};
@@ -33,9 +32,13 @@ pub trait Witnesses: Send + Sync {
     ) -> BoxFuture<'static, Option<pb::WitnessReply>>;
 }
 
-/// Answers `Witness`. A ledger that waits to start answers too, or two would wait for each other.
-pub fn testify(ledger: &impl FinalChain, request: pb::WitnessRequest) -> pb::WitnessReply {
-    let is_complete = ledger.has_current_cursors() || ledger.is_blocked_by_restore_check();
+/// Answers `Witness`. The answer `is_complete` if the replica runs, or would start were it not for its
+/// own witnesses: see [`Polls::may_testify`](crate::restore_check::Polls::may_testify).
+pub fn testify(
+    ledger: &impl LiveState,
+    is_complete: bool,
+    request: pb::WitnessRequest,
+) -> pb::WitnessReply {
     let newest = ledger.with_recent_relay_state(|state| {
         let client = state.light_client(LedgerId(request.source.try_into().ok()?))?;
         newest_proof(client, Era(request.era), Epoch(request.epoch))
@@ -130,8 +133,8 @@ impl<'a, L: LiveState> WitnessPoll<'a, L> {
             let mut pause = VALIDATOR_RETRY;
             if let Some(pb::WitnessReply { newest, is_complete }) = reply {
                 let ledger = self.ledger.clone();
-                let proof =
-                    runtime.run_blocking(move || newest.map(|it| verify(&ledger, it))).await;
+                let read = move |it| verify(&ledger, LossProof::from_bytes(it).ok()?);
+                let proof = runtime.run_blocking(move || newest.map(read)).await;
                 // A proof that cannot be verified must not pass for the lack of one.
                 let is_complete = is_complete && !matches!(proof, Some(None));
                 self.answers
@@ -167,8 +170,7 @@ impl<'a, L: LiveState> WitnessPoll<'a, L> {
 }
 
 /// Verifies that `proof` is about this ledger, and is signed by its replicas or its committee.
-fn verify(ledger: &impl LiveState, proof: Bytes) -> Option<Finality> {
-    let proof = LossProof::from_bytes(proof).ok()?;
+pub(crate) fn verify(ledger: &impl LiveState, proof: LossProof) -> Option<Finality> {
     let named = proof.checkpoint();
     ((named.network, named.source) == (ledger.genesis().network, ledger.id())).then_some(())?;
     match proof {

@@ -117,6 +117,7 @@ struct State {
     refusal: Option<RestartRefusal>,
     operators_word: Option<Vec<u16>>,
     is_ledger_stalled: bool,
+    may_testify: bool,
     /// Each era after the first, with its first height.
     era_starts: Vec<(Era, Height)>,
     /// The newest voting era for a block of which this replica has voted since it joined.
@@ -280,6 +281,17 @@ impl Progress {
         self.state.lock().is_ledger_stalled = is_stalled;
     }
 
+    /// Whether this replica would know of anything that its ledger has accepted from another: it has a
+    /// tip, or would start were it not for its own witnesses.
+    pub fn may_testify(&self) -> bool {
+        let has_tip = self.tip.borrow().is_some();
+        has_tip || self.state.lock().may_testify
+    }
+
+    pub fn set_may_testify(&self, may_testify: bool) {
+        self.state.lock().may_testify = may_testify;
+    }
+
     /// Records the nonce in a peer's status request. A peer that votes sends none.
     pub fn on_peer_nonce(&self, peer: u16, nonce: Option<u64>) {
         let nonces = &mut self.state.lock().peer_nonces;
@@ -318,7 +330,7 @@ impl Progress {
         state.sealed = sealed.block.height;
         state.newest_sealed = Some(sealed.clone());
         if state.may_publish(&sealed) {
-            state.is_ledger_stalled = false;
+            (state.is_ledger_stalled, state.may_testify) = (false, false);
             self.tip.send_replace(Some(sealed.clone()));
             let _ = self.sealed.send(sealed);
         }

@@ -19,6 +19,8 @@ pub struct RestoreFindings {
     pub check: RestoreCheck,
     /// The era of a governance recovery in the mempool, if the check would pass after it.
     pub recovery: Option<Era>,
+    /// See [`Polls::may_testify`].
+    pub may_testify: bool,
 }
 
 pub struct ReportListener {
@@ -36,7 +38,8 @@ impl PollListener for ReportListener {
     }
 
     fn on_committee_changed(&self) {
-        self.findings.lock().check = RestoreCheck::Undecided;
+        let mut findings = self.findings.lock();
+        (findings.check, findings.may_testify) = (RestoreCheck::Undecided, false);
     }
 
     fn on_reports(&self, polls: &Polls) {
@@ -53,10 +56,10 @@ impl PollListener for ReportListener {
             }
         };
         let check = polls.check(era, has);
-        let passes = |later: &Era| *later > era && polls.permit_recovery(*later, has);
-        let recovery = era_after_waiting_submissions(replica).filter(passes);
-        let mut findings = findings.lock();
-        (findings.check, findings.recovery) = (check, recovery);
+        let later = era_after_waiting_submissions(replica).filter(|it| *it > era);
+        let recovery = later.filter(|it| polls.permit_recovery(*it, has));
+        let may_testify = polls.may_testify(era, later, has);
+        *findings.lock() = RestoreFindings { check, recovery, may_testify };
     }
 }
 

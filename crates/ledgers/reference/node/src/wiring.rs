@@ -126,8 +126,11 @@ impl Replica {
         context.child("witness").spawn(|_| conflicts);
         let check =
             if validators.is_some() { RestoreCheck::Undecided } else { RestoreCheck::Current };
-        let findings =
-            Arc::new(Mutex::new(validator_reports::RestoreFindings { check, recovery: None }));
+        let findings = Arc::new(Mutex::new(validator_reports::RestoreFindings {
+            check,
+            recovery: None,
+            may_testify: validators.is_none(),
+        }));
         if let Some(validators) = validators {
             let listener = ReportListener { replica: replica.clone(), findings: findings.clone() };
             let poll = poll_validators(replica.clone(), Arc::new(listener), validators);

@@ -4,10 +4,13 @@
 //! A validator cannot tell an old copy of its log from the newest, so after any start it is sure of
 //! a source only once it has read that source's newest header. An empty log is a lost one unless the
 //! key has the marker of its first start.
+//!
+//! A lost log held no vote on a ledger that joined later. The validator knows which those are once it
+//! has read every ledger's newest header: no ledger had a lane to any that it had not heard of by then.
 
-use std::collections::BTreeSet;
-use std::io;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use parking_lot::Mutex;
 use tidewater_connector::{Source, pb::Memory};
@@ -18,6 +21,9 @@ use super::latest_headers::LatestHeaders;
 use crate::VoteLogFile;
 use crate::timing::TIMERS;
 
+/// The first line of the gap file.
+const GAP: &str = "This key may have cast votes that its log lacks.\n";
+
 /// What a validator knows of the gaps in its write-ahead log.
 pub(super) struct LogCoverage {
     /// A file that exists if the log does not reach back to the key's first start.
@@ -26,8 +32,10 @@ pub(super) struct LogCoverage {
     damaged_logs: usize,
     /// Whether this start found damage, so that the newest votes may be missing.
     is_damaged: bool,
-    /// The sources whose newest header has been read since the start.
-    caught_up: Mutex<BTreeSet<LedgerId>>,
+    /// How many ledgers there were when the validator had caught up after the gap, if it has.
+    ledgers_at_gap: Mutex<Option<usize>>,
+    /// The sources whose newest header has been read since the start, each with its number of ledgers.
+    caught_up: Mutex<BTreeMap<LedgerId, usize>>,
 }
 
 impl LogCoverage {
@@ -36,25 +44,34 @@ impl LogCoverage {
         let (gap_file, is_new) = (log.with_extension("incomplete"), !log.try_exists()?);
         let is_first_start = keyfile::take_first_start_marker(vote_key) && is_new;
         let damaged_logs = VoteLogFile::count_damaged(log);
-        let (has_gap, caught_up) = (gap_file.try_exists()?, Mutex::default());
-        let mut coverage = Self { gap_file, has_gap, damaged_logs, is_damaged: false, caught_up };
-        if (is_new && !is_first_start) || damaged_logs > 0 {
+        let (has_gap, (is_damaged, ledgers_at_gap, caught_up)) =
+            (gap_file.try_exists()?, Default::default());
+        let mut coverage =
+            Self { gap_file, has_gap, damaged_logs, is_damaged, ledgers_at_gap, caught_up };
+        if (is_new && !is_first_start) || (damaged_logs > 0 && !has_gap) {
             coverage.record_gap()?;
         }
+        let text = fs::read_to_string(&coverage.gap_file).unwrap_or_default();
+        let count = text.strip_prefix(&coverage.extent()).and_then(|it| it.strip_suffix('\n'));
+        *coverage.ledgers_at_gap.get_mut() = count.and_then(|it| it.parse().ok());
         Ok(coverage)
     }
 
     /// Notes any damage that opening the log has found.
     pub fn after_opening(&mut self, log: &Path) -> io::Result<()> {
-        self.is_damaged = VoteLogFile::count_damaged(log) > self.damaged_logs;
+        let before = std::mem::replace(&mut self.damaged_logs, VoteLogFile::count_damaged(log));
+        self.is_damaged = self.damaged_logs > before;
         if self.is_damaged { self.record_gap() } else { Ok(()) }
     }
 
     fn record_gap(&mut self) -> io::Result<()> {
-        if std::mem::replace(&mut self.has_gap, true) {
-            return Ok(());
-        }
-        durable_file::create(&self.gap_file, b"This key may have cast votes that its log lacks.\n")
+        (self.has_gap, self.ledgers_at_gap) = (true, Mutex::default());
+        durable_file::create(&self.gap_file, GAP.as_bytes())
+    }
+
+    /// The gap file's text before its number of ledgers. A further damaged log voids that number.
+    fn extent(&self) -> String {
+        format!("{GAP}Damaged logs: {}\nLedgers at the time: ", self.damaged_logs)
     }
 
     /// Reads the source's newest header into `latest`. Nothing that was signed before is newer.
@@ -63,22 +80,38 @@ impl LogCoverage {
             match source.newest_of_quorum().await {
                 Ok(newest) => {
                     latest.see(&newest);
-                    self.caught_up.lock().insert(source.ledger());
+                    self.on_caught_up(source.ledger(), newest.header().outbound.len());
                 }
                 Err(_) => tokio::time::sleep(TIMERS.catch_up_retry).await,
             }
         }
     }
 
+    /// Notes that the newest header of `source` has lanes to so many `ledgers`.
+    fn on_caught_up(&self, source: LedgerId, ledgers: usize) {
+        let (mut caught_up, mut recorded) = (self.caught_up.lock(), self.ledgers_at_gap.lock());
+        caught_up.insert(source, ledgers);
+        let has_all = caught_up.values().all(|it| *it <= caught_up.len())
+            && caught_up.keys().all(|it| it.index() < caught_up.len());
+        if self.has_gap && recorded.is_none() && has_all {
+            let text = format!("{}{}\n", self.extent(), recorded.insert(caught_up.len()));
+            // Without the number, the next start only says less than it could.
+            if let Err(error) = durable_file::create(&self.gap_file, text.as_bytes()) {
+                tracing::warn!(%error, "cannot write {}", self.gap_file.display());
+            }
+        }
+    }
+
     fn is_current(&self, source: LedgerId) -> bool {
-        self.caught_up.lock().contains(&source)
+        self.caught_up.lock().contains_key(&source)
     }
 
     /// What is known of `source`. A vote on it that came after the gap was cast after catching up.
     pub fn memory(&self, source: LedgerId, has_vote: bool) -> Memory {
+        let has_joined_since = self.ledgers_at_gap.lock().is_some_and(|it| source.index() >= it);
         if self.is_current(source) {
             Memory::Current
-        } else if self.is_damaged || (self.has_gap && !has_vote) {
+        } else if !has_joined_since && (self.is_damaged || (self.has_gap && !has_vote)) {
             Memory::Lost
         } else {
             Memory::FromDisk
@@ -88,8 +121,6 @@ impl LogCoverage {
 
 #[cfg(test)]
 mod tests {
-    use std::fs;
-
     use super::*;
 
     #[test]
@@ -110,5 +141,31 @@ mod tests {
         fs::remove_file(&log).unwrap();
         assert_eq!([start(false), start(false)], [[Memory::Lost, Memory::FromDisk]; 2]);
         assert_eq!(start(true), [Memory::Lost; 2]);
+    }
+
+    #[test]
+    fn a_lost_log_held_no_vote_on_a_ledger_that_joins_after_the_validator_has_read_all_others() {
+        let folder = tempfile::tempdir().unwrap();
+        let (log, key) = (folder.path().join("journal"), folder.path().join("key"));
+        let start = || {
+            let mut coverage = LogCoverage::before_opening(&log, &key).unwrap();
+            fs::write(&log, "").unwrap();
+            coverage.after_opening(&log).unwrap();
+            coverage
+        };
+        let of_third = |it: &LogCoverage| it.memory(LedgerId(2), false);
+        let after_reading = |lanes: &[usize]| {
+            let coverage = start();
+            (0..).zip(lanes).for_each(|(id, it)| coverage.on_caught_up(LedgerId(id), *it));
+            [of_third(&coverage), of_third(&start())]
+        };
+        assert_eq!(after_reading(&[2]), [Memory::Lost; 2]);
+        assert_eq!(after_reading(&[2, 3]), [Memory::Lost; 2]);
+        assert_eq!(after_reading(&[2, 2]), [Memory::FromDisk; 2]);
+        fs::write(log.with_extension("damaged-0"), "").unwrap();
+        assert_eq!(of_third(&start()), Memory::Lost);
+        assert_eq!(after_reading(&[2, 2]), [Memory::FromDisk; 2]);
+        fs::remove_file(&log).unwrap();
+        assert_eq!(of_third(&start()), Memory::Lost);
     }
 }

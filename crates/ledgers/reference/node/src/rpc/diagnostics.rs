@@ -47,6 +47,6 @@ impl Diagnostics for Replica {
         &self,
         request: Request<pb::WitnessRequest>,
     ) -> Result<Response<pb::WitnessReply>, Status> {
-        Ok(Response::new(testify(self, request.into_inner())))
+        Ok(Response::new(testify(self, self.progress.may_testify(), request.into_inner())))
     }
 }

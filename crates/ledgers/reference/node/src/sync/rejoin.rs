@@ -41,7 +41,6 @@ impl Rejoin {
     /// Follows the ledger until this replica may vote, and then runs the engine. Returns whether
     /// that was stopped because its voting era is over.
     async fn vote_in_one_era(&self, context: &mut impl Runtime, engine: Engine) -> bool {
-        let lost_view = self.view_of_lost_block(&engine.wal);
         let (decision, observed) = self.await_decision(context, &engine).await;
         let Engine { wal, reporter, .. } = &engine;
         let (doubtful_through, intact) = match decision {
@@ -73,7 +72,7 @@ impl Rejoin {
         reporter.pacemaker.lock().on_start(reporter.clock.now());
         self.progress.on_joined(
             self.peers.me(),
-            observed.decided.max(lost_view.unwrap_or(0)),
+            observed.decided.max(observed.lost_view.unwrap_or(0)),
             limits,
         );
         let (wal, filter) = (wal.clone(), VoteFilter::new(wal.clone(), doubtful_through, intact));
@@ -143,6 +142,7 @@ impl Rejoin {
             quorum: self.peers.quorum(),
             logged_view: wal.view(),
             finalized_era: wal.finalized_era(),
+            lost_view: self.view_of_lost_block(wal),
             ..Observations::default()
         };
         let (mut progress, mut caught_up_at) = ((context.current(), 0), None);
@@ -214,7 +214,9 @@ impl Rejoin {
     }
 
     fn observe_validators(&self, observed: &mut Observations) -> RestoreCheck {
-        let validator_reports::RestoreFindings { check, recovery } = self.validators.lock().clone();
+        let validator_reports::RestoreFindings { check, recovery, may_testify } =
+            self.validators.lock().clone();
+        self.progress.set_may_testify(may_testify && observed.has_whole_history());
         observed.is_current = matches!(check, RestoreCheck::Current);
         // A certificate may be forged, so unlike a signed header it does not outweigh running peers.
         observed.lacks_final_header = matches!(check, RestoreCheck::Lacks(Finality::Header(_)));
@@ -374,8 +376,11 @@ fn refusal(observed: &Observations, check: RestoreCheck) -> Option<RestartRefusa
         RestoreCheck::Undecided if !observed.are_peers_voting && observed.recovery.is_none() => {
             is_stalled.then_some(RestartRefusal::AwaitsValidators)
         }
+        // The other ledgers may be waiting for this replica, so its lost votes come first.
         RestoreCheck::AwaitsLedgers(silent)
-            if !observed.are_peers_voting && observed.recovery.is_none() =>
+            if !observed.are_peers_voting
+                && observed.recovery.is_none()
+                && (observed.has_whole_history() || !observed.has_lost_votes || !is_late) =>
         {
             is_stalled.then_some(RestartRefusal::AwaitsLedgers(silent))
         }

@@ -45,6 +45,8 @@ pub struct Observations {
     pub logged_view: Option<View>,
     /// Whether that log is missing, damaged or provably old.
     pub has_lost_votes: bool,
+    /// The view of a block that this replica voted to finalize, and that its store lacked at the start.
+    pub lost_view: Option<View>,
     /// The newest view in which a peer saw this replica vote.
     pub seen_voting: Option<View>,
     /// Each responding peer that reports an intact log, with the newest view in that log.
@@ -133,6 +135,14 @@ impl Observations {
     /// will not begin.
     pub fn is_recovery_needless(&self) -> bool {
         (self.is_current || self.are_peers_voting) && !self.lacks_final_header
+    }
+
+    /// Whether no peer can have a block that this replica lacks. One that has lost its votes, or a
+    /// block that it voted for, needs every peer's answer, or its operator's word.
+    pub fn has_whole_history(&self) -> bool {
+        let is_sure = (self.do_all_respond || self.has_operators_word) && self.has_all_blocks;
+        let is_intact = !self.has_lost_votes && self.lost_view <= Some(self.executed);
+        self.is_caught_up && (is_intact || is_sure)
     }
 
     fn has_waited_for_nonce(&self) -> bool {
