@@ -379,6 +379,12 @@ scripts! {
     // stall-1
     a_faulty_replica_silences_no_validator_with_an_empty_disk:
         "stall/old_checkpoint_for_empty_disk.py";
+    // stall-4
+    a_faulty_replicas_frames_hold_up_no_validator:
+        "stall/replica_floods_validators.py";
+    // stall-7
+    a_strangers_frames_hold_up_no_validator:
+        "stall/stranger_stalls_validator.py";
     // stall-12
     a_validator_that_slept_through_many_joins_votes_again:
         "stall/validator_sleeps_through_many_joins.py";
@@ -694,18 +700,40 @@ mod open {
         // Known issue stall-7
         a_strangers_frames_hold_up_no_validator:
             "stall/stranger_stalls_validator.py" or "under the flood:";
+        // Known issue known-18
+        #[should_panic(expected = "and its database grew by")]
+        refused_notices_fill_no_database:
+            "agent/refused-bodies.sh";
+        // Known issue clients-55
+        #[should_panic(expected = "failed as if it had two")]
+        a_batch_may_send_from_its_loop_too:
+            "database/batch_that_also_notifies.py";
+        // Known issue promises-18
+        #[should_panic(expected = "BUG: it looked for a restored ledger that signed on the word of witnesses")]
+        witnesses_with_empty_disks_confirm_no_restored_ledger:
+            "plain/witnesses_without_disks.py";
+        // Known issue promises-20
+        #[should_panic(expected = "BUG: it looked for a newcomer that waits for a dead ledger")]
+        a_newcomer_waits_for_no_dead_ledger:
+            "plain/newcomer_awaits_dead_ledger.py";
+        // Known issue clients-13
+        a_stream_from_a_database_keeps_up:
+            "clients/stream_falls_behind.py" or "falls ever further behind";
+        // Known issue plain-5
+        a_burst_of_lost_races_is_answered_in_time:
+            "plain/lost_races.py" or "the burst got";
     }
 }
 
 /// Scripts that need several cores each.
 mod heavy {
     scripts! {
-        // Known issue stall-5
+        // stall-5
         faulty_validators_frames_hold_up_no_relayer:
-            "stall/validators_flood_relayer.py" or "the longest wait was";
-        // Known issue stall-8
+            "stall/validators_flood_relayer.py";
+        // stall-8
         listed_keys_hold_up_no_validator:
-            "stall/listed_keys_block_validators.py" or "the longest wait was";
+            "stall/listed_keys_block_validators.py";
         // Known issue stall-6
         a_faulty_replica_slows_no_backlog:
             "stall/replica_grants_single_messages.py" or "healed, with";

@@ -355,8 +355,7 @@ impl<'a> Process<'a> {
         } else {
             let beside = self.config.last_signed.as_ref().unwrap_or(&self.config.key);
             let proof_file = beside.with_extension("shown-proofs");
-            let sockets =
-                Sockets { dialer: self.dialer(), network: self.network.clone(), proof_file };
+            let sockets = Sockets::new(self.dialer(), self.network.clone(), proof_file);
             tokio::spawn(poll_validators(ledger.clone(), gate.clone(), Arc::new(sockets)));
         }
         let frontend = Frontend::new(ledger.clone());

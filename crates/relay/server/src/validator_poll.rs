@@ -28,6 +28,8 @@ use crate::witness::{WitnessPoll, Witnesses};
 
 /// The bound on a reply, which fits a checkpoint and a header of the largest network.
 const MAX_REPLY_BYTES: usize = 256 << 10;
+/// The CPU limit for the connections to the validators and the witnesses, whatever they send.
+const CORES: f64 = 0.25;
 
 /// The transport to the validators: real sockets, or a simulation's.
 pub trait Validators: Send + Sync + 'static {
@@ -51,12 +53,18 @@ pub trait Validators: Send + Sync + 'static {
 
 /// The transport over real sockets.
 pub struct Sockets {
-    /// A dialer with the replica's identity.
-    pub dialer: Dialer,
+    dialer: Dialer,
     /// The network file, for the addresses of the other ledgers.
-    pub network: Network,
+    network: Network,
     /// See [`Validators::proof_file`].
-    pub proof_file: PathBuf,
+    proof_file: PathBuf,
+}
+
+impl Sockets {
+    /// Creates the transport, from a `dialer` with the replica's identity.
+    pub fn new(dialer: Dialer, network: Network, proof_file: PathBuf) -> Self {
+        Self { dialer: dialer.with_cores(CORES), network, proof_file }
+    }
 }
 
 impl Witnesses for Sockets {

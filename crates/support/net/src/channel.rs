@@ -18,10 +18,11 @@ use tonic::{Status, body::Body};
 
 use crate::{
     Contact, CpuShare, CpuThrottle,
-    framing::{HTTP2_FRAME, HTTP2_WINDOW},
+    framing::{FrameHeaders, HTTP2_FRAME, HTTP2_WINDOW},
     idle_timeout::{IDLE_TIMEOUT, PING_INTERVAL},
     reply_body::ReplyBody,
     route::Route,
+    short_polls::{CheckedSocket, FrameLimit, in_slices},
 };
 
 /// How long all calls fail at once after a failed dial, so that a dead node stays cheap.
@@ -60,6 +61,8 @@ impl Channel {
         }
         let route = self.route.clone();
         let dial = async move { open(&route).await.map_err(|error| route.unreachable(&*error)) };
+        // A node pays for its handshakes too, since it can close each connection at once.
+        let dial = self.route.throttle.clone().run(self.route.cpu.clone().run(in_slices(dial)));
         let dial = dial.boxed().shared();
         // The dial continues even if every caller gives up, so that the next call can use it.
         tokio::spawn(dial.clone());
@@ -74,12 +77,13 @@ struct Executor(CpuThrottle, CpuShare);
 
 impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for Executor {
     fn execute(&self, work: F) {
-        self.0.execute(self.1.clone().run(work));
+        self.0.execute(self.1.clone().run(in_slices(work)));
     }
 }
 
 async fn open(route: &Route) -> Result<SendRequest<Body>, tonic::codegen::StdError> {
     let window = route.window.unwrap_or(HTTP2_WINDOW);
+    let stream = CheckedSocket::new(route.dial().await?, FrameLimit(FrameHeaders::default()));
     let (sender, connection) = Builder::new(Executor(route.throttle.clone(), route.cpu.clone()))
         .timer(TokioTimer::new())
         .initial_connection_window_size(window.saturating_mul(2))
@@ -88,7 +92,7 @@ async fn open(route: &Route) -> Result<SendRequest<Body>, tonic::codegen::StdErr
         .keep_alive_interval(PING_INTERVAL)
         .keep_alive_timeout(20 * IDLE_TIMEOUT)
         .keep_alive_while_idle(true)
-        .handshake(TokioIo::new(route.dial().await?))
+        .handshake(TokioIo::new(stream))
         .await?;
     tokio::spawn(connection);
     Ok(sender)

@@ -3,7 +3,8 @@
 //!
 //! Each poll of a caller's task, a *step*, is timed and charged to it, multiplied by the number of
 //! callers in debt. So busy callers divide the pool evenly, and one alone may use all of it. A
-//! caller waits only for its own debt. A step cannot be interrupted, so steps must be short.
+//! caller waits only for its own debt. A step cannot be interrupted, so steps must be short:
+//! `short_polls` sees to that for connections.
 
 use std::{
     cell::Cell,

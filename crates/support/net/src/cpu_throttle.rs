@@ -1,8 +1,8 @@
 //! A CPU-time throttle for one peer, on the thread that all of a replica's peers share.
 //!
 //! The tasks that work for one peer use at most half of the thread, whatever the peer sends or asks
-//! for. Throttled tasks wait, so nothing is lost. A poll cannot be interrupted, but the longest
-//! only copies one frame.
+//! for. Throttled tasks wait, so nothing is lost. A poll cannot be interrupted, so `short_polls`
+//! keeps a connection's short.
 
 use std::{future::poll_fn, pin::pin, sync::Arc, task::ready, time::Duration};
 

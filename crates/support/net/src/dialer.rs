@@ -4,10 +4,10 @@ use std::{net::IpAddr, sync::Arc};
 
 use rustls::sign::SingleCertAndKey;
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::SigningKey;
+use tidewater_protocol::{SigningKey, VerifyingKey};
 
 use crate::{
-    Channel, Contact, CpuShare, CpuThrottle, Network, NetworkFile, NodeName, caller_hint,
+    Channel, Contact, CpuPool, CpuThrottle, Network, NetworkFile, NodeName, caller_hint,
     route::Route, tls,
 };
 
@@ -34,7 +34,8 @@ pub struct Dialer {
     local: Option<IpAddr>,
     throttle: CpuThrottle,
     cores_per_ledger: Option<f64>,
-    cpu: CpuShare,
+    /// The processor time of the channels, in which each node has an account of its own.
+    cpu: Option<Arc<CpuPool<VerifyingKey>>>,
 }
 
 impl Dialer {
@@ -81,16 +82,24 @@ impl Dialer {
         Self { local: Some(local), ..self }
     }
 
+    /// Limits the processor time of this dialer's connections, and its clones', to `cores`. Busy nodes
+    /// divide that evenly, and a connection waits only for what its own node has cost.
+    pub fn with_cores(self, cores: f64) -> Self {
+        Self { cpu: Some(CpuPool::new(cores).into()), ..self }
+    }
+
     /// Limits the processor time of the connections that each [`for_one_ledger`](Self::for_one_ledger) opens.
     pub fn with_cores_per_ledger(self, cores: f64) -> Self {
         Self { cores_per_ledger: Some(cores), ..self }
     }
 
-    /// Returns a dialer whose connections share that limit, capped at `at_most` cores. Without a
-    /// limit, `at_most` is ignored.
+    /// Returns a dialer [with](Self::with_cores) that limit, capped at `at_most` cores. Without a
+    /// limit, it returns a clone.
     pub fn for_one_ledger(&self, at_most: f64) -> Self {
-        let cpu = self.cores_per_ledger.map(|cores| CpuShare::of_cores(cores.min(at_most)));
-        Self { cpu: cpu.unwrap_or_default(), ..self.clone() }
+        match self.cores_per_ledger {
+            Some(cores) => self.clone().with_cores(cores.min(at_most)),
+            None => self.clone(),
+        }
     }
 
     /// Returns a dialer whose connections run under a CPU throttle.
@@ -112,7 +121,7 @@ impl Dialer {
             window: self.window,
             local: self.local,
             throttle: self.throttle.clone(),
-            cpu: self.cpu.clone(),
+            cpu: self.cpu.as_ref().map(|it| it.share_of(contact.identity)).unwrap_or_default(),
             proxy: self.proxy.as_ref().filter(serves).map(|proxy| proxy.address.clone()),
             tls: Arc::new(tls::client(self.credentials.clone(), contact.identity)).into(),
         })

@@ -1,4 +1,4 @@
-//! The sizes of gRPC messages and HTTP/2 frames, and a parser that finds where messages end.
+//! The sizes of gRPC messages and HTTP/2 frames, and parsers that find where each ends.
 
 /// The largest gRPC message that a client may send. Give it to `max_decoding_message_size`.
 pub const MAX_MESSAGE: usize = 16 << 20;
@@ -10,6 +10,43 @@ pub(crate) const HTTP2_WINDOW: u32 = 32 << 20;
 pub(crate) const HTTP2_FRAME: u32 = 256 << 10;
 /// A gRPC message starts with a flag and a four-byte length.
 const PREFIX: usize = 5;
+
+/// The bytes before a client's first frame (RFC 9113, section 3.4).
+pub(crate) const PREFACE: usize = 24;
+/// The size of an HTTP/2 frame's header.
+pub(crate) const FRAME_HEADER: usize = 9;
+/// The type of a `DATA` frame.
+pub(crate) const DATA: u8 = 0;
+
+/// Finds the headers of HTTP/2 frames in a stream of bytes. The default reads what a server sends.
+#[derive(Default)]
+pub(crate) struct FrameHeaders {
+    /// What has come of the next frame's header, once `to_skip` more bytes have passed.
+    header: Vec<u8>,
+    to_skip: usize,
+}
+
+impl FrameHeaders {
+    /// Reads what a client sends.
+    pub fn of_client() -> Self {
+        Self { to_skip: PREFACE, ..Self::default() }
+    }
+
+    /// Consumes `bytes` up to the end of the next header, and returns that frame's type and length.
+    pub fn next_in(&mut self, bytes: &mut &[u8]) -> Option<(u8, u32)> {
+        let skipped = self.to_skip.min(bytes.len());
+        self.to_skip -= skipped;
+        let rest = &bytes[skipped..];
+        let (header, rest) = rest.split_at(rest.len().min(FRAME_HEADER - self.header.len()));
+        self.header.extend_from_slice(header);
+        *bytes = rest;
+        let [a, b, c, kind, _, _, _, _, _] = self.header[..] else { return None };
+        let length = u32::from_be_bytes([0, a, b, c]);
+        self.header.clear();
+        self.to_skip = length as usize;
+        Some((kind, length))
+    }
+}
 
 /// Finds where gRPC messages end in a stream of bytes.
 #[derive(Default)]

@@ -4,7 +4,7 @@
 //! - Identities and files: [`Network`], [`NodeName`], [`Contact`], [`keyfile`], [`versioned_toml`].
 //! - Clients: [`Dialer`], [`Channel`], [`reconnect()`], [`SendQueue`].
 //! - Servers: [`serve()`], [`serve_http1`], [`Limits`], [`Quota`], and [`Metrics`] for the operator.
-//! - Rate limits: [`Gcra`], [`CpuShare`], [`CpuThrottle`], [`FairGate`], [`QueueLimit`].
+//! - Rate limits: [`Gcra`], [`CpuPool`], [`CpuShare`], [`CpuThrottle`], [`FairGate`], [`QueueLimit`].
 
 mod caller_hint;
 mod channel;
@@ -30,13 +30,14 @@ mod route;
 mod runtime_thread;
 mod send_queue;
 mod serve;
+mod short_polls;
 mod tls;
 pub mod versioned_toml;
 
 pub use async_trait::async_trait;
 pub use channel::Channel;
 pub use codec::{Codec, MAX_ITEMS};
-pub use cpu_share::CpuShare;
+pub use cpu_share::{CpuPool, CpuShare};
 pub use cpu_throttle::CpuThrottle;
 pub use dialer::{Dialer, Proxy};
 pub use fair_gate::FairGate;

@@ -12,6 +12,7 @@ use std::{
 use bytes::Bytes;
 use http_body::{Body, Frame};
 use hyper::body::Incoming;
+use tokio::task::coop::poll_proceed;
 use tonic::Status;
 
 use crate::framing::{MAX_FRAME, MAX_MESSAGE, MessageBoundaries};
@@ -42,7 +43,10 @@ impl Body for ReplyBody {
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
+        // The node chooses how many frames a message takes, so each counts towards a yield.
+        let budget = ready!(poll_proceed(cx));
         let frame = ready!(Pin::new(&mut self.body).poll_frame(cx)).transpose()?;
+        budget.made_progress();
         if let Some(data) = frame.as_ref().and_then(Frame::data_ref) {
             let total = self.incomplete.fetch_add(data.len(), Relaxed) + data.len();
             let completed = self.boundaries.completed_by(data);

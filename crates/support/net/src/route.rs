@@ -18,7 +18,12 @@ use tokio::{
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
-use crate::{Contact, CpuShare, CpuThrottle, idle_timeout::IdleTimeoutSocket, resolver::resolve};
+use crate::{
+    Contact, CpuShare, CpuThrottle,
+    idle_timeout::IdleTimeoutSocket,
+    resolver::resolve,
+    short_polls::{CheckedSocket, TimeSlice},
+};
 
 /// The time between overlapping connection attempts. TCP would resend a lost SYN only after a
 /// second.
@@ -40,8 +45,8 @@ pub(crate) struct Route {
 }
 
 impl Route {
-    pub async fn dial(&self) -> io::Result<TlsStream<IdleTimeoutSocket>> {
-        let socket = timeout(DIAL_TIMEOUT, self.reach()).await??;
+    pub async fn dial(&self) -> io::Result<TlsStream<CheckedSocket<IdleTimeoutSocket, TimeSlice>>> {
+        let socket = CheckedSocket::new(timeout(DIAL_TIMEOUT, self.reach()).await??, TimeSlice);
         timeout(DIAL_TIMEOUT, self.tls.connect(self.server_name.clone(), socket)).await?
     }
 

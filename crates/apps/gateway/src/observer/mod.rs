@@ -56,6 +56,8 @@ pub const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 pub const HEALTH_SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
 const TIP_TTL: Duration = Duration::from_millis(40);
 const HEALTH_TTL: Duration = Duration::from_millis(800);
+/// The CPU limit for the connections to the validators, whatever they send.
+const CORES_FOR_VALIDATORS: f64 = 0.5;
 const EVIDENCE_TTL: Duration = Duration::from_secs(2);
 
 /// A read-only client of a whole network. It holds no account key and reads only on demand.
@@ -141,7 +143,7 @@ impl Observer {
                 .map(ledger)
                 .collect(),
             conditions: ReplicaDiagnostics::new(network, dialer),
-            validators: ValidatorPoller::new(dialer.clone()),
+            validators: ValidatorPoller::new(dialer.clone().with_cores(CORES_FOR_VALIDATORS)),
             health: Cached::with_ttl(HEALTH_TTL),
             limits: SharedRead::default(),
             evidence: Cached::with_ttl(EVIDENCE_TTL),

@@ -262,11 +262,8 @@ impl<'a> Process<'a> {
         };
         let (ledger_config, links, timings) =
             (ledger_config.clone(), hooks.links(mesh), timings(config)?);
-        let sockets = tidewater_server::Sockets {
-            dialer: dialer.clone(),
-            network: network.clone(),
-            proof_file: config.data.join("shown-proofs"),
-        };
+        let proof_file = config.data.join("shown-proofs");
+        let sockets = tidewater_server::Sockets::new(dialer.clone(), network.clone(), proof_file);
         let validators = (!config.skip_validator_checks).then(|| Arc::new(sockets) as _);
         let setup = Setup {
             config: ledger_config,

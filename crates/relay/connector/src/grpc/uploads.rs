@@ -18,7 +18,7 @@ use crate::{
 use bytes::Bytes;
 use futures::StreamExt;
 use parking_lot::Mutex;
-use tidewater_net::{CpuShare, SendQueue, StreamEvent, reconnect};
+use tidewater_net::{CpuPool, SendQueue, StreamEvent, reconnect};
 use tokio::{sync::oneshot, task::JoinSet, time::timeout};
 
 /// The capacity of each replica's queue, in bytes. The queues share the buffers.
@@ -97,10 +97,10 @@ impl Uploads {
         let pending =
             Arc::new(PendingSubmissions { open: Mutex::default(), quorums, replicas: count });
         let queues: Vec<_> = (0..count).map(|_| SendQueue::new(QUEUE_BYTES)).collect();
-        let cpu = CpuShare::of_cores(REPLY_CORES);
+        let cpu = CpuPool::new(REPLY_CORES);
         let link = |r: usize| {
             let stub = stub(replicas, r).max_decoding_message_size(MAX_REPLY_BYTES);
-            cpu.clone().run(upload(r, stub, queues[r].clone(), pending.clone()))
+            cpu.share_of(r).run(upload(r, stub, queues[r].clone(), pending.clone()))
         };
         Self { _links: (0..count).map(link).collect(), queues, pending, tags: AtomicU64::new(0) }
     }

@@ -42,6 +42,9 @@ use crate::timing::TIMERS;
 /// The share of a core for reading one destination's cursors and evidence, which it can send at any
 /// rate.
 const CORES_PER_DESTINATION: f64 = 0.2;
+/// The CPU limit for the connections to the validators. Each of 40 is sure of a fortieth, which is
+/// several times what its votes cost.
+const CORES_FOR_VALIDATORS: f64 = 1.0;
 
 /// Runs a relayer until its disk fails. It needs a multi-threaded runtime. `connect` must return
 /// every ledger of the network that it is given, in order.
@@ -116,7 +119,8 @@ fn start(
     };
     let context = Arc::new(context);
 
-    let (mut tasks, dialer) = (JoinSet::new(), config.dialer()?.with_addresses_of(network));
+    let dialer = config.dialer()?.with_addresses_of(network).with_cores(CORES_FOR_VALIDATORS);
+    let mut tasks = JoinSet::new();
     // These share a task, so that the scheduler has all of a round's certificates before it makes
     // its bundles.
     let aggregation = subscriptions::to_committee(context.clone(), dialer.clone());

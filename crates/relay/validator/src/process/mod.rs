@@ -41,7 +41,7 @@ use tidewater_net::{
     tonic::service::Routes,
 };
 use tidewater_protocol::{Epoch, Genesis, Height, LedgerId, MAX_LEDGERS, VerifyingKey};
-use tokio::{sync::Semaphore, task::JoinSet};
+use tokio::{runtime::Handle, sync::Semaphore, task::JoinSet};
 use voter::Voter;
 
 use crate::{Signer, VoteLog, VoteLogError, VoteLogFile, VotingOutcome};
@@ -51,6 +51,8 @@ const LARGEST_REQUEST: usize = 2 * MAX_LEDGERS;
 /// The CPU quota for reading and verifying one source's answers. An honest source needs a tenth of
 /// it.
 const CORES_PER_SOURCE: f64 = 0.15;
+/// The CPU limit for the connections to the other validators, which agree on changes of committee.
+const CORES_FOR_PEERS: f64 = 0.5;
 
 /// Why a validator cannot start, or had to stop.
 #[derive(Debug, thiserror::Error)]
@@ -91,6 +93,9 @@ struct Node {
     rotation: RotationHandle,
     latest: LatestHeaders,
     coverage: LogCoverage,
+    /// The runtime of the sources' connections. A connection lives where it was last dialled, so a
+    /// source must never be called from the public's thread.
+    runtime: Handle,
 }
 
 /// The connections to one source, and its limits.
@@ -139,13 +144,14 @@ pub async fn run(
         rotation,
         latest,
         coverage,
+        runtime: Handle::current(),
         genesis,
         network: network.clone(),
         sources: Mutex::default(),
     });
     let listener = listen(config.listen).map_err(Error::Listen)?;
     let metrics_listener = config.metrics.map(listen).transpose().map_err(Error::Listen)?;
-    let (dialer, metrics) = (config.dialer()?, Metrics::new());
+    let (dialer, metrics) = (config.dialer()?.with_cores(CORES_FOR_PEERS), Metrics::new());
     metrics
         .gauge(
             "validator_damaged_logs",

@@ -83,7 +83,7 @@ impl Validator for Service {
             let node = self.0.clone();
             // This runs in its own task, so that a caller that disconnects does not release the
             // permit early.
-            tokio::spawn(cpu.run(async move {
+            self.0.runtime.spawn(cpu.run(async move {
                 if let Ok(block) = source.header_at(height).await {
                     node.voter.vote(&*source, Voting::requested(block)).await;
                 }

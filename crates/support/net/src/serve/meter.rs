@@ -4,7 +4,7 @@
 //! until its buffer is freed.
 
 use std::{
-    io::{self, IoSlice},
+    io,
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, ready},
@@ -13,72 +13,31 @@ use std::{
 use bytes::{Bytes, BytesMut};
 use http_body::{Body, Frame, SizeHint};
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::task::coop::poll_proceed;
 use tonic::{Status, codegen::StdError};
 
 use super::connection_limiter::{ConnectionPermit, Flow};
 use super::unread_frames::UnreadFrames;
 use crate::framing::{MAX_FRAME, MessageBoundaries};
+use crate::short_polls::ReadCheck;
 
 /// About what an open gRPC call keeps in memory, however small its messages.
 const CALL_BYTES: usize = 16 << 10;
 /// No service takes a longer message, envelope included.
 const LONGEST_MESSAGE: usize = MAX_FRAME + 1024;
 
-pub struct MeteredSocket<S> {
-    socket: S,
-    frames: Arc<UnreadFrames>,
-}
-
-impl<S> MeteredSocket<S> {
-    pub fn new(socket: S, frames: Arc<UnreadFrames>) -> Self {
-        Self { socket, frames }
-    }
-}
-
-impl<S: AsyncRead + Unpin> AsyncRead for MeteredSocket<S> {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        if self.frames.permit.is_evicted() {
+/// Charges what a connection reads, and ends its reads once it is evicted.
+impl ReadCheck for Arc<UnreadFrames> {
+    fn before_read(&mut self, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if self.permit.is_evicted() {
             return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
         }
-        let before = buffer.filled().len();
-        ready!(Pin::new(&mut self.socket).poll_read(cx, buffer))?;
-        self.frames.on_received(&buffer.filled()[before..]);
         Poll::Ready(Ok(()))
     }
-}
 
-impl<S: AsyncWrite + Unpin> AsyncWrite for MeteredSocket<S> {
-    fn poll_write(
-        self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        slices: &[IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write_vectored(cx, slices)
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        true
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_flush(cx)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(cx)
+    fn after_read(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.on_received(bytes);
+        Ok(())
     }
 }
 
@@ -190,7 +149,10 @@ impl<B: Body<Data = Bytes, Error: Into<StdError>> + Unpin> Body for MeteredReque
             } else if this.boundaries.announced() > LONGEST_MESSAGE {
                 break Status::out_of_range(format!("a message has at most {MAX_FRAME} bytes"));
             }
+            // The caller chooses how many frames a message takes, so each counts towards a yield.
+            let budget = ready!(poll_proceed(cx));
             let frame = ready!(Pin::new(&mut this.body).poll_frame(cx));
+            budget.made_progress();
             match frame.transpose().map_err(Into::into)?.map(Frame::into_data) {
                 Some(Ok(data)) => {
                     if let Some(whole) = this.complete(data) {

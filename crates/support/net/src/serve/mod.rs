@@ -47,7 +47,7 @@ pub use self::{
 };
 use self::{
     connection_limiter::{ConnectionLimiter, ConnectionPermit, PeerClass, origin},
-    meter::{Call, MeteredReply, MeteredRequest, MeteredSocket},
+    meter::{Call, MeteredReply, MeteredRequest},
     quota::Workers,
     unread_frames::UnreadFrames,
 };
@@ -55,8 +55,10 @@ use crate::{
     RuntimeThread,
     caller_hint::CallerHint,
     cpu_share::CpuPool,
-    framing::{HTTP2_FRAME, HTTP2_WINDOW},
-    run_on, tls,
+    framing::{FrameHeaders, HTTP2_FRAME, HTTP2_WINDOW},
+    run_on,
+    short_polls::{CheckedSocket, FrameLimit, TimeSlice, in_slices},
+    tls,
 };
 
 const HANDSHAKE: Duration = Duration::from_secs(5);
@@ -140,6 +142,7 @@ pub async fn serve_on(
     Ok(server.accept(listener, public == PublicAccess::Shared).await)
 }
 
+type Stream = TlsStream<CheckedSocket<TcpStream, TimeSlice>>;
 type ListingOf = dyn Fn(&VerifyingKey) -> Option<Listing> + Send + Sync;
 
 struct Server {
@@ -229,9 +232,9 @@ impl Server {
         socket: TcpStream,
         origin: IpAddr,
         hinted: Option<VerifyingKey>,
-    ) -> io::Result<TlsStream<TcpStream>> {
+    ) -> io::Result<Stream> {
         socket.set_nodelay(true)?;
-        let handshake = self.tls.accept(socket);
+        let handshake = in_slices(self.tls.accept(CheckedSocket::new(socket, TimeSlice)));
         if let Some(key) = hinted {
             return self.handshake_cpu.share_of(key).run(handshake).await;
         }
@@ -242,7 +245,7 @@ impl Server {
 
     async fn serve_connection(
         self: &Arc<Self>,
-        stream: TlsStream<TcpStream>,
+        stream: Stream,
         origin: IpAddr,
         permit: &Arc<ConnectionPermit>,
         admits_public: bool,
@@ -303,7 +306,7 @@ impl Server {
 
     async fn answer<E>(
         self: Arc<Self>,
-        mut stream: TlsStream<TcpStream>,
+        mut stream: Stream,
         caller: Caller,
         permit: Arc<ConnectionPermit>,
         executor: E,
@@ -313,7 +316,7 @@ impl Server {
         E: Executor<Pin<Box<dyn Future<Output = ()> + Send>>> + Clone + Send + 'static,
     {
         // A tokio socket is bound to the runtime that created it, so it is recreated in this one.
-        let socket = stream.get_mut().0;
+        let socket = &mut stream.get_mut().0.socket;
         *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
         let frames = UnreadFrames::new(permit.clone(), !caller.is_listed);
         let service = service_fn(|mut request: http::Request<Incoming>| {
@@ -325,7 +328,8 @@ impl Server {
             let response = self.routes.clone().call(request);
             async move { response.await.map(|r| r.map(|body| MeteredReply::new(body, call))) }
         });
-        Builder::new(Boxing(executor))
+        let stream = CheckedSocket::new(stream, FrameLimit(FrameHeaders::of_client()));
+        let connection = Builder::new(Boxing(executor))
             .timer(TokioTimer::new())
             .initial_connection_window_size(2 * HTTP2_WINDOW)
             .initial_stream_window_size(HTTP2_WINDOW)
@@ -334,9 +338,8 @@ impl Server {
             .max_header_list_size(4096)
             .keep_alive_interval(PING)
             .keep_alive_timeout(PING)
-            .serve_connection(TokioIo::new(MeteredSocket::new(stream, frames.clone())), service)
-            .await
-            .map_err(io::Error::other)
+            .serve_connection(TokioIo::new(CheckedSocket::new(stream, frames.clone())), service);
+        in_slices(connection).await.map_err(io::Error::other)
     }
 }
 

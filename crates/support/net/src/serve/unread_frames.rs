@@ -10,12 +10,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use super::connection_limiter::{ConnectionPermit, Flow};
-use crate::framing::HTTP2_FRAME;
+use crate::framing::{DATA, FRAME_HEADER, FrameHeaders, HTTP2_FRAME};
 
-/// The bytes before a client's first frame (RFC 9113, section 3.4).
-const PREFACE: usize = 24;
-const HEADER: usize = 9;
-const DATA: u8 = 0;
 /// About the size of a frame's entry in the slab.
 const ENTRY_BYTES: usize = 256;
 
@@ -30,9 +26,7 @@ pub struct UnreadFrames {
 
 #[derive(Default)]
 struct State {
-    /// What has come of the next frame's header, once `to_skip` more bytes have passed.
-    header: Vec<u8>,
-    to_skip: usize,
+    headers: FrameHeaders,
     frames: usize,
     most_frames: usize,
     bytes: usize,
@@ -45,23 +39,15 @@ struct State {
 
 impl UnreadFrames {
     pub fn new(permit: Arc<ConnectionPermit>, charges_buffers: bool) -> Arc<Self> {
-        let state = Mutex::new(State { to_skip: PREFACE, ..State::default() });
+        let state = Mutex::new(State { headers: FrameHeaders::of_client(), ..State::default() });
         Arc::new(Self { permit, charges_buffers, state })
     }
 
     /// Takes the next bytes from the socket.
     pub fn on_received(&self, mut bytes: &[u8]) {
         let state = &mut *self.state.lock();
-        while !bytes.is_empty() {
-            let skipped = state.to_skip.min(bytes.len());
-            state.to_skip -= skipped;
-            let rest = &bytes[skipped..];
-            let (header, rest) = rest.split_at(rest.len().min(HEADER - state.header.len()));
-            state.header.extend_from_slice(header);
-            if let [a, b, c, kind, _, _, _, _, _] = state.header[..] {
-                state.on_frame(kind, u32::from_be_bytes([0, a, b, c]));
-            }
-            bytes = rest;
+        while let Some((kind, length)) = state.headers.next_in(&mut bytes) {
+            state.on_frame(kind, length);
         }
         self.settle(state);
     }
@@ -93,13 +79,11 @@ impl UnreadFrames {
 
 impl State {
     fn on_frame(&mut self, kind: u8, length: u32) {
-        self.header.clear();
-        self.to_skip = length as usize;
         // A longer frame ends the connection unread.
         let length = length.min(HTTP2_FRAME) as usize;
         // Even among short frames, the read buffer has 8 KiB.
         self.longest = self.longest.max(length).max(8 << 10);
-        self.bytes_since += HEADER + length;
+        self.bytes_since += FRAME_HEADER + length;
         if kind == DATA && length > 0 {
             (self.frames, self.bytes) = (self.frames + 1, self.bytes + length);
             self.most_frames = self.most_frames.max(self.frames);
@@ -111,7 +95,7 @@ impl State {
 mod tests {
     use super::super::connection_limiter::{ConnectionLimiter, PeerClass};
     use super::*;
-    use crate::{Allowance, Limits};
+    use crate::{Allowance, Limits, framing::PREFACE};
 
     /// Whether a connection of the public, which may hold 1 MiB, is evicted for so many rounds of
     /// these `DATA` frames. Each has its length, and whether its call reads it.
