@@ -15,7 +15,7 @@ A change of a later attempt verifies if the network file lists its proposal, whi
 There are also `no_block_up_to_an_earlier_releases_snapshot_is_served_for_execution`,
 `a_change_of_a_later_attempt_verifies_only_if_it_is_listed_and_convicts_nobody`, the node's `nemesis/upgrades.rs`, and the scripts `upgrade_*`, which need the earlier program.
 
-**Cost.** The whole network stops, after up to 35 minutes without payments. Every copy of the network file needs the list of changes, if there are any. A backup from before the upgrade
+**Cost.** The whole network stops, after up to 40 minutes without payments. Every copy of the network file needs the list of changes, if there are any. A backup from before the upgrade
 can be restored only if it passes the same check. Stores, snapshots, validators' logs and agents' records have new versions, and a replica's status has a new field.
 
 **What was considered.** Keeping the old rules beside the new would have meant three versions of most of the host. Replaying only empty blocks would be simpler to argue, but a busy
