@@ -4,7 +4,7 @@
 
 **Cause.** Only a message's proof was verified before it was written.
 
-**Fix.** A transaction's proof is verified too, and the command fails without writing. The gateway's routes were not changed.
+**Fix.** A transaction's proof is verified too, and the command fails without writing. A gateway in such a folder served the same kind of file, which the test then reproduced. It now answers 503, and a status leaves out the source's proof.
 
 **Test.** `transaction_proof_unverified.py`.
 

@@ -12,4 +12,5 @@ Python reads an account's next nonce again after any undecided payment, since a 
 **Tests.** `stream_through_restore.py`, and `a_stream_of_blocks_ends_when_a_restore_has_lost_what_it_gave`.
 
 **Cost.** A stream of receipts ends at every recovery of its lane, and reads the gateway's cached header once a second. A silent stream of blocks asks for the newest header every three seconds. A Rust `Wallet` must be made again after a restore.
-A stream of an agent's blocks has no parent links, so it misses a restore if the ledger is past the lost height again before it asks.
+A stream of an agent's blocks has gaps, where no parent link shows a restore. So it ends at any era that began after it did, unless the next block is the last one's child
+(`a_stream_of_an_agents_blocks_does_not_go_on_in_a_restored_history`).

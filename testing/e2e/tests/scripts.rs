@@ -690,6 +690,10 @@ mod every_answer {
 /// The README's known issues.
 mod open {
     scripts! {
+        // Known issue promises-27
+        #[should_panic(expected = "BUG: it looked for a transaction that was called invalid")]
+        a_transaction_that_was_called_invalid_uses_no_nonce:
+            "plain/invalid_then_in_a_block.py";
         // Known issue governors-50
         #[should_panic(expected = "was debited again and is credited to nobody")]
         a_payment_that_was_debited_again_outlives_its_destinations_restore:

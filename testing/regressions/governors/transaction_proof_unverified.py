@@ -1,7 +1,7 @@
 """`proof` of a transaction writes no file that does not verify, in a folder that has only the newest trust anchor.
 
 --control: the folder has both anchors."""
-from ops import CONTROL, main, need, until
+from ops import CONTROL, http, main, need, until
 
 
 def play(net):
@@ -17,7 +17,8 @@ def play(net):
     net.run("ledger", "candidate", "madrid", "--accounts", 100)
     net.change("--add-ledger", "madrid.ledger")
     need(until(lambda: any(it["name"] == "madrid" and it["live"] for it in net.json("lanes", check=False).get("ledgers", [])), 30), "the join")
-    sent = net.json("send", "notice", "--from", "madrid/1", "--to", "frankfurt/1", "--text", "x")["transaction"]
+    notice = net.json("send", "notice", "--from", "madrid/1", "--to", "frankfurt/1", "--text", "x")
+    sent = notice["transaction"]
     outcome = net.json("proof", sent, "--out", "one.proof")["outcome"]
     verify = ("verify", "one.proof", "--accept", outcome, "--transaction", sent)
     need(net.show(*verify).returncode == 0, "the first proof")
@@ -30,6 +31,14 @@ def play(net):
         net.run("recovery", "trust", plan, "--dir", folder)
     written = net.show("proof", sent, "--out", "one.proof", "--dir", folder)
     is_valid = net.show(*verify).returncode == 0
+    gateway = net.explorer("--dir", folder)[1]
+    route = f"{gateway}/v1/messages/{notice['message']}/proof"
+    status, answer = until(lambda: (it := http(route))[0] != 404 and it, 30)
+    need(status == 200 or not CONTROL, f"the gateway's proof: {answer}")
+    if status == 200:
+        (net.root / "served.proof").write_bytes(bytes.fromhex(answer["proof"]))
+        if net.show("verify", "served.proof", "--accept", "sent").returncode:
+            return ["a gateway served a proof that nobody can verify"]
     return ["`proof` of a transaction exited with 0, and replaced a valid proof with a file that nobody can verify"] * (written.returncode == 0 and not is_valid)
 
 

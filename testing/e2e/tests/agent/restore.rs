@@ -2,7 +2,13 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{Adoption, Epoch, LedgerId, MemoryTree, Resumption, Sequence, Submission};
+use futures::StreamExt;
+use tidewater_ledger_client::Client;
+use tidewater_net::Dialer;
+use tidewater_protocol::{
+    Adoption, Epoch, Era, LedgerId, MemoryTree, Resumption, Sequence, Submission,
+};
+use tokio::time::timeout;
 
 use crate::driver::eventually;
 use crate::memory_connector::Stage::Delivered;
@@ -72,6 +78,36 @@ fn an_agent_learns_from_the_validators_of_a_restore_and_goes_on_only_after_a_rec
     network.start_node(agent(0));
     assert_eq!(network.outcome(0, transfer(1, 1000)), Delivered);
     network.assert_no_fork();
+}
+
+#[test]
+fn a_stream_of_an_agents_blocks_does_not_go_on_in_a_restored_history() {
+    let network = Network::start(2, |_| {});
+    assert_eq!(network.outcome(0, transfer(1, 1)), Delivered);
+    let backup = network.store(0).clone();
+    assert_eq!(network.outcome(0, transfer(1, 10)), Delivered);
+    let applied = first_two_messages(&network);
+    let _context = network.runtime.enter();
+    let client = Client::new(network.dir.network(), &Dialer::anonymous());
+    let mut blocks = client.blocks(LedgerId(0), None).unwrap();
+    let mut next =
+        || network.runtime.block_on(timeout(Duration::from_secs(60), blocks.next())).unwrap();
+    next().unwrap();
+    network.supervisor.kill(agent(0));
+    let lost_step = std::mem::replace(&mut *network.store(0), backup).last.step;
+    network.start_node(agent(0));
+    await_refusal(&network);
+
+    let workspace = &network.workspace;
+    workspace.run("recovery propose plan.toml");
+    (0..2).for_each(|governor| _ = workspace.govern("order", 0, governor));
+    (0..2).for_each(|governor| _ = workspace.govern("reconcile", 0, governor));
+    adopt(&network, &applied);
+    // The stream is read again only when the ledger is well past the lost height.
+    eventually(|| network.store(0).last.step > lost_step + 4);
+    while let Some(block) = next() {
+        assert_eq!(block.finality.header().era, Era(0), "the stream has missed the restore");
+    }
 }
 
 #[test]

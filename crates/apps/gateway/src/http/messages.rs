@@ -198,7 +198,7 @@ impl ProofQuery {
             true => gateway.observer.prove_with_aggregate(id).await?,
             false => gateway.observer.client.prove(id).await?,
         };
-        Ok(gateway.observer.network.with_admission(proof, id.lane.source.max(id.lane.destination)))
+        gateway.observer.proof_file(proof, id.lane)
     }
 }
 

@@ -13,7 +13,7 @@ use tidewater_connector::LedgerError;
 use tidewater_ledger_client::Error;
 use tidewater_ledger_state::limits::{Cause as ClaimCause, ClaimsPage};
 use tidewater_ledger_state::{BoundReceipt, LedgerEvent, MessageError, Outcome, OutcomeProof};
-use tidewater_protocol::{Encode, Era, Header, MessageId, Register, Sequence};
+use tidewater_protocol::{Encode, Era, Header, Lane, MessageId, Register, Sequence, WithAdmission};
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
@@ -281,13 +281,29 @@ impl Observer {
         Ok(status)
     }
 
+    /// Makes a file of a verified `proof` about `lane`. It fails unless the file shows how the proof's
+    /// ledgers were admitted, which may need a trust anchor that this folder lacks.
+    pub(crate) fn proof_file(
+        &self,
+        proof: OutcomeProof,
+        lane: Lane,
+    ) -> Result<WithAdmission<OutcomeProof>, Error> {
+        let newest = lane.source.max(lane.destination);
+        let admission = self.network.admission(newest).ok_or_else(|| {
+            let name = self.ledger_name(newest);
+            LedgerError::Unavailable(format!(
+                "cannot read the decisions that admitted ledger {name}"
+            ))
+        })?;
+        Ok(WithAdmission { proof, admission })
+    }
+
     /// Asks the source alone for a message's outcome. `None` if it cannot tell, or does not answer.
     async fn source_outcome(&self, message: MessageId) -> Option<SourceOutcome> {
         let asked = timeout(REPLY_TIMEOUT, self.client.source_receipt(message));
         let (receipt, verified) = asked.await.ok()?.ok()?;
         let Header { height, time_ms, .. } = receipt.signed_header.header;
-        let newest = message.lane.source.max(message.lane.destination);
-        let proof = self.network.with_admission(OutcomeProof::FromSource(receipt), newest);
+        let proof = self.proof_file(OutcomeProof::FromSource(receipt), message.lane).ok()?;
         Some(SourceOutcome {
             delivered: verified.refusal.is_none(),
             reason: verified.refusal.map(|reason| reason.to_string()),

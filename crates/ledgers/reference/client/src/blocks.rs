@@ -4,7 +4,7 @@
 //! A stream that starts at a given height has no gaps. It ends if the next block has been pruned,
 //! or if a restore has lost the last one that it gave.
 //! That holds for a reference ledger. An agent keeps only some blocks, and is trusted to show all
-//! that had an event, since its one key could sign anything.
+//! that had an event, since its one key could sign anything. Its stream may end at any new era.
 
 use std::{collections::BTreeSet, fmt::Display, sync::Arc, time::Duration};
 
@@ -20,9 +20,9 @@ use tidewater_connector::{
 };
 use tidewater_ledger_rpc::{LedgerStub, pb};
 use tidewater_ledger_state::{Block, LedgerEvent};
-use tidewater_net::MAX_FRAME;
+use tidewater_net::{MAX_FRAME, RECONNECT_INTERVAL};
 use tidewater_protocol::{
-    Bytes, Decode, Delivery, Frontier, Header, Height, SignedHeader, VerifiedHeader, leaf_hash,
+    Bytes, Decode, Delivery, Era, Frontier, Header, Height, SignedHeader, VerifiedHeader, leaf_hash,
 };
 use tokio::{
     task::spawn_blocking,
@@ -59,22 +59,30 @@ pub fn blocks(replicas: Arc<Replicas>, from: Option<Height>) -> BoxStream<'stati
     let until_lost = |(mut blocks, ledger, last): (
         BoxStream<'static, FinalBlock>,
         Arc<Replicas>,
-        Option<VerifiedHeader>,
+        Option<(VerifiedHeader, Era)>,
     )| async move {
+        // The eras that an agent has begun by now cannot have lost a block that it shows later.
+        while last.is_none() && !ledger.is_reference() && ledger.era().await.is_err() {
+            sleep(RECONNECT_INTERVAL).await;
+        }
         let block = tokio::select! {
             biased;
             block = blocks.next() => block?,
-            Some(()) = OptionFuture::from(last.as_ref().map(|it| falls_to(&ledger, it.header()))) => return None,
+            Some(()) = OptionFuture::from(last.as_ref().map(|it| falls_to(&ledger, it.0.header()))) => return None,
         };
-        // A restored ledger may have grown past the lost height before it was asked.
+        // A restored ledger may have grown past the lost height before it was asked. Where an agent has
+        // kept no link to the last block, any era that has begun since may have lost it.
         let header = block.finality.header();
-        let is_lost = last.as_ref().map(VerifiedHeader::header).is_some_and(|last| {
-            header.era > last.era
-                && header.height == last.height.next()
-                && header.parent != last.digest()
+        let is_lost = last.as_ref().is_some_and(|(last, known_era)| {
+            let last = last.header();
+            match header.height == last.height.next() {
+                true => header.era > last.era && header.parent != last.digest(),
+                false => header.era > *known_era && !ledger.is_reference(),
+            }
         });
-        let finality = Some(block.finality.clone());
-        (!is_lost).then_some((block, (blocks, ledger, finality)))
+        let known_era = last.map_or(ledger.seen_era(), |it| it.1).max(header.era);
+        let last = Some((block.finality.clone(), known_era));
+        (!is_lost).then_some((block, (blocks, ledger, last)))
     };
     stream::unfold((blocks, ledger, None), until_lost).fuse().boxed()
 }
