@@ -241,6 +241,12 @@ scripts! {
     // promises-18
     witnesses_with_empty_disks_confirm_no_restored_ledger:
         "plain/witnesses_without_disks.py";
+    // promises-25
+    a_ledger_that_joined_after_the_backup_is_a_witness_too:
+        "plain/newcomer_is_no_witness.py";
+    // promises-26
+    a_damaged_log_of_votes_confirms_nothing_after_a_further_restart:
+        "plain/damage_forgotten_on_restart.py";
     // promises-20
     a_newcomer_waits_for_no_dead_ledger:
         "plain/newcomer_awaits_dead_ledger.py";

@@ -8,6 +8,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
@@ -24,7 +25,7 @@ use crate::shown_proofs::ShownProofs;
 use crate::timing::{
     CLOCK_RETRY, RESTORE_CHECK_INTERVAL, VALIDATOR_POLL, VALIDATOR_RETRY, VALIDATOR_TIMEOUT,
 };
-use crate::witness::{WitnessPoll, Witnesses};
+use crate::witness::{Newcomers, WitnessPoll, Witnesses};
 
 /// The bound on a reply, which fits a checkpoint and a header of the largest network.
 const MAX_REPLY_BYTES: usize = 256 << 10;
@@ -126,21 +127,22 @@ pub async fn poll_validators(
     listener: Arc<dyn PollListener>,
     validators: Arc<dyn Validators>,
 ) {
-    let has_clock = AtomicBool::new(false);
+    let (has_clock, mut newcomers) = (AtomicBool::new(false), Newcomers::default());
     let mut shown = ShownProofs::load(&ledger, validators.proof_file());
     loop {
-        poll_once(&ledger, &listener, &*validators, &has_clock, &mut shown).await;
+        poll_once(&ledger, &listener, &*validators, &has_clock, &mut shown, &mut newcomers).await;
     }
 }
 
 /// Asks each member until it answers, and those that a waiting recovery names. Returns after
-/// [`VALIDATOR_POLL`], or when either committee changes.
+/// [`VALIDATOR_POLL`], or when either committee changes, or there is a new witness.
 async fn poll_once(
     ledger: &impl LiveState,
     listener: &Arc<dyn PollListener>,
     validators: &dyn Validators,
     has_clock: &AtomicBool,
     shown: &mut ShownProofs,
+    newcomers: &mut Newcomers,
 ) {
     let (runtime, members) = (ledger.runtime(), committee(ledger));
     let ordered = ordered_committee(ledger, &members).filter(|_| listener.is_starting());
@@ -157,7 +159,8 @@ async fn poll_once(
     };
     let mut pending = FuturesUnordered::from_iter((0..asked.len()).map(answer));
     let (mut reports, mut offsets_ms) = (BTreeMap::new(), [Vec::new(), Vec::new()]);
-    let witnesses = WitnessPoll::new(ledger, validators.witnesses());
+    let witnesses = WitnessPoll::new(ledger, validators.witnesses(), newcomers);
+    let mut joined = Vec::new();
     let mut asking_witnesses = pin!(witnesses.run());
     while runtime.now() < end {
         let is_starting = listener.is_starting();
@@ -165,9 +168,10 @@ async fn poll_once(
             is_starting && reports.values().any(|it: &Report| it.memory != Memory::Current);
         tokio::select! {
             biased;
-            Some((index, (report, offset_ms))) = pending.next() => {
+            Some((index, (report, offset_ms, ledgers))) = pending.next() => {
                 reports.insert(index, report);
                 let is_own = index < members.len();
+                joined.extend(is_own.then_some(ledgers));
                 let size = if is_own { members.len() } else { asked.len() - members.len() };
                 let offsets_ms = &mut offsets_ms[usize::from(is_own)];
                 offsets_ms.push(offset_ms);
@@ -179,6 +183,9 @@ async fn poll_once(
             }
             never = &mut asking_witnesses, if needs_witnesses => match never {},
             () = runtime.sleep(if is_starting { RESTORE_CHECK_INTERVAL } else { VALIDATOR_TIMEOUT }) => {}
+        }
+        if needs_witnesses && newcomers.learn(ledger, &joined, faults(members.len())) {
+            return;
         }
         if is_starting {
             let poll = |seats: Range<usize>| Poll {
@@ -229,14 +236,14 @@ fn ordered_committee(ledger: &impl LiveState, own: &[Contact]) -> Option<Vec<Con
     ordered.filter(|it| it != own)
 }
 
-/// Returns a validator's report and how far its clock is ahead of ours, or `None` if it gives no
-/// timely, well-formed reply.
+/// Returns a validator's report, how far its clock is ahead of ours, and the ledgers that have joined, or
+/// `None` if it gives no timely, well-formed reply.
 async fn ask(
     ledger: &impl LiveState,
     listener: &dyn PollListener,
     validators: &dyn Validators,
     validator: &Contact,
-) -> Option<(Report, i64)> {
+) -> Option<(Report, i64, Vec<Bytes>)> {
     let asked = ledger.runtime().now();
     let reply = tokio::select! {
         biased;
@@ -263,7 +270,7 @@ async fn ask(
         retired: reply.retired,
         memory,
     };
-    Some((report, offset_ms.cast_signed()))
+    Some((report, offset_ms.cast_signed(), reply.joined))
 }
 
 /// Returns the median of some clocks in a group of `size`, each given as an offset from ours. It is

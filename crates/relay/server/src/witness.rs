@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use tidewater_connector::pb;
@@ -70,6 +71,35 @@ pub fn report_loss(ledger: &impl LiveState, lost: Option<&Finality>) -> pb::Cond
     }
 }
 
+/// The replicas of the ledgers that have joined, as the validators name them. A restored ledger's own
+/// register lacks those that joined after its backup, and they may have accepted its certificates.
+#[derive(Default)]
+pub(crate) struct Newcomers(BTreeMap<LedgerId, Vec<Contact>>);
+
+impl Newcomers {
+    /// Takes each ledger that `ledger` lacks, and on which more than `faults` of the validators' `lists`
+    /// agree. Returns whether there was one.
+    pub fn learn(&mut self, ledger: &impl LiveState, lists: &[Vec<Bytes>], faults: usize) -> bool {
+        let (founders, registered) = ledger.with_host(|host| {
+            let genesis = host.relay_state().genesis();
+            (genesis.founding_ledgers(), genesis.ledger_count())
+        });
+        let before = self.0.len();
+        for id in (0..=u16::MAX).map(LedgerId).skip(registered) {
+            let named = || lists.iter().filter_map(|it| it.get(id.index() - founders));
+            let agreed = named().find(|it| named().filter(|other| other == it).count() > faults);
+            let Some(Ok(replicas)) = agreed.cloned().map(Vec::from_bytes) else { break };
+            let contact = |(index, (identity, address))| Contact {
+                name: NodeName::Replica(id, index).to_string(),
+                address,
+                identity,
+            };
+            self.0.entry(id).or_insert_with(|| (0..).zip(replicas).map(contact).collect());
+        }
+        self.0.len() > before
+    }
+}
+
 /// One replica's last answer.
 struct Answer {
     request: pb::WitnessRequest,
@@ -87,8 +117,8 @@ pub(crate) struct WitnessPoll<'a, L> {
 }
 
 impl<'a, L: LiveState> WitnessPoll<'a, L> {
-    pub fn new(ledger: &'a L, transport: Option<&'a dyn Witnesses>) -> Self {
-        let replicas = ledger.with_host(|host| {
+    pub fn new(ledger: &'a L, transport: Option<&'a dyn Witnesses>, later: &Newcomers) -> Self {
+        let registered: Vec<_> = ledger.with_host(|host| {
             let (state, others) = (host.relay_state(), |it: &LedgerId| *it != ledger.id());
             let of = |other: LedgerId| {
                 let Some(joined) = other.index().checked_sub(state.genesis().founding_ledgers())
@@ -107,6 +137,7 @@ impl<'a, L: LiveState> WitnessPoll<'a, L> {
             };
             state.genesis().ledger_ids().filter(others).map(|it| (it, of(it))).collect()
         });
+        let replicas = later.0.clone().into_iter().chain(registered).collect();
         Self { ledger, transport, replicas, began: Mutex::default(), answers: Mutex::default() }
     }
 

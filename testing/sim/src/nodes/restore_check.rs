@@ -35,6 +35,7 @@ impl Validators for Caller {
             Some(pb::LatestReply {
                 signed,
                 finality: None,
+                joined: Vec::new(),
                 clock_ms,
                 retired: lies,
                 memory: pb::Memory::Current.into(),

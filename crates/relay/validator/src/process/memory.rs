@@ -14,13 +14,15 @@ use std::{fs, io};
 
 use parking_lot::Mutex;
 use tidewater_connector::{Source, pb::Memory};
-use tidewater_net::{durable_file, keyfile};
-use tidewater_protocol::LedgerId;
+use tidewater_net::{checksummed_file, durable_file, keyfile};
+use tidewater_protocol::{Era, Height, LedgerId};
 
 use super::latest_headers::LatestHeaders;
 use crate::VoteLogFile;
 use crate::timing::TIMERS;
 
+/// The version of the file of survivors.
+const VERSION: u16 = 1;
 /// The first line of the gap file.
 const GAP: &str = "This key may have cast votes that its log lacks.\n";
 
@@ -30,8 +32,8 @@ pub(super) struct LogCoverage {
     gap_file: PathBuf,
     has_gap: bool,
     damaged_logs: usize,
-    /// Whether this start found damage, so that the newest votes may be missing.
-    is_damaged: bool,
+    /// Each source's newest vote when damage was last found. Later ones may be missing.
+    survivors: BTreeMap<LedgerId, (Era, Height)>,
     /// How many ledgers there were when the validator had caught up after the gap, if it has.
     ledgers_at_gap: Mutex<Option<usize>>,
     /// The sources whose newest header has been read since the start, each with its number of ledgers.
@@ -44,10 +46,10 @@ impl LogCoverage {
         let (gap_file, is_new) = (log.with_extension("incomplete"), !log.try_exists()?);
         let is_first_start = keyfile::take_first_start_marker(vote_key) && is_new;
         let damaged_logs = VoteLogFile::count_damaged(log);
-        let (has_gap, (is_damaged, ledgers_at_gap, caught_up)) =
+        let (has_gap, (survivors, ledgers_at_gap, caught_up)) =
             (gap_file.try_exists()?, Default::default());
         let mut coverage =
-            Self { gap_file, has_gap, damaged_logs, is_damaged, ledgers_at_gap, caught_up };
+            Self { gap_file, has_gap, damaged_logs, survivors, ledgers_at_gap, caught_up };
         if (is_new && !is_first_start) || (damaged_logs > 0 && !has_gap) {
             coverage.record_gap()?;
         }
@@ -57,11 +59,30 @@ impl LogCoverage {
         Ok(coverage)
     }
 
-    /// Notes any damage that opening the log has found.
-    pub fn after_opening(&mut self, log: &Path) -> io::Result<()> {
+    /// Notes any damage that opening the log has found, and the `newest` votes that it has spared. They
+    /// are stored with the number of damaged logs, so a crash before that only repeats this.
+    pub fn after_opening(
+        &mut self,
+        log: &Path,
+        newest: impl Iterator<Item = (LedgerId, (Era, Height))>,
+    ) -> io::Result<()> {
         let before = std::mem::replace(&mut self.damaged_logs, VoteLogFile::count_damaged(log));
-        self.is_damaged = self.damaged_logs > before;
-        if self.is_damaged { self.record_gap() } else { Ok(()) }
+        let (file, damaged) = (log.with_extension("survivors"), self.damaged_logs as u64);
+        let stored: Option<(u64, _)> = checksummed_file::read(&file, VERSION)?;
+        let is_new = self.damaged_logs > before;
+        if is_new {
+            self.record_gap()?;
+        }
+        if is_new || stored.as_ref().map_or(0, |it| it.0) < damaged {
+            self.survivors = newest.collect();
+            durable_file::create(
+                &file,
+                &checksummed_file::encode(VERSION, &(damaged, &self.survivors)),
+            )
+        } else {
+            self.survivors = stored.map(|it| it.1).unwrap_or_default();
+            Ok(())
+        }
     }
 
     fn record_gap(&mut self) -> io::Result<()> {
@@ -107,11 +128,12 @@ impl LogCoverage {
     }
 
     /// What is known of `source`. A vote on it that came after the gap was cast after catching up.
-    pub fn memory(&self, source: LedgerId, has_vote: bool) -> Memory {
+    pub fn memory(&self, source: LedgerId, vote: Option<(Era, Height)>) -> Memory {
         let has_joined_since = self.ledgers_at_gap.lock().is_some_and(|it| source.index() >= it);
         if self.is_current(source) {
             Memory::Current
-        } else if !has_joined_since && (self.is_damaged || (self.has_gap && !has_vote)) {
+        } else if !has_joined_since && self.has_gap && vote.as_ref() <= self.survivors.get(&source)
+        {
             Memory::Lost
         } else {
             Memory::FromDisk
@@ -123,6 +145,8 @@ impl LogCoverage {
 mod tests {
     use super::*;
 
+    const VOTE: (Era, Height) = (Era(0), Height(5));
+
     #[test]
     fn an_empty_log_is_a_lost_one_after_every_restart_unless_it_dates_from_the_first_start() {
         let folder = tempfile::tempdir().unwrap();
@@ -133,14 +157,18 @@ mod tests {
             if is_damaged {
                 fs::write(log.with_extension("damaged-0"), "").unwrap();
             }
-            coverage.after_opening(&log).unwrap();
-            [false, true].map(|has_vote| coverage.memory(LedgerId(0), has_vote))
+            coverage.after_opening(&log, [(LedgerId(0), VOTE)].into_iter()).unwrap();
+            [None, Some(VOTE)].map(|vote| coverage.memory(LedgerId(0), vote))
         };
         keyfile::write_first_start_marker(&key).unwrap();
         assert_eq!([start(false), start(false)], [[Memory::FromDisk; 2]; 2]);
         fs::remove_file(&log).unwrap();
         assert_eq!([start(false), start(false)], [[Memory::Lost, Memory::FromDisk]; 2]);
-        assert_eq!(start(true), [Memory::Lost; 2]);
+        assert_eq!([start(true), start(false)], [[Memory::Lost; 2]; 2]);
+        let mut coverage = LogCoverage::before_opening(&log, &key).unwrap();
+        let later = (VOTE.0, VOTE.1.next());
+        coverage.after_opening(&log, [(LedgerId(0), later)].into_iter()).unwrap();
+        assert_eq!(coverage.memory(LedgerId(0), Some(later)), Memory::FromDisk);
     }
 
     #[test]
@@ -150,10 +178,10 @@ mod tests {
         let start = || {
             let mut coverage = LogCoverage::before_opening(&log, &key).unwrap();
             fs::write(&log, "").unwrap();
-            coverage.after_opening(&log).unwrap();
+            coverage.after_opening(&log, std::iter::empty()).unwrap();
             coverage
         };
-        let of_third = |it: &LogCoverage| it.memory(LedgerId(2), false);
+        let of_third = |it: &LogCoverage| it.memory(LedgerId(2), None);
         let after_reading = |lanes: &[usize]| {
             let coverage = start();
             (0..).zip(lanes).for_each(|(id, it)| coverage.on_caught_up(LedgerId(id), *it));

@@ -123,7 +123,6 @@ pub async fn run(
     let mut coverage =
         LogCoverage::before_opening(&log_path, &config.vote_key).map_err(Error::file(data))?;
     let log = open_log(&log_path, &genesis)?;
-    coverage.after_opening(&log_path).map_err(Error::file(data))?;
     let mut signer = match key_erasure::has_happened(&config)
         .map_err(Error::file(&config.vote_key))?
     {
@@ -132,6 +131,10 @@ pub async fn run(
             Some(Signer::new(&genesis, keyfile::read_vote_key(&config.vote_key)?, log.histories()))
         }
     };
+    let newest = (0..=u16::MAX).map(LedgerId).filter_map(|source| {
+        signer.as_ref()?.newest(source).map(|it| (source, (it.era, it.height)))
+    });
+    coverage.after_opening(&log_path, newest).map_err(Error::file(data))?;
     let open_rotation = |signer| RotationTask::open(&network, &config.vote_key, signer);
     let rotation_task = signer.as_mut().map(open_rotation).transpose()?;
     signer.iter().for_each(|signer| signer.chain().publish_to(&network));

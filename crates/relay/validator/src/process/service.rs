@@ -120,11 +120,19 @@ impl Validator for Service {
 
     async fn latest(&self, request: Request<pb::LatestRequest>) -> Reply<pb::LatestReply> {
         let source = self.source(request.get_ref().source)?.source.ledger();
-        let signed = self.0.voter.with_signer(|it| Some(it.newest(source).map(Encode::to_bytes)));
+        let newest = self.0.voter.with_signer(|it| Some(it.newest(source).cloned()));
+        let vote = newest.as_ref().and_then(|it| it.as_ref().map(|it| (it.era, it.height)));
+        let signed = newest.map(|it| it.as_ref().map(Encode::to_bytes));
         // This is read before the header, which it vouches for.
-        let memory = self.0.coverage.memory(source, matches!(signed, Some(Some(_)))).into();
+        let memory = self.0.coverage.memory(source, vote).into();
+        let network = self.0.network.latest();
+        let joined = network.ledgers().skip(network.genesis().founding_ledgers()).map(|ledger| {
+            let replicas = network.replica_contacts(ledger).into_iter();
+            Vec::from_iter(replicas.map(|it| (it.identity, it.address))).to_bytes()
+        });
         Ok(Response::new(pb::LatestReply {
             memory,
+            joined: joined.collect(),
             retired: signed.is_none(),
             signed: signed.flatten(),
             finality: self.0.latest.of(source).map(|it| it.proof().to_bytes()),

@@ -59,6 +59,7 @@ impl Validators for Committee {
         let finality = proof.filter(|_| !lack_proofs).map(|it| it.proof().to_bytes());
         let signed = signed.map(|it| it.to_bytes());
         let reply = pb::LatestReply {
+            joined: Vec::new(),
             signed,
             finality,
             clock_ms,
