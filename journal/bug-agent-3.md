@@ -30,6 +30,8 @@ The formats have a new submission (11), announcement (3), pause (5) and causes o
 
 - If the other ledger has pruned the blocks that applied a lost payment, nothing names its sender, who is not debited. The command says so, `positions` shows the sum, and a database's waiting sends are held `in_doubt`.
   A hold now [keeps those blocks](bug-governors-45.md). Without one, `a_lost_payment_is_debited_although_no_hold_has_kept_its_record` is expected to fail.
+  No automatic fix is possible. The source has lost its record, so only the destination can have one. The source's users choose how many payments and senders there are, and its operators how old a backup is, so no bounded store of the
+  destination holds them all. The governors can name such payments, in a statement for the reconciliation, or at any later time with `limits debit`: `an_order_debits_a_lost_payment_that_the_reconciliation_did_not_list`.
 - A database forgets the keys of lost payments. A repeat before the recovery is matched, and one after it is a new payment, so the runbook hands the applications the list.
 - More than 65,536 claims pause a lane until its governors have paid or dismissed some.
-- If the other ledger is itself restored to a time before the lost payments, after they were debited again, nobody holds their value.
+- If the other ledger is itself restored to a time before the lost payments, after they were debited again, they [become claims](bug-governors-50.md).

@@ -12,4 +12,5 @@ A database debits a sender before the agent sees the send, so there the runbook 
 **Cost.** After a restore one silent ledger stops all of the restored ledger's transfers, until it answers or the governors defer it. Notices, calls and incoming payments do not wait.
 A reconciliation with no pages has a meaning, and a waiting lane has one more byte in a snapshot.
 
-**What remains.** After a deferral an account can end in debt. Later credits repay that, but `balance` does not show it.
+**What remains.** After a deferral an account can end in debt. Later credits repay that, and `balance` shows it. No fix is possible: only the silent ledger knows who has paid it, so the choice is to wait, which is the default, or to take this risk.
+`no_account_spends_after_a_deferral_what_it_had_paid_to_the_silent_ledger` is marked as expected to fail.

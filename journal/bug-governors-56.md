@@ -10,5 +10,5 @@
 
 **Cost.** A few more reads of each ledger.
 
-**What remains.** A ledger shows only its newest recovery. So the committees between two recoveries that each replaced the committee are unknown, and their payments are not listed. The command then calls the list incomplete.
+**What remains.** A ledger shows only its newest recovery. So the committees between two recoveries that each replaced the committee are unknown, and their payments are not listed. The command then calls the list incomplete, and a statement or `limits debit` names them.
 If a replaced committee had forged messages, the list has those too, and the command can only warn of it.

@@ -15,5 +15,6 @@ Counting a hold's bytes only while it lasts would let a captured destination res
 With reference ledgers, `a_restored_ledger_gets_what_was_held_for_it_and_skips_only_what_is_gone`. The rules are in `trusted_host/restored.rs`.
 
 **What no fix can do.** Without a hold, or beyond its limit, a source's disk is finite and the bytes are nowhere. Their senders stay debited.
+If the source's operators have records of their own, `limits credit` makes claims of the skipped payments that they name. `payments_that_no_hold_has_kept_are_credited_again_without_a_statement` is marked as expected to fail.
 
 **Cost.** Three new limit orders and one new announcement. A destination can make each source keep 8 GiB more, unless that sets a lower limit. There is no hold until governors order one, because only they know when a backup is safe.

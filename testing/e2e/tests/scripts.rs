@@ -247,6 +247,15 @@ scripts! {
     // promises-26
     a_damaged_log_of_votes_confirms_nothing_after_a_further_restart:
         "plain/damage_forgotten_on_restart.py";
+    // governors-50
+    a_payment_that_was_debited_again_outlives_its_destinations_restore:
+        "governors/two_restores.py payment";
+    // governors-72
+    a_payment_that_a_lost_account_has_spent_is_not_refunded:
+        "governors/spent_by_a_lost_account.py";
+    // ledger-35
+    health_names_stores_that_are_older_than_their_logs_of_votes:
+        "plain/stores_older_than_logs.py";
     // promises-20
     a_newcomer_waits_for_no_dead_ledger:
         "plain/newcomer_awaits_dead_ledger.py";
@@ -696,14 +705,14 @@ mod every_answer {
 /// The README's known issues.
 mod open {
     scripts! {
+        // Known issue governors-56 (what remains)
+        #[should_panic(expected = "under a replaced committee is debited from nobody")]
+        a_lost_payment_between_two_recoveries_is_debited:
+            "governors/lost_under_replaced_committee.py --between";
         // Known issue promises-27
         #[should_panic(expected = "BUG: it looked for a transaction that was called invalid")]
         a_transaction_that_was_called_invalid_uses_no_nonce:
             "plain/invalid_then_in_a_block.py";
-        // Known issue governors-50
-        #[should_panic(expected = "was debited again and is credited to nobody")]
-        a_payment_that_was_debited_again_outlives_its_destinations_restore:
-            "governors/two_restores.py payment";
         // Known issue stall-4
         a_faulty_replicas_frames_hold_up_no_validator:
             "stall/replica_floods_validators.py" or "the longest wait was";

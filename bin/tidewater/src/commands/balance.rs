@@ -36,14 +36,20 @@ pub fn run(Args { account, dir_arg }: Args, out: Output) -> anyhow::Result<ExitC
                 format!("{:#}", register.decimal(asset, balance)),
             ]);
         }
+        let debts = register.asset_ids().zip(&found.debts).filter(|(_, debt)| **debt > 0);
+        let debts = String::from_iter(debts.map(|(asset, debt)| {
+            let debt = register.money(asset, *debt);
+            format!("\nIt owes {debt} for payments that a restore lost. Later credits repay that.")
+        }));
         let text = match found.key {
-            Some(_) => table.to_string(),
+            Some(_) => table.to_string() + &debts,
             None => format!("{account} is a contract, and holds nothing."),
         };
-        out.result(
-            &json!({ "account": account, "key": found.key, "balances": register.balances(&found.balances) }),
-            text,
-        )?;
+        let mut result = json!({ "account": account, "key": found.key, "balances": register.balances(&found.balances) });
+        if !debts.is_empty() {
+            result["debts"] = json!(register.balances(&found.debts));
+        }
+        out.result(&result, text)?;
         Ok(ExitCode::SUCCESS)
     })
 }

@@ -171,6 +171,7 @@ impl Host {
             if let LimitChange::Skip { from, to } = &order.change {
                 self.relay_state.check_skip(order.lane, *from, to)?;
             }
+            self.relay_state.check_lost(order.lane.source, &order.change)?;
             ledger.check_limit_change(&order.change)?;
         }
         Ok(is_new)

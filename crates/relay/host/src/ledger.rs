@@ -26,6 +26,12 @@ pub trait Ledger {
     /// that account takes what the account owes from it.
     fn on_pay_out(&mut self, _claimant: &[u8], _to: &[u8], _asset: AssetId, _amount: u128) {}
 
+    /// If a restore may have lost the account with this `address`: whether it owes any `asset` for the
+    /// payments that it made meanwhile.
+    fn lost_account_owes(&self, _address: &[u8], _asset: AssetId) -> Option<bool> {
+        None
+    }
+
     /// The sponsor whose share of a budget a contract uses.
     fn sponsor(&self, contract: &[u8]) -> AccountId;
 

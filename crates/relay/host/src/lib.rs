@@ -47,7 +47,7 @@ pub use ledger::{Call, CallOutput, Ledger, Outgoing, PREFETCH_MESSAGES, Recipien
 pub use loss::Loss;
 pub use relay_state::{
     BackupSummary, EpochChange, EraLog, EraStart, History, KEPT_REFUSALS, LeafRun, LostSends,
-    OutcomeLog, RelayState, ScheduledRecovery, settlement_position,
+    LostTransfersPage, OutcomeLog, RelayState, ScheduledRecovery, settlement_position,
 };
 pub use send_request::{Costs, MAX_HOPS, Payload, SendRequest, send_costs};
 pub use snapshot::HostSnapshot;

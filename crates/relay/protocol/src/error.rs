@@ -156,6 +156,10 @@ pub enum VerifyError {
         "only a ledger that was recovered may skip, and only forward from its cursor, {cursor}"
     )]
     CannotSkip { cursor: Sequence },
+    #[error(
+        "the order names a transfer that the last restore has not lost, or a debit before the reconciliation"
+    )]
+    NotLost,
     #[error("it is an earlier release's pay-out, which names no claim")]
     UnnamedClaim,
     #[error(

@@ -90,7 +90,7 @@ pub use limit_order::{
 pub use message::{Bodies, MAX_BODY, Message, MessageBatch, MessageBatchBuilder};
 pub use message_proof::MessageProof;
 pub use reconciliation::{
-    LostSend, MAX_PAGE_ENTRIES, MAX_PAGES, Reconciliation, ReconciliationPage,
+    LostSend, LostTransfer, MAX_PAGE_ENTRIES, MAX_PAGES, Reconciliation, ReconciliationPage,
 };
 pub use recovery::{Abandonment, Adoption, LossProof, Recovery, RecoveryProof};
 pub use register::{

@@ -7,8 +7,8 @@ use core::ops::Range;
 
 use crate::genesis::verify_quorum;
 use crate::{
-    AccountAddress, AssetId, Confirmation, Digest, Encode, Era, Genesis, Lane, MAX_MEMBERS,
-    NetworkId, Sequence, Signature, SigningKey, VerifyError, canonical,
+    AccountAddress, AssetId, Confirmation, Digest, Encode, Era, Genesis, Lane, LostTransfer,
+    MAX_MEMBERS, NetworkId, Sequence, Signature, SigningKey, VerifyError, canonical,
 };
 
 /// The largest cap. Sums of caps and positions stay far within 128 bits.
@@ -161,12 +161,19 @@ pub enum LimitChange {
         /// cursor off the true lane.
         to: Box<Confirmation>,
     },
+    /// Debits the senders of lost transfers of the reverse lane, which its reconciliation did not list.
+    /// One that has been debited again already is left out.
+    DebitLost(Vec<LostTransfer>),
+    /// Makes claims of transfers that this ledger has lost, and that the lane cannot bring again. One
+    /// that has been made a claim already is left out.
+    ClaimLost(Vec<LostTransfer>),
 }
 
 canonical!(enum LimitChange {
     0 => SetCap { asset, cap }, 1 => Pause, 2 => Resume, 3 => PayOutWithoutClaim { asset, to, amount },
     4 => SetBudget(budget), 5 => SetShares { shares }, 6 => PayOut { claim, asset, to, amount },
     7 => Dismiss { claims }, 8 => HoldFrom(sequence), 9 => SetHoldLimit { bytes }, 10 => Skip { from, to },
+    11 => DebitLost(transfers), 12 => ClaimLost(transfers),
 });
 
 impl LimitChange {

@@ -60,24 +60,71 @@ canonical!(struct ReconciliationPage { refusals <= MAX_PAGE_ENTRIES, sends <= MA
 /// A transfer or a notice that a lost history sent, and that its destination has applied.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LostSend {
+    /// The era of the lost history in which it was applied.
+    pub era: Era,
     /// Its number in the lost history.
     pub sequence: Sequence,
     /// The SHA-256 of its body.
     pub body: Digest,
     /// Its sender.
     pub from: AccountAddress,
+    /// Its recipient. It is empty if a statement has named none.
+    pub to: AccountAddress,
     /// A transfer's asset and amount.
     pub value: Option<(AssetId, u128)>,
     /// The tag of the reason for which the destination refused it, if it did.
     pub refusal: Option<u8>,
 }
 
-canonical!(struct LostSend { sequence, body, from, value, refusal });
+canonical!(struct LostSend { era, sequence, body, from, to, value, refusal });
+
+/// A transfer that one end of its lane has lost in a restore, and that no lane will carry again.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LostTransfer {
+    /// The era of its source in which it was applied.
+    pub era: Era,
+    /// Its number in that era.
+    pub sequence: Sequence,
+    /// Its sender.
+    pub from: AccountAddress,
+    /// Its recipient, or nothing if that is unknown.
+    pub to: AccountAddress,
+    /// Its asset.
+    pub asset: AssetId,
+    /// Its amount.
+    pub amount: u128,
+}
+
+canonical!(struct LostTransfer { era, sequence, from, to, asset, amount });
+
+impl LostTransfer {
+    /// The most that one limit order may name.
+    pub const PER_ORDER: usize = 1024;
+
+    /// Its place in the order in which a destination applies a lane, through all eras.
+    pub fn position(&self) -> (Era, Sequence) {
+        (self.era, self.sequence)
+    }
+}
+
+impl From<&LostTransfer> for LostSend {
+    /// The send has no digest of a body, so it matches none that waits in a restored store.
+    fn from(&LostTransfer { era, sequence, from, to, asset, amount }: &LostTransfer) -> Self {
+        let (body, value) = (Digest::default(), Some((asset, amount)));
+        Self { era, sequence, body, from, to, value, refusal: None }
+    }
+}
 
 impl LostSend {
     /// The value that the destination has credited, and that the sender therefore owes.
     pub fn paid(&self) -> Option<(AssetId, u128)> {
         self.value.filter(|_| self.refusal.is_none())
+    }
+
+    /// The transfer, if it is one that was [paid](Self::paid).
+    pub fn transfer(&self) -> Option<LostTransfer> {
+        let (&Self { era, sequence, from, to, .. }, (asset, amount)) = (self, self.paid()?);
+        Some(LostTransfer { era, sequence, from, to, asset, amount })
     }
 }
 
@@ -96,7 +143,7 @@ impl ReconciliationPage {
 
     /// The digest by which an order names this page.
     pub fn digest(&self) -> Digest {
-        Digest::tagged("tidewater/reconciliation-page/1", &self.to_bytes())
+        Digest::tagged("tidewater/reconciliation-page/2", &self.to_bytes())
     }
 }
 

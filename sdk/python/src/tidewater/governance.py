@@ -45,9 +45,11 @@ class Value:
 
 @dataclass(frozen=True)
 class LostSend:
+    era: U64
     sequence: U64
     body: Digest
     sender: Address
+    recipient: Address
     value: Value | None
     refusal: U8 | None
 
@@ -90,5 +92,5 @@ class Reconciliation:
         ledger = genesis.ledger(self.records.destination)
         ledger.verify_governed(self.approvals, self.digest(genesis))
         named = self.records.pages[self.index : self.index + 1]
-        page = tagged("tidewater/reconciliation-page/1", encode(self.page))
+        page = tagged("tidewater/reconciliation-page/2", encode(self.page))
         require(named == (page,), "WrongRoot", "the order names another page")

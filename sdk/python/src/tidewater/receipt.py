@@ -269,6 +269,26 @@ class Skip:
     proof: Consistency
 
 
+@dataclass(frozen=True)
+class LostTransfer:
+    era: U64
+    sequence: U64
+    sender: Address
+    recipient: Address
+    asset: U32
+    amount: U128
+
+
+@dataclass(frozen=True)
+class DebitLost:
+    transfers: Annotated[tuple[LostTransfer, ...], AtMost()]
+
+
+@dataclass(frozen=True)
+class ClaimLost:
+    transfers: Annotated[tuple[LostTransfer, ...], AtMost()]
+
+
 LimitChange = (
     SetCap
     | Pause
@@ -281,6 +301,8 @@ LimitChange = (
     | HoldFrom
     | SetHoldLimit
     | Skip
+    | DebitLost
+    | ClaimLost
 )
 
 

@@ -77,6 +77,13 @@ fn explain(cause: Cause, lane: Lane) -> (Option<MessageId>, &'static str, Option
                 "in_doubt: ask the source's operators. If its sender was refunded, `tidewater limits dismiss` it, and otherwise `tidewater limits pay-out`.",
             ),
         ),
+        Cause::LostCredit(it) => (
+            inbound(it),
+            "lost_credit",
+            Some(
+                "lost_credit: its source says that it has debited that payment, which the backup lacks. No certificate shows it, so ask the source's operators, and then `tidewater limits pay-out` it.",
+            ),
+        ),
         Cause::LostRefund(of) => (
             outbound(of),
             "lost_refund",

@@ -3,6 +3,7 @@
 
 mod backups;
 mod claims;
+mod lost;
 mod order;
 mod show;
 
@@ -12,7 +13,7 @@ use anyhow::{Result, ensure};
 use tidewater_cli::Output;
 use tidewater_ledger_client::Client;
 use tidewater_net::Network;
-use tidewater_protocol::{AccountAddress, Budget, LimitChange, Sequence, Share};
+use tidewater_protocol::{AccountAddress, Budget, Lane, LimitChange, Sequence, Share};
 
 use self::order::SigningArgs;
 use crate::address::Address;
@@ -29,7 +30,7 @@ pub struct Args {
 }
 
 const HELP: &str = "A lane is written SOURCE/DESTINATION, and only its destination's governors give \
-orders about it, except for `hold-limit`. Give --key once for each governor who is present. If that is too few, add \
+orders about it, except for `hold-limit` and `debit`. Give --key once for each governor who is present. If that is too few, add \
 --order FILE, and pass the file on to the next, who reads it with `tidewater limits show FILE` \
 and signs it with `tidewater limits approve FILE --key KEY`.";
 
@@ -151,6 +152,23 @@ enum Subcommand {
         #[arg(long)]
         without_unready_replicas: bool,
     },
+    /// As the governors of a lane's restored source, debit the senders of lost payments that its
+    /// reconciliation did not list
+    Debit {
+        #[command(flatten)]
+        target: Target,
+        /// The destination's list of them, in lines of MESSAGE SENDER AMOUNT ASSET PAYEE
+        #[arg(long, value_name = "FILE")]
+        statement: std::path::PathBuf,
+    },
+    /// As a restored ledger's governors, make claims of skipped payments, whose senders stay debited
+    Credit {
+        #[command(flatten)]
+        target: Target,
+        /// The source's list of those that it has not refunded, in lines of MESSAGE SENDER AMOUNT ASSET PAYEE
+        #[arg(long, value_name = "FILE")]
+        statement: std::path::PathBuf,
+    },
     /// As a governor, add your signature to another governor's order
     Approve {
         /// The file that `--order` wrote
@@ -241,6 +259,21 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
         Subcommand::Skip { target, without_unready_replicas } => {
             let change = async |_: &Network, client: &Client, lane| {
                 backups::skip(client, lane, without_unready_replicas).await
+            };
+            order::create(target, change, &dir_arg, out)
+        }
+        Subcommand::Debit { target, statement } => {
+            let lane = Vec::from_iter(target.lane.rsplit('/')).join("/");
+            let timeout = target.signing.wait.timeout;
+            let change = async |_: &Network, client: &Client, lane: Lane| {
+                lost::debit(client, lane.reverse(), &statement, timeout).await
+            };
+            order::create(Target { lane, ..target }, change, &dir_arg, out)
+        }
+        Subcommand::Credit { target, statement } => {
+            let timeout = target.signing.wait.timeout;
+            let change = async |_: &Network, client: &Client, lane| {
+                lost::credit(client, lane, &statement, timeout).await
             };
             order::create(target, change, &dir_arg, out)
         }

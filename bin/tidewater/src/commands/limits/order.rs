@@ -20,6 +20,7 @@ use tidewater_protocol::{
 };
 
 use super::{Target, backups};
+use crate::commands::recovery::owed::describe_transfers;
 use crate::connection::{retry, with_client};
 use crate::consent::ask_to_sign;
 use crate::governance::{GovernanceClient, TimeoutArg};
@@ -58,7 +59,7 @@ pub(super) fn create(
 pub fn show(file: &Path, dir_arg: &NetworkDirArg, out: Output) -> Result<()> {
     let order = load(file)?;
     with_client(dir_arg, async |_, _| {
-        let (lane, number, what) = (order.lane, order.number, describe(&order.change));
+        let (lane, number, what) = (order.lane, order.number, describe(order.lane, &order.change));
         out.result(&json!({ "lane": lane, "number": number, "order": what }), summary(&order))
     })
 }
@@ -138,7 +139,7 @@ async fn sign(
     let approve = |file: &Path| {
         dir_arg.suggest(&format!("limits approve {} --key GOVERNOR_KEY", file.display()))
     };
-    let (lane, number, what) = (order.lane, order.number, describe(&order.change));
+    let (lane, number, what) = (order.lane, order.number, describe(order.lane, &order.change));
     let text = if signed < needed {
         let next = approve(file.with_context(|| {
             format!("the order needs {needed} governors: give more keys, or add --order FILE")
@@ -197,8 +198,8 @@ async fn sign(
 
 /// Everything that a governor's signature covers.
 fn summary(LimitOrder { lane, number, change, .. }: &LimitOrder) -> String {
-    let lane = names::lane(lane.source, lane.destination);
-    format!("Order {number} for lane {lane}: {}.", describe(change))
+    let name = names::lane(lane.source, lane.destination);
+    format!("Order {number} for lane {name}: {}.", describe(*lane, change))
 }
 
 fn add_approval(order: &mut LimitOrder, file: &Path, genesis: &Genesis) -> Result<()> {
@@ -215,7 +216,7 @@ fn add_approval(order: &mut LimitOrder, file: &Path, genesis: &Genesis) -> Resul
     Ok(())
 }
 
-fn describe(change: &LimitChange) -> String {
+fn describe(lane: Lane, change: &LimitChange) -> String {
     match *change {
         LimitChange::SetCap { asset, cap } => {
             format!("set the cap to {}", names::register().money(asset, cap))
@@ -255,6 +256,14 @@ fn describe(change: &LimitChange) -> String {
         LimitChange::Skip { from, ref to } => format!(
             "skip {}, which are then never applied or refunded",
             Gone::from(from..Sequence(to.head.size))
+        ),
+        LimitChange::DebitLost(ref transfers) => format!(
+            "debit the senders of these lost payments, unless that has been done:\n{}",
+            describe_transfers(lane.reverse(), transfers)
+        ),
+        LimitChange::ClaimLost(ref transfers) => format!(
+            "make claims of these lost payments, unless that has been done:\n{}",
+            describe_transfers(lane, transfers)
         ),
         LimitChange::PayOutWithoutClaim { asset, to, amount } => {
             let amount = names::register().money(asset, amount);

@@ -10,10 +10,11 @@ mod adopt;
 mod defer;
 mod entries;
 mod order;
+pub(super) mod owed;
 mod plan;
 mod reconcile;
 mod report;
-mod statement;
+pub(super) mod statement;
 mod survey;
 mod trust;
 

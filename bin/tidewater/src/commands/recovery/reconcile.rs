@@ -18,6 +18,7 @@ use tidewater_protocol::{
     Reconciliation, ReconciliationPage, RecoveryProof, Sequence, Submission,
 };
 
+use super::owed::Owed;
 use super::plan::Plan;
 use super::statement::Statement;
 use super::{REPEAT_ADVICE, SigningArgs, abandoned};
@@ -99,7 +100,7 @@ pub async fn run(
             let warning = abandoned::check(lane.reverse(), signing, client).await?;
             anyhow::Ok((warning, read(lane, loss, &plan, signing, governance, client).await?))
         };
-        let (warning, (mut history, adopted, cursor)) = match checked.await {
+        let (warning, (mut history, adopted, cursor, owed)) = match checked.await {
             Ok(read) => read,
             Err(error) => {
                 writeln!(
@@ -153,11 +154,18 @@ pub async fn run(
         if loss.backup_era.next() < loss.new_era {
             question += "The lost history had a recovery. If its committee had forged messages, this list has those too.\n";
         }
+        question += &owed.describe();
         ask_to_sign(&question, out)?;
         plan.set_reconciliation(&order, &pages);
         order.approvals = plan.sign(&governor, order.digest(governance.genesis.network));
+        let mut claims = owed.orders(summary.next_order);
+        for it in &mut claims {
+            it.approvals = plan.sign(&governor, it.digest(governance.genesis.network));
+        }
         plan.save(&signing.plan)?;
-        let (signed, needed) = (order.approvals.len(), governor.quorum);
+        let signed =
+            claims.iter().map(|it| it.approvals.len()).fold(order.approvals.len(), Ord::min);
+        let needed = governor.quorum;
         if signed < needed {
             writeln!(
                 text,
@@ -167,9 +175,15 @@ pub async fn run(
             stages.push((lane, Stage::Signed { signed, needed, report }));
             continue;
         }
-        for (index, page) in (0..).zip(pages) {
-            let page = Submission::Reconciliation { order: order.clone(), index, page };
-            let submitted = governance.submit_until_executed(ledger, page, signing.wait).await;
+        // The claims come first, since a lane that is reconciled is not looked at again.
+        let pages = (0..).zip(pages).map(|(index, page)| Submission::Reconciliation {
+            order: order.clone(),
+            index,
+            page,
+        });
+        for submission in claims.into_iter().map(Submission::LimitOrder).chain(pages) {
+            let submitted =
+                governance.submit_until_executed(ledger, submission, signing.wait).await;
             submitted.map_err(|error| error.advising(|| REPEAT_ADVICE.into()))?;
         }
         writeln!(text, "Ledger {name} is reconciled with ledger {other}.")?;
@@ -225,7 +239,7 @@ async fn read(
     signing: &SigningArgs,
     governance: &GovernanceClient,
     client: &Client,
-) -> Result<(LostHistory, Era, Sequence)> {
+) -> Result<(LostHistory, Era, Sequence, Owed)> {
     let timeout = signing.wait.timeout;
     let proof = async || -> Result<RecoveryProof> {
         match governance.history(lane.destination).await?.recovery() {
@@ -252,7 +266,9 @@ async fn read(
         let history = client.lost_history(lane, loss, &committees).await?;
         Ok((history, adopted, Sequence(header.cursor(lane.source))))
     };
-    Ok(retry(timeout, |_: &tidewater_ledger_client::Error| true, read).await?)
+    let (history, adopted, cursor) =
+        retry(timeout, |_: &tidewater_ledger_client::Error| true, read).await?;
+    Ok((history, adopted, cursor, Owed::read(lane, governance, client, signing.wait).await?))
 }
 
 /// The committees that may have certified lost messages. A recovery may have moved the trust anchor
@@ -377,7 +393,7 @@ impl Report {
             writeln!(
                 text,
                 "Ledger {other} may have applied others, which it can no longer prove. Before the last governor signs, have its operators list those, and give each governor's command the list with --statement. \
-                 Any that is left out is debited from nobody, and `tidewater positions` will show their sum."
+                 Any that is left out is debited from nobody until `tidewater limits debit` names it, and `tidewater positions` will show their sum."
             )?;
             if !is_reference {
                 text += "Every other send that waits in the restored store is in doubt, until the owner resolves it: in PostgreSQL, with tidewater_private.resolve.\n";

@@ -390,6 +390,7 @@ impl Observer {
             ClaimCause::Delivered(it) | ClaimCause::InDoubt(it) => it == held.sequence,
             // The sum that an earlier release left does not say whose refunds it holds.
             ClaimCause::Earlier => answered.is_some(),
+            ClaimCause::LostCredit(_) => false,
         };
         let mut first = 0;
         loop {

@@ -2,7 +2,7 @@
 
 use tidewater_connector::{pb, replicas::Stub};
 use tidewater_ledger_state::limits::{ClaimsPage, LaneSummary};
-use tidewater_ledger_state::{EraLog, LeafRun, OutcomeLog};
+use tidewater_ledger_state::{EraLog, LeafRun, LostTransfersPage, OutcomeLog};
 use tidewater_net::MAX_FRAME;
 use tidewater_protocol::{Decode, Height, Lane, LedgerId, Sequence};
 
@@ -39,6 +39,24 @@ impl Client {
             Ok((Height(reply.height), EraLog::from_bytes(reply.answer)?))
         };
         Ok(self.ledger(lane.destination)?.agree(request_fn).await?)
+    }
+
+    /// Returns one page of what `ledger` has recorded of the lost transfers between it and `other`.
+    pub async fn lost_transfers(
+        &self,
+        ledger: LedgerId,
+        other: LedgerId,
+        first_transfer: u64,
+    ) -> Result<LostTransfersPage, Error> {
+        let lost_transfers_of = Some(other.0.into());
+        let request_fn = |stub: Stub| async move {
+            let request =
+                pb::LimitsRequest { lost_transfers_of, first_transfer, ..Default::default() };
+            let mut stub = stub.max_decoding_message_size(MAX_FRAME).relay();
+            let reply = stub.limits(request).await?.into_inner();
+            Ok((Height(reply.height), LostTransfersPage::from_bytes(reply.answer)?))
+        };
+        Ok(self.ledger(ledger)?.agree(request_fn).await?)
     }
 
     /// Returns the first open claims on the suspense accounts of `lane`, from number `first_claim` on.

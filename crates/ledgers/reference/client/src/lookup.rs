@@ -282,6 +282,7 @@ pub async fn read_account(
     let found = Account {
         key,
         balances: pb::unpack_balances(&reply.balances),
+        debts: pb::unpack_balances(&reply.debts),
         next_nonce: reply.next_nonce,
     };
     Ok((Height(reply.height), reply.exists.then_some(found)))

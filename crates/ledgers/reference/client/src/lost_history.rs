@@ -199,6 +199,8 @@ fn lost_sends(
             // A failure with no refusal is a delivery to the sender: a restored ledger holds it as a claim.
             let refused = event.failure(sequence).filter(|it| it.refusal.is_some());
             let send = LostSend {
+                era: delivery.certificate.checkpoint.era,
+                to: AccountAddress::new(body.to).ok()?,
                 sequence,
                 body: Digest::of(bytes),
                 from: AccountAddress::new(body.from).ok()?,

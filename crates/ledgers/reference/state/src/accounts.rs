@@ -95,6 +95,12 @@ impl Accounts {
         self.restores.push((self.len() as u64, era));
     }
 
+    /// Whether there is no such account, and an era before the last restore may have given out its number.
+    pub fn may_be_lost(&self, account: AccountId) -> bool {
+        let is_earlier = |(_, era): &(u64, u64)| account.0 / NUMBERS_PER_ERA < *era;
+        self.restores.last().is_some_and(is_earlier) && !self.exists(account)
+    }
+
     fn number(&self, slot: u64) -> AccountId {
         let era = self.restores.iter().rfind(|(first, _)| *first <= slot).map_or(0, |it| it.1);
         AccountId(era.saturating_mul(NUMBERS_PER_ERA).saturating_add(slot))

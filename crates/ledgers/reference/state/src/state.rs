@@ -54,6 +54,8 @@ pub struct Account {
     pub key: Option<VerifyingKey>,
     /// The balances, by asset.
     pub balances: Vec<u128>,
+    /// What it owes for lost payments after a restore, by asset. Later credits repay that.
+    pub debts: Vec<u128>,
     /// The nonce after the greatest used one.
     pub next_nonce: u64,
 }
@@ -251,7 +253,10 @@ impl LedgerState {
             Some(if self.host.limits().is_retired(asset) { 0 } else { balance })
         });
         let key = self.application.accounts.key(&self.application.config, account);
-        Some(Account { key, balances: balances.collect::<Option<_>>()?, next_nonce })
+        let assets = self.host.register().asset_ids();
+        let debts =
+            assets.map(|asset| restore.as_ref().map_or(0, |it| it.debt(account, asset))).collect();
+        Some(Account { key, balances: balances.collect::<Option<_>>()?, debts, next_nonce })
     }
 
     /// Whether `account` exists and can no longer use `nonce`.

@@ -129,6 +129,7 @@ impl<T> BlockExecution<'_, T> {
                     }
                 }
                 Err(reason) => {
+                    let lost = lost.or_else(|| self.spent_by_lost_account(body?, ledger));
                     applied.failures.push(match lost {
                         None => self.refuse(id, body, reason, &mut roots),
                         Some(lost) => self.uphold(id, body, lost, reason, &mut roots),

@@ -42,6 +42,8 @@ impl<T> BlockExecution<'_, T> {
                 self.host.relay_state.skip(source, to.head);
                 self.disclaim(source);
             }
+            LimitChange::DebitLost(ref transfers) => self.debit_unlisted(source, transfers),
+            LimitChange::ClaimLost(ref transfers) => self.claim_lost(source, transfers),
             LimitChange::HoldFrom(from) => {
                 *self.host.relay_state.ordered_hold(source) = from;
                 self.append(source, &Body::announcing(Announcement::HoldFrom(from)));

@@ -2,13 +2,14 @@
 //! (protocol.md, section 6, "After a restore").
 
 use tidewater_protocol::{
-    Announcement, Era, LedgerId, MAX_AMOUNT, MessageId, Reconciliation, ReconciliationPage,
-    VerifyError,
+    Announcement, Era, LedgerId, LostTransfer, MAX_AMOUNT, MessageId, Reconciliation,
+    ReconciliationPage, VerifyError,
 };
 
 use super::BlockExecution;
 use crate::limits::{Cause, Claim};
-use crate::{AccountAddress, Body, Content, Event, Loss, LostSends, MessageError};
+use crate::relay_state::LostOutcome;
+use crate::{AccountAddress, Body, Content, Event, Ledger, Loss, LostSends, MessageError};
 
 impl<T> BlockExecution<'_, T> {
     /// The lost messages that reconciliations have brought since the last call. A ledger must deal
@@ -39,17 +40,57 @@ impl<T> BlockExecution<'_, T> {
         lost.sends.retain(|it| {
             it.value.is_none_or(|(asset, amount)| asset.index() < assets && amount <= MAX_AMOUNT)
         });
-        // limits.md, "Position": that value has left this ledger.
-        for (asset, amount) in lost.sends.iter().filter_map(|it| it.paid()) {
-            self.host.limits.asset_mut(lost.destination, asset).record_debit(amount);
-        }
         // Section 6, "After a restore": the announcement comes before any new send. The lost history may
         // have announced other limits.
         let restored = Announcement::Restored { era: order.era };
         self.append(lost.destination, &Body::announcing(restored));
         self.announce_limits(lost.destination);
-        self.lost_sends.push(lost);
+        self.debit(lost);
         Ok(true)
+    }
+
+    fn debit(&mut self, lost: LostSends) {
+        let transfers = lost.sends.iter().filter_map(|it| it.transfer());
+        // limits.md, "Position": that value has left this ledger.
+        for LostTransfer { asset, amount, .. } in transfers.clone() {
+            self.host.limits.asset_mut(lost.destination, asset).record_debit(amount);
+        }
+        self.host.relay_state.lost_transfers(lost.destination).on_debited(transfers);
+        self.lost_sends.push(lost);
+    }
+
+    /// Executes a checked `DebitLost` about the lane to `destination`.
+    pub(super) fn debit_unlisted(&mut self, destination: LedgerId, transfers: &[LostTransfer]) {
+        let new = self.host.relay_state.lost_transfers(destination).undebited(transfers);
+        let sends = new.into_iter().map(Into::into).collect();
+        self.debit(LostSends { destination, sends, is_complete: true });
+    }
+
+    /// Executes a checked `ClaimLost` about the lane from `source`.
+    pub(super) fn claim_lost(&mut self, source: LedgerId, transfers: &[LostTransfer]) {
+        for transfer @ &LostTransfer { sequence, to: account, asset, amount, .. } in transfers {
+            if self.host.relay_state.lost_transfers(source).claim(transfer) {
+                let claim = Claim { account, asset, amount, cause: Cause::LostCredit(sequence) };
+                self.host.limits.inbound_mut(source).suspend(claim);
+                self.host.limits.asset_mut(source, asset).record_transfer(amount);
+            }
+        }
+    }
+
+    /// Section 6, "After a restore": the lost history may have delivered a transfer whose source has no
+    /// outcome. If a lost account has paid value on, a refund would pay it twice, so the transfer counts
+    /// as delivered. No debt is known until every lane is reconciled.
+    pub(super) fn spent_by_lost_account(
+        &self,
+        body: Body,
+        ledger: &impl Ledger,
+    ) -> Option<LostOutcome> {
+        let Content::Transfer { asset, amount, .. } = body.content else { return None };
+        (asset.index() < self.host.register().asset_count() && amount <= MAX_AMOUNT)
+            .then_some(())?;
+        let may_owe = ledger.lost_account_owes(body.to, asset)?
+            || self.host.relay_state.awaited_reconciliation().is_some();
+        may_owe.then_some(LostOutcome::Delivered)
     }
 
     /// If `body` repeats a refusal whose refund this ledger has lost in a restore of its own, makes

@@ -92,10 +92,10 @@ impl AssetLimits {
     /// Records the dismissal of a claim. One that a restore left in doubt turns out to have brought no
     /// value, so it leaves the totals. Any other was forged, and its value stays in suspense.
     pub(super) fn dismiss(&mut self, amount: u128, cause: Cause) {
-        if let Cause::InDoubt(_) | Cause::LostRefund(_) = cause {
+        if let Cause::InDoubt(_) | Cause::LostRefund(_) | Cause::LostCredit(_) = cause {
             self.suspense = self.suspense.saturating_sub(amount);
         }
-        if let Cause::InDoubt(_) = cause {
+        if let Cause::InDoubt(_) | Cause::LostCredit(_) = cause {
             self.received = self.received.saturating_sub(amount);
         }
     }

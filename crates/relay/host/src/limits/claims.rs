@@ -39,11 +39,13 @@ pub enum Cause {
     InDoubt(Sequence),
     /// The refund of this transfer of a lost history, whose sender may not have been debited.
     LostRefund(Sequence),
+    /// This transfer, which the restored ledger has lost, and which no lane brings again.
+    LostCredit(Sequence),
 }
 
 canonical!(enum Cause {
     0 => Earlier, 1 => Refund(of), 2 => Delivered(sequence), 3 => InDoubt(sequence),
-    4 => LostRefund(of),
+    4 => LostRefund(of), 5 => LostCredit(sequence),
 });
 
 impl Claim {

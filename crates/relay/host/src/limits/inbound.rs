@@ -164,6 +164,8 @@ impl InboundLimits {
             LimitChange::SetShares { .. }
             | LimitChange::HoldFrom(_)
             | LimitChange::SetHoldLimit { .. }
+            | LimitChange::DebitLost(_)
+            | LimitChange::ClaimLost(_)
             | LimitChange::Skip { .. } => {}
             LimitChange::Pause => self.is_paused = true,
             LimitChange::Resume => self.is_paused = false,

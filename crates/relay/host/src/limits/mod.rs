@@ -237,8 +237,8 @@ impl Limits {
             LimitChange::SetShares { ref shares } => {
                 (shares.len() <= MAX_SHARES).then_some(()).ok_or(VerifyError::InvalidLimit)?;
             }
-            // The host checks a skip against the light client.
-            LimitChange::Skip { .. } => {}
+            // The host checks these against the light client and the last restore.
+            LimitChange::Skip { .. } | LimitChange::DebitLost(_) | LimitChange::ClaimLost(_) => {}
             LimitChange::Pause | LimitChange::Resume => {}
             LimitChange::HoldFrom(_) | LimitChange::SetHoldLimit { .. } => {}
         }

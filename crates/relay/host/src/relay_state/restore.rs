@@ -8,10 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Decode, Digest, Era, Genesis, LedgerId, LostSend, MessageId, Reconciliation,
-    ReconciliationPage, Sequence, VerifyError, canonical,
+    Decode, Digest, Era, Genesis, LedgerId, LimitChange, LostSend, LostTransfer, MAX_AMOUNT,
+    MessageId, Reconciliation, ReconciliationPage, Sequence, VerifyError, canonical,
 };
 
+use super::lost_transfers::{LostTransfers, LostTransfersPage};
 use super::{EraLog, OutcomeLog, RelayState};
 use crate::{Loss, MessageError};
 
@@ -53,9 +54,11 @@ pub(super) struct Restores {
     pub eras: BTreeMap<LedgerId, EraLog>,
     /// By source, the number of its last announcement of a limit.
     announced_at: BTreeMap<LedgerId, Sequence>,
+    /// By the other ledger, the transfers that no lane will carry again.
+    transfers: BTreeMap<LedgerId, LostTransfers>,
 }
 
-canonical!(struct Restores { era, waiting, records, outcomes, eras, announced_at });
+canonical!(struct Restores { era, waiting, records, outcomes, eras, announced_at, transfers });
 
 #[derive(Clone, PartialEq, Eq)]
 struct Waiting {
@@ -88,15 +91,20 @@ canonical!(struct Record {
 });
 
 impl Restores {
-    /// Makes the lanes to and from each of the `others` wait, given the size of the outbound one.
+    /// Makes the lanes to and from each of the `others` wait, given the size of the outbound one,
+    /// and the adopted era and the cursor of the inbound one.
     pub fn begin(
         &mut self,
         backup_era: Era,
         new_era: Era,
-        others: impl Iterator<Item = (LedgerId, Sequence)>,
+        others: impl Iterator<Item = (LedgerId, Sequence, (Era, Sequence))>,
     ) {
         self.era = new_era;
-        for (other, sent) in others {
+        for (other, sent, applied) in others {
+            if !self.waiting.contains_key(&other) {
+                let transfers = self.transfers.entry(other).or_default();
+                (transfers.applied, transfers.sent) = (applied, (backup_era, sent));
+            }
             // A backup that was taken while a lane waited lacks all that the one before it lacked.
             let loss = self.waiting.get(&other).map(|it| Loss { new_era, ..it.loss });
             let loss = loss.unwrap_or(Loss { backup_era, sent, new_era });
@@ -191,6 +199,44 @@ impl RelayState {
     /// What the lane to `other` has lost, while that lane and its reverse wait for a reconciliation.
     pub fn loss(&self, other: LedgerId) -> Option<Loss> {
         self.epochs.restores.waiting.get(&other).map(|it| it.loss)
+    }
+
+    /// The record of the lost transfers between this ledger and `other`, from the `first` debited one on.
+    pub fn lost_transfers_page(&self, other: LedgerId, first: u64) -> LostTransfersPage {
+        self.epochs.restores.transfers.get(&other).cloned().unwrap_or_default().page(first)
+    }
+
+    pub(crate) fn lost_transfers(&mut self, other: LedgerId) -> &mut LostTransfers {
+        self.epochs.restores.transfers.entry(other).or_default()
+    }
+
+    /// Checks an order about the lane from `source`, if it names lost transfers.
+    pub(crate) fn check_lost(
+        &self,
+        source: LedgerId,
+        change: &LimitChange,
+    ) -> Result<(), VerifyError> {
+        let record = self.epochs.restores.transfers.get(&source);
+        let (transfers, first) = match change {
+            // limits.md, "Lost transfers": the reconciliation may yet list them.
+            LimitChange::DebitLost(it) => {
+                (it, record.filter(|_| self.loss(source).is_none()).map(|it| it.sent))
+            }
+            LimitChange::ClaimLost(it) => (it, record.map(|it| it.applied)),
+            _ => return Ok(()),
+        };
+        (transfers.len() <= LostTransfer::PER_ORDER)
+            .then_some(())
+            .ok_or(VerifyError::InvalidLimit)?;
+        for &LostTransfer { era, sequence, asset, amount, .. } in transfers {
+            (amount <= MAX_AMOUNT).then_some(()).ok_or(VerifyError::InvalidLimit)?;
+            if asset.index() >= self.genesis().register.asset_count() {
+                return Err(VerifyError::UnknownAsset { asset });
+            }
+            // limits.md, "Lost transfers": the backup has the effect of every earlier one.
+            first.filter(|it| *it <= (era, sequence)).ok_or(VerifyError::NotLost)?;
+        }
+        Ok(())
     }
 
     /// A ledger whose reconciliation may still debit any account, and that has not been deferred.

@@ -46,8 +46,12 @@ impl RelayState {
                 if is_new && lost.is_some() {
                     let ledgers = (0..).map(LedgerId).take(genesis.lane_count(&recovery.committee));
                     let sent = |it: LedgerId| self.sent.get(it.index()).copied().unwrap_or(0);
+                    let applied = |it: LedgerId| {
+                        self.clients.get(it.index()).map(|it| (it.era(), it.cursor()))
+                    };
+                    let others = ledgers.filter(|it| it != ledger);
                     let others =
-                        ledgers.filter(|it| it != ledger).map(|it| (it, Sequence(sent(it))));
+                        others.map(|it| (it, Sequence(sent(it)), applied(it).unwrap_or_default()));
                     let backup_era = self.era();
                     self.epochs.restores.begin(backup_era, recovery.era, others);
                 }

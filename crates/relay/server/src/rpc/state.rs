@@ -43,6 +43,7 @@ impl<L: FinalChain> Frontend<L> {
         let (backups, outcomes) = (ledger(request.backups_of)?, ledger(request.outcomes_to)?);
         let chain = self.ledger.clone();
         let eras = ledger(request.eras_of)?;
+        let lost = ledger(request.lost_transfers_of)?;
         let read = self.query_host(connection, move |host| {
             Some(if let Some(source) = claims {
                 host.limits().inbound(source)?.claims().page(request.first_claim).to_bytes()
@@ -56,6 +57,8 @@ impl<L: FinalChain> Frontend<L> {
                 // This is read after the host, so it counts all that was released before a hold there.
                 let released = chain.released(other);
                 BackupSummary { released, ..host.relay_state().backup_summary(other) }.to_bytes()
+            } else if let Some(other) = lost {
+                host.relay_state().lost_transfers_page(other, request.first_transfer).to_bytes()
             } else if let Some(destination) = outcomes {
                 host.relay_state().outcome_log(destination, host.header()).to_bytes()
             } else {

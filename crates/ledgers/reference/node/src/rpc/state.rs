@@ -27,6 +27,7 @@ impl RpcState {
             exists: true,
             key: account.key.map(|key| key.to_bytes()).unwrap_or_default(),
             balances: pb::pack_balances(account.balances),
+            debts: pb::pack_balances(account.debts),
             next_nonce: account.next_nonce,
         }))
     }

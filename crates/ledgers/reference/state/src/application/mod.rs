@@ -73,6 +73,11 @@ impl Ledger for Application {
         self.pass_on_debt(self.number(claimant), self.number(to), asset, amount);
     }
 
+    fn lost_account_owes(&self, address: &[u8], asset: AssetId) -> Option<bool> {
+        let (restore, account) = (self.restore.as_ref()?, self.number(address));
+        self.accounts.may_be_lost(account).then(|| restore.debt(account, asset) > 0)
+    }
+
     fn sponsor(&self, contract: &[u8]) -> AccountId {
         self.sponsors.of(self.number(contract))
     }

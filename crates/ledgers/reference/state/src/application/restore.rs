@@ -31,6 +31,11 @@ pub(crate) struct Restore {
 canonical!(struct Restore { era, debts });
 
 impl Restore {
+    /// What an account still owes.
+    pub fn debt(&self, account: AccountId, asset: AssetId) -> u128 {
+        self.debts.get(&(account, asset)).copied().unwrap_or(0)
+    }
+
     /// The only nonces that new transactions may have.
     pub fn nonces(&self) -> Range<u64> {
         let first = FIRST_NONCE + self.era.0.min(LAST_ERA) * NONCES_PER_ERA;

@@ -49,7 +49,8 @@ fn amended_reconciliation(
 
 fn paid(from: AccountId, amount: u128) -> LostSend {
     let (from, value) = (from.address(), Some((AssetId(0), amount)));
-    LostSend { sequence: Sequence(0), body: Digest::default(), from, value, refusal: None }
+    let (era, to) = (Era(0), BOB.address());
+    LostSend { era, to, sequence: Sequence(0), body: Digest::default(), from, value, refusal: None }
 }
 
 fn open(net: &mut Network) -> AccountId {
@@ -185,14 +186,67 @@ fn a_lost_account_has_no_successor_and_what_it_spent_is_taken_from_its_claims() 
     let reloaded = LedgerState::restore(net.of(B).config().clone(), net.of(B).snapshot());
     net.state[B.index()] = reloaded.expect("its own snapshot");
     net.execute(B, reconciliation(&net, 2, &[paid(lost, 25)]));
-    net.send(A, [transfer(B, lost, 400), transfer(B, new, 7)]);
-    assert_eq!(reasons(&net.deliver_all(A, B)).last(), Some(&MessageError::UnknownRecipient));
+    net.send(A, [transfer(B, new, 7)]);
+    net.deliver_all(A, B);
     for (claim, amount, balance) in [(0, 20, 7), (1, 30, 32)] {
         let change = LimitChange::PayOut { claim, asset: AssetId(0), to: new.address(), amount };
         let order = limit_order(&net, net.of(B).limit_summaries()[0].next_order, change);
         net.execute(B, Submission::LimitOrder(order));
         assert_eq!(net.balance(B, new), balance);
     }
+    defer_c(&mut net);
+    net.send(A, [transfer(B, lost, 400)]);
+    assert_eq!(reasons(&net.deliver_all(A, B)), [MessageError::UnknownRecipient]);
+    assert_eq!(net.balance(B, new), 32);
+}
+
+fn defer_c(net: &mut Network) {
+    let mut order =
+        Reconciliation::deferral(Lane { source: C, destination: B }, net.of(B).header().era);
+    (0..2).for_each(|it| order.approve(net.keys.genesis.network, it, &governor_key(B, it)));
+    net.execute(
+        B,
+        Submission::Reconciliation { order, index: 0, page: ReconciliationPage::default() },
+    );
+}
+
+#[test]
+fn a_payment_that_a_lost_account_may_have_spent_is_not_refunded() {
+    for (spent, is_c_awaited, reason) in [
+        (20, false, MessageError::Suspended),
+        (0, true, MessageError::Suspended),
+        (0, false, MessageError::UnknownRecipient),
+    ] {
+        let mut net = Network::new();
+        let backup = net.back_up(B);
+        let lost = open(&mut net);
+        net.send(A, [transfer(B, lost, 20)]);
+        net.deliver_all(A, B);
+        let (_, order) = restore(&mut net, backup);
+        net.execute(B, order);
+        net.execute(B, reconciliation(&net, 2, &[paid(lost, spent)]));
+        if !is_c_awaited {
+            defer_c(&mut net);
+        }
+        assert_eq!(reasons(&net.deliver_all(A, B)), [reason]);
+    }
+}
+
+/// B's governors go on without C, to which Alice has paid all that she had.
+#[test]
+#[should_panic(expected = "spent twice")] // Known issue governors-53 (what remains)
+fn no_account_spends_after_a_deferral_what_it_had_paid_to_the_silent_ledger() {
+    let mut net = Network::new();
+    let backup = net.back_up(B);
+    net.send(B, [transfer(C, BOB, OPENING)]);
+    net.deliver_all(B, C);
+    assert_eq!(net.balance(C, BOB), 2 * OPENING);
+    let (_, order) = restore(&mut net, backup);
+    net.execute(B, order);
+    net.execute(B, reconciliation(&net, 2, &[]));
+    defer_c(&mut net);
+    net.send(B, [transfer(A, BOB, OPENING)]);
+    assert_eq!(net.balance(B, ALICE), OPENING, "her balance was spent twice");
 }
 
 /// A has pruned the first of two lost payments that it refused, and the outcome of its own.
@@ -241,4 +295,61 @@ fn no_transfer_leaves_until_every_lane_is_reconciled_or_its_governors_go_on_with
         assert_eq!(net.balance(B, ALICE), balance);
     }
     assert_eq!(net.send(B, [transfer(C, BOB, 1)]).events, [], "its own lanes still wait");
+}
+
+/// Gives B the lane's next order.
+fn order_next(net: &mut Network, change: LimitChange) -> Result<bool, VerifyError> {
+    let order = limit_order(net, net.of(B).limit_summaries()[0].next_order, change);
+    let checked = net.of(B).check_limit_order(&order);
+    net.execute(B, Submission::LimitOrder(order));
+    checked
+}
+
+fn lost_transfer(sequence: u64, amount: u128) -> LostTransfer {
+    LostSend { sequence: Sequence(sequence), ..paid(ALICE, amount) }.transfer().expect("a transfer")
+}
+
+#[test]
+fn an_order_debits_an_unlisted_lost_payment_once_and_its_sender_is_shown_the_debt() {
+    let mut net = Network::new();
+    net.send(B, [transfer(A, BOB, 1)]);
+    let backup = net.back_up(B);
+    let debit = |it: &[(u64, u128)]| {
+        LimitChange::DebitLost(it.iter().map(|it| lost_transfer(it.0, it.1)).collect())
+    };
+    assert_eq!(order_next(&mut net, debit(&[(2, 7)])), Err(VerifyError::NotLost));
+    let (_, order) = restore(&mut net, backup);
+    net.execute(B, order);
+    assert_eq!(order_next(&mut net, debit(&[(2, 7)])), Err(VerifyError::NotLost));
+    net.execute(B, reconciliation(&net, 2, &[(&lost_transfer(1, 10)).into()]));
+    assert_eq!(order_next(&mut net, debit(&[(0, 1)])), Err(VerifyError::NotLost));
+    for _ in 0..2 {
+        assert_eq!(order_next(&mut net, debit(&[(1, 10), (2, OPENING), (2, OPENING)])), Ok(true));
+    }
+    let account = net.of(B).account(ALICE).expect("an account");
+    assert_eq!((account.balances[0], account.debts[0]), (0, 11));
+    assert_eq!(net.of(B).limit_summaries()[0].assets[0].sent(), OPENING as i128 + 11);
+    let listed = net.of(B).relay_state().lost_transfers_page(A, 0).debited;
+    assert_eq!(listed, [lost_transfer(1, 10), lost_transfer(2, OPENING)]);
+}
+
+#[test]
+fn a_transfer_that_the_backup_lacks_becomes_a_claim_once_and_one_that_it_has_never() {
+    let mut net = Network::new();
+    net.send(A, [transfer(B, BOB, 1)]);
+    net.deliver_all(A, B);
+    let backup = net.back_up(B);
+    net.execute_block(B, true, Vec::new());
+    let (_, order) = restore(&mut net, backup);
+    net.execute(B, order);
+    let claim = |sequence| LimitChange::ClaimLost(vec![lost_transfer(sequence, 70)]);
+    assert_eq!(order_next(&mut net, claim(0)), Err(VerifyError::NotLost));
+    assert_eq!(order_next(&mut net, claim(1)), Ok(true));
+    let reloaded = LedgerState::restore(net.of(B).config().clone(), net.of(B).snapshot());
+    net.state[B.index()] = reloaded.expect("its own snapshot");
+    assert_eq!(order_next(&mut net, claim(1)), Ok(true));
+    let claims = net.of(B).limits().inbound(A).expect("a lane").claims().page(0).claims;
+    let claims = Vec::from_iter(claims.iter().map(|(_, it)| (it.account, it.amount, it.cause)));
+    assert_eq!(claims, [(BOB.address(), 70, Cause::LostCredit(Sequence(1)))]);
+    assert_eq!(net.of(B).limit_summaries()[0].assets[0].received, 71);
 }

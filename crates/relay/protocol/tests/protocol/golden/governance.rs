@@ -128,6 +128,10 @@ fn limit_orders_keep_their_bytes_and_verdicts() {
     cases.valid("a dismissal", &signed(LimitChange::Dismiss { claims: 5..9 }));
     cases.valid("a hold", &signed(LimitChange::HoldFrom(Some(Sequence(600)))));
     cases.valid("a hold's limit", &signed(LimitChange::SetHoldLimit { bytes: 1 << 30 }));
+    let (era, sequence, from) = (Era(1), Sequence(9), "8".parse().unwrap());
+    let lost = vec![tidewater_protocol::LostTransfer { era, sequence, from, to, asset, amount }];
+    cases.valid("a debit of a lost transfer", &signed(LimitChange::DebitLost(lost.clone())));
+    cases.valid("a claim of a lost transfer", &signed(LimitChange::ClaimLost(lost)));
     let mut source = network().source(LANE.source);
     source.send(LANE.destination, b"gone");
     let header = source.cut();
@@ -170,7 +174,8 @@ fn reconciliations_keep_their_bytes_and_verdicts() {
         Ok(json!({ "digest": order.digest(genesis.network) }))
     });
     let (from, body, value) = ("7".parse().unwrap(), Digest::of(b"lost"), Some((AssetId(1), 250)));
-    let send = LostSend { sequence: Sequence(9), body, from, value, refusal: Some(2) };
+    let (era, to) = (Era(1), "8".parse().unwrap());
+    let send = LostSend { era, sequence: Sequence(9), body, from, to, value, refusal: Some(2) };
     let page = ReconciliationPage { refusals: vec![(Sequence(4), 1)], sends: vec![send] };
     let mut order = Reconciliation {
         lane: LANE,

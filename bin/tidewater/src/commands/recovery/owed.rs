@@ -1,0 +1,98 @@
+//! The payments that another ledger has debited again after a restore of its own, and that the backup of
+//! the restored ledger lacks (protocol.md, section 6, "After a restore"). No lane brings them again, so
+//! `recovery reconcile` makes them claims.
+
+use anyhow::{Context, Result, ensure};
+use tidewater_ledger_client::Client;
+use tidewater_protocol::{Lane, LimitChange, LimitOrder, LostTransfer, MessageId, Submission};
+
+use crate::connection::retry;
+use crate::governance::{GovernanceClient, TimeoutArg};
+use crate::names;
+use crate::sender::is_transient;
+
+/// More pages than an honest ledger has.
+const MAX_PAGES: usize = 128;
+
+pub struct Owed {
+    lane: Lane,
+    transfers: Vec<LostTransfer>,
+    /// Whether the source has debited others, and no longer lists them.
+    is_incomplete: bool,
+}
+
+impl Owed {
+    /// Reads the source's list. If that has anything for the restored ledger, the restored ledger is told
+    /// that the lost eras have ended, or a relayer could deliver the same payments to it.
+    pub async fn read(
+        lane: Lane,
+        governance: &GovernanceClient,
+        client: &Client,
+        wait: TimeoutArg,
+    ) -> Result<Self> {
+        let read = async |ledger, other, first| {
+            let page = async || client.lost_transfers(ledger, other, first).await;
+            retry(wait.timeout, is_transient, page).await
+        };
+        let applied = read(lane.destination, lane.source, 0).await?.applied;
+        let (mut owed, mut next) = (Self { lane, transfers: Vec::new(), is_incomplete: false }, 0);
+        for count in 0.. {
+            ensure!(count < MAX_PAGES, "its list of lost payments has no end");
+            let page = read(lane.source, lane.destination, next).await?;
+            owed.is_incomplete |= page.forgotten >= Some(applied);
+            if page.debited.is_empty() {
+                break;
+            }
+            owed.transfers.extend(page.debited.into_iter().filter(|it| it.position() >= applied));
+            next = page.next;
+        }
+        if let Some(last) = owed.transfers.iter().map(|it| it.era).max() {
+            let history =
+                retry(wait.timeout, |_| true, async || governance.history(lane.source).await)
+                    .await?;
+            let proof = history.recovery().filter(|it| it.recovery.era > last);
+            let ended =
+                Submission::EraEnded(proof.context("it shows no recovery of its own")?.clone());
+            governance.submit_until_executed(lane.destination, ended, wait).await?;
+        }
+        Ok(owed)
+    }
+
+    /// The unsigned orders that make the claims, from the lane's `next` number on.
+    pub fn orders(&self, next: u64) -> Vec<LimitOrder> {
+        let changes = self
+            .transfers
+            .chunks(LostTransfer::PER_ORDER)
+            .map(|it| LimitChange::ClaimLost(it.into()));
+        (next..).zip(changes).map(|(number, it)| LimitOrder::new(self.lane, number, it)).collect()
+    }
+
+    pub fn describe(&self) -> String {
+        let (source, mut text) = (names::ledger(self.lane.source), String::new());
+        if !self.transfers.is_empty() {
+            text += &format!(
+                "Ledger {source} says that it debited these payments again after its own restore. Your backup lacks them, so they become claims:\n{}\n",
+                describe_transfers(self.lane, &self.transfers)
+            );
+        }
+        if self.is_incomplete {
+            text += &format!(
+                "Ledger {source} has debited older ones too, and no longer lists them. The output of its own reconciliation names their payees.\n"
+            );
+        }
+        text
+    }
+}
+
+/// One line for each of the `transfers` of `lane`.
+pub fn describe_transfers(lane: Lane, transfers: &[LostTransfer]) -> String {
+    let lines = transfers.iter().map(|&LostTransfer { era, sequence, from, to, asset, amount }| {
+        let message = names::message(MessageId { lane, sequence });
+        let to = if to.is_empty() { String::new() } else { format!(" to {to}") };
+        format!(
+            "  {message} of era {era}, {} from {from}{to}",
+            names::register().money(asset, amount)
+        )
+    });
+    Vec::from_iter(lines).join("\n")
+}

@@ -1,0 +1,82 @@
+//! The transfers between this ledger and another that a restore has taken out of their lane
+//! (protocol.md, section 6, "After a restore").
+//!
+//! A transfer that its restored source has debited again is in no lane. If its destination is restored
+//! too, this list is the only record of who is owed it.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use tidewater_protocol::{Era, LostTransfer, Sequence, canonical};
+
+/// The most debited transfers that are kept for one lane.
+const KEPT: usize = 65_536;
+
+type Position = (Era, Sequence);
+
+#[derive(Clone, Default, PartialEq, Eq)]
+pub(crate) struct LostTransfers {
+    /// Where the inbound lane stood in the last restore's backup. An adoption may move it back later.
+    pub applied: Position,
+    /// Where the outbound lane ended in that backup.
+    pub sent: Position,
+    /// The outbound transfers that were debited again, in the order of their debits.
+    debited: Arc<VecDeque<LostTransfer>>,
+    /// How many earlier ones have been dropped from that list, and the latest position among them.
+    dropped: (u64, Option<Position>),
+    /// The inbound transfers that have been made claims.
+    claimed: Arc<BTreeSet<Position>>,
+}
+
+canonical!(struct LostTransfers { applied, sent, debited, dropped, claimed });
+
+/// A part of a ledger's record of the lost transfers between it and another, as it reports it to clients.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LostTransfersPage {
+    /// The other ledger's adopted era, and the cursor of the lane from it, in the last restore's backup.
+    pub applied: (Era, Sequence),
+    /// This ledger's era, and the size of the lane to the other, in that backup.
+    pub sent: (Era, Sequence),
+    /// The latest position of a transfer that was debited again, and is no longer listed.
+    pub forgotten: Option<(Era, Sequence)>,
+    /// Transfers to the other ledger that were debited again. The last page has none.
+    pub debited: Vec<LostTransfer>,
+    /// Where the next page begins.
+    pub next: u64,
+}
+
+canonical!(struct LostTransfersPage {
+    applied, sent, forgotten, debited <= LostTransfer::PER_ORDER, next
+});
+
+impl LostTransfers {
+    pub fn page(&self, first: u64) -> LostTransfersPage {
+        let (first, Self { applied, sent, dropped, .. }) = (first.max(self.dropped.0), self);
+        let rest = self.debited.iter().skip((first - dropped.0) as usize);
+        let debited = Vec::from_iter(rest.take(LostTransfer::PER_ORDER).cloned());
+        let next = first + debited.len() as u64;
+        LostTransfersPage { applied: *applied, sent: *sent, forgotten: dropped.1, debited, next }
+    }
+
+    /// Records transfers whose senders are being debited again.
+    pub fn on_debited(&mut self, transfers: impl Iterator<Item = LostTransfer>) {
+        let debited = Arc::make_mut(&mut self.debited);
+        debited.extend(transfers);
+        for old in debited.drain(..debited.len().saturating_sub(KEPT)) {
+            self.dropped = (self.dropped.0 + 1, self.dropped.1.max(Some(old.position())));
+        }
+    }
+
+    /// Those of the last restore's `transfers` that have not been debited again, each once. Whoever names
+    /// one need not know in which of the lost eras it was, so only numbers are compared.
+    pub fn undebited<'a>(&self, transfers: &'a [LostTransfer]) -> Vec<&'a LostTransfer> {
+        let lost = self.debited.iter().filter(|it| it.position() >= self.sent);
+        let mut numbers = BTreeSet::from_iter(lost.map(|it| it.sequence));
+        transfers.iter().filter(|it| numbers.insert(it.sequence)).collect()
+    }
+
+    /// Records that `transfer` becomes a claim. Returns false if it has been one before.
+    pub fn claim(&mut self, transfer: &LostTransfer) -> bool {
+        Arc::make_mut(&mut self.claimed).insert(transfer.position())
+    }
+}
