@@ -11,4 +11,5 @@
 **Cost.** A few more reads of each ledger.
 
 **What remains.** A ledger shows only its newest recovery. So the committees between two recoveries that each replaced the committee are unknown, and their payments are not listed. The command then calls the list incomplete, and a statement or `limits debit` names them.
+`governors/lost_under_replaced_committee.py --between` is marked as expected to fail. The fix left to try is to keep the earlier trust anchors, and to follow the chain from each.
 If a replaced committee had forged messages, the list has those too, and the command can only warn of it.

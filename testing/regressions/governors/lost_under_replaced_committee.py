@@ -1,8 +1,8 @@
 """governors-56: the backup is older than a recovery that replaced the committee. A payment under the replaced one is debited from nobody, though nothing is pruned.
 
---control: the replaced committee is that of genesis."""
+--control: the replaced committee is that of genesis. --between: it is that of an earlier recovery, which is what remains."""
 
-from ops import CONTROL, main, need, time, until
+from ops import CONTROL, main, need, sys, time, until
 
 
 def runbook(net, ledger, plan="plan.toml", meanwhile=lambda: None):
@@ -17,6 +17,16 @@ def runbook(net, ledger, plan="plan.toml", meanwhile=lambda: None):
     return said
 
 
+def replace(net, plan, leaver, joiner, signers):
+    """Recovers both ledgers with a committee that has another member."""
+    net.run("recovery", "propose", plan, "--remove", f"validator/{leaver}", "--add", f"validator-{joiner}.member")
+    net.run("recovery", "trust", plan, "--key", *map(net.vote_key, signers))
+    net.order(plan, 0), net.order(plan, 1)
+    for it in (0, 1):
+        need(until(lambda: "has adopted" in net.adopt(plan, it, net.names[1 - it]).stdout, 30), "the adoption")
+    need(net.settled(), "the recovery"), time.sleep(2)
+
+
 def play(net):
     net.start("--recovery-delay", 1)
     total = lambda: net.money("london/1") + net.money("frankfurt/1")
@@ -24,16 +34,13 @@ def play(net):
     net.backup(0, "backup-0")
     for it in (4, 5):
         net.run("committee", "candidate", f"validator/{it}")
-    if not CONTROL:
+    if "--between" in sys.argv:
+        replace(net, "earliest.toml", 0, 4, (4, 1, 2, 3))
+    elif not CONTROL:
         net.change("--remove", "validator/0", "--add", "validator-4.member")
         need(net.settled(), "the change")
     net.run("send", "transfer", "--from", "london/1", "--to", "frankfurt/1", "--amount", 500, "--wait")
-    net.run("recovery", "propose", "earlier.toml", "--remove", "validator/1", "--add", "validator-5.member")
-    net.run("recovery", "trust", "earlier.toml", "--key", *map(net.vote_key, (0 if CONTROL else 4, 2, 3, 5)))
-    net.order("earlier.toml", 0), net.order("earlier.toml", 1)
-    for it in (0, 1):
-        need(until(lambda: "has adopted" in net.adopt("earlier.toml", it, net.names[1 - it]).stdout, 30), "the adoption")
-    need(net.settled(), "the recovery"), time.sleep(2)
+    replace(net, "earlier.toml", 1, 5, (0 if CONTROL else 4, 2, 3, 5))
     runbook(net, 0), net.adopt("plan.toml", 0, "frankfurt")
     need(net.pays("frankfurt", "london") and net.pays("london", "frankfurt"), "the lanes")
     return [f"a lost payment under a replaced committee is debited from nobody: the ledgers hold {total() - opening} too much"] * (total() != opening)

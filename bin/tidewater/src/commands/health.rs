@@ -260,6 +260,16 @@ fn conditions(Health { conditions, ledgers, .. }: &Health) -> Vec<String> {
             it.name.replace('/', "-")
         )
     });
+    let without_blocks = ledgers.iter().filter(|it| !it.live).filter_map(|LedgerHealth { ledger, .. }| {
+        let lacking = conditions.iter().filter(|it| it.ledger == *ledger && it.lacks_voted_block);
+        let lacking = Some(comma_separated(lacking.map(|it| &it.name))).filter(|it| !it.is_empty())?;
+        Some(format!(
+            "Ledger {} waits for a block that these replicas voted to finalize, and that their stores have lost: {lacking}. \
+             Start a replica or a copy that has the newer data. Only if there is none, stop all its replicas, and move \
+             each one's `engine` folder away: the transactions of the lost blocks are then undone, even confirmed ones.",
+            names::ledger(*ledger)
+        ))
+    });
     let clocks = conditions.iter().filter(|it| it.clock_error_ms != 0).map(|it| {
         let direction = if it.clock_error_ms > 0 { "fast" } else { "slow" };
         format!(
@@ -284,6 +294,7 @@ fn conditions(Health { conditions, ledgers, .. }: &Health) -> Vec<String> {
     restored
         .chain(without_witnesses)
         .chain(without_votes)
+        .chain(without_blocks)
         .chain(lines.into_iter().flatten())
         .collect()
 }

@@ -39,6 +39,9 @@ pub struct ReplicaCondition {
     /// Whether the replica has lost its log of votes, and waits for the other replicas to decide a
     /// block without it, or for its operator.
     pub awaits_operator: bool,
+    /// Whether the replica's store lacks a block that it once voted to finalize.
+    #[serde(skip)]
+    pub lacks_voted_block: bool,
     /// How far the replica's clock is ahead of the validators' clocks, or 0 if it is within the
     /// allowed skew.
     pub clock_error_ms: i64,
@@ -172,11 +175,13 @@ impl ReplicaDiagnostics {
             voting: _,
             awaits_ledgers,
             lost_committee,
+            lacks_voted_block,
         } = reply;
         let lost = lost.and_then(|it| self.verify_loss(ledger, it, lost_committee));
         let has_problem = lost.is_some()
             || awaits_validators
             || awaits_operator
+            || lacks_voted_block
             || clock_error_ms != 0
             || repairing
             || backfilling
@@ -189,6 +194,7 @@ impl ReplicaDiagnostics {
             lost_height: lost.as_ref().map(|proof| proof.checkpoint().height.0),
             awaits_validators,
             awaits_operator,
+            lacks_voted_block,
             awaits_ledgers: self
                 .network
                 .ledgers()

@@ -89,6 +89,8 @@ pub struct VotingLimits {
     pub min_era: Era,
     /// The voting era of the replica's engine.
     pub voting_era: Era,
+    /// The view of a block that the replica voted to finalize, and that its store lacked at the start.
+    pub lost_view: Option<View>,
 }
 
 pub struct Progress {
@@ -222,6 +224,12 @@ impl Progress {
         let state = self.state.lock();
         let era = state.newest_sealed.as_ref().map_or(Era(0), |it| it.finality.header().era);
         era < state.limits.min_era
+    }
+
+    /// Whether this replica votes, and has yet to get back a block that it once voted to finalize.
+    pub fn lacks_voted_block(&self) -> bool {
+        let state = self.state.lock();
+        state.limits.lost_view > Some(state.executed_view)
     }
 
     /// The era and the height of the newest executed block.

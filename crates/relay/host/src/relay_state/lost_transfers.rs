@@ -80,3 +80,41 @@ impl LostTransfers {
         Arc::make_mut(&mut self.claimed).insert(transfer.position())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewater_protocol::AssetId;
+
+    use super::*;
+
+    fn page_after(count: usize) -> LostTransfersPage {
+        let ((from, to), mut record) = (Default::default(), LostTransfers::default());
+        let transfer = |it| LostTransfer {
+            era: Era(0),
+            sequence: Sequence(it),
+            from,
+            to,
+            asset: AssetId(0),
+            amount: 1,
+        };
+        record.on_debited((0..count as u64).map(transfer));
+        record.page(0)
+    }
+
+    #[test]
+    fn a_full_list_says_up_to_where_it_has_forgotten() {
+        assert_eq!(page_after(KEPT).forgotten, None);
+        let page = page_after(KEPT + 2);
+        assert_eq!(page.forgotten, Some((Era(0), Sequence(1))));
+        assert_eq!(
+            (page.debited[0].sequence.0, page.next),
+            (2, 2 + LostTransfer::PER_ORDER as u64)
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "a payee is forgotten")] // Known issue governors-50 (what remains)
+    fn every_transfer_that_was_debited_again_stays_listed() {
+        assert_eq!(page_after(KEPT + 1).debited[0].sequence.0, 0, "a payee is forgotten");
+    }
+}

@@ -28,6 +28,8 @@ impl Diagnostics for Replica {
             awaits_validators: refusal == Some(RestartRefusal::AwaitsValidators)
                 || !silent.is_empty(),
             awaits_operator: refusal == Some(RestartRefusal::LostVotes),
+            lacks_voted_block: self.progress.lacks_voted_block()
+                && !self.progress.awaits_recovery(),
             awaits_ledgers: silent.iter().map(|it| it.0.into()).collect(),
             height: self.store().committed().0,
             clock_error_ms: self.clock_error_ms(),

@@ -67,7 +67,12 @@ impl Rejoin {
         let abstains_through = doubtful_through.max(unrecorded);
         let opened = Some(era).filter(|era| *era > voting_era(observed.executed));
         let min_era = observed.recovery.max(opened).unwrap_or_default();
-        let limits = VotingLimits { abstains_through, min_era, voting_era: era };
+        let limits = VotingLimits {
+            abstains_through,
+            min_era,
+            voting_era: era,
+            lost_view: observed.lost_view,
+        };
         reporter.pacemaker.lock().enter(era);
         reporter.pacemaker.lock().on_start(reporter.clock.now());
         self.progress.on_joined(
