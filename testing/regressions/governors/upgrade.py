@@ -21,7 +21,7 @@ def await_snapshot(net, ledger, name, to):
     before = snapshots(net, ledger)
     time.sleep(20)  # The least time between two snapshots.
     for it in range(120):
-        net.run("send", "notice", "--from", f"{name}/{10 + it % 50}", "--to", to, "--file", "text")
+        net.run("send", "notice", "--from", f"{name}/{10 + it % 50}", "--to", to, "--file", "text", check=False)  # A refusal is work too.
         if until(lambda: snapshots(net, ledger) != before, 2 if it >= 45 else 0):
             return time.sleep(10)
     need(False, f"a snapshot of {name}")
