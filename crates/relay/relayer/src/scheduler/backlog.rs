@@ -31,7 +31,7 @@ const MAX_CLAIM: u64 = 8 * CHUNK;
 struct InFlightChunk {
     bytes: usize,
     unanswered_since: Option<Duration>,
-    /// Whether the destination's result says that the upload may have reached no replica.
+    /// Whether the destination's result says that the upload may be in no replica's pool.
     is_in_doubt: bool,
 }
 
@@ -98,6 +98,7 @@ impl Backlog {
 
     pub fn on_cursor(&mut self, cursor: Sequence) {
         self.in_flight.retain(|end, _| *end > cursor);
+        self.reread_limit.on_cursor(cursor);
         self.claim_at = Duration::ZERO;
     }
 
@@ -174,7 +175,7 @@ impl Backlog {
             return None;
         }
         let chunk = first_of(start.max(cursor)..end, self.read_limit.unwrap_or(CHUNK));
-        if !self.reread_limit.allows(now, &chunk) {
+        if !self.reread_limit.allows(now) {
             return None;
         }
         self.wanted.pop_first();

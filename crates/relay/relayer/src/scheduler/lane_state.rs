@@ -146,7 +146,8 @@ impl LaneState {
     }
 
     pub fn on_submit_result(&mut self, sequences: &Range<Sequence>, result: &SubmitResult) {
-        self.backlog.on_submit_result(sequences.end, *result == SubmitResult::TryLater);
+        let is_in_doubt = matches!(result, SubmitResult::TryLater | SubmitResult::NotYet);
+        self.backlog.on_submit_result(sequences.end, is_in_doubt);
         let adjoins = sequences.start <= self.held.max(self.pending_messages().start);
         if adjoins && matches!(result, SubmitResult::Accepted | SubmitResult::Redundant) {
             self.held = self.held.max(sequences.end);

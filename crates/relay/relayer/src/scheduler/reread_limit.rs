@@ -1,8 +1,9 @@
 //! A token bucket that limits repeated reads of one lane's messages.
 //!
 //! A destination decides when uploads count as lost, so a captured one could make the relayer read
-//! from its sources without end. A first read is free and adds its size to the bucket. Time adds
-//! [`BYTES_PER_S`].
+//! from its sources without end. Every read takes its size from the bucket. Time adds [`BYTES_PER_S`],
+//! and messages that were read add [`REFUND`] times their size when the cursor first passes them. So
+//! a lane that moves is never held back, whatever one replica has had the relayer read before.
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
@@ -11,53 +12,54 @@ use tidewater_protocol::Sequence;
 use super::action::MAX_BYTES_IN_FLIGHT;
 
 const BYTES_PER_S: i64 = 2 << 20;
+/// The factor by which an empty bucket grows with each round trip of a backlog.
+const REFUND: u64 = 4;
 /// The bucket's capacity, which allows everything in flight to be lost four times in a row.
 const MAX_CREDIT: i64 = 4 * MAX_BYTES_IN_FLIGHT as i64;
-/// The most ranges that are tracked. Beyond this, the lowest two are merged.
-const MAX_RANGES: usize = 1024;
+/// The most reads that await their refund. Beyond this, the furthest from the cursor is forgotten.
+const MAX_READS: usize = 4096;
 
 #[derive(Debug)]
 pub(super) struct RereadLimit {
-    /// The disjoint ranges that have been read, as a map from start to end.
-    read: BTreeMap<Sequence, Sequence>,
+    /// The size of each read that the cursor has yet to pass, by its end and then its start.
+    reads: BTreeMap<(Sequence, Sequence), u64>,
+    /// No message before this one earns a refund any more, so a cursor that goes back earns nothing.
+    refunded: Sequence,
     credit: i64,
     credited_at: Duration,
 }
 
 impl Default for RereadLimit {
     fn default() -> Self {
-        let credit = MAX_BYTES_IN_FLIGHT as i64;
-        Self { read: BTreeMap::new(), credit, credited_at: Duration::ZERO }
+        let (reads, credited_at) = Default::default();
+        Self { reads, refunded: Sequence(0), credit: MAX_CREDIT, credited_at }
     }
 }
 
 impl RereadLimit {
-    /// Whether `sequences` may be read now.
-    pub fn allows(&self, now: Duration, sequences: &Range<Sequence>) -> bool {
-        self.credit_at(now) >= 0 || !self.was_read(sequences)
+    /// Whether a read may begin now.
+    pub fn allows(&self, now: Duration) -> bool {
+        self.credit_at(now) >= 0
     }
 
     /// Records a read of `sequences` that returned this many `bytes`.
     pub fn record(&mut self, now: Duration, sequences: Range<Sequence>, bytes: usize) {
-        let earned = if self.was_read(&sequences) { -(bytes as i64) } else { bytes as i64 };
-        (self.credit, self.credited_at) = (self.credit_at(now) + earned, now);
-        let Range { mut start, mut end } = sequences;
-        while let Some((&first, &last)) = self.read.range(..=end).next_back()
-            && last >= start
-        {
-            self.read.remove(&first);
-            (start, end) = (start.min(first), end.max(last));
-        }
-        self.read.insert(start, end);
-        if self.read.len() > MAX_RANGES
-            && let Some(((first, _), (_, last))) = self.read.pop_first().zip(self.read.pop_first())
-        {
-            self.read.insert(first, last);
+        (self.credit, self.credited_at) = (self.credit_at(now) - bytes as i64, now);
+        self.reads.insert((sequences.end, sequences.start), bytes as u64);
+        if self.reads.len() > MAX_READS {
+            self.reads.pop_last();
         }
     }
 
-    fn was_read(&self, sequences: &Range<Sequence>) -> bool {
-        self.read.range(..sequences.end).next_back().is_some_and(|(_, end)| *end > sequences.start)
+    /// Refunds the reads that `cursor` has passed, each for the part that no other was refunded for.
+    pub fn on_cursor(&mut self, cursor: Sequence) {
+        while let Some(read) = self.reads.first_entry().filter(|it| it.key().0 <= cursor) {
+            let ((end, start), bytes) = read.remove_entry();
+            let new = end.0.saturating_sub(start.max(self.refunded).0);
+            let refund = REFUND * bytes * new / (end.0 - start.0).max(1);
+            self.credit = MAX_CREDIT.min(self.credit + refund as i64);
+            self.refunded = self.refunded.max(end);
+        }
     }
 
     fn credit_at(&self, now: Duration) -> i64 {
@@ -70,18 +72,46 @@ impl RereadLimit {
 mod tests {
     use super::*;
 
+    const NOW: Duration = Duration::ZERO;
+    const CHUNK_BYTES: usize = 1 << 20;
+
+    fn chunk(number: u64) -> Range<Sequence> {
+        Sequence(1024 * number)..Sequence(1024 * (number + 1))
+    }
+
+    /// Reads the first chunk for as long as that is allowed, and returns how often it was.
+    fn use_up(limit: &mut RereadLimit, mut after_each: impl FnMut(&mut RereadLimit)) -> usize {
+        let read = |_: &usize| {
+            let is_allowed = limit.allows(NOW);
+            if is_allowed {
+                limit.record(NOW, chunk(0), CHUNK_BYTES);
+                after_each(limit);
+            }
+            is_allowed
+        };
+        (0..10_000).take_while(read).count()
+    }
+
     #[test]
-    fn repeated_reads_wait_for_credit_and_first_reads_never_do() {
-        let (mut reread_limit, now) = (RereadLimit::default(), Duration::ZERO);
-        let range = |start, end| Sequence(start)..Sequence(end);
-        [range(20, 30), range(0, 10)].into_iter().for_each(|it| reread_limit.record(now, it, 0));
-        reread_limit.record(now, range(5, 10), MAX_BYTES_IN_FLIGHT + (1 << 20));
-        assert!(
-            !reread_limit.allows(now, &range(9, 12)) && !reread_limit.allows(now, &range(15, 21))
-        );
-        assert!(
-            reread_limit.allows(now, &range(10, 20)) && reread_limit.allows(now, &range(30, 40))
-        );
-        assert!(reread_limit.allows(Duration::from_secs(1), &range(0, 30)));
+    fn a_cursor_that_passes_the_same_messages_again_earns_no_more_reads() {
+        let limit = &mut RereadLimit::default();
+        let reads =
+            use_up(limit, |it| [1024, 0].into_iter().for_each(|at| it.on_cursor(Sequence(at))));
+        assert!(reads <= MAX_CREDIT as usize / CHUNK_BYTES + 1 + REFUND as usize, "{reads}");
+        assert!(!limit.allows(NOW) && limit.allows(Duration::from_secs(1)));
+    }
+
+    #[test]
+    fn a_lane_that_moves_is_not_held_back_by_what_was_read_before() {
+        let limit = &mut RereadLimit::default();
+        use_up(limit, |_| {});
+        for last in (0..1000).map(|it| chunk(it).end) {
+            limit.record(NOW, Sequence(last.0 - 1)..last, 1024);
+        }
+        for number in 0..1000 {
+            assert!(limit.allows(Duration::from_secs(1)), "at chunk {number}");
+            limit.record(Duration::from_secs(1), chunk(number), CHUNK_BYTES);
+            limit.on_cursor(chunk(number).end);
+        }
     }
 }
