@@ -14,7 +14,7 @@ use tidewater_protocol::{
 };
 
 use super::claims::{CHUNK, Claims};
-use super::limits::{PENDING_WEIGHT, weight};
+use super::limits::{PENDING_WEIGHT, is_large, weight};
 
 /// How far past the cursor chunks are granted.
 const CLAIM_WINDOW: u64 = 48 * CHUNK;
@@ -195,8 +195,7 @@ impl LaneQueue {
         }
     }
 
-    /// Adds a delivery, and drops those that it contains. A full queue evicts the furthest from the
-    /// cursor.
+    /// Adds a delivery, and drops those that it contains. A full queue evicts by [`Self::victim`].
     pub fn insert(&mut self, proven: ProvenDelivery) -> Admission {
         let run = &proven.delivery().batch.messages;
         let (first, end) = (run.first(), run.end());
@@ -208,13 +207,34 @@ impl LaneQueue {
         self.queued.retain(|&start, queued| start.max(cursor) < first || queued.end > end);
         let fuel = run.iter().map(|(_, body)| granted_fuel(body)).sum();
         self.queued.insert(first, Queued { id: proven.delivery().id(), end, fuel, proven });
-        while self.queued.len() > MAX_DELIVERIES || self.bytes() > MAX_BYTES {
-            self.queued.pop_last();
+        while let Some(victim) = self.victim() {
+            self.queued.remove(&victim);
         }
         match self.queued.contains_key(&first) {
             true => Admission::Wanted,
+            false if self.first_missing(first.max(cursor)) >= end => Admission::AlreadyQueued,
             false => Admission::NotYet { awaited: self.first_missing(cursor) },
         }
+    }
+
+    /// If the queue is over a limit, returns the first message of the delivery to evict.
+    ///
+    /// Anybody can make valid deliveries, so neither copies nor small ones may displace a chunk. The
+    /// first to go is one that its neighbours cover, which loses no message. Next, if places are short,
+    /// is the furthest small one, unless it is the nearest of all. Otherwise it is the furthest.
+    fn victim(&self) -> Option<Sequence> {
+        let lacks_places = self.queued.len() > MAX_DELIVERIES;
+        if !lacks_places && self.bytes() <= MAX_BYTES {
+            return None;
+        }
+        let ends_before = [self.cursor].into_iter().chain(self.queued.values().map(|it| it.end));
+        let starts = self.queued.keys().zip(self.queued.keys().skip(1));
+        let covered = starts.zip(ends_before).filter(|((_, next), end)| *next <= end).last();
+        let small = || {
+            let mut later = self.queued.iter().skip(1).filter(|_| lacks_places);
+            later.rfind(|(_, it)| !is_large(it.proven.delivery())).map(|(first, _)| first)
+        };
+        covered.map(|((first, _), _)| first).or_else(small).or(self.queued.keys().last()).copied()
     }
 
     /// The size of the messages that it holds.
