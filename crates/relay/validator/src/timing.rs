@@ -25,6 +25,8 @@ pub struct Timers {
     pub offer_pause: Duration,
     /// The least time for which a request to sign holds its source's permit.
     pub sign_request_pause: Duration,
+    /// The same for the permit that is reserved for a listed key. It is longer, since there are many.
+    pub reserved_sign_pause: Duration,
     /// A source counts as live for this long after each checkpoint.
     pub live_source: Duration,
     /// How soon a checkpoint that could not be signed yet is tried again.
@@ -53,6 +55,7 @@ pub const TIMERS: Timers = Timers {
     rotation_backoff: Duration::from_secs(1),
     offer_pause: Duration::from_millis(20),
     sign_request_pause: Duration::from_millis(20),
+    reserved_sign_pause: Duration::from_millis(200),
     live_source: Duration::from_millis(150),
     vote_retry: Duration::from_millis(50),
     pruned_retry: Duration::from_secs(2),

@@ -2,8 +2,8 @@
 //!
 //! A subscriber that is new or has fallen behind gets each source's newest vote and its recent
 //! handover votes, and then every later vote. Publishing never waits, and no subscriber has a
-//! queue. A connection may have one stream. Only the 32 longest-standing streams are served at
-//! once, and the others are paced.
+//! queue. A connection may have one stream. Only the 32 longest-standing streams, and one more of each
+//! listed key, are served at once. The others are paced.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -13,9 +13,10 @@ use std::{
 use bytes::Bytes;
 use futures::{Stream, stream};
 use parking_lot::Mutex;
-use tidewater_protocol::{Checkpoint, Encode, Era, Height, LedgerId, Vote};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tidewater_protocol::{Checkpoint, Encode, Era, Height, LedgerId, VerifyingKey, Vote};
+use tokio::sync::watch;
 
+use super::permits::{Permit, Permits};
 use crate::timing::TIMERS;
 use tidewater_aggregator::MAX_VOTES_PER_FRAME;
 
@@ -25,7 +26,7 @@ const LIVE_READERS: usize = 32;
 
 pub(super) struct VoteBroadcast {
     state: watch::Sender<BroadcastState>,
-    live: Arc<Semaphore>,
+    live: Arc<Permits>,
     connections: Arc<Mutex<BTreeSet<u64>>>,
 }
 
@@ -75,7 +76,7 @@ impl BroadcastState {
 
 impl VoteBroadcast {
     pub fn new() -> Self {
-        let live = Arc::new(Semaphore::new(LIVE_READERS));
+        let live = Permits::new(LIVE_READERS);
         Self { state: watch::Sender::default(), live, connections: Arc::default() }
     }
 
@@ -138,6 +139,7 @@ impl VoteBroadcast {
     pub fn read(
         &self,
         connection: u64,
+        listed: Option<VerifyingKey>,
         is_paced: bool,
         sources: BTreeSet<LedgerId>,
     ) -> Option<impl Stream<Item = Vec<Bytes>> + use<>> {
@@ -150,6 +152,7 @@ impl VoteBroadcast {
             read: None,
             unsent: Vec::new(),
             queue: (!is_paced).then(|| self.live.clone()),
+            listed,
             live: None,
             connection,
             connections: self.connections.clone(),
@@ -163,9 +166,11 @@ struct Subscriber {
     sources: BTreeSet<LedgerId>,
     read: Option<u64>,
     unsent: Vec<Bytes>,
-    /// The semaphore for unpaced streams, unless the subscriber asked to be paced.
-    queue: Option<Arc<Semaphore>>,
-    live: Option<OwnedSemaphorePermit>,
+    /// The permits for unpaced streams, unless the subscriber asked to be paced.
+    queue: Option<Arc<Permits>>,
+    /// The subscriber's key, if it is listed.
+    listed: Option<VerifyingKey>,
+    live: Option<Permit>,
     connection: u64,
     connections: Arc<Mutex<BTreeSet<u64>>>,
 }
@@ -174,7 +179,7 @@ impl Subscriber {
     async fn frame(&mut self) -> Option<Vec<Bytes>> {
         while self.unsent.is_empty() {
             if self.live.is_none() {
-                self.live = self.queue.clone().and_then(|queue| queue.try_acquire_owned().ok());
+                self.live = self.queue.as_ref().and_then(|queue| queue.try_take(self.listed));
             }
             if self.read.is_some() {
                 if self.live.is_none() {

@@ -11,6 +11,7 @@ mod consistency_prefetch;
 mod key_erasure;
 mod latest_headers;
 mod memory;
+mod permits;
 mod rotation_task;
 mod running_time;
 mod service;
@@ -28,6 +29,7 @@ pub use config::Config;
 use latest_headers::LatestHeaders;
 use memory::LogCoverage;
 use parking_lot::Mutex;
+use permits::Permits;
 use rotation_task::{RotationHandle, RotationService, RotationTask};
 use service::Service;
 use tidewater_connector::{
@@ -41,7 +43,7 @@ use tidewater_net::{
     tonic::service::Routes,
 };
 use tidewater_protocol::{Epoch, Genesis, Height, LedgerId, MAX_LEDGERS, VerifyingKey};
-use tokio::{runtime::Handle, sync::Semaphore, task::JoinSet};
+use tokio::{runtime::Handle, task::JoinSet};
 use voter::Voter;
 
 use crate::{Signer, VoteLog, VoteLogError, VoteLogFile, VotingOutcome};
@@ -102,8 +104,8 @@ struct Node {
 #[derive(Clone)]
 struct WatchedSource {
     source: Arc<dyn Source>,
-    /// A semaphore that allows one `Sign` look-up at a time.
-    signing: Arc<Semaphore>,
+    /// The permits for the look-ups of `Sign`.
+    signing: Arc<Permits>,
     cpu: CpuShare,
 }
 
@@ -234,7 +236,7 @@ impl Node {
         let behind = Arc::new(Mutex::new(BTreeSet::from_iter(self.genesis.ledger_ids())));
         let watch = |network: &Network, ledger: LedgerId| {
             let (source, cpu) = (connect(network, ledger), CpuShare::of_cores(CORES_PER_SOURCE));
-            let signing = Arc::new(Semaphore::new(1));
+            let signing = Permits::new(1);
             let watched = WatchedSource { source: source.clone(), signing, cpu: cpu.clone() };
             let mut sources = self.sources.lock();
             match sources.get_mut(ledger.index()) {

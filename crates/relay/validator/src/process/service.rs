@@ -1,7 +1,7 @@
 //! The `Validator` gRPC service. Anybody may call it, and no input from a caller is trusted.
 //!
-//! Only `Sign` causes real work: one look-up at a time for each source, and one BLS signature for
-//! each vote.
+//! Only `Sign` causes real work: for each source one look-up at a time, and one more for each listed
+//! key, and one BLS signature for each vote.
 
 use std::{sync::Arc, time::SystemTime};
 
@@ -14,7 +14,7 @@ use tidewater_net::{
     Caller, async_trait,
     tonic::{Request, Response, Status},
 };
-use tidewater_protocol::{Encode, Height, LedgerId};
+use tidewater_protocol::{Encode, Height, LedgerId, VerifyingKey};
 
 use super::{Node, WatchedSource};
 use crate::Voting;
@@ -40,6 +40,10 @@ fn connection<T>(request: &Request<T>) -> u64 {
     Caller::of(request).map_or(0, |caller| caller.connection)
 }
 
+fn listed_key<T>(request: &Request<T>) -> Option<VerifyingKey> {
+    Caller::of(request)?.listed_key()
+}
+
 fn one_stream() -> Status {
     Status::resource_exhausted("this connection has that stream open already")
 }
@@ -50,13 +54,14 @@ impl Validator for Service {
 
     async fn votes(&self, request: Request<pb::VotesRequest>) -> Reply<Self::VotesStream> {
         let sources = chosen_sources(&request.get_ref().sources);
-        let frames =
-            self.0.voter.votes.read(connection(&request), request.get_ref().paced, sources);
+        let (listed, is_paced) = (listed_key(&request), request.get_ref().paced);
+        let frames = self.0.voter.votes.read(connection(&request), listed, is_paced, sources);
         let frames = frames.ok_or_else(one_stream)?;
         Ok(Response::new(frames.map(|votes| Ok(pb::VoteBatch { votes })).boxed()))
     }
 
     async fn sign(&self, request: Request<pb::SignRequest>) -> Reply<pb::VoteBatch> {
+        let listed = listed_key(&request);
         let pb::SignRequest { source, height, bls } = request.into_inner();
         let WatchedSource { source, signing: place, cpu } = self.source(source)?;
         let (voter, ledger, height) = (&self.0.voter, source.ledger(), Height(height));
@@ -77,9 +82,9 @@ impl Validator for Service {
             return Ok(answer().await);
         }
         let is_coming = voter.will_hear_of(ledger, height);
-        let place = (!is_coming).then(|| place.clone().try_acquire_owned());
-        let is_busy = matches!(place, Some(Err(_)));
-        if let Some(Ok(place)) = place {
+        let place = (!is_coming).then(|| place.try_take(listed));
+        let is_busy = matches!(place, Some(None));
+        if let Some(Some(place)) = place {
             let node = self.0.clone();
             // This runs in its own task, so that a caller that disconnects does not release the
             // permit early.
@@ -87,7 +92,12 @@ impl Validator for Service {
                 if let Ok(block) = source.header_at(height).await {
                     node.voter.vote(&*source, Voting::requested(block)).await;
                 }
-                tokio::time::sleep(TIMERS.sign_request_pause).await;
+                let pause = if place.is_reserved {
+                    TIMERS.reserved_sign_pause
+                } else {
+                    TIMERS.sign_request_pause
+                };
+                tokio::time::sleep(pause).await;
                 drop(place);
             }));
         }

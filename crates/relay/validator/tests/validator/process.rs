@@ -206,6 +206,23 @@ async fn one_request_is_enough_though_the_stream_stops_just_short_of_its_height(
 }
 
 #[tokio::test]
+async fn a_stranger_who_holds_the_permit_to_sign_denies_no_listed_key() {
+    let site = NetworkDir::new();
+    let height = site.send(5).height.0;
+    let _stuck = site.start_on(3, site.sources(Some(1)));
+    let request = |height| pb::SignRequest { source: 0, height, bls: false };
+    let is_busy = |status: tonic::Status| status.code() == tonic::Code::ResourceExhausted;
+    until(async || site.client(3).sign(request(u64::MAX)).await.is_err_and(is_busy)).await;
+
+    let listed = Dialer::new(&identity_key(0)).channel(&site.members[3].contact());
+    let mut listed = ValidatorClient::new(listed);
+    until(async || {
+        listed.sign(request(height)).await.is_ok_and(|it| it.get_ref().votes.len() == 1)
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_bare_quorum_stuck_at_different_heights_gives_an_aggregate_when_asked() {
     let site = NetworkDir::new();
     let tip = site.send(5);

@@ -55,6 +55,10 @@ impl Source for Ledger {
     }
 
     async fn header_at(&self, height: Height) -> Result<VerifiedHeader, LedgerError> {
+        // A look-up of the greatest height hangs.
+        if height == Height(u64::MAX) {
+            return std::future::pending().await;
+        }
         self.history.borrow().blocks.get(height.0 as usize - 1).cloned().ok_or(LedgerError::NotYet)
     }
 

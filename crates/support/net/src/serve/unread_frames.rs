@@ -100,10 +100,14 @@ mod tests {
     /// Whether a connection of the public, which may hold 1 MiB, is evicted for so many rounds of
     /// these `DATA` frames. Each has its length, and whether its call reads it.
     fn is_evicted(rounds: usize, round: &[(usize, bool)]) -> bool {
+        is_evicted_as(false, rounds, round)
+    }
+
+    fn is_evicted_as(is_listed: bool, rounds: usize, round: &[(usize, bool)]) -> bool {
         let public = Allowance { connections: 8, bytes: 1 << 20 };
         let limiter = ConnectionLimiter::new(Limits { public, ..Limits::default() });
         let frames =
-            UnreadFrames::new(limiter.admit([127, 0, 0, 1].into(), PeerClass::Public), true);
+            UnreadFrames::new(limiter.admit([127, 0, 0, 1].into(), PeerClass::Public), !is_listed);
         frames.on_received(&[1; PREFACE]);
         for &(length, is_read) in round.iter().cycle().take(rounds * round.len()) {
             let header = [&(length as u32).to_be_bytes()[1..], &[DATA, 0, 0, 0, 0, 1]].concat();
@@ -113,6 +117,12 @@ mod tests {
             }
         }
         frames.permit.is_evicted()
+    }
+
+    #[test]
+    #[should_panic(expected = "2 MB are pinned")] // Known issue known-19
+    fn a_listed_key_is_charged_for_the_buffers_that_it_pins() {
+        assert!(is_evicted_as(true, 20, &[(1, false), (100_000, true)]), "2 MB are pinned");
     }
 
     #[test]

@@ -1,0 +1,24 @@
+# known-19: the items that concern the transport and the validator
+
+A review of the known issues found these by reading. None of the nine items is in the relayer.
+
+## Mended: a stranger could take a validator's permit to sign, and its live streams
+
+**Cause.** A validator makes one look-up at a time for each source when it is asked to sign, and serves 32 streams of votes without a pause. Anybody could take all of them. A relayer was then told "busy" when it lined the validators up, and got votes up to 200 ms late.
+
+**Fix.** Each listed key has one of each in reserve, which it uses when the shared ones are taken (`validator/src/process/permits.rs`). One reserve for all listed keys would not do, since 21 of them may lie.
+
+**Tests.** `a_stranger_who_holds_the_permit_to_sign_denies_no_listed_key`, and that of `permits`. The streams use the same type, and have no test of their own.
+
+**Cost.** Each listed key can cause five more look-ups a second for each source.
+
+## Still open
+
+These were read again and not run, except the last.
+
+| item | what we found | fix to try |
+| --- | --- | --- |
+| A joined ledger's addresses are those of the first decision | It exists: `Network::extend` ignores a change whose register has not grown. A joined ledger should be given host names. | Take the addresses from the newest change, and let validators and relayers dial again when only those differ. |
+| A leaver erases its key by its own wall clock | It exists: a step of the clock by the whole deadline erases the key at once. Requiring running time too would let restarts keep a key alive, which is worse. | Also require either running time or a final header of any ledger that is past the deadline. |
+| An eavesdropper can replay a listed key's hint | It exists, and gives only that key's queue of handshakes. From one address the replays evict only each other. From many they can keep that key from connecting again. | Put a rising counter under the hint's signature, and accept each once. |
+| A listed key is not charged for the read buffers that it pins | It exists, as `a_listed_key_is_charged_for_the_buffers_that_it_pins` shows. The public's estimate would evict an honest client whose stream stays behind for long. | Follow the unread frames of each stream, and charge the bytes since the oldest. |
