@@ -753,12 +753,12 @@ mod heavy {
         // stall-8
         listed_keys_hold_up_no_validator:
             "stall/listed_keys_block_validators.py";
-        // Known issue stall-6
+        // stall-6
         a_faulty_replica_slows_no_backlog:
-            "stall/replica_grants_single_messages.py" or "healed, with";
-        // Known issue stall-9
+            "stall/replica_grants_single_messages.py";
+        // stall-9
         one_address_starves_no_unlisted_relayer:
-            "stall/one_address_starves_unlisted_relayer.py" or "the longest wait was";
+            "stall/one_address_starves_unlisted_relayer.py";
         // load-3
         a_quiet_ledger_restarts_quickly:
             "load/quiet-restart.py --busy";

@@ -179,7 +179,7 @@ impl CpuShare {
     }
 
     /// Waits until the caller is within its limit.
-    pub(crate) async fn ready(&self) {
+    pub async fn ready(&self) {
         let Some(account) = &self.0 else { return };
         let _first = account.waiting.lock().await;
         while account.is_overdrawn() {
@@ -189,7 +189,7 @@ impl CpuShare {
     }
 
     /// Does `work` at once, and charges for the processor time that it takes.
-    pub(crate) fn measure<T>(&self, work: impl FnOnce() -> T) -> T {
+    pub fn measure<T>(&self, work: impl FnOnce() -> T) -> T {
         let Some(account) = &self.0 else { return work() };
         if let Some(duty_cycle) = &account.pool.duty_cycle {
             duty_cycle.lock().sleep_if_over();

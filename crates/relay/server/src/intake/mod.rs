@@ -7,6 +7,7 @@ mod check;
 
 use std::sync::Arc;
 
+use tidewater_net::CpuShare;
 use tidewater_protocol::{Delivery, Submission};
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock, Semaphore};
 
@@ -33,6 +34,7 @@ pub enum Reputation {
 ///
 /// Semaphores limit concurrent checks, one for each class of work. The permit moves into the worker,
 /// so a relayer that disconnects does not release it early.
+#[derive(Clone)]
 pub struct Intake {
     live: Arc<Semaphore>,
     /// The permits for large deliveries, so that a backlog delays no live lane.
@@ -43,6 +45,8 @@ pub struct Intake {
     freezing: Arc<Semaphore>,
     /// Write-locked during the check of the first of several bundles that arrive together.
     first_bundle: Arc<RwLock<()>>,
+    /// The share that pays for the checks. A caller waits for it before it takes a permit.
+    cpu: CpuShare,
 }
 
 impl Default for Intake {
@@ -55,6 +59,7 @@ impl Default for Intake {
             penalized: permits(1),
             freezing: permits(1),
             first_bundle: Arc::default(),
+            cpu: CpuShare::default(),
         }
     }
 }
@@ -65,6 +70,11 @@ impl Intake {
         let intake = Self::default();
         let [live, bulk, freezing] = [(); 3].map(|()| intake.unknown.clone());
         Self { live, bulk, freezing, ..intake }
+    }
+
+    /// Returns a handle on the same permits, whose checks are charged to `cpu`.
+    pub(crate) fn charged_to(&self, cpu: CpuShare) -> Self {
+        Self { cpu, ..self.clone() }
     }
 
     /// Handles one submission, and updates the `reputation` of the relayer that sent it.
@@ -116,14 +126,15 @@ impl Intake {
         submissions: Vec<Submission>,
         first_bundle: Option<OwnedRwLockWriteGuard<()>>,
     ) -> Vec<SubmitResult> {
+        self.cpu.ready().await;
         let permits = self.permits_for(ledger, *reputation, &submissions).clone();
         let permit = Arc::new(permits.acquire_owned().await);
         // Penalized relayers keep their one permit during the penalty, so together they cost few checks.
         let _kept = (*reputation == Reputation::Penalized).then(|| permit.clone());
-        let handle = ledger.clone();
+        let (handle, cpu) = (ledger.clone(), self.cpu.clone());
         let work = move || {
             let _guards = (permit, first_bundle);
-            verify_and_insert(&handle, submissions)
+            cpu.measure(|| verify_and_insert(&handle, submissions))
         };
         let results = ledger.runtime().run_blocking(work).await;
         match results.last() {

@@ -2,17 +2,18 @@
 //!
 //! More calls on one connection earn no greater share, so in any queue an honest caller waits behind
 //! at most a few requests from each other connection. All listed keys share the queues for submissions,
-//! so there all connections of one key count as one.
+//! so there all connections of one key count as one. So do all connections of one address in the public's.
 
 use std::collections::HashMap;
 use std::hash::Hash;
+use std::net::IpAddr;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use tidewater_net::tonic::{Request, Status};
-use tidewater_net::{Caller, Quota};
+use tidewater_net::{Caller, CpuPool, CpuShare, Quota};
 use tidewater_protocol::VerifyingKey;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 use crate::intake::Reputation;
 
@@ -20,6 +21,9 @@ use crate::intake::Reputation;
 pub const CONCURRENT_SUBMISSIONS: u32 = 8;
 const CONCURRENT_QUERIES: usize = 4;
 const CONCURRENT_STREAMS: usize = 16;
+/// The part of a core for verifying the public's submissions. That has one thread, so no address can
+/// keep it busy for more than this part of the time.
+const PUBLIC_CHECK_CORES: f64 = 0.5;
 
 /// The reputation and permits of one submitter: a listed key, or one unauthenticated connection.
 pub struct Relayer {
@@ -48,6 +52,15 @@ impl Relayer {
     }
 }
 
+/// What the public's connections from one address share in the intake.
+pub struct Address {
+    /// One place in its queue for each [`Reputation`]. A reputation stays with its connection, so
+    /// that a relayer is not penalized for another behind the same NAT.
+    places: [Semaphore; 3],
+    /// The share that pays for the checks.
+    pub cpu: CpuShare,
+}
+
 /// The limits of one connection.
 pub struct Connection {
     /// The caller's key, if the network file lists it.
@@ -55,6 +68,8 @@ pub struct Connection {
     /// The caller's share of CPU time and memory.
     pub quota: Quota,
     pub(super) relayer: Arc<Relayer>,
+    /// The caller's address, unless its key is listed.
+    pub(super) address: Option<Arc<Address>>,
     queries: Semaphore,
     streams: Arc<Semaphore>,
 }
@@ -87,6 +102,11 @@ impl Connection {
         self.quota.holding(bytes, work).await.unwrap_or_else(evicted)
     }
 
+    /// Waits for the address's place in the intake's queue. A listed key needs none.
+    pub(super) async fn place_in_intake(&self) -> Option<SemaphorePermit<'_>> {
+        self.address.as_ref()?.places[self.relayer.reputation() as usize].acquire().await.ok()
+    }
+
     /// Takes the permit for one more stream that has a task of its own.
     pub fn stream_permit(&self) -> Result<OwnedSemaphorePermit, Status> {
         let permit = self.streams.clone().try_acquire_owned();
@@ -98,14 +118,29 @@ pub fn stopping() -> Status {
     Status::unavailable("this replica is stopping")
 }
 
-/// Every connection and every listed key that has a call open.
-#[derive(Default)]
+/// Every connection, listed key and address of the public that has a call open.
 pub struct Connections {
     connections: WeakMap<Option<u64>, Connection>,
     relayers: WeakMap<VerifyingKey, Relayer>,
+    addresses: WeakMap<Option<IpAddr>, Address>,
+    public_checks: CpuPool<Option<IpAddr>>,
+}
+
+impl Default for Connections {
+    fn default() -> Self {
+        let (connections, relayers, addresses) = Default::default();
+        Self { connections, relayers, addresses, public_checks: CpuPool::new(PUBLIC_CHECK_CORES) }
+    }
 }
 
 impl Connections {
+    fn address(&self, origin: Option<IpAddr>) -> Arc<Address> {
+        get_or_insert(&self.addresses, origin, || Address {
+            places: [(); 3].map(|()| Semaphore::new(1)),
+            cpu: self.public_checks.share_of(origin),
+        })
+    }
+
     pub fn of<T>(&self, request: &Request<T>) -> Arc<Connection> {
         let caller = Caller::of(request);
         let identity = caller.and_then(Caller::listed_key);
@@ -114,6 +149,7 @@ impl Connections {
                 Some(key) => get_or_insert(&self.relayers, key, Relayer::new),
                 None => Arc::new(Relayer::new()),
             },
+            address: identity.is_none().then(|| self.address(caller.map(|it| it.origin))),
             queries: Semaphore::new(CONCURRENT_QUERIES),
             streams: Arc::new(Semaphore::new(CONCURRENT_STREAMS)),
             identity,
@@ -140,14 +176,38 @@ fn get_or_insert<K: Eq + Hash, V>(map: &WeakMap<K, V>, key: K, new: impl FnOnce(
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
+
+    #[test]
+    fn an_address_gains_no_place_in_the_intake_by_connecting_again() {
+        let connections = Connections::default();
+        let [first, second, good, other] =
+            [(0, 1), (1, 1), (2, 1), (3, 2)].map(|(connection, host)| {
+                let (mut request, origin) = (Request::new(()), [127, 0, 0, host].into());
+                let caller = Caller { identity: None, is_listed: false, connection, origin };
+                request.extensions_mut().insert(caller);
+                connections.of(&request)
+            });
+        good.relayer.update_reputation(Reputation::Good);
+        let _place = first.place_in_intake().now_or_never().unwrap();
+        let has_place =
+            [second, good, other].map(|it| it.place_in_intake().now_or_never().is_some());
+        assert_eq!(has_place, [false, true, true]);
+    }
 
     #[test]
     fn a_listed_key_gains_neither_a_permit_nor_a_clean_record_by_connecting_again() {
         let connections = Connections::default();
         let connect = |connection, key, is_listed| {
             let (mut request, identity) = (Request::new(()), Some(VerifyingKey([key; 32])));
-            request.extensions_mut().insert(Caller { identity, is_listed, connection });
+            request.extensions_mut().insert(Caller {
+                identity,
+                is_listed,
+                connection,
+                origin: [127, 0, 0, 1].into(),
+            });
             connections.of(&request)
         };
         let first = connect(0, 1, true);

@@ -88,8 +88,10 @@ impl<L: FinalChain> Relay for RelayService<L> {
         request: Request<Streaming<pb::SubmitRequest>>,
     ) -> Reply<Self::SubmitStream> {
         let connection = self.frontend.connections.of(&request);
-        let intake =
-            connection.identity.map_or(&self.public_intake, |_| &self.listed_intake).clone();
+        let intake = match &connection.address {
+            Some(address) => self.public_intake.charged_to(address.cpu.clone()).into(),
+            None => self.listed_intake.clone(),
+        };
         let stream = SubmitStream { frontend: self.frontend.clone(), connection, intake };
         Ok(Response::new(ReceiverStream::new(stream.start(request.into_inner())?).boxed()))
     }

@@ -1,6 +1,6 @@
 //! Who a server's callers are, where each class is served, and within which limits.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::VerifyingKey;
@@ -85,6 +85,8 @@ pub struct Caller {
     pub is_listed: bool,
     /// A number that is different for each connection to this server.
     pub connection: u64,
+    /// The part of the caller's address that it cannot change for free.
+    pub origin: IpAddr,
 }
 
 impl Caller {

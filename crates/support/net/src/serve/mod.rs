@@ -267,7 +267,8 @@ impl Server {
         };
         permit.enter(class);
 
-        let caller = Caller { identity, is_listed: listed.is_some(), connection: permit.number() };
+        let caller =
+            Caller { identity, is_listed: listed.is_some(), connection: permit.number(), origin };
         let workers = listed.map(|(key, _)| self.workers_of(key));
         let quota = Quota { connection: Some(permit.clone()), cpu: cpu.clone(), workers };
         let (server, permit) = (self.clone(), permit.clone());
