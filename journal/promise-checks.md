@@ -38,3 +38,21 @@ Release programs. 70 promises held, 29 were broken, and P6's rate was not checke
 - Of 46 runs that did not pass, 25 were the scripts of open bugs. Three faults of the checks were mended, and three scripts passed only on a second run.
 - The load average was 100 to 400, so missed time limits were neither counted nor cleared. One play with an outage of 150 s and three missed handovers had a p99 of 11.4 and 17.2 s, and must be repeated on a quiet machine.
 - Full size, added delay and an upgrade were not played. **The fixes of restores, forgeries and anchors came later, and this check has not been repeated on them.**
+
+## At `a4f3de78`
+
+Release programs. The check broke 18 promises, other testers of that commit broke 14 more, and 68 held. The list has each verdict.
+
+- Fourteen recorded plays carried 2.8 million messages through 121 faults. No message was lost, repeated, reordered or forged, and no balance was wrong. Four plays were new: a whole ledger on old or empty disks
+  until its newest data returns, two lost disks with further crashes during the catch-up, several crashes a second through a change of committee and a join, and random faults among nodes that stutter.
+- One play was of full size, with 13 lying validators, three lying replicas and 20,000 messages a second. Its p99 was 3.5 s while the promise's conditions held, at a load average of 167.
+  The first checker's `liars` and `fork` held at full size too, and its `repairs` at the small size. The outage that had missed the limit, now of 120 s, had a p99 of 2.5 s.
+- It found two more ways in which a restored ledger signs, and so doubles a payment, once validators have lost votes. Nobody asks a ledger that joined after the backup (promises-25), and a validator forgets
+  at its next restart that its log was damaged (promises-26). Both came from reading, and were then shown on processes.
+- The plays found two false answers that move no money. A late transaction that was called invalid can still use its nonce (promises-27), and a ledger whose admission is decided is denied until some ledger has the change (promises-28).
+- The 11 scripts of known issues that were run all showed their bugs, and so did two of three upgrades from `3dea7f5b`. known-16's drain took 67 s at a load average of 273, which says little about its true time.
+  Streams from a database fell 22 s behind in one play, which we took for clients-13. The 25 other scripts that CI does not run passed, as did 19 of fixed bugs.
+- Ten of the fourteen plays were clean, and three showed only bugs named above. **The last, on a closed network, is not explained:** besides promises-28, no reference replica passed `/readyz` for 90 s at a load average of 465.
+  All said that they were overloaded, and no lane was over a second late at the end. It was not counted and not repeated. One more play gave no verdict, because its own script had a race, and was played again.
+- Not played: added delay, an outage of ten minutes, a standby agent beside pruning, the first checker's `outage` and `mixed`, stall-5, stall-6, stall-8 and stall-9, floods from many addresses,
+  and the known issues that have only a test in Rust or none.
