@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use tidewater_protocol::{MessageBatch, Sequence};
 
-use super::action::{ClaimResponse, MAX_BYTES_IN_FLIGHT};
+use super::action::{CHUNK_BYTES, ClaimResponse, MAX_BYTES_IN_FLIGHT};
 use super::reread_limit::RereadLimit;
 use crate::timing::TIMERS;
 
@@ -19,6 +19,8 @@ const PIPELINE_DEPTH: usize = 4;
 const CHUNK: u64 = 8192;
 /// The fewest messages that a read asks for while reads are slow.
 const MIN_CHUNK: u64 = 64;
+/// Messages are large if so few fill a read.
+const FEW_MESSAGES: u64 = CHUNK / 8;
 /// A read that takes this long may be too large for its link.
 const SLOW_READ: Duration = Duration::from_secs(1);
 /// A read that takes less than this leaves room for a larger one.
@@ -63,6 +65,9 @@ pub(super) struct Backlog {
     /// The reduced number of messages in a read, if reads have been slow. A read that times out is
     /// lost entirely, so on a narrow link reads of a fixed size would never deliver anything.
     read_limit: Option<u64>,
+    /// How many messages fill a read, while they are large. One chunk is then many reads, which would
+    /// otherwise follow each other one at a time.
+    filling: Option<u64>,
     reread_limit: RereadLimit,
     /// A decaying maximum of the recent reads' durations.
     read_time: Duration,
@@ -174,7 +179,8 @@ impl Backlog {
         if self.read_at > now || self.open_reads.len() >= PIPELINE_DEPTH || !fits {
             return None;
         }
-        let chunk = first_of(start.max(cursor)..end, self.read_limit.unwrap_or(CHUNK));
+        let most = self.read_limit.unwrap_or(CHUNK).min(self.filling.unwrap_or(CHUNK));
+        let chunk = first_of(start.max(cursor)..end, most);
         if !self.reread_limit.allows(now) {
             return None;
         }
@@ -196,6 +202,9 @@ impl Backlog {
         self.want(batch.map_or(asked.start, MessageBatch::end)..asked.end);
         match batch {
             Some(batch) => {
+                // It goes by the bytes, since a Byzantine replica can cut any read short.
+                let is_full = batch.packed().len() >= CHUNK_BYTES / 2;
+                self.filling = Some(batch.len() as u64).filter(|it| is_full && *it <= FEW_MESSAGES);
                 self.reread_limit.record(now, batch.range(), batch.packed().len());
                 let chunk_state = self.in_flight.entry(batch.end()).or_default();
                 chunk_state.bytes += batch.packed().len();
@@ -257,6 +266,25 @@ mod tests {
             chunk.end.0
         });
         assert_eq!(sizes, [CHUNK, CHUNK, CHUNK / 2, CHUNK / 4]);
+    }
+
+    #[test]
+    fn large_messages_are_read_side_by_side_and_small_ones_behind_them_at_once() {
+        let (mut backlog, now) = (Backlog::default(), Duration::ZERO);
+        backlog.want(Sequence(0)..Sequence(CHUNK));
+        let mut reads_after = |asked: Option<Range<u64>>, bytes: usize| {
+            if let Some(asked) = asked.map(|it| Sequence(it.start)..Sequence(it.end)) {
+                let lane = Lane { source: LedgerId(0), destination: LedgerId(1) };
+                let mut batch = MessageBatchBuilder::new(lane, asked.start);
+                batch.push(&vec![0; bytes]);
+                backlog.on_read(now, asked, Some(&batch.finish()));
+            }
+            let reads = std::iter::from_fn(|| backlog.next_read(now, Sequence(0)));
+            Vec::from_iter(reads.map(|it| (it.start.0, it.end.0)))
+        };
+        assert_eq!(reads_after(None, 0), [(0, CHUNK)]);
+        assert_eq!(reads_after(Some(0..CHUNK), 1 << 20), [(1, 2), (2, 3), (3, 4), (4, 5)]);
+        assert_eq!(reads_after(Some(1..2), 100), [(5, CHUNK)]);
     }
 
     #[test]
