@@ -727,14 +727,6 @@ mod open {
         #[should_panic(expected = "failed as if it had two")]
         a_batch_may_send_from_its_loop_too:
             "database/batch_that_also_notifies.py";
-        // Known issue promises-18
-        #[should_panic(expected = "BUG: it looked for a restored ledger that signed on the word of witnesses")]
-        witnesses_with_empty_disks_confirm_no_restored_ledger:
-            "plain/witnesses_without_disks.py";
-        // Known issue promises-20
-        #[should_panic(expected = "BUG: it looked for a newcomer that waits for a dead ledger")]
-        a_newcomer_waits_for_no_dead_ledger:
-            "plain/newcomer_awaits_dead_ledger.py";
         // Known issue clients-13
         a_stream_from_a_database_keeps_up:
             "clients/stream_falls_behind.py" or "falls ever further behind";
