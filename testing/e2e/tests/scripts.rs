@@ -719,14 +719,6 @@ mod open {
         // Known issue stall-7
         a_strangers_frames_hold_up_no_validator:
             "stall/stranger_stalls_validator.py" or "under the flood:";
-        // Known issue known-18
-        #[should_panic(expected = "and its database grew by")]
-        refused_notices_fill_no_database:
-            "agent/refused-bodies.sh";
-        // Known issue clients-55
-        #[should_panic(expected = "failed as if it had two")]
-        a_batch_may_send_from_its_loop_too:
-            "database/batch_that_also_notifies.py";
         // Known issue clients-13
         a_stream_from_a_database_keeps_up:
             "clients/stream_falls_behind.py" or "falls ever further behind";
