@@ -288,6 +288,26 @@ mod tests {
     }
 
     #[test]
+    fn grants_of_single_messages_do_not_slow_the_backlog_around_them() {
+        const CHUNKS: u64 = 600;
+        let (mut backlog, body) = (Backlog::default(), vec![0; 1 << 19]);
+        // No time passes, so only the cursor can allow more reads.
+        let read = |backlog: &mut Backlog, sequences: Range<u64>, cursor| {
+            backlog.want(Sequence(sequences.start)..Sequence(sequences.end));
+            let chunk = backlog.next_read(Duration::ZERO, Sequence(cursor)).expect("a read");
+            let lane = Lane { source: LedgerId(0), destination: LedgerId(1) };
+            let mut batch = MessageBatchBuilder::new(lane, chunk.start);
+            sequences.for_each(|it| _ = batch.push(if it % 2 == 0 { &body[..] } else { b"small" }));
+            backlog.on_read(Duration::ZERO, chunk, Some(&batch.finish()));
+        };
+        (0..CHUNKS).for_each(|it| read(&mut backlog, 2 * it + 1..2 * it + 2, 0));
+        for first in (0..CHUNKS).map(|it| 2 * it) {
+            read(&mut backlog, first..first + 2, first);
+            backlog.on_cursor(Sequence(first + 2));
+        }
+    }
+
+    #[test]
     fn a_grant_that_a_later_one_overtook_is_carried_unless_uploads_are_late() {
         let backlog = &mut Backlog::default();
         assert!(is_delivered(backlog, Duration::ZERO, 2));
