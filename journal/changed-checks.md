@@ -144,3 +144,8 @@ Testers who wrote none of them read the changed tests, and found these weaker. O
 | `edges.py` | A payment to a ledger that may yet join now gets 503 and not 422, which is as exact. The command, the faucet and Python have lost that case. |
 | `edges.py` and `under_faults.py` | An empty page of notices may advance its cursor, as the API says. That cursor is now not checked at all. |
 | `trust_taken_back.py` | It overrides the check of both plans, where only the second should need that. |
+
+## A race in the power scripts' kill
+
+`a_log_that_cannot_be_written_ends_no_process` failed once, at a load average of 320: four nodes ended with 1 at their start. We infer that the nodes before them still held their ports. `Lab.kill` waited only until each
+process's first thread was a zombie, and now waits for all its threads. No check, limit or workload changed. The failure did not recur in four runs without the change.
