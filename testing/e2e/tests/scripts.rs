@@ -104,6 +104,12 @@ scripts! {
     // clients-66
     a_payment_that_became_a_claim_is_not_called_failed:
         "database/restored_claim_status.py";
+    // stall-23
+    a_link_that_is_dead_in_one_direction_is_replaced:
+        "governors/link_dead_in_one_direction.py";
+    // promises-28
+    a_ledger_whose_admission_is_decided_is_not_denied:
+        "plain/decided_ledger_denied.py";
     // promises-1
     two_lost_disks_undo_no_receipt:
         "promises/two-lost-disks.sh";

@@ -19,6 +19,7 @@ use tokio::{
     time::{Instant, sleep, timeout, timeout_at},
 };
 
+use crate::rotation_client::{Successor, ask_for_successor};
 use crate::{CommitteeChain, SharedChain, TrustAnchor, rotation_file, timing::TIMERS};
 
 /// Asks the ledgers, and returns `network` with the ledgers and assets that they prove. It waits
@@ -39,8 +40,8 @@ pub async fn discover(network: &Network, dialer: &Dialer) -> Network {
     network.latest()
 }
 
-/// Returns `network` with every ledger and asset that any ledger has taken in. It fails, and names
-/// a ledger, unless a quorum of each one shows that it knows of nothing later.
+/// Returns `network` with every ledger and asset whose admission is decided. It fails unless a quorum
+/// of each ledger, and of the validators, shows that it knows of nothing later.
 pub async fn confirm_register(network: &Network, dialer: &Dialer) -> Result<Network, LedgerError> {
     let (chain, known) = (open_chain(network), network.latest());
     let read = async |ledger| {
@@ -50,7 +51,18 @@ pub async fn confirm_register(network: &Network, dialer: &Dialer) -> Result<Netw
         read.ok().and_then(Result::ok).ok_or(LedgerError::Unavailable(unknown))
     };
     Result::<(), _>::from_iter(join_all(known.ledgers().map(read)).await)?;
-    Ok(network.latest())
+    // The validators know of a decision before any relayer has carried it to a ledger.
+    let (mut decided, genesis) = (chain.get(), network.genesis());
+    loop {
+        match ask_for_successor(genesis, dialer, &mut decided, DEADLINE).await {
+            Successor::Decided => _ = chain.merge(&decided),
+            Successor::Undecided => return Ok(network.latest()),
+            Successor::Unknown => {
+                let why = "too few validators show which ledgers and assets have joined";
+                return Err(LedgerError::Unavailable(why.into()));
+            }
+        }
+    }
 }
 
 /// Reads a ledger's changes, and succeeds if they reach the epoch of its quorum's newest header.

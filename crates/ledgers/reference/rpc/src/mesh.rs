@@ -4,7 +4,7 @@
 //! Each peer can have only one frame waiting for the inbox, so no frame waits behind another peer's
 //! flood.
 
-use std::{sync::Arc, time::Duration};
+use std::{future::ready, mem::replace, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{
@@ -12,7 +12,8 @@ use futures::{
     stream::{self, BoxStream},
 };
 use tidewater_net::{
-    Caller, Channel, Contact, CpuThrottle, Dialer, MAX_FRAME, SendQueue, StreamEvent, reconnect,
+    Caller, Channel, Contact, CpuThrottle, Dialer, MAX_FRAME, Quota, SendQueue, StreamEvent,
+    reconnect,
 };
 use tidewater_protocol::VerifyingKey;
 use tokio::{
@@ -31,6 +32,9 @@ use crate::pb::{
 /// How often a link's receiver tells its sender that it is alive. The sender's own pings would wait
 /// behind a large frame, and on a narrow link it would then take the silence for a failure.
 const HEARTBEAT: Duration = Duration::from_millis(400);
+/// The heartbeats stop after this many in which nothing has arrived, so that the sender notices a link
+/// that is dead only in its direction. It leaves a narrow link three seconds for one TLS record.
+const UNANSWERED_HEARTBEATS: u32 = 8;
 
 /// A frame's priority. Bulk frames have their own connection, so that a vote never waits behind a
 /// block.
@@ -161,6 +165,12 @@ impl Peer for MeshInlet {
             .zip(&self.peers)
             .find(|(_, (identity, _))| Some(*identity) == caller)
             .ok_or_else(|| Status::permission_denied("only this ledger's replicas may call"))?;
+        let (quota, mut received, mut unanswered) = (Quota::of(&request), 0, 0u32);
+        let is_heard = move |_: &()| {
+            let has_grown = replace(&mut received, quota.received()) != received;
+            unanswered = if has_grown { 0 } else { unanswered.saturating_add(1) };
+            ready(unanswered < UNANSWERED_HEARTBEATS)
+        };
         let (mut frames, sender) = (request.into_inner(), sender.clone());
         let receive = async move {
             while let Some(frame) = frames.message().await? {
@@ -170,7 +180,10 @@ impl Peer for MeshInlet {
             }
             Err(Status::unavailable("the link has closed"))
         };
-        let heartbeats = stream::repeat(()).then(|()| sleep(HEARTBEAT)).map(|()| Ok(Nothing {}));
+        let heartbeats = stream::repeat(())
+            .then(|()| sleep(HEARTBEAT))
+            .filter(is_heard)
+            .map(|()| Ok(Nothing {}));
         Ok(Response::new(stream::select(stream::once(receive), heartbeats).boxed()))
     }
 }

@@ -191,6 +191,7 @@ impl ConnectionLimiter {
             second: OnceLock::new(),
             number,
             evicted,
+            received: AtomicU64::new(0),
         })
     }
 }
@@ -203,6 +204,8 @@ pub struct ConnectionPermit {
     second: OnceLock<Arc<Mutex<Group>>>,
     number: u64,
     evicted: CancellationToken,
+    /// The bytes that have arrived since the handshake.
+    pub received: AtomicU64,
 }
 
 impl ConnectionPermit {

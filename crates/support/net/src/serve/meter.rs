@@ -6,7 +6,7 @@
 use std::{
     io,
     pin::Pin,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     task::{Context, Poll, ready},
 };
 
@@ -36,6 +36,7 @@ impl ReadCheck for Arc<UnreadFrames> {
     }
 
     fn after_read(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.permit.received.fetch_add(bytes.len() as u64, Relaxed);
         self.on_received(bytes);
         Ok(())
     }

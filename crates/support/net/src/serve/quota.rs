@@ -35,6 +35,13 @@ impl Quota {
         request.extensions().get().cloned().unwrap_or_default()
     }
 
+    /// The bytes that have arrived on the connection, pings and parts of messages included.
+    pub fn received(&self) -> u64 {
+        self.connection
+            .as_ref()
+            .map_or(0, |it| it.received.load(std::sync::atomic::Ordering::Relaxed))
+    }
+
     /// Starts a task whose steps are charged to the caller.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         tokio::spawn(self.cpu.clone().run(task));
