@@ -719,18 +719,6 @@ mod open {
         #[should_panic(expected = "BUG: it looked for a transaction that was called invalid")]
         a_transaction_that_was_called_invalid_uses_no_nonce:
             "plain/invalid_then_in_a_block.py";
-        // Known issue stall-4
-        a_faulty_replicas_frames_hold_up_no_validator:
-            "stall/replica_floods_validators.py" or "the longest wait was";
-        // Known issue stall-7
-        a_strangers_frames_hold_up_no_validator:
-            "stall/stranger_stalls_validator.py" or "under the flood:";
-        // Known issue clients-13
-        a_stream_from_a_database_keeps_up:
-            "clients/stream_falls_behind.py" or "falls ever further behind";
-        // Known issue plain-5
-        a_burst_of_lost_races_is_answered_in_time:
-            "plain/lost_races.py" or "the burst got";
     }
 }
 
