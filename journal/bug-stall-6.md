@@ -11,3 +11,5 @@ At 230 it took 22 s, and at 180 it was as slow as its control, so at that size i
 
 **Cost.** A captured destination can have each message read about four times, where it was twice. A faulty replica can still empty the bucket during an outage. The first read then waits for up to 3 s, and the bucket grows fourfold with each round trip.
 Against one that stayed after the heal and granted random chunks, the full backlog took 9 s at a load average of 90.
+
+**What failed on the way.** The bucket at first began full, with four times the old credit. A captured destination then got 17 reads a second, where its test allows 10, so it begins with the old credit again.

@@ -32,7 +32,7 @@ pub(super) struct RereadLimit {
 impl Default for RereadLimit {
     fn default() -> Self {
         let (reads, credited_at) = Default::default();
-        Self { reads, refunded: Sequence(0), credit: MAX_CREDIT, credited_at }
+        Self { reads, refunded: Sequence(0), credit: MAX_BYTES_IN_FLIGHT as i64, credited_at }
     }
 }
 
