@@ -1,4 +1,4 @@
-# An upgrade replayed old blocks under new rules (safety-20, safety-21, safety-22, safety-23, safety-25, safety-26, stall-20)
+# An upgrade replayed old blocks under new rules (safety-20, safety-21, safety-22, safety-23, safety-25, safety-26, stall-20, governors-73)
 
 **How it showed.** Testers of outcomes and of validators upgraded networks of `3dea7f5b`. A ledger did not start if, since its last snapshot, it had refused a payment over a cap or a call on a full lane,
 drained a backlog, changed its committee during a pending recovery, or joined. A replica that had been down computed other headers than its peers (safety-23). The logs were converted
@@ -9,7 +9,7 @@ two replicas could differ for a long time before a header showed it.
 
 **Fix.** No node opens an earlier release's data. `tidewater upgrade` checks all nodes of a host without changing them, and then converts them. The rules are in
 [ledger.md](../docs/ledger.md#upgrades) and [agent.md](../docs/agent.md#upgrades). They name no rule of execution, so they cover later changes too. `postgres install` refuses a used schema until that check has passed.
-A change of a later attempt verifies if the network file lists its proposal, which the command does for those that the ledgers have accepted. A list of epochs would have let retired keys choose a second successor unnamed.
+A change of a later attempt verifies if the network file lists its proposal, which the command does for those that the ledgers have accepted. A tester found that a change which only the validators had was not listed (governors-73, `upgrade_amid_a_change.py`), so the command reads their records too. A list of epochs would have let retired keys choose a second successor unnamed.
 
 **Tests.** `an_earlier_releases_busy_network_is_refused_and_left_as_it_was` and `an_earlier_releases_quiet_network_is_upgraded_and_its_laggard_agrees` run on data that `3dea7f5b` wrote.
 There are also `no_block_up_to_an_earlier_releases_snapshot_is_served_for_execution`,

@@ -4,6 +4,7 @@ The README's [known issues](../README.md#known-issues) say what each costs a use
 
 | entries | found by | cause | fix to try |
 | --- | --- | --- | --- |
+| governors-74 | A tester of the upgrade | A restore's order had another layout in `3dea7f5b`, and a replica takes a block that it cannot decode for damage. `governors/upgrade_after_a_restore.py` shows it. | Decode the earlier layout as a submission that is never valid. |
 | promises-27 | The check of the promises | `may_become_valid` calls a refusal final once the deadline has passed. The transaction can then never be accepted, but it can become valid, and a valid late one fails in a block and uses its nonce. | Letting it fail for its deadline at once would cover ledgers and assets, but not accounts, and would turn the error for a mistyped name into a used nonce. An exact rule needs the time at which each account, ledger and asset was added. |
 | agent-3 (what remains) | The fix's own tests | A restored ledger learns of its lost payments from their destination's blocks. Without a hold, or above its limit, those are pruned after the retention. | None is automatic: [no finite disk keeps them all](bug-agent-3.md). A hold by default would only move the limit. |
 | governors-50 (what remains) | The fix's author | The source keeps 65,536 debited transfers for each lane. A source that is restored from the same backup again reads its destination's blocks, in which a claim is no delivery. | Page the list out of the state. Let the destination serve its `lost_credit` claims as a statement. |

@@ -44,7 +44,8 @@ enum Checked {
     Replica(Box<CheckedReplica>),
     /// An agent's records need no conversion. It has the changes of committee that its ledger accepted.
     Agent(Vec<CommitteeChange>),
-    Validator(ConvertedLog),
+    /// A validator may have decided on a change that no ledger has yet.
+    Validator(Option<ConvertedLog>, Vec<CommitteeChange>),
     Database(LedgerId),
 }
 
@@ -110,9 +111,11 @@ fn check(host: &Host, name: NodeName, network: &Network, args: &Args) -> Result<
             Some(Checked::Agent(check_agent(host, name, ledger, args)?))
         }
         NodeName::Validator(_) => {
-            let path = tidewater_validator::Config::load(host.config(name))?.log_path();
+            let config = tidewater_validator::Config::load(host.config(name))?;
+            let path = config.log_path();
             let log = ConvertedLog::read(&path, network.genesis());
-            log.with_context(|| path.display().to_string())?.map(Checked::Validator)
+            let log = log.with_context(|| path.display().to_string())?;
+            Some(Checked::Validator(log, config.recorded_changes(network.genesis())?))
         }
         NodeName::Database(ledger) => {
             let is_earlier = host.data(name).exists() && host.database(ledger)?.is_outdated();
@@ -158,8 +161,8 @@ impl Checked {
     fn changes(&self) -> &[CommitteeChange] {
         match self {
             Self::Replica(replica) => &replica.changes,
-            Self::Agent(changes) => changes,
-            Self::Validator(_) | Self::Database(_) => &[],
+            Self::Agent(changes) | Self::Validator(_, changes) => changes,
+            Self::Database(_) => &[],
         }
     }
 
@@ -170,7 +173,7 @@ impl Checked {
                 None => "its log is intact".into(),
             },
             Self::Agent(_) => "its steps can be replayed".into(),
-            Self::Validator(_) => "its log can be converted".into(),
+            Self::Validator(..) => "its votes can be kept".into(),
             Self::Database(_) => "its schema is an earlier release's".into(),
         }
     }
@@ -179,7 +182,7 @@ impl Checked {
         match self {
             Self::Replica(replica) => replica.upgrade()?,
             Self::Agent(_) => {}
-            Self::Validator(log) => log.save()?,
+            Self::Validator(log, _) => log.map_or(Ok(()), ConvertedLog::save)?,
             Self::Database(ledger) => host.upgrade_database(ledger)?,
         }
         Ok(())

@@ -37,7 +37,8 @@ pub enum UpgradeError {
     UnfinishedSnapshot(Height),
     #[error(
         "this release cannot read a block, which is damaged or holds a recovery of an earlier layout \
-         ({0}). Run the earlier release until it has repaired or pruned that block"
+         ({0}). Run the earlier release until it has repaired or pruned that block, which \
+         after a recovery takes more than a day"
     )]
     UnreadableBlock(tidewater_ledger_store::Error),
     #[error("{} is missing. Run the earlier release, which writes it again", .0.display())]

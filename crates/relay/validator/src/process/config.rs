@@ -7,9 +7,12 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
+use tidewater_aggregator::rotation_file::{self, Record};
 use tidewater_net::{Dialer, Proxy, PublicAccess, keyfile, versioned_toml};
+use tidewater_protocol::{CommitteeChange, Genesis};
 
 use super::Error;
+use crate::Rotation;
 
 /// How to run one validator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,6 +50,18 @@ impl Config {
     /// The path of the write-ahead log.
     pub fn log_path(&self) -> PathBuf {
         self.data.join("journal")
+    }
+
+    /// The changes of committee in this validator's record, which no ledger may have yet. There are
+    /// none if its key is erased, or the record is lost. Changes nothing.
+    pub fn recorded_changes(&self, genesis: &Genesis) -> Result<Vec<CommitteeChange>, Error> {
+        let Ok(key) = keyfile::read_vote_key(&self.vote_key) else { return Ok(Vec::new()) };
+        let (path, key) = (keyfile::rotation_record_path(&self.vote_key), key.public_key());
+        let record = rotation_file::read_record(&path, genesis.network, &key);
+        let Record::Stored(state) = record.map_err(Error::file(&path))? else {
+            return Ok(Vec::new());
+        };
+        Rotation::stored_changes(state).map_err(Error::file(&path))
     }
 
     /// A dialer with this validator's identity.

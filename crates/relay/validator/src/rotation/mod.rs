@@ -75,6 +75,14 @@ impl Rotation {
         Ok(rotation)
     }
 
+    /// The changes of committee in a stored state.
+    pub(crate) fn stored_changes(
+        stored: Bytes,
+    ) -> io::Result<Vec<tidewater_protocol::CommitteeChange>> {
+        let ((_, _, changes, ..), _) = decode(stored).map_err(io::Error::other)?;
+        Ok(changes)
+    }
+
     /// The state of a key that has stored nothing. Its first [`sync`](Self::sync) stores it, so that
     /// either copy of the record is enough from then on.
     pub fn unused(genesis: &Arc<Genesis>, key: PublicKey) -> io::Result<Self> {
