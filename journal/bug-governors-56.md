@@ -4,12 +4,11 @@
 
 **Cause.** The command verified certificates only against genesis, the plan, and the chain from the newest trust anchor.
 
-**Fix.** It also follows the verified changes from genesis. The other ledger's recoveries are not trusted, since its governors could name any committee.
+**Fix.** It also follows the verified changes from genesis, and from each trust anchor that the folder has had. The first fix left out the anchors, and so the committees between two recoveries. The other ledger's recoveries are not trusted, since its governors could name any committee.
 
-**Test.** `governors/lost_under_replaced_committee.py`.
+**Test.** `governors/lost_under_replaced_committee.py`, also with `--between`, which failed without the anchors.
 
 **Cost.** A few more reads of each ledger.
 
-**What remains.** A ledger shows only its newest recovery. So the committees between two recoveries that each replaced the committee are unknown, and their payments are not listed. The command then calls the list incomplete, and a statement or `limits debit` names them.
-`governors/lost_under_replaced_committee.py --between` is marked as expected to fail. The fix left to try is to keep the earlier trust anchors, and to follow the chain from each.
+**What remains.** A folder that lacks an earlier anchor does not know that committee. The command then calls the list incomplete.
 If a replaced committee had forged messages, the list has those too, and the command can only warn of it.

@@ -110,6 +110,9 @@ scripts! {
     // promises-28
     a_ledger_whose_admission_is_decided_is_not_denied:
         "plain/decided_ledger_denied.py";
+    // governors-56
+    a_lost_payment_between_two_recoveries_is_debited:
+        "governors/lost_under_replaced_committee.py --between";
     // promises-1
     two_lost_disks_undo_no_receipt:
         "promises/two-lost-disks.sh";
@@ -711,10 +714,6 @@ mod every_answer {
 /// The README's known issues.
 mod open {
     scripts! {
-        // Known issue governors-56 (what remains)
-        #[should_panic(expected = "under a replaced committee is debited from nobody")]
-        a_lost_payment_between_two_recoveries_is_debited:
-            "governors/lost_under_replaced_committee.py --between";
         // Known issue promises-27
         #[should_panic(expected = "BUG: it looked for a transaction that was called invalid")]
         a_transaction_that_was_called_invalid_uses_no_nonce:

@@ -1,6 +1,6 @@
 """governors-56: the backup is older than a recovery that replaced the committee. A payment under the replaced one is debited from nobody, though nothing is pruned.
 
---control: the replaced committee is that of genesis. --between: it is that of an earlier recovery, which is what remains."""
+--control: the replaced committee is that of genesis. --between: it is that of an earlier recovery."""
 
 from ops import CONTROL, main, need, sys, time, until
 

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use serde_json::json;
-use tidewater_aggregator::CommitteeChain;
+use tidewater_aggregator::{CommitteeChain, TrustAnchor};
 use tidewater_cli::Output;
 use tidewater_gateway::Contents;
 use tidewater_ledger_client::{Client, LostHistory};
@@ -271,20 +271,25 @@ async fn read(
     Ok((history, adopted, cursor, Owed::read(lane, governance, client, signing.wait).await?))
 }
 
-/// The committees that may have certified lost messages. A recovery may have moved the trust anchor
-/// since the backup, so the chain from genesis counts too.
+/// The committees that may have certified lost messages. Recoveries may have moved the trust anchor
+/// since the backup, so the chains from genesis and from each earlier anchor count too.
 async fn known_committees(plan: &Plan, governance: &GovernanceClient) -> Result<Vec<Committee>> {
-    let mut from_genesis = CommitteeChain::from_genesis(&governance.genesis);
+    let GovernanceClient { network, genesis, .. } = governance;
+    let stored = network.anchor_path().map(|it| TrustAnchor::load_all(&it, network.id()));
+    let anchors = stored.transpose()?.into_iter().flatten().chain([TrustAnchor::of(genesis)]);
+    let mut chains = Vec::from_iter(anchors.map(|it| CommitteeChain::new(genesis.clone(), it)));
     // Each change is verified, so it does not matter which ledger supplies it.
     for history in governance.histories().await.iter().flatten() {
-        let mut asked = None;
-        while asked.replace(from_genesis.epoch()) != Some(from_genesis.epoch()) {
-            if let Ok(read) = governance.handovers(history.source(), from_genesis.epoch()).await {
-                from_genesis.extend_with(&read.changes);
+        for chain in &mut chains {
+            let mut asked = None;
+            while asked.replace(chain.epoch()) != Some(chain.epoch()) {
+                if let Ok(read) = governance.handovers(history.source(), chain.epoch()).await {
+                    chain.extend_with(&read.changes);
+                }
             }
         }
     }
-    let chains = [governance.chain().await?, from_genesis];
+    chains.push(governance.chain().await?);
     let on_chains = chains.iter().flat_map(|chain| {
         (0..=chain.epoch().0).rev().map_while(|it| chain.committee(Epoch(it)).cloned())
     });
