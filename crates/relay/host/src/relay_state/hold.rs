@@ -30,13 +30,14 @@ pub(crate) struct Hold {
     /// The messages from `floor` on: the lane's size at the end of each chunk, and its bytes. They are
     /// counted with or without a hold, so that no series of announcements can reset the count.
     chunks: VecDeque<(u64, u64)>,
-    /// The held blocks, oldest first.
+    /// The blocks within the limit, oldest first. They too are counted with or without a hold, so a hold
+    /// that is ordered after its backup keeps all of them that have not been pruned.
     blocks: VecDeque<BlockChunk>,
 }
 
 canonical!(struct Hold { from, limit, floor, chunks, blocks });
 
-/// Consecutive held blocks.
+/// Consecutive blocks.
 #[derive(Clone)]
 struct BlockChunk {
     first: Height,
@@ -62,21 +63,19 @@ impl Hold {
 
     /// The first block that is held, if any is.
     pub fn first_block(&self) -> Option<Height> {
-        self.blocks.front().map(|it| it.first)
+        // The backup has applied `from` messages, so it is newer than any block that had sent fewer.
+        let from = self.from?;
+        let before_backup = self.blocks.iter().take_while(|it| it.size < from.0).last();
+        before_backup.or(self.blocks.front()).map(|it| it.first)
     }
 
     /// Records the block at `height`, which has about so many `bytes`, and after which the lane has
     /// `size` messages.
     pub fn record_block(&mut self, height: Height, bytes: u64, size: u64) {
-        let Some(from) = self.from else { return self.blocks.clear() };
         let (is_last, chunk) = (self.blocks.len() >= MAX_CHUNKS, self.limit / CHUNKS);
         match self.blocks.back_mut().filter(|it| is_last || it.bytes < chunk) {
             Some(last) => last.bytes = last.bytes.saturating_add(bytes),
             None => self.blocks.push_back(BlockChunk { first: height, size, bytes }),
-        }
-        // The backup has applied `from` messages, so it is newer than any block that had sent fewer.
-        while self.blocks.get(1).is_some_and(|it| it.size < from.0) {
-            self.blocks.pop_front();
         }
         let mut total = self.blocks.iter().fold(0, |sum: u64, it| sum.saturating_add(it.bytes));
         while let Some(oldest) = self.blocks.pop_front_if(|_| total > self.limit) {
@@ -116,9 +115,10 @@ mod tests {
             hold.first_block().map(|it| it.0)
         };
         assert_eq!(first_after(None, 1..10), None);
-        assert_eq!(first_after(Some(0), 10..30), Some(10));
+        assert_eq!(first_after(Some(0), 10..30), Some(1), "a late hold keeps the earlier blocks");
         assert_eq!(first_after(Some(20), 30..40), Some(19));
-        assert_eq!(first_after(Some(20), 40..200), Some(136));
+        assert_eq!(first_after(Some(5), 40..41), Some(4), "so does one that moves back");
+        assert_eq!(first_after(Some(20), 41..200), Some(136));
         assert_eq!(first_after(None, 200..201), None);
     }
 }
