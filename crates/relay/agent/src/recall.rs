@@ -117,3 +117,20 @@ impl Recall {
         }));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewater_protocol::{Announcement, Era};
+
+    use super::*;
+
+    /// No other ledger has a record of a send that was returned, so it matches no lost message.
+    #[test]
+    #[should_panic(expected = "it leaves")] // Known issue governors-81
+    fn a_send_that_the_lost_history_may_have_returned_does_not_leave() {
+        let (destination, mut recall) = (LedgerId(1), Recall::default());
+        recall.begin(LostSends { destination, sends: Vec::new(), is_complete: true });
+        let any = Body::announcing(Announcement::Restored { era: Era(1) });
+        assert!(recall.fate(destination, &any).is_some(), "it leaves");
+    }
+}

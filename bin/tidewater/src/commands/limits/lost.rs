@@ -39,8 +39,8 @@ pub async fn credit(
     let read = async || client.backups(lane.destination, lane.source).await;
     let skipped = retry(timeout, is_transient, read).await?.skipped;
     let transfers = Statement::load(statement, lane.source)?.transfers(lane, era)?;
-    for LostTransfer { sequence, .. } in &transfers {
-        let is_skipped = skipped.iter().any(|it| it.contains(sequence));
+    for LostTransfer { era: named, sequence, .. } in &transfers {
+        let is_skipped = *named == era && skipped.iter().any(|it| it.contains(sequence));
         ensure!(is_skipped, "message {sequence} was not skipped, so nothing was signed");
     }
     Ok(LimitChange::ClaimLost(transfers))

@@ -4,7 +4,7 @@
 
 use anyhow::{Context, Result, ensure};
 use tidewater_ledger_client::Client;
-use tidewater_protocol::{Lane, LimitChange, LimitOrder, LostTransfer, MessageId, Submission};
+use tidewater_protocol::{Era, Lane, LimitChange, LimitOrder, LostTransfer, MessageId, Submission};
 
 use crate::connection::retry;
 use crate::governance::{GovernanceClient, TimeoutArg};
@@ -22,10 +22,12 @@ pub struct Owed {
 }
 
 impl Owed {
-    /// Reads the source's list. If that has anything for the restored ledger, the restored ledger is told
-    /// that the lost eras have ended, or a relayer could deliver the same payments to it.
+    /// Reads the source's list. If the backup has not adopted `source_era`, the restored ledger is told
+    /// again that the earlier eras have ended. Otherwise a relayer could deliver the listed payments to it,
+    /// and other lost ones, which nobody has been debited for.
     pub async fn read(
         lane: Lane,
+        source_era: Era,
         governance: &GovernanceClient,
         client: &Client,
         wait: TimeoutArg,
@@ -46,13 +48,14 @@ impl Owed {
             owed.transfers.extend(page.debited.into_iter().filter(|it| it.position() >= applied));
             next = page.next;
         }
-        if let Some(last) = owed.transfers.iter().map(|it| it.era).max() {
-            let history =
-                retry(wait.timeout, |_| true, async || governance.history(lane.source).await)
-                    .await?;
-            let proof = history.recovery().filter(|it| it.recovery.era > last);
-            let ended =
-                Submission::EraEnded(proof.context("it shows no recovery of its own")?.clone());
+        let begun = owed.transfers.iter().map(|it| it.era.next()).fold(source_era, Ord::max);
+        if applied.0 < begun {
+            let proof = async || {
+                let history = governance.history(lane.source).await?;
+                let proof = history.recovery().filter(|it| it.recovery.era >= begun);
+                proof.cloned().context("it shows no recovery of its own")
+            };
+            let ended = Submission::EraEnded(retry(wait.timeout, |_| true, proof).await?);
             governance.submit_until_executed(lane.destination, ended, wait).await?;
         }
         Ok(owed)

@@ -1,7 +1,7 @@
 //! `tidewater recovery reconcile`: signs, as one governor of a restored ledger, what each other ledger
 //! has recorded of its lost history (protocol.md, section 6, "After a restore").
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::path::PathBuf;
 
@@ -20,7 +20,7 @@ use tidewater_protocol::{
 
 use super::owed::Owed;
 use super::plan::Plan;
-use super::statement::Statement;
+use super::statement::{Statement, is_stated};
 use super::{REPEAT_ADVICE, SigningArgs, abandoned};
 use crate::connection::retry;
 use crate::consent::ask_to_sign;
@@ -42,7 +42,7 @@ struct Report {
     /// Whether `lost` has every lost transfer and notice that it has applied.
     is_complete: bool,
     lost: Vec<Row>,
-    /// How many of the first of those are from the plan alone.
+    /// How many of those are from the plan alone. They come first, or after a statement's.
     unchecked: usize,
     /// The value that it has credited for those, by the asset's name.
     worth: BTreeMap<String, Decimal>,
@@ -219,7 +219,18 @@ fn with_older_sends(
 ) -> Option<(Reconciliation, Vec<ReconciliationPage>, usize)> {
     let [kept, listed] = [fresh_pages, &draft_pages]
         .map(|pages| Vec::from_iter(pages.iter().flat_map(|it| it.sends.iter().cloned())));
-    let older = listed.strip_suffix(&kept[..]).filter(|_| !fresh.has_all_sends)?.len();
+    // A statement's payments come first. The earlier governor may have had another one, or none.
+    let (stated, proved) = kept.split_at(kept.iter().take_while(|it| is_stated(it)).count());
+    let older = listed.strip_suffix(proved).filter(|_| !fresh.has_all_sends)?;
+    let by_number = BTreeSet::from_iter(stated.iter().map(|it| (it.era, it.sequence)));
+    let by_value =
+        BTreeSet::from_iter(stated.iter().map(|it| (it.sequence, &it.from[..], it.value)));
+    // A line without an era may name a payment of any lost era.
+    let older = Vec::from_iter(older.iter().filter(|it| {
+        !by_number.contains(&(it.era, it.sequence))
+            && !by_value.contains(&(it.sequence, &it.from[..], it.value))
+    }));
+    let listed = Vec::from_iter(stated.iter().chain(older.iter().copied()).chain(proved).cloned());
     // The outcomes are in the other ledger's state, so they are never taken from the plan.
     let refusals = Vec::from_iter(fresh_pages.iter().flat_map(|it| it.refusals.iter().copied()));
     let pages = ReconciliationPage::split(&refusals, &listed);
@@ -228,7 +239,7 @@ fn with_older_sends(
         pages: pages.iter().map(ReconciliationPage::digest).collect(),
         ..fresh.clone()
     };
-    Some((order, pages, older))
+    Some((order, pages, older.len()))
 }
 
 /// Reads the records of the lane's source once they are final, and the lane's adopted era and cursor.
@@ -268,7 +279,8 @@ async fn read(
     };
     let (history, adopted, cursor) =
         retry(timeout, |_: &tidewater_ledger_client::Error| true, read).await?;
-    Ok((history, adopted, cursor, Owed::read(lane, governance, client, signing.wait).await?))
+    let owed = Owed::read(lane, history.order.source_era, governance, client, signing.wait).await?;
+    Ok((history, adopted, cursor, owed))
 }
 
 /// The committees that may have certified lost messages. Recoveries may have moved the trust anchor
@@ -380,7 +392,7 @@ impl Report {
         if *unchecked > 0 {
             writeln!(
                 text,
-                "The first {unchecked} are from the plan, and could NOT be checked: ledger {other} has no record of them now."
+                "The first {unchecked} are from the plan, and could NOT be checked: ledger {other} has no record of them now. If you gave a statement, count from the end of its payments."
             )?;
         }
         for (asset, sum) in worth {
@@ -405,5 +417,40 @@ impl Report {
             }
         }
         Ok(text)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_protocol::{AssetId, LostSend};
+
+    use super::*;
+
+    /// An order that lists the payments with these numbers. Those below 10 are from a statement.
+    fn order(numbers: &[u8]) -> (Reconciliation, Vec<ReconciliationPage>) {
+        let sends = Vec::from_iter(numbers.iter().map(|&it| LostSend {
+            era: Era(0),
+            sequence: Sequence(it.into()),
+            body: if it < 10 { Digest::default() } else { Digest::of(&[it]) },
+            from: Default::default(),
+            to: Default::default(),
+            value: Some((AssetId(0), 1)),
+            refusal: None,
+        }));
+        let pages = ReconciliationPage::split(&[], &sends);
+        let lane = Lane { source: LedgerId(1), destination: LedgerId(0) };
+        let digests = pages.iter().map(ReconciliationPage::digest).collect();
+        (Reconciliation { pages: digests, ..Reconciliation::deferral(lane, Era(1)) }, pages)
+    }
+
+    #[test]
+    fn a_statement_drops_no_payment_that_was_pruned_between_two_signatures() {
+        let ((fresh, pages), (whole, all)) = (order(&[1, 12]), order(&[1, 11, 12]));
+        for draft in [order(&[1, 11, 12]), order(&[11, 12])] {
+            let merged = with_older_sends(&fresh, &pages, draft);
+            assert_eq!(merged, Some((whole.clone(), all.clone(), 1)));
+        }
+        let unchanged = with_older_sends(&fresh, &pages, order(&[1, 12]));
+        assert_eq!(unchanged, Some((fresh, pages, 0)));
     }
 }

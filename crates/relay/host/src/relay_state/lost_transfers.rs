@@ -4,7 +4,7 @@
 //! A transfer that its restored source has debited again is in no lane. If its destination is restored
 //! too, this list is the only record of who is owed it.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tidewater_protocol::{Era, LostTransfer, Sequence, canonical};
@@ -68,11 +68,26 @@ impl LostTransfers {
     }
 
     /// Those of the last restore's `transfers` that have not been debited again, each once. Whoever names
-    /// one need not know in which of the lost eras it was, so only numbers are compared.
+    /// one need not know its era, and then gives the backup's. So if either of two transfers with one number
+    /// has that era, they are the same unless their senders or values differ.
     pub fn undebited<'a>(&self, transfers: &'a [LostTransfer]) -> Vec<&'a LostTransfer> {
-        let lost = self.debited.iter().filter(|it| it.position() >= self.sent);
-        let mut numbers = BTreeSet::from_iter(lost.map(|it| it.sequence));
-        transfers.iter().filter(|it| numbers.insert(it.sequence)).collect()
+        let mut by_number = BTreeMap::<_, Vec<_>>::new();
+        for it in self.debited.iter().filter(|it| it.position() >= self.sent) {
+            by_number.entry(it.sequence).or_default().push(it);
+        }
+        let is_same = |a: &LostTransfer, b: &LostTransfer| {
+            let is_alike = (a.from, a.asset, a.amount) == (b.from, b.asset, b.amount);
+            a.era == b.era || (is_alike && a.era.min(b.era) == self.sent.0)
+        };
+        let mut new = Vec::new();
+        for transfer in transfers {
+            let listed = by_number.entry(transfer.sequence).or_default();
+            if !listed.iter().any(|it| is_same(it, transfer)) {
+                listed.push(transfer);
+                new.push(transfer);
+            }
+        }
+        new
     }
 
     /// Records that `transfer` becomes a claim. Returns false if it has been one before.
@@ -99,6 +114,28 @@ mod tests {
         };
         record.on_debited((0..count as u64).map(transfer));
         record.page(0)
+    }
+
+    /// Whether number 5 of `era` is debited for `amount`, once 1 has been for that number of era 1.
+    fn is_debited(era: u64, amount: u128) -> bool {
+        let ((from, to), mut record) = (Default::default(), LostTransfers::default());
+        let (sequence, asset) = (Sequence(5), AssetId(0));
+        let transfer =
+            |era, amount| LostTransfer { era: Era(era), sequence, from, to, asset, amount };
+        record.on_debited([transfer(1, 1)].into_iter());
+        record.undebited(&[transfer(era, amount), transfer(era, amount)]).len() == 1
+    }
+
+    #[test]
+    fn another_lost_eras_payment_with_the_same_number_is_debited_once() {
+        assert!(is_debited(0, 2) && is_debited(2, 1));
+        assert!(!is_debited(1, 2));
+    }
+
+    #[test]
+    #[should_panic(expected = "taken for the other")] // Known issue governors-83 (what remains)
+    fn an_equal_payment_of_the_backups_era_can_be_named_too() {
+        assert!(is_debited(0, 1), "it is taken for the other");
     }
 
     #[test]
