@@ -55,7 +55,7 @@ pub async fn confirm_register(network: &Network, dialer: &Dialer) -> Result<Netw
     let (mut decided, genesis) = (chain.get(), network.genesis());
     loop {
         match ask_for_successor(genesis, dialer, &mut decided, DEADLINE).await {
-            Successor::Decided => _ = chain.merge(&decided),
+            Successor::Decided => chain.merge(&decided),
             Successor::Undecided => return Ok(network.latest()),
             Successor::Unknown => {
                 let why = "too few validators show which ledgers and assets have joined";
