@@ -6,7 +6,7 @@
 
 **Cause.** A message whose source has no outcome was decided afresh. The lost account's debt can be taken only from its claims, and it had none.
 
-**Fix.** A transfer to a number that a lost era may have given out becomes a claim while that account has a debt in the asset. It does so too while any lane waits and is not deferred, because the lanes are reconciled one by one, and the debt may come with the last. The pay-out takes the debt.
+**Fix.** A transfer to a number that a lost era may have given out becomes a claim while that account has a debt in the asset. It does so too while any lane waits, because the lanes are reconciled one by one, and the debt may come with the last. The pay-out takes the debt.
 
 **What was rejected.** Holding only the messages that were sent before the restore would need the source's lane size in the order. That grows between two governors' signatures.
 

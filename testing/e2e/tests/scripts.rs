@@ -113,6 +113,12 @@ scripts! {
     // governors-56
     a_lost_payment_between_two_recoveries_is_debited:
         "governors/lost_under_replaced_committee.py --between";
+    // governors-75
+    an_order_debits_a_payment_whose_number_another_lost_era_used:
+        "governors/debit_drops_same_number.py";
+    // governors-76
+    a_payment_that_may_be_spent_on_a_deferred_lane_is_not_refunded:
+        "governors/spent_while_deferred.py";
     // promises-1
     two_lost_disks_undo_no_receipt:
         "promises/two-lost-disks.sh";

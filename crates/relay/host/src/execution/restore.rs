@@ -89,7 +89,7 @@ impl<T> BlockExecution<'_, T> {
         (asset.index() < self.host.register().asset_count() && amount <= MAX_AMOUNT)
             .then_some(())?;
         let may_owe = ledger.lost_account_owes(body.to, asset)?
-            || self.host.relay_state.awaited_reconciliation().is_some();
+            || self.host.relay_state.has_unreconciled_lane();
         may_owe.then_some(LostOutcome::Delivered)
     }
 

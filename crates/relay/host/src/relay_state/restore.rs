@@ -244,6 +244,11 @@ impl RelayState {
         self.epochs.restores.waiting.iter().find(|(_, it)| !it.is_deferred).map(|(other, _)| *other)
     }
 
+    /// Whether any lane waits for its reconciliation, even one that has been deferred.
+    pub(crate) fn has_unreconciled_lane(&self) -> bool {
+        !self.epochs.restores.waiting.is_empty()
+    }
+
     /// Whether the lost history may have applied messages of `source` at or after `cursor`.
     pub(super) fn lacks_lost_messages(&self, source: LedgerId, cursor: Sequence) -> bool {
         let mut records = self.epochs.restores.records(source);

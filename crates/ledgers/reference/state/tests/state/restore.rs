@@ -194,10 +194,15 @@ fn a_lost_account_has_no_successor_and_what_it_spent_is_taken_from_its_claims() 
         net.execute(B, Submission::LimitOrder(order));
         assert_eq!(net.balance(B, new), balance);
     }
-    defer_c(&mut net);
+    reconcile_c(&mut net);
     net.send(A, [transfer(B, lost, 400)]);
     assert_eq!(reasons(&net.deliver_all(A, B)), [MessageError::UnknownRecipient]);
     assert_eq!(net.balance(B, new), 32);
+}
+
+fn reconcile_c(net: &mut Network) {
+    let with_c = |it: &mut Reconciliation| (it.lane.source, it.decided) = (C, Sequence(0));
+    net.execute(B, amended_reconciliation(net, 2, &[], with_c));
 }
 
 fn defer_c(net: &mut Network) {
@@ -212,10 +217,11 @@ fn defer_c(net: &mut Network) {
 
 #[test]
 fn a_payment_that_a_lost_account_may_have_spent_is_not_refunded() {
-    for (spent, is_c_awaited, reason) in [
-        (20, false, MessageError::Suspended),
-        (0, true, MessageError::Suspended),
-        (0, false, MessageError::UnknownRecipient),
+    for (spent, with_c, reason) in [
+        (20, reconcile_c as fn(&mut Network), MessageError::Suspended),
+        (0, |_| {}, MessageError::Suspended),
+        (0, defer_c, MessageError::Suspended),
+        (0, reconcile_c, MessageError::UnknownRecipient),
     ] {
         let mut net = Network::new();
         let backup = net.back_up(B);
@@ -225,9 +231,7 @@ fn a_payment_that_a_lost_account_may_have_spent_is_not_refunded() {
         let (_, order) = restore(&mut net, backup);
         net.execute(B, order);
         net.execute(B, reconciliation(&net, 2, &[paid(lost, spent)]));
-        if !is_c_awaited {
-            defer_c(&mut net);
-        }
+        with_c(&mut net);
         assert_eq!(reasons(&net.deliver_all(A, B)), [reason]);
     }
 }
