@@ -14,5 +14,5 @@ Now only the proved payments are compared, and the plan's others are kept or ref
 
 **governors-83: a statement could not name one number in two lost eras.** A line may now say `MESSAGE@ERA`. `DebitLost` compared numbers alone, and now compares eras, senders and values too.
 It still takes two equal payments for one if either has the backup's era, because that is also the era of a line that names none. A statement for `recovery reconcile` can name both.
-The tester of the restore fixes found the same by running it (governors-75): `limits debit` left out 12 of 20 payments. That script, `governors/debit_drops_same_number.py`, is run by hand.
+The tester of the restore fixes found the same by running it (governors-75): `limits debit` left out 12 of 20 payments. That script is `governors/debit_drops_same_number.py`. The same tester saw that `@ERA` could name a payment since the restore, and the ledger now refuses that.
 The tests are `a_statement_names_one_number_once_in_each_lost_era` and `another_lost_eras_payment_with_the_same_number_is_debited_once`.

@@ -119,6 +119,9 @@ scripts! {
     // governors-76
     a_payment_that_may_be_spent_on_a_deferred_lane_is_not_refunded:
         "governors/spent_while_deferred.py";
+    // stall-41
+    a_strangers_penalties_stop_no_relayer_at_its_address:
+        "stall/penalty_holds_the_address.py";
     // promises-1
     two_lost_disks_undo_no_receipt:
         "promises/two-lost-disks.sh";
@@ -720,6 +723,10 @@ mod every_answer {
 /// The README's known issues.
 mod open {
     scripts! {
+        // Known issue governors-77
+        #[should_panic(expected = "refuses until a ledger answers")]
+        a_recovery_needs_no_ledger_that_waits_for_it:
+            "governors/propose_awaits_waiting_ledger.py";
         // Known issue promises-27
         #[should_panic(expected = "BUG: it looked for a transaction that was called invalid")]
         a_transaction_that_was_called_invalid_uses_no_nonce:

@@ -235,6 +235,10 @@ impl RelayState {
             }
             // limits.md, "Lost transfers": the backup has the effect of every earlier one.
             first.filter(|it| *it <= (era, sequence)).ok_or(VerifyError::NotLost)?;
+            // limits.md, "Lost transfers": what was sent since the restore has its debit.
+            if matches!(change, LimitChange::DebitLost(_)) && era >= self.restored_era() {
+                return Err(VerifyError::NotLost);
+            }
         }
         Ok(())
     }

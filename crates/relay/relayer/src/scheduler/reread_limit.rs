@@ -23,16 +23,17 @@ const MAX_READS: usize = 4096;
 pub(super) struct RereadLimit {
     /// The size of each read that the cursor has yet to pass, by its end and then its start.
     reads: BTreeMap<(Sequence, Sequence), u64>,
-    /// No message before this one earns a refund any more, so a cursor that goes back earns nothing.
-    refunded: Sequence,
+    /// The messages that have earned their refund, so that a cursor which goes back earns it for none
+    /// again. These are disjoint ranges, as the start of each by its end.
+    refunded: BTreeMap<Sequence, Sequence>,
     credit: i64,
     credited_at: Duration,
 }
 
 impl Default for RereadLimit {
     fn default() -> Self {
-        let (reads, credited_at) = Default::default();
-        Self { reads, refunded: Sequence(0), credit: MAX_BYTES_IN_FLIGHT as i64, credited_at }
+        let (reads, refunded, credited_at) = Default::default();
+        Self { reads, refunded, credit: MAX_BYTES_IN_FLIGHT as i64, credited_at }
     }
 }
 
@@ -55,11 +56,30 @@ impl RereadLimit {
     pub fn on_cursor(&mut self, cursor: Sequence) {
         while let Some(read) = self.reads.first_entry().filter(|it| it.key().0 <= cursor) {
             let ((end, start), bytes) = read.remove_entry();
-            let new = end.0.saturating_sub(start.max(self.refunded).0);
+            let new = self.mark_refunded(start..end);
             let refund = REFUND * bytes * new / (end.0 - start.0).max(1);
             self.credit = MAX_CREDIT.min(self.credit + refund as i64);
-            self.refunded = self.refunded.max(end);
         }
+    }
+
+    /// Adds `read` to the refunded messages, and returns how many of it are new there.
+    fn mark_refunded(&mut self, read: Range<Sequence>) -> u64 {
+        let (mut merged, mut new) = (read.clone(), read.end.0 - read.start.0);
+        while let Some((&end, &start)) =
+            self.refunded.range(read.start..).next().filter(|(_, start)| **start <= read.end)
+        {
+            self.refunded.remove(&end);
+            new -= end.min(read.end).0 - start.max(read.start).0;
+            merged = merged.start.min(start)..merged.end.max(end);
+        }
+        self.refunded.insert(merged.end, merged.start);
+        // The two lowest ranges become one, which can only withhold refunds.
+        if self.refunded.len() > MAX_READS
+            && let Some((_, start)) = self.refunded.pop_first()
+        {
+            self.refunded.values_mut().take(1).for_each(|next| *next = start);
+        }
+        new
     }
 
     fn credit_at(&self, now: Duration) -> i64 {
@@ -99,6 +119,18 @@ mod tests {
             use_up(limit, |it| [1024, 0].into_iter().for_each(|at| it.on_cursor(Sequence(at))));
         assert!(reads <= MAX_CREDIT as usize / CHUNK_BYTES + 1 + REFUND as usize, "{reads}");
         assert!(!limit.allows(NOW) && limit.allows(Duration::from_secs(1)));
+    }
+
+    #[test]
+    fn a_restored_destination_gets_at_full_speed_what_was_never_read_for_it() {
+        let limit = &mut RereadLimit::default();
+        for number in [1000].into_iter().chain(0..1000) {
+            assert!(limit.allows(NOW), "at chunk {number}");
+            limit.record(NOW, chunk(number), CHUNK_BYTES);
+            limit.on_cursor(chunk(number).end);
+        }
+        assert_eq!(limit.mark_refunded(Sequence(5)..chunk(1001).end), 1024);
+        assert_eq!(limit.refunded.len(), 1);
     }
 
     #[test]

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use tidewater_net::CpuShare;
 use tidewater_protocol::{Delivery, Submission};
-use tokio::sync::{OwnedRwLockWriteGuard, RwLock, Semaphore};
+use tokio::sync::{OwnedRwLockWriteGuard, OwnedSemaphorePermit, RwLock, Semaphore};
 
 use crate::ledger::LiveState;
 use crate::pool::limits::is_large;
@@ -84,16 +84,39 @@ impl Intake {
         submission: Submission,
         reputation: &mut Reputation,
     ) -> SubmitResult {
+        self.submit_in(None, ledger, submission, reputation).await
+    }
+
+    /// Like [`Self::submit`], for a caller that holds its address's `place`. That is given up when the
+    /// check ends, so nobody else at the address serves the caller's penalty.
+    pub async fn submit_in(
+        &self,
+        place: Option<OwnedSemaphorePermit>,
+        ledger: &impl LiveState,
+        submission: Submission,
+        reputation: &mut Reputation,
+    ) -> SubmitResult {
         if let Some(result) = known_result(ledger, &submission) {
             return result;
         }
-        let mut results = self.verify(ledger, reputation, vec![submission], None).await;
+        let mut results = self.verify(ledger, reputation, vec![submission], None, place).await;
         results.pop().unwrap_or(SubmitResult::TryLater)
     }
 
     /// Handles one round's deliveries, which enter the pool together. Returns how many were new.
     pub async fn submit_bundle(
         &self,
+        ledger: &impl LiveState,
+        bundle: Vec<Delivery>,
+        reputation: &mut Reputation,
+    ) -> usize {
+        self.submit_bundle_in(None, ledger, bundle, reputation).await
+    }
+
+    /// Like [`Self::submit_bundle`], with a `place` as in [`Self::submit_in`].
+    pub async fn submit_bundle_in(
+        &self,
+        place: Option<OwnedSemaphorePermit>,
         ledger: &impl LiveState,
         bundle: Vec<Delivery>,
         reputation: &mut Reputation,
@@ -114,7 +137,7 @@ impl Intake {
         if bundle.is_empty() {
             return 0;
         }
-        let results = self.verify(ledger, reputation, bundle, first).await;
+        let results = self.verify(ledger, reputation, bundle, first, place).await;
         results.iter().filter(|result| **result == SubmitResult::Accepted).count()
     }
 
@@ -125,6 +148,7 @@ impl Intake {
         reputation: &mut Reputation,
         submissions: Vec<Submission>,
         first_bundle: Option<OwnedRwLockWriteGuard<()>>,
+        place: Option<OwnedSemaphorePermit>,
     ) -> Vec<SubmitResult> {
         self.cpu.ready().await;
         let permits = self.permits_for(ledger, *reputation, &submissions).clone();
@@ -133,7 +157,7 @@ impl Intake {
         let _kept = (*reputation == Reputation::Penalized).then(|| permit.clone());
         let (handle, cpu) = (ledger.clone(), self.cpu.clone());
         let work = move || {
-            let _guards = (permit, first_bundle);
+            let _guards = (permit, first_bundle, place);
             cpu.measure(|| verify_and_insert(&handle, submissions))
         };
         let results = ledger.runtime().run_blocking(work).await;

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tidewater_net::tonic::{Request, Status};
 use tidewater_net::{Caller, CpuPool, CpuShare, Quota};
 use tidewater_protocol::VerifyingKey;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::intake::Reputation;
 
@@ -56,7 +56,7 @@ impl Relayer {
 pub struct Address {
     /// One place in its queue for each [`Reputation`]. A reputation stays with its connection, so
     /// that a relayer is not penalized for another behind the same NAT.
-    places: [Semaphore; 3],
+    places: [Arc<Semaphore>; 3],
     /// The share that pays for the checks.
     pub cpu: CpuShare,
 }
@@ -103,8 +103,12 @@ impl Connection {
     }
 
     /// Waits for the address's place in the intake's queue. A listed key needs none.
-    pub(super) async fn place_in_intake(&self) -> Option<SemaphorePermit<'_>> {
-        self.address.as_ref()?.places[self.relayer.reputation() as usize].acquire().await.ok()
+    pub(super) async fn place_in_intake(&self) -> Option<OwnedSemaphorePermit> {
+        self.address.as_ref()?.places[self.relayer.reputation() as usize]
+            .clone()
+            .acquire_owned()
+            .await
+            .ok()
     }
 
     /// Takes the permit for one more stream that has a task of its own.
@@ -136,7 +140,7 @@ impl Default for Connections {
 impl Connections {
     fn address(&self, origin: Option<IpAddr>) -> Arc<Address> {
         get_or_insert(&self.addresses, origin, || Address {
-            places: [(); 3].map(|()| Semaphore::new(1)),
+            places: [(); 3].map(|()| Arc::new(Semaphore::new(1))),
             cpu: self.public_checks.share_of(origin),
         })
     }

@@ -83,10 +83,10 @@ impl<L: FinalChain> SubmitStream<L> {
         }
         let relayer = &self.connection.relayer;
         let _permit = relayer.bundles.acquire().await;
-        let _place = self.connection.place_in_intake().await;
+        let place = self.connection.place_in_intake().await;
         let (intake, mut reputation) = (self.intake.clone(), relayer.reputation());
         let submit = async move {
-            intake.submit_bundle(&ledger, deliveries, &mut reputation).await;
+            intake.submit_bundle_in(place, &ledger, deliveries, &mut reputation).await;
             reputation
         };
         relayer.update_reputation(unthrottled(submit).await?);
@@ -142,10 +142,10 @@ impl<L: FinalChain> SubmitStream<L> {
         let (ledger, mut reputation) =
             (&self.frontend.ledger, self.connection.relayer.reputation());
         let (intake, handle) = (self.intake.clone(), ledger.clone());
-        let submit =
-            async move { (intake.submit(&handle, submission, &mut reputation).await, reputation) };
+        let submit = async move {
+            (intake.submit_in(place, &handle, submission, &mut reputation).await, reputation)
+        };
         let (result, reputation) = unthrottled(submit).await?;
-        drop(place);
         if let (SubmitResult::Accepted, Some(relayer), Some((source, first))) =
             (&result, self.connection.identity, chunk)
         {

@@ -327,6 +327,8 @@ fn an_order_debits_an_unlisted_lost_payment_once_and_its_sender_is_shown_the_deb
     assert_eq!(order_next(&mut net, debit(&[(2, 7)])), Err(VerifyError::NotLost));
     net.execute(B, reconciliation(&net, 2, &[(&lost_transfer(1, 10)).into()]));
     assert_eq!(order_next(&mut net, debit(&[(0, 1)])), Err(VerifyError::NotLost));
+    let live = tidewater_protocol::LostTransfer { era: Era(1), ..lost_transfer(9, 1) };
+    assert_eq!(order_next(&mut net, LimitChange::DebitLost(vec![live])), Err(VerifyError::NotLost));
     for _ in 0..2 {
         assert_eq!(order_next(&mut net, debit(&[(1, 10), (2, OPENING), (2, OPENING)])), Ok(true));
     }

@@ -1,0 +1,60 @@
+#!/usr/bin/env python3
+"""A stranger's penalties must not be served by an honest relayer at the same address (a NAT, or a proxy before the replicas).
+
+The stranger keeps 200 connections to each replica, each with one tiny false delivery, which costs next to nothing to check.
+With --control the stranger has an address of its own.
+"""
+
+import multiprocessing, sys, threading, time
+from lib import *
+
+LOCAL, CONNECTIONS = "127.0.0.2" if "--control" in sys.argv else "127.0.0.1", 200
+
+
+def junk(validators):
+    certified, size = certificate(validators, 0, 1)
+    first = size - 1
+    batch = struct.pack(">HHQI", 0, 1, first, 4) + bytes(4)
+    proof = struct.pack(">I", first.bit_count()) + bytes(32 * first.bit_count()) + bytes(4)
+    return nested(2, b"\0" + certified + batch + proof)
+
+
+def stranger(file, replica):
+    validators = [Client(it["address"]) for it in file["validators"][:3]]
+    request = [junk(validators)]
+
+    def queue():
+        while True:
+            try:
+                client = Client(replica["address"], local=LOCAL)
+                client.link.settimeout(120)
+                client.call("Relay/Submit", request[0])
+                client.link.close()
+            except OSError:
+                pass
+            time.sleep(2)
+
+    for _ in range(CONNECTIONS):
+        threading.Thread(target=queue, daemon=True).start()
+    while True:
+        time.sleep(1)
+        request[0] = junk(validators)
+
+
+with Network() as net:
+    net.run("nodes stop relayer/0")
+    start = lambda: net.spawn("relayer --network .tidewater/network.toml")
+    relayer = start()
+    start_load(net, seconds=50, rate=320, payload=64)
+    relayer.kill()
+    time.sleep(1)
+    strangers = [multiprocessing.Process(target=stranger, args=(net.file, it), daemon=True) for it in net.file["ledgers"][1]["replicas"]]
+    for it in strangers:
+        it.start()
+    time.sleep(4)
+    start()
+    worst = longest_wait(net, 30)
+    for it in strangers:
+        it.kill()
+print("BUG: " * (worst > 10) + f"the longest wait was {worst:.0f} s")
+sys.exit(worst > 10)
