@@ -8,4 +8,4 @@
 
 **Test.** `governors/link_dead_in_one_direction.py`, which failed without the fix.
 
-**Cost.** A link between replicas that carries less than about 30 kbit/s is taken for dead.
+**Cost.** A link between replicas that carries less than about 30 kbit/s is taken for dead. So is an idle one whose delay has grown by over a second since it was dialled, which a tester saw as 72 to 96 redials and no harm to a payment.

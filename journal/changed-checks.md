@@ -149,3 +149,46 @@ Testers who wrote none of them read the changed tests, and found these weaker. O
 
 `a_log_that_cannot_be_written_ends_no_process` failed once, at a load average of 320: four nodes ended with 1 at their start. We infer that the nodes before them still held their ports. `Lab.kill` waited only until each
 process's first thread was a zombie, and now waits for all its threads. No check, limit or workload changed. The failure did not recur in four runs without the change.
+A tester read the change, and found it as strict.
+
+## The tests of stalls, backlogs and upgrades
+
+A tester who wrote none of these changes read each diff from `a4f3de78` to `cf2639ce`, and did not run the tests. Most of the weaker ones were expected failures or excused before, so CI demands more than it did.
+
+Six more had traded their limit of ten seconds for a count of work: the four of `hostile_backlogs`, `a_large_notice_does_not_wait_for_a_pause_in_small_payments` and `load/quiet-restart.py`. One had also halved its outage.
+The reader found them weaker, so they have their first limits and workloads again, beside most of those counts. Another tester found that at CI's size `replica_floods_validators.py` also passes on a release build without its fix.
+
+### Weaker
+
+- `database/refused_bodies.py`, in place of `agent/refused-bodies.sh`: the old one allowed 25 MB of growth for 50 MB of notices, with the default settings. The new one allows 150 MB for 150 MB, with no retention and a quota of 10 MB, and counts bodies, not the database's size. It tests a weaker promise: a bound, where the old one asked that bodies are not kept. The new SQL test of the quota is exact.
+- `fifty_funded_accounts_*` (two tests): the attackers now get 20 and 9 transactions, where at most 19 and 8 were allowed. That is the fix's stated cost. The counts are now exact, and still no honest payer may wait.
+- `stall/one_address_starves_unlisted_relayer.py`: the stranger no longer shares the relayer's address, which hid [stall-41](bug-stall-41.md). `--full --same-address` plays the first check. CI watches 25 s instead of 70. The limit is the same, and no longer excused.
+- `stall/listed_keys_block_validators.py`: CI watches 25 s instead of 70, and at that size the old program passes, so it does not guard the fix. Only unit tests and `--full` do. The flood has short frames too.
+- `stall/replica_grants_single_messages.py`: CI plays a fifth of the backlog against the same 20 s, which the old program would pass. The guard is the new unit test `grants_of_single_messages_do_not_slow_the_backlog_around_them`, which needs no clock.
+- `stall/validators_flood_relayer.py`: CI plays 6 faulty of 19 at a fifth of the load, for 25 s instead of 60. The 10 s stay and are no longer excused, and a new limit of two cores catches the old program. `--full` is stricter than before.
+- `stall/replica_floods_validators.py`: only in that CI watches 25 s instead of 70. The 10 s are no longer excused, and the flood has short frames too.
+- `stall/stranger_stalls_validator.py`: slightly, since it now passes if only half of its 240 connections send their flood. The 10 s are no longer excused.
+- The unit test of `reread_limit.rs`: "a first read never waits" is no longer tested, because it is no longer true. Two tests of the new rule replace it. One allows 293 reads where the bucket gives about 77, so it would miss a bucket that begins full.
+
+### As strict, or stricter
+
+- `load/database-drain.py`: as strict. Its set-up asks for a smaller backlog because the window forbids the old one, and more than 135,000 now fails. CI plays 45 s instead of 120, which still fills the window. As before, CI excuses the time, and with it a backlog that never drains.
+- `listed_flood` in `agent_limits/public.rs`: as strict. It raises two budgets so that the same 300,000 messages fit, and its expected failure is gone.
+- `up_takes_the_logins_from_the_roles_of_a_server_of_an_earlier_release`: as strict. It runs `upgrade` first, and asserts the same.
+- The `upgrade_*` scripts: as strict for the new procedure. They run `upgrade`, and some may first go back to the old release for a quiet snapshot. One gives the start 60 s instead of 40.
+- `when_blocks_shrink_the_mempool_holds_only_a_few_of_them`: as strict. An exact count replaces a range, and a new test guards the hard limit.
+- `a_delivery_of_costly_calls_is_stored_once_and_every_block_is_applied_whole`: as strict. The counts are still exact, and still add up to 160.
+- `a_transaction_over_a_budget_keeps_its_nonce_and_is_told_the_limit_and_the_time`: as strict. Another account now uses up the budget, and the 500 ms are still checked to the millisecond.
+- `users_who_fill_both_lanes_in_every_outage_make_neither_pause`: as strict. It doubles the fuel budget so that the bytes still fill the lane, and asserts the same.
+- The three `keep_out` tests in `crowds`: stricter. They asked for admission at some time, and now ask for it at once.
+- `a_lost_account_has_no_successor_and_what_it_spent_is_taken_from_its_claims`: as strict. The refusal is checked later and more exactly, and a new test covers the earlier moment, at which the payment is now held.
+- The first unit test of the validator's `memory.rs`: stricter. The damage must also be remembered after a further start.
+- `messages_of_which_no_copy_is_left_are_named_and_only_an_order_goes_on_without_them`: stricter. Steps were only added.
+- `blocks_are_held_from_before_the_backup_and_within_the_limit`: stricter. A late hold must keep more blocks, and one case is new.
+
+### Changed, but not on the authors' list
+
+- `governors/transaction_proof_unverified.py`, `governors/lost_under_replaced_committee.py` and `plain/forgotten_loss.py`: as strict. Each gained a case, and the old case is checked as before.
+- `power/lab.py`: as strict. It waits longer, and for every thread, before it goes on after a kill.
+- `answers/oracle.py`: as strict. It lists `upgrade` as a command that reads nothing.
+- The client's `lane_diff.rs` and `restore.rs`, the golden vectors' `governance.rs` and `light_client.rs`, and the database's `logins.rs` and `owners_function.rs`: as strict. They follow changed interfaces, bound a wait or add a case.

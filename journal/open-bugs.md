@@ -4,6 +4,7 @@ The README's [known issues](../README.md#known-issues) say what each costs a use
 
 | entries | found by | cause | fix to try |
 | --- | --- | --- | --- |
+| stall-43 | A tester of the fix of stall-23. It is older than that fix | By reading, a status request then passes its timeout, so the pacemaker never learns the round trip, and a light view's timeout does not grow. | Let a late status still give its round trip. |
 | governors-77 | A tester of the fix of promises-18, which caused it | `recovery propose` needs two ledgers to confirm the committee, and a ledger that waits for its witnesses shows none. | Let the survey read the committee of a ledger that only waits for its witnesses. |
 | users-20 | A tester of the fix of users-5. It is older than that fix | A read is lost whole after 5 s. Four are open at once and each is hedged, so on a narrow link none ends. Only the count of messages shrinks after a failure. | After a slow failure, halve the bytes and the number of open reads, and hedge no read whose reply is arriving. |
 | governors-74 | A tester of the upgrade | A restore's order had another layout in `3dea7f5b`, and a replica takes a block that it cannot decode for damage. `governors/upgrade_after_a_restore.py` shows it. | Decode the earlier layout as a submission that is never valid. |

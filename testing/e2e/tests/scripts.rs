@@ -751,7 +751,7 @@ mod heavy {
             "stall/one_address_starves_unlisted_relayer.py";
         // load-3
         a_quiet_ledger_restarts_quickly:
-            "load/quiet-restart.py --busy";
+            "load/quiet-restart.py";
         // known-16. The bound on the backlog must hold, and only the time of its drain depends on the machine.
         a_backlog_drains_into_a_database_within_ten_seconds:
             "load/database-drain.py 45" or "s from the heal";
