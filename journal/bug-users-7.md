@@ -8,7 +8,7 @@
 
 **Fix.** A lane into a connector ledger has a [window](../docs/ledger.md#lanes-into-a-database) of unacknowledged cost. Beyond half of it the budget stops refilling, and beyond all of it senders are told to try later. So the lanes run at the rate at which the database acknowledges.
 
-**Tests.** The two of `host/windows.rs`, `accounts_within_their_budgets_do_not_make_the_lanes_to_a_database_fall_behind` and `load/database-drain.py`. Without the window the last two had 1,231,782 and 223,444 messages waiting. In CI they check the size of the backlog, since a busy machine decides the time.
+**Tests.** The two of `host/windows.rs`, `accounts_within_their_budgets_do_not_make_the_lanes_to_a_database_fall_behind` and `load/database-drain.py`. Without the window the last two had 1,231,782 and 223,444 messages waiting. Both check the size of the backlog and the time, but CI excuses the script's time.
 
 **Cost.** While a database is down, its senders are told to try later after a few seconds of full load, where they used to queue for half an hour. A contract's call to it is then refused. A relayer may keep an acknowledgement for a second, so among very many ledgers a lane carries less than its budget. Blocks that send to a connector ledger execute differently.
 

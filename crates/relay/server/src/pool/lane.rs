@@ -195,7 +195,7 @@ impl LaneQueue {
         }
     }
 
-    /// Adds a delivery, and drops those that it contains. A full queue evicts by [`Self::victim`].
+    /// Adds a delivery, and drops those that it contains. A full queue evicts by `victim`.
     pub fn insert(&mut self, proven: ProvenDelivery) -> Admission {
         let run = &proven.delivery().batch.messages;
         let (first, end) = (run.first(), run.end());
