@@ -6,11 +6,11 @@
 
 **Cause.** Each message is stored in `received` and in its step's record, and nothing was deleted unless the owner pruned.
 
-**Fix.** Refused transfers and notices have a quota of 1 GiB for each source. Beyond it, a step deletes the oldest rows, and each record of which they were a quarter. It deletes only what the agent has released, so replays, restores and holds lose nothing.
+**Fix.** The rows of refused transfers and notices have a quota of 1 GiB for each source. Beyond it, a step deletes the oldest that the agent has released. That halves the growth, and does not bound it: the records stay.
 
-**Tests.** `a_source_over_its_quota_loses_its_oldest_refused_messages_and_nothing_else`, and `testing/regressions/database/refused_bodies.py`, which keeps 96 MB of 300.
+**Tests.** `a_source_over_its_quota_loses_its_oldest_refused_messages_and_nothing_else`. `testing/regressions/database/refused_bodies.py` shows what remains, and is expected to fail.
 
-**Cost.** A good payment that shared such a step can be proved at its destination only for the retention, as on a reference ledger. Each step with a refusal writes one more row.
+**Cost.** Each step with a refusal writes one more row.
 
-**What failed on the way.** Holding a lane at its quota was rejected, since any user could then stop it within minutes. The earlier test wanted no growth at all, but a replay and a restore need each record for the retention.
+**What failed on the way.** Deleting the records too caused [database-49](bug-database-49.md), and was undone. Holding a lane at its quota was rejected, since any user could then stop it within minutes. The earlier test wanted no growth at all, but a replay and a restore need each record for the retention.
 Accepted messages still have no quota, and neither have the refusals on the reverse lane, the blocks' events, or messages that the agent itself refuses. The first are the owner's books, and the others share pages with its own payments.

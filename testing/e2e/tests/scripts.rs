@@ -140,9 +140,6 @@ scripts! {
     // database-45
     no_credited_payment_is_called_not_yet_applied:
         "database/not_yet_after_credit.py";
-    // known-18
-    refused_notices_fill_no_database:
-        "database/refused_bodies.py";
     // database-2
     no_trigger_hides_a_cancelled_wait_for_the_standby:
         "database/hidden_warning.py";
@@ -727,6 +724,10 @@ mod open {
         #[should_panic(expected = "refuses until a ledger answers")]
         a_recovery_needs_no_ledger_that_waits_for_it:
             "governors/propose_awaits_waiting_ledger.py";
+        // Known issue known-18
+        #[should_panic(expected = "refused notices are kept without a bound")]
+        refused_notices_fill_no_database:
+            "database/refused_bodies.py";
         // Known issue promises-27
         #[should_panic(expected = "BUG: it looked for a transaction that was called invalid")]
         a_transaction_that_was_called_invalid_uses_no_nonce:

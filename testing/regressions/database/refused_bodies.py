@@ -1,7 +1,7 @@
 """known-18: another ledger's user fills a database's disk with notices that it refuses.
 
-London sends 150 MB of notices to an account that does not exist, and nobody prunes. Frankfurt keeps each twice, until its agent
-releases the records, which it does at snapshots. `--control` leaves the default quota, which is 1 GiB.
+London sends 150 MB of notices to an account that does not exist, and nobody prunes. Frankfurt keeps each twice. Its quota
+deletes the rows, but not the records. `--control` leaves the default quota, which is 1 GiB.
 """
 
 from bank import *

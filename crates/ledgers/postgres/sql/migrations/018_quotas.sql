@@ -1,7 +1,8 @@
--- A quota for each source on the storage that its refused transfers and notices keep.
+-- A quota for each source on the storage that the rows of its refused transfers and notices keep.
 --
 -- Beyond it, a step deletes the oldest of them, once the agent has released their records. It does not stop
--- the lane, since any user of the source could then do that.
+-- the lane, since any user of the source could then do that. The records stay, since a restore of the source
+-- compares every block that has not been pruned with its deliveries.
 
 -- The quotas that are not the default of 1 GiB. The owner adds them.
 create table tidewater_private.quotas (
@@ -13,7 +14,6 @@ create table tidewater_private.quotas (
 create table tidewater_private.refused_steps (
     source text collate "C",
     step bigint,
-    bytes bigint not null,           -- what those messages take in that step's record
     total bigint not null,           -- the storage of the source's refused messages up to here
     deleted_before bigint not null,  -- the step from which a scan meets no dead rows
     primary key (source, step)
@@ -31,14 +31,12 @@ declare
     quota bigint;
 begin
     for lane in
-        -- A message is stored in its row, and again in the record.
-        select source collate "C", sum(64 + length(tidewater_private.to_bytes(reference))) as bytes,
-               sum(320 + 2 * octet_length(reference)) as storage
+        select source collate "C", sum(256 + octet_length(reference)) as storage
         from tidewater_private.received
         where step = this_step and refusal is not null and kind in ('transfer', 'notice') group by 1
     loop
         select * into newest from tidewater_private.refused_steps where source = lane.source order by step desc limit 1;
-        newest := (lane.source, this_step, lane.bytes, coalesce(newest.total, 0) + lane.storage, coalesce(newest.deleted_before, 0));
+        newest := (lane.source, this_step, coalesce(newest.total, 0) + lane.storage, coalesce(newest.deleted_before, 0));
         quota := coalesce((select refused_bytes from tidewater_private.quotas where source = lane.source), 1 << 30);
         for oldest in
             select * from tidewater_private.refused_steps
@@ -49,9 +47,6 @@ begin
             exit when newest.total - oldest.total < quota;
             delete from tidewater_private.received
             where step = oldest.step and source = lane.source collate "default" and refusal is not null and kind in ('transfer', 'notice');
-            -- The record also proves its step's other messages, so it stays unless a quarter of it is refused ones.
-            delete from tidewater_private.records
-            where log = deliveries and position = oldest.step and length(data) <= 4 * oldest.bytes;
             delete from tidewater_private.refused_steps where source = lane.source and step = oldest.step;
             newest.deleted_before := oldest.step + 1;
         end loop;
