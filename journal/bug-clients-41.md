@@ -27,6 +27,6 @@ On PostgreSQL 15 each call of an SQL function has a plan of its own, so equal ca
 
 **Tests.** `an_owners_function_that_is_expanded_into_its_columns_neither_hides_a_send_nor_makes_two`, `a_batch_may_send_from_its_loop_and_an_expanded_send_fails_even_after_repeats` and `batch_that_also_notifies.py`. All failed before.
 
-**Cost.** A batch through a function that returns a row fails if it has one key twice, even if that function debits. Functions are matched by name, so a namesake can fail such a batch too. The schema has a new version.
+**Cost.** A batch through a function that returns a row fails if it has one key twice, even if that function debits. It also failed correct batches, which is [database-48](bug-database-48.md). The schema has a new version.
 
 **What failed on the way.** Failing every repeat within a transaction would have brought back clients-45 for `ledger.pay`. A function with a random key that is called twice in so many words, or by a view, still makes two sends: nothing tells that from a batch, and it reports both as new.

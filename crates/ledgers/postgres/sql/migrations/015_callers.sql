@@ -40,10 +40,37 @@ language sql stable
 return case when current_setting('tidewater.statement', true) = extract(epoch from statement_timestamp())::text
             then current_setting('tidewater.first_send', true)::bigint end;
 
--- Whether a text of SQL expands a call into its columns, as `(f(x)).*` does.
+-- Whether a text of SQL expands a call of an owner's function into its columns, as `(f(x)).*` does. Any such
+-- function counts, since one that is inlined is not on the stack. So does a text that cannot be parsed.
 create function tidewater_private.expands_call(statement text) returns boolean
+language plpgsql stable set enable_seqscan = off as $body$
+declare
+    ending constant text := '\)\s*\)\s*\.\s*\*';
+    comment_or_literal constant text := $$--[^\n]*|/\*(?:[^*]|\*+[^*/])*\*+/|\m[eE]'(?:[^'\\]|\\.|'')*'|'[^']*'$$;
+    -- An expression in parentheses that nest up to eight deep, and then `.*`.
+    expansion constant text := repeat('\((?:[^()]|', 7) || '\([^()]*\)' || repeat(')*\)', 7) || '\s*\.\s*\*';
+    code text;
+begin
+    if (statement ~ ending) is not true then
+        return false;
+    end if;
+    code := regexp_replace(statement, comment_or_literal, ' ', 'g');
+    return strpos(code, $$'$$) > 0 or regexp_replace(code, expansion, ' ', 'g') ~ ending or exists (
+        select from regexp_matches(code, expansion, 'g') expanded,
+                    regexp_matches(expanded[1], '("|[\w$\u0080-\uffff]+)\s*\(', 'g') called
+        -- 16384 is the first id of an object that PostgreSQL did not create itself.
+        where called[1] = '"' or exists (
+            select from pg_proc p
+            where p.proname in (called[1]::name, lower(called[1])::name) and p.oid >= 16384 and p.provolatile <> 'i'));
+end $body$;
+
+-- Whether a call stack names a function as a frame does: `schema.name(`, `name(` or `"name"`. The words
+-- around it, and the kind of quotation marks, depend on the server's language.
+create function tidewater_private.has_frame(stack text, schema_name text, function_name text) returns boolean
 language sql immutable
-return statement ~ '\)\s*\)\s*\.\s*\*';
+return stack ~ format('(?:\s"?|%1$s"?\."?)%2$s"?\(|%3$s ?%2$s ?%3$s',
+                      replace(regexp_replace(schema_name, '\W', '\\\&', 'g'), '"', '"+'),
+                      replace(regexp_replace(function_name, '\W', '\\\&', 'g'), '"', '"+'), '["\u0080-\uffff]');
 
 -- Fails if this call of `send` may be the second that PostgreSQL makes for one call of an owner's function.
 -- The client's statement has sent before, and a repeat is one of its own new sends.
@@ -64,11 +91,10 @@ begin
         set_config('tidewater.is_expanded', (tidewater_private.expands_call(current_query()) is true)::text, true))::boolean
         or tidewater_private.expands_call(stack);
     if is_repeat or is_expanded then
-        -- 16384 is the first id of an object that PostgreSQL did not create itself.
         select p.oid::regproc into suspect from pg_proc p, replace(p.proname, '"', '""') quoted
         where p.oid >= 16384 and p.pronamespace not in ('tidewater'::regnamespace, 'tidewater_private'::regnamespace)
           and case when strpos(stack, p.proname) + strpos(stack, quoted) = 0 then false
-                   when p.proname ~ '^\w+$' then stack ~ ('\m' || p.proname || '\M') else true end
+                   else tidewater_private.has_frame(stack, (select nspname from pg_namespace where oid = p.pronamespace), p.proname) end
           and exists (select from pg_type t where t.oid = p.prorettype
                       and (t.oid = 'record'::regtype or t.typtype = 'c'
                            or exists (select from pg_type b where b.oid = t.typbasetype and b.typtype = 'c')))
