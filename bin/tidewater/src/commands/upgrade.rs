@@ -14,7 +14,7 @@ use tidewater_connector::api::socket;
 use tidewater_deploy::{Host, Kind};
 use tidewater_ledger_node::CheckedReplica;
 use tidewater_net::{Network, NodeName};
-use tidewater_postgres::{Login, ReplayConnector};
+use tidewater_postgres::{Login, ReplayConnector, try_migrations};
 use tidewater_protocol::{CommitteeChange, Digest, LedgerId};
 use tidewater_validator::ConvertedLog;
 
@@ -79,6 +79,8 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         for file in [dir.network_path(), host.network_path()] {
             list_changes(&file, &earlier_changes)?;
         }
+        // A database's conversion is the likeliest to fail, so it precedes the others.
+        passed.sort_by_key(|(_, it)| !matches!(it, Checked::Database(_)));
         for (name, checked) in passed {
             checked
                 .convert(&host)
@@ -119,6 +121,11 @@ fn check(host: &Host, name: NodeName, network: &Network, args: &Args) -> Result<
         }
         NodeName::Database(ledger) => {
             let is_earlier = host.data(name).exists() && host.database(ledger)?.is_outdated();
+            if is_earlier {
+                let database = host.database(ledger)?.database(Login::Owner)?;
+                host.with_database(ledger, try_migrations(&database))?
+                    .context("its schema cannot be upgraded")?;
+            }
             is_earlier.then_some(Checked::Database(ledger))
         }
         NodeName::Relayer(_) => None,

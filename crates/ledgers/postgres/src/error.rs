@@ -78,6 +78,10 @@ impl From<tokio_postgres::Error> for Error {
                 message,
             },
             ("40001" | "40P01" | "55P03", _) => Self::Contended(message),
+            // Another object depends on what a migration changes, and only the detail names it.
+            ("0A000" | "2BP01", _) if let Some(detail) = reported.detail() => {
+                Self::Unavailable(format!("{message}: {} (SQLSTATE {code})", one_line(detail)))
+            }
             // These classes are a refused login, an unknown database, an unknown schema, a missing
             // object or privilege, and an error that a trigger on one of Tidewater's tables raises.
             ("TW002", _) | (_, Some("28" | "3D" | "3F" | "42" | "P0")) => {

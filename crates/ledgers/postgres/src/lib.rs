@@ -21,6 +21,6 @@ pub use database::Database;
 pub use error::Error;
 pub use local_server::{LocalServer, Login, RunningServer};
 pub use replay_connector::ReplayConnector;
-pub use schema::{InstallOptions, Installation, SCHEMA_VERSION, install, prune};
+pub use schema::{InstallOptions, Installation, SCHEMA_VERSION, install, prune, try_migrations};
 pub use server_programs::ServerPrograms;
 pub use tokio_postgres;

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use tokio_postgres::{GenericClient, error::SqlState};
+use tokio_postgres::{GenericClient, Transaction, error::SqlState};
 
 use crate::{database::Database, error::Error};
 
@@ -44,7 +44,8 @@ pub struct InstallOptions<'a> {
     /// Whether to keep applications from blocking or filling the database. It needs a superuser.
     pub confine_apps: bool,
     /// Whether `tidewater upgrade` has found that this release can replay the agent's steps. Without
-    /// that, a database in which an earlier release has made steps is left as it is.
+    /// that, a database in which an earlier release has made steps is left as it is: its migrations
+    /// are only tried.
     pub is_checked: bool,
 }
 
@@ -65,6 +66,28 @@ pub async fn install(
 ) -> Result<Installation, Error> {
     let mut client = database.connect().await?;
     let transaction = client.transaction().await?;
+    let found = migrate(&transaction, options).await?;
+    transaction.batch_execute("reset role").await?;
+    transaction.batch_execute(include_str!("../sql/roles.sql")).await?;
+    if options.confine_apps {
+        transaction.batch_execute(include_str!("../sql/confine_apps.sql")).await?;
+    }
+    let prefix = transaction.query_one("select current_setting('tidewater.role_prefix')", &[]);
+    let role_prefix = prefix.await?.try_get(0)?;
+    transaction.commit().await?;
+    Ok(Installation { previous_version: found, role_prefix })
+}
+
+/// Fails if the migrations would, as when an owner's object depends on what they change. It changes nothing.
+pub async fn try_migrations(database: &Database) -> Result<(), Error> {
+    let mut client = database.connect().await?;
+    let transaction = client.transaction().await?;
+    migrate(&transaction, InstallOptions { is_checked: true, ..Default::default() }).await?;
+    Ok(transaction.rollback().await?)
+}
+
+/// Brings the schema and the example ledger up to date, and returns the schema's previous version.
+async fn migrate(transaction: &Transaction<'_>, options: InstallOptions<'_>) -> Result<i32, Error> {
     // The advisory lock excludes other installers. Its key is "tidewatr" in ASCII.
     let prepare = "set local search_path = pg_catalog, pg_temp; set local lock_timeout = '30s';
                    select pg_advisory_xact_lock(x'7469646577617472'::bigint)";
@@ -91,22 +114,13 @@ pub async fn install(
     } else {
         transaction.batch_execute(include_str!("../sql/bootstrap.sql")).await?;
     }
-    let found = installed_version(&transaction).await?;
-    if (1..SCHEMA_VERSION).contains(&found) && !options.is_checked {
-        let has_steps = "select exists (select from tidewater_private.records)";
-        if transaction.query_one(has_steps, &[]).await?.try_get(0)? {
-            return Err(Error::Misconfigured(format!(
-                "this database has schema version {found}, and its upgrade cannot be undone. Nothing was \
-                 changed. Run `tidewater upgrade` on its agent's host first, and then add --checked"
-            )));
-        }
-    }
+    let found = installed_version(transaction).await?;
     for (version, migration) in (1..).zip(MIGRATIONS).filter(|(version, _)| *version > found) {
         transaction.batch_execute(migration).await?;
         let record = "insert into tidewater_private.migrations (version) values ($1)";
         transaction.execute(record, &[&version]).await?;
     }
-    check_version(&transaction).await?;
+    check_version(transaction).await?;
     let creates_example = options.example_ledger && !has_example;
     if creates_example {
         transaction.batch_execute(include_str!("../sql/example_ledger.sql")).await?;
@@ -114,15 +128,17 @@ pub async fn install(
     if creates_example || (has_example && found < SCHEMA_VERSION) {
         transaction.batch_execute(include_str!("../sql/example_views.sql")).await?;
     }
-    transaction.batch_execute("reset role").await?;
-    transaction.batch_execute(include_str!("../sql/roles.sql")).await?;
-    if options.confine_apps {
-        transaction.batch_execute(include_str!("../sql/confine_apps.sql")).await?;
+    if (1..SCHEMA_VERSION).contains(&found) && !options.is_checked {
+        let has_steps = "select exists (select from tidewater_private.records)";
+        if transaction.query_one(has_steps, &[]).await?.try_get(0)? {
+            return Err(Error::Misconfigured(format!(
+                "this database has schema version {found}, and its upgrade cannot be undone. Its \
+                 migrations pass. Nothing was changed. Run `tidewater upgrade` on its agent's host \
+                 first, and then add --checked"
+            )));
+        }
     }
-    let prefix = transaction.query_one("select current_setting('tidewater.role_prefix')", &[]);
-    let role_prefix = prefix.await?.try_get(0)?;
-    transaction.commit().await?;
-    Ok(Installation { previous_version: found, role_prefix })
+    Ok(found)
 }
 
 /// Deletes the history that is older than `keep`, in small transactions, and returns how many sends,

@@ -3,6 +3,7 @@
 use tidewater_connector::api::ConnectorError;
 use tidewater_postgres::{
     Database, InstallOptions, Login, SCHEMA_VERSION, install, tokio_postgres::Client,
+    try_migrations,
 };
 
 use crate::fixture::{Agent, Ledger, applying, pay, references, run, transfer};
@@ -113,6 +114,26 @@ async fn an_upgrade_deletes_the_statistics_of_payments_and_keeps_the_views() {
     assert_eq!(run(&app, "select count(*) from tidewater.sends").await, "3");
     let options = "select reloptions from pg_class where oid = 'tidewater.sends'::regclass";
     assert_eq!(run(&owner, options).await, "{security_barrier=true}");
+}
+
+// database-47
+#[tokio::test]
+async fn a_trial_of_the_migrations_names_an_object_in_their_way_and_changes_nothing() {
+    let ledger = Ledger::start().await;
+    let owner = install_version_6(&ledger).await;
+    let database = bank(&ledger, Login::Owner);
+    let changes = "create materialized view public.totals as select sum(amount) from tidewater_private.received;
+                   select tidewater_private.commit(7, 2, '{\"releases\": {}, \"effects\": []}', '{3}', '{2}', '{x}');
+                   analyze";
+    run(&owner, changes).await;
+    let unchecked = async || install(&database, InstallOptions::default()).await.unwrap_err();
+    for error in [try_migrations(&database).await.unwrap_err(), unchecked().await] {
+        assert!(error.to_string().contains("materialized view public.totals"), "{error}");
+    }
+    run(&owner, "drop materialized view public.totals").await;
+    try_migrations(&database).await.unwrap();
+    assert!(unchecked().await.to_string().contains("migrations pass"));
+    assert_eq!(run(&owner, "select tidewater_private.schema_version()").await, "6");
 }
 
 #[tokio::test]
