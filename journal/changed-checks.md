@@ -193,3 +193,6 @@ At a load average of about 200 the large notices then took 13.8 s, and the queue
 - `power/lab.py`: as strict. It waits longer, and for every thread, before it goes on after a kill.
 - `answers/oracle.py`: as strict. It lists `upgrade` as a command that reads nothing.
 - The client's `lane_diff.rs` and `restore.rs`, the golden vectors' `governance.rs` and `light_client.rs`, and the database's `logins.rs` and `owners_function.rs`: as strict. They follow changed interfaces, bound a wait or add a case.
+
+The first sizes were played once each on the fixed code, with debug programs at load averages of about 30. The longest waits were 0 s for stall-4, stall-5 and stall-8, and 5 s for stall-9 with the stranger at the relayer's own address.
+The backlog of stall-6 drained in 2.0 s.
