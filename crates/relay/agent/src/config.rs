@@ -44,6 +44,9 @@ pub struct Config {
     pub last_signed: Option<PathBuf>,
     /// A file that gets a line for each block: its height, and twice the time of its commit.
     pub timings: Option<PathBuf>,
+    // Lets a ledger start while more than f validators are down. The gain was not measured. It is
+    // off because they are how a ledger learns that its data is old. Turn it on for one start, if
+    // they are gone for good and the data is surely the newest. See journal/restores-and-clocks.md.
     /// Starts without asking the validators. This is for a ledger whose committee is gone for good.
     /// If the store is in fact old, the ledger forks and is frozen.
     #[serde(default)]

@@ -112,6 +112,9 @@ class Account:
         network: Digest,
         nonce: int,
         action: Action,
+        # Keeps two signers of one payment from both taking it for theirs. The gain was not
+        # measured. It is off because signing again then gives other bytes. Turn it on for a new
+        # payment, as `Client` does. See journal/bug-clients-10.md.
         unique: bool = False,
         deadline_ms: int | None = None,
     ) -> Transaction:

@@ -183,6 +183,8 @@ pub struct Proof {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct ProofQuery {
+    // Gives a certificate of 0.6 KB in place of 2.4. It is off because it must ask the validators,
+    // and proves no outcome. Turn it on where a proof must be small. See journal/votes.md.
     /// Prove only that the message was sent, under one BLS aggregate of a quorum's votes.
     #[serde(default)]
     aggregate: bool,

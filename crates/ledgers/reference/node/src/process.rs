@@ -58,6 +58,9 @@ pub struct Config {
     /// A file that gets a line for each block: its height, and when it was decided and became
     /// durable.
     pub timings: Option<PathBuf>,
+    // Lets a ledger start while more than f validators are down. The gain was not measured. It is
+    // off because they are how a ledger learns that its data is old. Turn it on for one start, if
+    // they are gone for good and the data is surely the newest. See journal/restores-and-clocks.md.
     /// Starts without asking the validators. This is for a ledger whose committee is gone for good.
     /// If the data is in fact old, the ledger forks and is frozen.
     #[serde(default)]
