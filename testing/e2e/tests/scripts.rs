@@ -122,6 +122,9 @@ scripts! {
     // stall-41
     a_strangers_penalties_stop_no_relayer_at_its_address:
         "stall/penalty_holds_the_address.py";
+    // database-50
+    no_quotes_hide_a_call_that_sends_twice:
+        "database/expansion_behind_quotes.py";
     // promises-1
     two_lost_disks_undo_no_receipt:
         "promises/two-lost-disks.sh";
@@ -720,6 +723,13 @@ mod every_answer {
 /// The README's known issues.
 mod open {
     scripts! {
+        // Known issue stall-43
+        a_ledger_with_slow_links_makes_blocks:
+            "governors/slow_links_stop_a_ledger.py" or "made no block for";
+        // Known issue users-20
+        #[should_panic(expected = "messages wait after")]
+        a_relayer_on_a_narrow_link_delivers_large_notices:
+            "plain/narrow_relayer.py";
         // Known issue governors-77
         #[should_panic(expected = "refuses until a ledger answers")]
         a_recovery_needs_no_ledger_that_waits_for_it:

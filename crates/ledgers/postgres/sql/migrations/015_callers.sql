@@ -54,6 +54,11 @@ begin
     if (statement ~ ending) is not true then
         return false;
     end if;
+    -- Within dollar quotes or a quoted name, `--` and `'` begin nothing, so such a text cannot be parsed.
+    if statement ~ '\$\w*\$' or strpos(regexp_replace(
+        regexp_replace(statement, comment_or_literal, chr(1), 'g'), '"[^"\u0001]*"', '', 'g'), '"') > 0 then
+        return true;
+    end if;
     code := regexp_replace(statement, comment_or_literal, ' ', 'g');
     return strpos(code, $$'$$) > 0 or regexp_replace(code, expansion, ' ', 'g') ~ ending or exists (
         select from regexp_matches(code, expansion, 'g') expanded,
