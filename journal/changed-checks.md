@@ -157,11 +157,12 @@ A tester who wrote none of these changes read each diff from `a4f3de78` to `cf26
 
 Six more had traded their limit of ten seconds for a count of work: the four of `hostile_backlogs`, `a_large_notice_does_not_wait_for_a_pause_in_small_payments` and `load/quiet-restart.py`. One had also halved its outage.
 The reader found them weaker, so they have their first limits and workloads again, beside most of those counts.
-At a load average of about 200 the large notices then took 13.8 s, and the queued calls 6.5 s. So those two stay known issues, and excuse their time while the load average is above the number of cores. Another tester found that at CI's size `replica_floods_validators.py` also passes on a release build without its fix.
+At a load average of about 200 the large notices then took 13.8 s, and the queued calls 6.5 s. So those two stay known issues, and excuse their time while the load average is above the number of cores.
+A second reader found those two weaker in time than their first form, and the other four stricter. That reader also found the changes to `oracle.py`, the state's `restore.rs` and the database's tests of quotas as strict. Another tester found that at CI's size `replica_floods_validators.py` also passes on a release build without its fix.
 
 ### Weaker
 
-- `database/refused_bodies.py`, in place of `agent/refused-bodies.sh`: the old one allowed 25 MB of growth for 50 MB of notices, with the default settings. The new one allows 150 MB for 150 MB, with no retention and a quota of 10 MB, and counts bodies, not the database's size. It tests a weaker promise: a bound, where the old one asked that bodies are not kept. The new SQL test of the quota is exact.
+- `database/refused_bodies.py`, in place of `agent/refused-bodies.sh`: the old one allowed 25 MB of growth for 50 MB of notices, with the default settings. The new one allows 150 MB for 150 MB, with no retention and a quota of 10 MB, and counts bodies, not the database's size. It tests a weaker promise: a bound, where the old one asked that bodies are not kept. The new SQL test of the quota is exact. Since [database-49](bug-database-49.md) the script is expected to fail again.
 - `fifty_funded_accounts_*` (two tests): the attackers now get 20 and 9 transactions, where at most 19 and 8 were allowed. That is the fix's stated cost. The counts are now exact, and still no honest payer may wait.
 - `stall/one_address_starves_unlisted_relayer.py`: the stranger no longer shares the relayer's address, which hid [stall-41](bug-stall-41.md). `--full --same-address` plays the first check. CI watches 25 s instead of 70. The limit is the same, and no longer excused.
 - `stall/listed_keys_block_validators.py`: CI watches 25 s instead of 70, and at that size the old program passes, so it does not guard the fix. Only unit tests and `--full` do. The flood has short frames too.
