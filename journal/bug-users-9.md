@@ -15,7 +15,7 @@ An agent returns such a call as `try_later`, since it would hold up the payments
 So no one figure both admits that scenario and keeps the promise against hostile users. The default budget keeps the promise. The scenario's governors grant 17.5 million a second, which queues 3,550 million.
 
 **Tests.** `an_outage_queues_only_a_minute_of_fuel_and_payments_still_leave` and `a_budget_of_four_times_the_calls_of_the_full_load_queues_ten_minutes_of_them` in the state's tests,
-`lanes_with_costly_calls_share_a_blocks_fuel_equally` in the mempool, and `calls_that_queued_in_an_outage_do_not_delay_a_payment_after_the_heal` on real processes. `outage.toml` itself was not played for this entry.
+`lanes_with_costly_calls_share_a_blocks_fuel_equally` in the mempool, and `calls_that_queued_in_an_outage_do_not_delay_a_payment_after_the_heal` on real processes. `outage.toml` [had none of its load refused](cost-of-the-fixes.md#the-long-outage).
 
 **Cost.** Execution has changed. In an outage, hostile users can have honest calls told to try later after a minute, and a contract's own call is then refused as `SendOverLimit`. With the default budget, the full load's calls reach the bound after two to four minutes.
 Governors who raise a fuel budget let costly calls delay a drain again, by 1.5 to 3 ns for each unit that may queue.

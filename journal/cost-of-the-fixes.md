@@ -15,4 +15,17 @@ The machine's host had other tenants, and latency rose with the time that its pr
 
 Both commits kept up 20,000 messages a second. The fixes cost about 8% more processor time, up to 1 GB of memory, and about a second of recovery.
 The quietest pair suggests a worse p99 too, 149 ms against 83, but the ranges overlap and the cause was not looked for.
-Every run of both commits missed the main job's limits on cores and latency, and the outage's limit of 3 s. `outage.toml` was not played.
+Every run of both commits missed the main job's limits on cores and latency, and the outage's limit of 3 s.
+
+## The long outage
+
+`outage.toml` was played three times on a release build of `198b5b4b`, on the same kind of machine, with seeds 1 to 3. **Every run missed both of its time limits.** All 12.8 million messages were applied, none was resent or given up, and the audits were clean.
+
+| | limit | the three runs |
+| --- | --- | --- |
+| Recovery, in s | 10 | 39.7, 35.6, 37.0 |
+| p99 from final to applied on the other lanes, in ms | 200 | 251, 213, 217 |
+| Memory, in GB | 16 | 12.9, 12.6, 12.8 |
+
+`3dea7f5b` was not played beside it, so the share of the fixes is not known. The drain took 320,000 messages a second, where that commit took about 270,000 in `outage-short.toml` above. Much earlier commits recovered in 11 to 15 s,
+on other machines. The harness raises the budgets for this scenario, so it does not test the bound on queued fuel at its default.
