@@ -197,3 +197,8 @@ A second reader found those two weaker in time than their first form, and the ot
 
 The first sizes were played once each on the fixed code, with debug programs at load averages of about 30. The longest waits were 0 s for stall-4, stall-5 and stall-8, and 5 s for stall-9 with the stranger at the relayer's own address.
 The backlog of stall-6 drained in 2.0 s.
+
+## A wiped replica of a newcomer
+
+`a_ledger_that_slept_through_a_join_catches_up…` failed once: the newcomer never answered after one replica was wiped and another stopped. We infer that the stop came before the wiped one could vote, since `up` waits only for a quorum.
+The ledger must then wait ([ledger-1](bug-ledger-1.md)). The test now waits for the full margin before that stop, and still needs the wiped replica for its quorum.

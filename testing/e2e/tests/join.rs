@@ -142,6 +142,8 @@ fn a_ledger_that_slept_through_a_join_catches_up_and_every_node_finds_the_newcom
     std::fs::remove_dir_all(workspace.host().data("ledger/2/0".parse().unwrap())).unwrap();
     let _up = workspace.up("");
     workspace.run("nodes stop validator/1");
+    // A wiped replica votes only once the other three have decided a block without it (ledger-1).
+    workspace.wait_for("health", "/ledgers/2/margin", 1);
     workspace.run("nodes stop ledger/2/1");
     open_lanes(workspace, 1, 2);
     pay(workspace, 2, 1, YEN, 200);
