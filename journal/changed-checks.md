@@ -202,3 +202,4 @@ The backlog of stall-6 drained in 2.0 s.
 
 `a_ledger_that_slept_through_a_join_catches_up…` failed once: the newcomer never answered after one replica was wiped and another stopped. We infer that the stop came before the wiped one could vote, since `up` waits only for a quorum.
 The ledger must then wait ([ledger-1](bug-ledger-1.md)). The test now waits for the full margin before that stop, and still needs the wiped replica for its quorum.
+A second reader found the test wrong under that rule, and its replacement as strict. It no longer covers, by chance, a stop while the wiped replica votes but is still backfilling.
