@@ -130,16 +130,19 @@ def a_messages_stages_are_its_blocks(history, tally):
         if not tally.expect(first, name, "was not applied and acknowledged"):
             continue
         refusal = history.refusal(run, sequence)
-        stage = "refused" if refusal else "applied"
+        stage = "applied" if not refusal else "suspended" if refusal[1] == SUSPENDED else "refused"
         due = [submitted(history, answer, id, header, heard[source])] if id else []
         due += [step("final", header), certified(history, answer, header, run, heard[destination])]
         due += [step(stage, applied), step("acknowledged", first)]
+        # A claim is on the value of the message itself, or on that of its refund.
+        holder, sender, held = destination, source, sequence
         if refusal and refusal[2] is not None and (back := history.arrival(destination, source, refusal[2])[0]):
             stage = "suspended" if history.refusal(back, refusal[2]) else "refunded"
             due.append(step(stage, back.block.finality.header))
-            if stage == "suspended" and (decided := resolution(history, source, destination, refusal[2])):
-                stage, bound_ms = "resolved", max(status["timeline"][-1]["time_ms"], decided.time_ms - SLACK_MS)
-                due.append(dict(stage=stage, ledger=source, height=None, time_ms=bound_ms, clock="bound"))
+            holder, sender, held = source, destination, refusal[2]
+        if stage == "suspended" and (decided := resolution(history, holder, sender, held)):
+            stage, bound_ms = "resolved", max(status["timeline"][-1]["time_ms"], decided.time_ms - SLACK_MS)
+            due.append(dict(stage=stage, ledger=holder, height=None, time_ms=bound_ms, clock="bound"))
         true = dict(message=name, transaction=id and f"{source}/{id.hex()}", stage=stage, acknowledged=True)
         for field, value in (true | dict(body=body_as_told(history.genesis, source, destination, body))).items():
             tally.expect(status[field] == value, name, f"has the {field}", status[field], "and not", value)

@@ -68,6 +68,16 @@ def a_rejection_is_told_as_accepted(history):
     reword(history, "transaction status", lambda told: told["receipt"].update(outcome="accepted"))
 
 
+@caught_by(statuses.a_messages_stages_are_its_blocks, "repairs")
+def a_refund_that_became_a_claim_is_called_refused(history):
+    def refuse(told):
+        if told["body"]["kind"] == "refund" and told["stage"] == "resolved":
+            told["stage"] = told["timeline"][-3]["stage"] = "refused"
+            told["timeline"].pop()
+
+    reword(history, "message status", refuse)
+
+
 @caught_by(statuses.a_messages_stages_are_its_blocks)
 def a_timeline_runs_backwards(history):
     reword(history, "message status", lambda told: told["timeline"].reverse())
