@@ -20,7 +20,7 @@ pub struct Args {
     #[arg(required_unless_present = "example")]
     topology: Option<PathBuf>,
 
-    /// Print an example topology file, with every key explained
+    /// Print an example topology file, with the usual keys explained
     #[arg(long, conflicts_with = "topology")]
     example: bool,
 

@@ -23,6 +23,9 @@ use crate::network_dir::NetworkDirArg;
 
 #[derive(clap::Args)]
 pub struct Args {
+    // Shows that every host can be upgraded while the earlier release can still run. It gains
+    // nothing that could be measured. It is off because the command's job is to convert. Turn it
+    // on for the first run on each host. See journal/bug-safety-20.md.
     /// Only check, and change nothing. Do this on every host before you upgrade any
     #[arg(long)]
     check: bool,

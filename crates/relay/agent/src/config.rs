@@ -42,6 +42,9 @@ pub struct Config {
     /// A file for the last header that this agent signed. It reveals a store that has lost or changed
     /// a header that no validator saw. The default is beside the key, as `.last-signed`.
     pub last_signed: Option<PathBuf>,
+    // Lets an audit tell the stages of a delivery apart. Its cost was not measured. It is off because
+    // only a measurement reads the file. Turn it on to measure a network on several machines. See
+    // journal/separate-machines.md.
     /// A file that gets a line for each block: its height, and twice the time of its commit.
     pub timings: Option<PathBuf>,
     // Lets a ledger start while more than f validators are down. The gain was not measured. It is

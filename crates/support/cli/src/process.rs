@@ -22,7 +22,9 @@ const FALLBACK_OPEN_FILES: u64 = 10_240;
 pub fn run_command(out: Output, command: impl FnOnce() -> Result<ExitCode>) -> ExitCode {
     log_to_stderr(out.json);
     raise_open_file_limit();
-    // A supervisor asks for this, so that the node gets its own share of the processor.
+    // Gives the node its own share of the processor, which cut the median from final to applied
+    // from 87 to 40 ms beside databases. It is off because the node then leaves its terminal. `up`
+    // turns it on for a host with databases. See journal/ledger-kinds.md.
     if std::env::var_os("TIDEWATER_NEW_SESSION").is_some() {
         let _ = rustix::process::setsid();
     }

@@ -50,10 +50,16 @@ pub struct Wait {
     /// How long to wait for the message to be applied.
     #[param(maximum = 30000)]
     wait_ms: Option<u64>,
+    // Saves asking the source. The gain was not measured. It is off because the receipt may then be
+    // of another message with that number. Turn it on if you compare the excerpt with your own
+    // bytes. See journal/answers.md.
     /// Return the receipt of whichever bytes were applied under this sequence number, without
     /// asking the source what it sent. This is for a sender that compares the proved bytes with its
     /// own message.
     any_bytes: Option<bool>,
+    // Rules out a stale replica's receipt of other bytes. The gain was not measured. It is off
+    // because a silent source then withholds every receipt. Turn it on before you call a message
+    // displaced. See journal/bug-clients-40.md.
     /// Return a receipt only once the source has confirmed that it sent the applied bytes. This
     /// overrides `any_bytes`.
     confirmed: Option<bool>,

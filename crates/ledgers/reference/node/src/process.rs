@@ -55,6 +55,9 @@ pub struct Config {
     /// The additional retention of the Merkle nodes for consistency proofs, one week by default. A
     /// validator that is offline for longer abstains on this ledger until the next epoch.
     pub proof_retention_s: Option<u64>,
+    // Lets an audit tell the stages of a delivery apart. Its cost was not measured. It is off because
+    // only a measurement reads the file. Turn it on to measure a network on several machines. See
+    // journal/separate-machines.md.
     /// A file that gets a line for each block: its height, and when it was decided and became
     /// durable.
     pub timings: Option<PathBuf>,
