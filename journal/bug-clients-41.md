@@ -30,3 +30,4 @@ On PostgreSQL 15 each call of an SQL function has a plan of its own, so equal ca
 **Cost.** A batch through a function that returns a row fails if it has one key twice, even if that function debits. It also failed correct batches, which is [database-48](bug-database-48.md). The schema has a new version.
 
 **What failed on the way.** Failing every repeat within a transaction would have brought back clients-45 for `ledger.pay`. A function with a random key that is called twice in so many words, or by a view, still makes two sends: nothing tells that from a batch, and it reports both as new.
+`a_view_that_expands_a_function_with_a_random_key_does_not_send_twice` and `nested_comments_hide_no_expansion` are expected to fail.

@@ -11,5 +11,6 @@
 **Tests.** `only_an_expansion_that_may_send_fails_a_batch`, and `database/batch_beside_an_expansion.py`, which failed before.
 
 **Cost.** The search is still no parser. A batch beneath a function that returns a row still fails if its statement has `)).*` and cannot be read: in a dollar-quoted text, say. The frame of an SQL function names no schema, so its namesake still counts.
+`a_batch_may_have_the_text_of_an_expansion_in_dollar_quotes` is expected to fail.
 
 **What failed on the way.** Requiring the name of a function on the stack in the expansion was rejected, since a wrapper that is inlined has no frame, and would send twice.

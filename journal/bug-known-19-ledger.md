@@ -8,7 +8,7 @@ A reading of the project's own journal listed these. None had been run.
 | A replica that restarts more often than its retention never prunes | Shown and mended | `a_replica_that_restarts_more_often_than_its_retention_still_prunes` |
 | A captured source has a whole delivery stored for each message that is applied | Shown in the pool, and mended | `a_lane_that_pauses_after_every_message_has_no_whole_delivery_stored_for_each` |
 | A captured source stores 96 certificates in each block | True, and no stall | |
-| A transaction above a minute of its share waits while the contention lasts | True, and open | |
+| A transaction above a minute of its share waits while the contention lasts | Shown, and open | `a_transaction_above_a_minute_of_its_share_is_admitted_in_the_end`, which is expected to fail |
 | `recovery examine` holds every forged message in memory | True by reading, and open | |
 
 **Pruning.** A replica prunes only what it has held for its retention by its monotonic clock, and each start began that count again. It now writes the ages of its blocks to the file `ages-1` every five seconds, and goes on from them.

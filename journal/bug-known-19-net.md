@@ -14,11 +14,11 @@ A review of the known issues found these by reading. None of the nine items is i
 
 ## Still open
 
-These were read again and not run, except the last.
+Those that name no test were read again and not run.
 
 | item | what we found | fix to try |
 | --- | --- | --- |
-| A joined ledger's addresses are those of the first decision | It exists: `Network::extend` ignores a change whose register has not grown. A joined ledger should be given host names. | Take the addresses from the newest change, and let validators and relayers dial again when only those differ. |
+| A joined ledger's addresses are those of the first decision | It exists: `Network::extend` ignores a change whose register has not grown, as `a_later_change_of_committee_can_move_a_ledger_that_has_joined` shows. A joined ledger should be given host names. | Take the addresses from the newest change, and let validators and relayers dial again when only those differ. |
 | A leaver erases its key by its own wall clock | It exists: a step of the clock by the whole deadline erases the key at once. Requiring running time too would let restarts keep a key alive, which is worse. | Also require either running time or a final header of any ledger that is past the deadline. |
 | An eavesdropper can replay a listed key's hint | It exists, and gives only that key's queue of handshakes. From one address the replays evict only each other. From many they can keep that key from connecting again. | Put a rising counter under the hint's signature, and accept each once. |
 | A listed key is not charged for the read buffers that it pins | It exists, as `a_listed_key_is_charged_for_the_buffers_that_it_pins` shows. The public's estimate would evict an honest client whose stream stays behind for long. | Follow the unread frames of each stream, and charge the bytes since the oldest. |

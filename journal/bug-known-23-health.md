@@ -5,7 +5,7 @@
 **Cause.** A validator's largest lag was always ignored, because a captured ledger can show the gateway blocks that it shows to no validator.
 
 **Fix.** That lag counts if more than f other validators keep up with the ledger, since an honest one has then seen its blocks. The margin is that of the ledger with the fewest votes, and `health` names that ledger.
-If f or fewer keep up, the ledger may be at fault, and `health` reports its lanes as late.
+If f or fewer keep up, the ledger may be at fault, and `health` reports its lanes as late. It keeps its margin then, so `the_margin_falls_when_very_few_validators_reach_a_ledger` is expected to fail.
 
 **Test.** `stuck_on_one_source.py`.
 

@@ -273,6 +273,18 @@ fn a_fifo_under_the_name_of_its_lock_does_not_hang_a_payment() {
 }
 
 #[test]
+#[should_panic(expected = "is no plain file")] // Known issue clients-22 (what remains)
+fn another_users_file_in_the_temporary_folder_fails_no_payment() {
+    let workspace = Workspace::new();
+    let _up = workspace.up(SMALL);
+    let network = workspace.network_dir().network().id();
+    std::fs::create_dir(workspace.path(format!("tidewater-{network:.16}-0-1.lock"))).unwrap();
+    let pay = format!("send transfer --from 0/1 --to 1/2 --amount 0.01 {LONG_TIMEOUT}");
+    let output = workspace.command(&pay).env("TMPDIR", workspace.path("")).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+#[test]
 fn text_that_an_error_quotes_cannot_control_the_terminal() {
     let output = Workspace::new().command("lanes --dir \x1b[2Jmissing\x07").output().unwrap();
     let said = String::from_utf8(output.stderr).unwrap();

@@ -135,3 +135,20 @@ fn a_configuration_of_another_version_is_refused_before_its_fields_are_read() {
     assert!(error(text.replace("version = 1", "version = 2\nnew = 1")).contains("has version 2"));
     assert!(error(text + "new = 1").contains("line 4"));
 }
+
+#[test]
+#[should_panic(expected = "it keeps its first address")] // Known issue known-19
+fn a_later_change_of_committee_can_move_a_ledger_that_has_joined() {
+    let network = Network::new(network_file()).unwrap();
+    let address_after_a_change_to = |address: &str| {
+        let replicas = vec![ReplicaEntry { identity: identity(5), address: address.into() }];
+        let madrid =
+            LedgerEntry { name: "madrid".into(), replicas, ..network_file().ledgers.remove(0) };
+        let (committee, addresses) =
+            tidewater_net::committee_of(&network.file().validators, &[madrid], &[]).unwrap();
+        network.extend(tidewater_protocol::Epoch(0), &committee, &addresses);
+        network.latest().file().ledgers[1].replicas[0].address.clone()
+    };
+    assert_eq!(address_after_a_change_to("c:1"), "c:1");
+    assert_eq!(address_after_a_change_to("d:1"), "d:1", "it keeps its first address");
+}

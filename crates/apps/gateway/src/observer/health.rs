@@ -232,3 +232,23 @@ async fn lag(chain: &HeaderCache, tip: &Arc<Header>, signed: Height) -> Option<u
     let oldest = chain.first(tip, |it| it.height > signed && has_moved(it)).await?;
     Some(tip.time_ms.saturating_sub(oldest.time_ms))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The fewest votes on any ledger, if only `current` of four validators keep up with ledger 1.
+    fn fewest_with(current: usize) -> usize {
+        let behind = Vec::from_iter((0..4).map(|index| if index < current { 0 } else { STALE_MS }));
+        let lags = [(LedgerId(0), vec![0; 4]), (LedgerId(1), behind)];
+        let health = |index| ValidatorHealth::of(String::new(), index, &[true; 4], &lags);
+        fewest_voting(&Vec::from_iter((0..4).map(health)))
+    }
+
+    #[test]
+    #[should_panic(expected = "the margin is kept")] // Known issue known-23 (what remains)
+    fn the_margin_falls_when_very_few_validators_reach_a_ledger() {
+        assert_eq!(fewest_with(2), 2);
+        assert_eq!(fewest_with(1), 1, "the margin is kept");
+    }
+}
