@@ -13,7 +13,7 @@ The README's [known issues](../README.md#known-issues) say what each costs a use
 | agent-3 (what remains) | The fix's own tests | A restored ledger learns of its lost payments from their destination's blocks. Without a hold, or above its limit, those are pruned after the retention. | None is automatic: [no finite disk keeps them all](bug-agent-3.md). A hold by default would only move the limit. |
 | governors-81 | A tester, by reading | A send that was returned never reached another ledger, so only the lost store had a record of it. `Recall::fate` lets a send leave that matches no lost message. | Make every such send `in_doubt`. The owner then resolves each waiting send of every restore, from its applications' own records. |
 | governors-83 (what remains) | The fix's author | A `LostTransfer` does not say whether its era was named or assumed. | Add that to the signed order. |
-| governors-50 (what remains) | The fix's author | The source keeps 65,536 debited transfers for each lane. A source that is restored from the same backup again reads its destination's blocks, in which a claim is no delivery. | Page the list out of the state. Let the destination serve its `lost_credit` claims as a statement. |
+| governors-50 (what remains) | The fix's author | The source keeps 65,536 debited transfers for each lane. A source that is restored again, from the same backup or an older one, reads its destination's blocks, in which a claim is no delivery. | Page the list out of the state. Let the destination serve its `lost_credit` claims as a statement. |
 | ledger-35 | A tester of the voting eras | The stores are restored, the logs of votes are newer, and no validator saw the lost blocks. The restore check passes, so no voting era begins, and the engines wait for a block that nobody has. Moving `engine` away on all four ends it. | Let a quorum of replicas sign a statement of the loss, which an abandonment can carry in place of a header: see [the entry](bug-ledger-35.md). |
 | users-5, users-9 (what remains) | The fixes' author | A lane may queue 2,048 s of its byte budget, of which ten minutes are already 2.4 GB, and [320 s of a raised fuel budget](bug-users-9.md). | Let governors set each lane's backlog apart from its rate. |
 | users-8, known-19 (what remains) | A review of what users can send, and a reading of this journal | See [users-8](bug-users-8.md#why-no-rule-of-admission-mends-the-rest) and [known-19](bug-known-19-ledger.md). | The same entries. |
