@@ -65,5 +65,5 @@ rust_tests || status=$?
 wait $python || status=$?
 cat "$target/python-tests.log"
 # The checker holds answers to time limits, so it does not share the machine with other networks.
-testing/checker/run "${TIDEWATER_BIN:-$target/debug/tidewater}" || status=$?
+testing/checker/run "${TIDEWATER_BIN:-$target/debug/tidewater}" | tee "$target/checker.log" || status=$?
 exit $status

@@ -73,9 +73,10 @@ def main():
         failures += [f"{play}, check {number}: {v}" for play, t in zip(asked.plays, row) for v in t.violations[:3]]
         if len(asked.plays) == len(PLAYS) and not any(found.compared for found in row):
             failures.append(f"check {number} had nothing to check")
-    print("", *(f"- {failure}" for failure in failures), sep="\n")
+    print()
     if failures:
-        sys.exit(f"The records and logs are in {folder}")
+        print(f"The records and logs are in {folder}", *(f"- {failure}" for failure in failures), sep="\n")
+        sys.exit(1)
     if not asked.full:
         print(
             f"All {sum(play in asked.plays for _, play, _ in falsified.FALSIFICATIONS)} falsified records were caught."

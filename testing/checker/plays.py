@@ -236,7 +236,7 @@ class Repairs(Play):
         # A transfer and a refund wait behind the pause while the cap falls.
         await order("pause")
         await pay()
-        await self.customers.pay(destination, source, expires_in_ms=-1000)
+        expired = await self.customers.pay(destination, source, expires_in_ms=-1000)
         await order("set", "--cap", 0)
         await order("resume")
         while float((await stake(source, destination))["reverse_room"]):
@@ -244,6 +244,8 @@ class Repairs(Play):
         await pay()
         while not float((await stake(destination, source))["suspense"]):
             await asyncio.sleep(0.1)
+        # That may be another's refund, and this is the one about which the gateway is sure to be asked.
+        await self.customers.await_refund(*expired)
 
         await order("pause")
         await self.lasting(1, net.kill, net.start, *replicas(destination))

@@ -209,7 +209,16 @@ class Clients:
         expiry = expires_in_ms and int(time.time() * 1000) + expires_in_ms
         order = order_bytes(Order(destination, to, expiry, TRANSFER, 0, 777, b""))
         signed = self.sign(source, account, key, b"\0" + listed([order]), next(self.nonces))
-        self.capped.append(await self.finalize(signed))
+        self.capped.append(paid := await self.finalize(signed))
+        return paid
+
+    async def await_refund(self, ledger, outcome):
+        """Waits until the refund of a refused payment has reached the payment's source."""
+        ((destination, sequence, _),) = outcome.detail
+        subject = dict(inbound=dict(ledger=ledger, sequence=sequence), with_certificate=True)
+        for refused, _, refund in (await self.receipt(destination, subject, asyncio.sleep)).refusals:
+            while refused == sequence and (await self.header(ledger)).applied[destination].size <= refund:
+                await asyncio.sleep(0.1)
 
     async def overspend(self, source, destination, count):
         """Another sponsor offers calls with five times the fuel of the lane's budget, and repeats each until final."""

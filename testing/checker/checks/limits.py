@@ -115,8 +115,9 @@ class Stake:
             self.positions[asset] += amount
 
     def check_report(self, told):
-        lane = next(it for it in told["lanes"] if (it["source"], it["destination"]) == (self.other, self.ledger))
-        for asset, it in enumerate(lane["assets"]):
+        lane = {(it["source"], it["destination"]): it for it in told["lanes"]}.get((self.other, self.ledger))
+        self.expect(lane, "the gateway gives no limits, and calls these ledgers silent:", told["silent"])
+        for asset, it in enumerate(lane["assets"] if lane else ()):
             due = tuple(decimal(self.history.genesis, asset, sums[asset]) for sums in (self.positions, self.suspense))
             self.expect((it["position"], it["suspense"]) == due, "the gateway gives", it, "and not", due)
 
