@@ -203,3 +203,12 @@ The backlog of stall-6 drained in 2.0 s.
 `a_ledger_that_slept_through_a_join_catches_up…` failed once: the newcomer never answered after one replica was wiped and another stopped. We infer that the stop came before the wiped one could vote, since `up` waits only for a quorum.
 The ledger must then wait ([ledger-1](bug-ledger-1.md)). The test now waits for the full margin before that stop, and still needs the wiped replica for its quorum.
 A second reader found the test wrong under that rule, and its replacement as strict. It no longer covers, by chance, a stop while the wiped replica votes but is still backfilling.
+
+## A suspended refund, and a header that was a fork
+
+| check | change |
+| --- | --- |
+| The outside checker's check 24 ([clients-67](bug-clients-67.md)) | It was wrong. It expects `suspended` and `resolved` of a refund that became a claim, where it expected `refused`, and still compares every step. |
+| Its play `repairs` | It also waits until its own expired payment's refund has been suspended, where any refund would do. So check 24 always meets one. |
+| Its check 32 | A report that lacks the lane is a failure with a message, where it was a crash. |
+| `a_header_from_the_end_of_time_does_not_crash_the_gateway` ([clients-68](bug-clients-68.md)) | It raced with the freeze that its own header caused, so it now stops the relayer. Every answer must still be `applied`, and one must now be acknowledged too. |

@@ -255,6 +255,18 @@ impl Observer {
                 );
                 status.cannot_tell(Waiting { cause: Cause::Relayer, reason });
             }
+            Err(_)
+                if to
+                    .as_ref()
+                    .and_then(|it| it.inbound(lane.source))
+                    .is_some_and(|it| it.frozen && it.cursor > sequence) =>
+            {
+                let source = self.ledger_name(lane.source);
+                let reason = format!(
+                    "cannot tell whether it was applied: the bytes under its number may be forged, since its lane is frozen, and could not be compared with those that ledger {source} sent"
+                );
+                status.cannot_tell(Waiting { cause: Cause::Source, reason });
+            }
             Err(_) => {
                 let (cause, age_ms) =
                     (Cause::Destination, to.as_ref().map(LedgerSnapshot::block_age_ms));
