@@ -75,6 +75,8 @@ pub struct Timers {
     pub status_poll: Duration,
     /// The timeout of a status request.
     pub status_timeout: Duration,
+    /// How much longer a late status is awaited, for its round trip alone. No view could pass with a longer one.
+    pub late_status_timeout: Duration,
     /// The timeout of a request for blocks or for part of a snapshot.
     pub transfer_timeout: Duration,
     /// The maximum to which that timeout grows for a peer whose blocks arrive slowly.
@@ -110,6 +112,7 @@ pub const TIMERS: Timers = Timers {
     joining_status_poll: Duration::from_millis(25),
     status_poll: Duration::from_millis(200),
     status_timeout: Duration::from_secs(2),
+    late_status_timeout: Duration::from_secs(28),
     transfer_timeout: Duration::from_secs(2),
     longest_download_timeout: Duration::from_secs(30),
     longest_transfer_timeout: Duration::from_secs(600),

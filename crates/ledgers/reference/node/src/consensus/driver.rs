@@ -239,6 +239,7 @@ impl<R: Runtime> ConsensusDriver<R> {
         let mut pacemaker = self.deps.pacemaker.lock();
         let is_light = self.heavy_view < Some(pacemaker.view());
         pacemaker.set_light(is_light);
+        pacemaker.notice_heal(|| self.deps.peers.round_trip());
         if pacemaker.poll(now) {
             self.deps.engine_clock.skip(self.deps.timing.engine_timeout());
         }

@@ -51,6 +51,8 @@ struct PeerState {
     next_request_id: u64,
     pending: BTreeMap<(u16, u64), oneshot::Sender<PeerResponse>>,
     statuses: BTreeMap<u16, PeerStatus>,
+    /// The round trips of the peers that answer only after the timeout.
+    late_round_trips: BTreeMap<u16, Duration>,
     /// The peers that have answered a status request, or let one time out.
     polled: BTreeSet<u16>,
     /// This replica's encoded proposal for the current view.
@@ -153,9 +155,21 @@ impl Peers {
     pub fn record_status(&self, peer: u16, status: Option<PeerStatus>) {
         let mut state = self.state.lock();
         state.polled.insert(peer);
+        if status.is_some() {
+            state.late_round_trips.remove(&peer);
+        }
         match status {
             Some(status) => state.statuses.insert(peer, status),
             None => state.statuses.remove(&peer),
+        };
+    }
+
+    /// Records the round trip of a status that came after its timeout, or with `None` that it never came.
+    pub fn record_late_status(&self, peer: u16, round_trip: Option<Duration>) {
+        let mut state = self.state.lock();
+        match round_trip.filter(|_| !state.statuses.contains_key(&peer)) {
+            Some(round_trip) => state.late_round_trips.insert(peer, round_trip),
+            None => state.late_round_trips.remove(&peer),
         };
     }
 
@@ -208,9 +222,11 @@ impl Peers {
     }
 
     /// The round-trip time to the slowest of the peers that are needed for a quorum, among those
-    /// that respond.
+    /// that respond, even if late.
     pub fn round_trip(&self) -> Duration {
-        let mut times = Vec::from_iter(self.state.lock().statuses.values().map(|h| h.round_trip));
+        let state = self.state.lock();
+        let timely = state.statuses.values().map(|it| &it.round_trip);
+        let mut times = Vec::from_iter(timely.chain(state.late_round_trips.values()).copied());
         times.sort_unstable();
         times.into_iter().take(self.quorum() - 1).next_back().unwrap_or_default()
     }

@@ -4,6 +4,7 @@
 //! newest decision, and the newest vote that the responder has received from that replica.
 
 use std::collections::BTreeMap;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,44 +29,79 @@ use crate::timing::TIMERS;
 use crate::view::{View, voting_era};
 
 /// Polls one peer for its status until the replica stops. A lost request does not delay the next.
+///
+/// A status that comes after its timeout gives only its round trip, without which no view on so slow a
+/// link would get enough time. One request in each timeout is kept open for that.
 pub async fn poll(context: impl Runtime, peers: Peers, progress: Arc<Progress>, peer: u16) {
-    let mut asked = FuturesUnordered::new();
+    let (mut asked, mut late) = (FuturesUnordered::new(), FuturesUnordered::new());
     let (mut next, mut newest_us) = (context.current(), 0);
+    let (mut next_kept, mut answered_us) = (context.current(), 0);
     loop {
         tokio::select! {
             biased;
-            Some((asked_us, status)) = asked.next() => {
+            Some(outcome) = asked.next() => {
+                let (asked_us, status): (u64, Option<PeerStatus>) = match outcome {
+                    (asked_us, Ok(status)) => (asked_us, status),
+                    (asked_us, Err(request)) => {
+                        if next_kept <= context.current() {
+                            next_kept = context.current() + TIMERS.status_timeout;
+                            late.push(async move { (asked_us, request.await) });
+                        }
+                        (asked_us, None)
+                    }
+                };
+                if status.is_some() {
+                    answered_us = asked_us.max(answered_us);
+                }
                 if asked_us >= newest_us {
                     newest_us = asked_us;
                     peers.record_status(peer, status);
                 }
             }
+            Some((asked_us, status)) = late.next() => {
+                if asked_us >= answered_us {
+                    answered_us = asked_us;
+                    peers.record_late_status(peer, Option::map(status, |it: PeerStatus| it.round_trip));
+                }
+            }
             () = context.sleep_until(next) => {
-                asked.push(ask_status(&context, &peers, &progress, peer));
+                asked.push(in_time(&context, ask_status(&context, &peers, &progress, peer)));
                 next = context.current() + if progress.is_voting() { TIMERS.status_poll } else { TIMERS.joining_status_poll };
             }
         }
     }
 }
 
-/// Sends one status request. Returns when it was sent, and the response if one arrived in time.
+/// Returns when `request` was sent, and its result, or the request itself if it is still open at its timeout.
+async fn in_time<F: Future>(
+    clock: &impl Clock,
+    request: F,
+) -> (u64, Result<F::Output, Pin<Box<F>>>) {
+    let (asked_us, mut request) = (unix_us(clock), Box::pin(request));
+    tokio::select! {
+        biased;
+        result = &mut request => (asked_us, Ok(result)),
+        () = clock.sleep(TIMERS.status_timeout) => (asked_us, Err(request)),
+    }
+}
+
+/// Sends one status request, and returns the response if one arrives.
 async fn ask_status(
     clock: &impl Clock,
     peers: &Peers,
     progress: &Progress,
     peer: u16,
-) -> (u64, Option<PeerStatus>) {
+) -> Option<PeerStatus> {
     let (request, asked_us) = (PeerRequest::Status(progress.own_nonce()), unix_us(clock));
-    let Some(PeerResponse::Status(status)) =
-        peers.ask(clock, peer, request, TIMERS.status_timeout).await
-    else {
-        return (asked_us, None);
+    let timeout = TIMERS.status_timeout + TIMERS.late_status_timeout;
+    let PeerResponse::Status(status) = peers.ask(clock, peer, request, timeout).await? else {
+        return None;
     };
     let answered_us = unix_us(clock);
     let then_ms = asked_us.midpoint(answered_us) / 1000;
     let ahead_ms = status.clock_ms.wrapping_sub(then_ms).cast_signed();
     let round_trip = Duration::from_micros(answered_us.saturating_sub(asked_us));
-    (asked_us, Some(PeerStatus { status, ahead_ms, round_trip }))
+    Some(PeerStatus { status, ahead_ms, round_trip })
 }
 
 /// A vote, ranked by the view that it proves the voter's log to have reached, then by its own view.

@@ -129,8 +129,23 @@ impl Pacemaker {
     /// Records whether the current view waits only for small messages, and moves its deadline unless
     /// the view is to be skipped.
     pub fn set_light(&mut self, is_light: bool) {
+        self.change_allowance(|it| it.is_light = is_light);
+    }
+
+    /// Shortens a view that began on very slow links, if they have healed. Otherwise a silent leader
+    /// could hold the healed ledger for the longest timeout.
+    pub fn notice_heal(&mut self, round_trip: impl FnOnce() -> Duration) {
+        let very_slow = self.timing.light_view_timeout;
+        if self.round_trip > very_slow
+            && let Some(round_trip) = Some(round_trip()).filter(|it| *it <= very_slow)
+        {
+            self.change_allowance(|it| it.round_trip = round_trip);
+        }
+    }
+
+    fn change_allowance(&mut self, change: impl FnOnce(&mut Self)) {
         let is_running = !self.has_timed_out && self.deadline == self.due + self.allowance();
-        self.is_light = is_light;
+        change(self);
         if is_running {
             self.deadline = self.due + self.allowance();
         }

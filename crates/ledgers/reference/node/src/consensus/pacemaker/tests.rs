@@ -160,3 +160,18 @@ fn views_that_fail_without_a_large_block_give_the_next_large_one_no_more_time_th
     let timeout = views.pacemaker.timeout();
     assert!((2000 * MS..2100 * MS).contains(&timeout), "{timeout:?}");
 }
+
+#[test]
+fn a_light_view_that_began_on_very_slow_links_is_shortened_when_they_heal() {
+    let mut views = Views { round_trip: 9000 * MS, ..Views::new() };
+    for _ in 0..40 {
+        views.pacemaker.set_light(true);
+        views.play(|_, _| 9000 * MS);
+    }
+    let Views { mut pacemaker, now, .. } = views;
+    pacemaker.set_light(true);
+    pacemaker.notice_heal(|| 8000 * MS);
+    assert!(!pacemaker.poll(now + 20_000 * MS));
+    pacemaker.notice_heal(|| MS);
+    assert!(pacemaker.poll(now + 2300 * MS));
+}
