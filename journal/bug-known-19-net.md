@@ -12,6 +12,19 @@ A review of the known issues found these by reading. None of the nine items is i
 
 **Cost.** Each listed key can cause five more look-ups a second for each source.
 
+## Mended: a leaver whose clock leapt a week erased its key at once
+
+**Cause.** The handover deadline was compared with the validator's wall clock alone. A ledger that had yet to hand over could then need a recovery.
+
+**Fix.** A leaver counts the deadline on its monotonic clock, from the moment at which its process knows of the change. After a restart the stored time counts too, but only if both its own clock and some ledger's final header are past the deadline.
+A ledger can therefore neither have a key erased early nor keep it alive, and restarts keep it only while every ledger is down.
+
+**Tests.** `governors/leaver_clock_leaps.py`, which failed without the fix. With `--restart` it checks that a restart does not renew the deadline.
+
+**Cost.** Time for which the leaver's machine is suspended does not count until its process is restarted.
+
+**What remains.** Two faults together can still erase a key early after a restart: a clock that is a week ahead beside a ledger whose time is too, or a clock that was a week behind when the leaver learned of the change.
+
 ## Still open
 
 Those that name no test were read again and not run.
@@ -19,6 +32,5 @@ Those that name no test were read again and not run.
 | item | what we found | fix to try |
 | --- | --- | --- |
 | A joined ledger's addresses are those of the first decision | It exists: `Network::extend` ignores a change whose register has not grown, as `a_later_change_of_committee_can_move_a_ledger_that_has_joined` shows. A joined ledger should be given host names. | Take the addresses from the newest change, and let validators and relayers dial again when only those differ. |
-| A leaver erases its key by its own wall clock | It exists: a step of the clock by the whole deadline erases the key at once. Requiring running time too would let restarts keep a key alive, which is worse. | Also require either running time or a final header of any ledger that is past the deadline. |
 | An eavesdropper can replay a listed key's hint | It exists, and gives only that key's queue of handshakes. From one address the replays evict only each other. From many they can keep that key from connecting again. | Put a rising counter under the hint's signature, and accept each once. |
 | A listed key is not charged for the read buffers that it pins | It exists, as `a_listed_key_is_charged_for_the_buffers_that_it_pins` shows. The public's estimate would evict an honest client whose stream stays behind for long. | Follow the unread frames of each stream, and charge the bytes since the oldest. |

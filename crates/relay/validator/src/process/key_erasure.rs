@@ -5,9 +5,9 @@
 //! ledger can keep it alive. Only a change on the validator's own chain starts this. Copies of the
 //! key are not erased.
 
-use std::{io, path::PathBuf};
+use std::{io, path::PathBuf, time::Duration};
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{Config, Node, rotation_task::now_ms};
 use crate::timing::TIMERS;
@@ -37,6 +37,30 @@ pub(super) fn has_happened(config: &Config) -> io::Result<bool> {
     }
 }
 
+/// Waits until the handover deadline has passed. The wall clock never decides that alone, because it
+/// can leap, and an erasure cannot be undone.
+async fn await_deadline(node: &Node) {
+    let deadline = Duration::from_millis(node.genesis.handover_deadline_ms);
+    // Whether it had left before this start, and when this process first knew that it has left.
+    let (mut is_from_earlier_run, mut known_since) = (true, None);
+    let mut synced = node.rotation.synced.subscribe();
+    synced.wait_for(Option::is_some).await.ok();
+    loop {
+        let left = synced.borrow().clone().filter(|it| it.has_left());
+        if let Some(state) = left {
+            let has_run_out = known_since.get_or_insert_with(Instant::now).elapsed() >= deadline;
+            // Restarts must not keep a key alive, so then a ledger's time can confirm the clock.
+            let confirmed_ms = now_ms().min(node.latest.time_ms());
+            if has_run_out || (is_from_earlier_run && state.is_past_deadline(confirmed_ms)) {
+                return;
+            }
+        } else {
+            (is_from_earlier_run, known_since) = (false, None);
+        }
+        sleep(TIMERS.retirement_poll).await;
+    }
+}
+
 /// Waits until the validator is no longer needed, and then erases its key from disk and memory.
 pub(super) async fn await_and_erase(node: &Node, config: &Config) -> io::Result<()> {
     let Some(public_key) = node.voter.with_signer(|it| Some(it.public_key())) else {
@@ -47,20 +71,9 @@ pub(super) async fn await_and_erase(node: &Node, config: &Config) -> io::Result<
             sleep(TIMERS.retirement_poll).await;
         }
     };
-    let overdue = async {
-        while !node
-            .rotation
-            .synced
-            .borrow()
-            .as_ref()
-            .is_some_and(|it| it.is_past_deadline(now_ms()))
-        {
-            sleep(TIMERS.retirement_poll).await;
-        }
-    };
     tokio::select! {
         () = confirmed => {}
-        () = overdue => tracing::warn!(
+        () = await_deadline(node) => tracing::warn!(
             "the handover deadline has passed: a ledger that has not handed over now needs a governance recovery"
         ),
     }

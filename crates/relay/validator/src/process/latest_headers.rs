@@ -44,6 +44,11 @@ impl LatestHeaders {
         self.proofs.lock().get(&source).cloned()
     }
 
+    /// The latest time of any source's header, in Unix milliseconds, or zero.
+    pub fn time_ms(&self) -> u64 {
+        self.proofs.lock().values().map(|it| it.header().time_ms).max().unwrap_or(0)
+    }
+
     /// Saves the proofs whenever they have changed, until the disk fails.
     pub async fn keep_saving(&self) -> io::Result<()> {
         let mut saved = Vec::new();

@@ -31,8 +31,13 @@ impl DurableRotation {
         self.is_deciding
     }
 
-    /// Whether the validator left the committee so long ago that it must erase its key, even if a
-    /// source has not handed over.
+    /// Whether the validator has learned that it has left the committee.
+    pub fn has_left(&self) -> bool {
+        self.dropped_at_ms.is_some()
+    }
+
+    /// Whether the validator left the committee so long before `now_ms` that it must erase its key,
+    /// even if a source has not handed over.
     pub fn is_past_deadline(&self, now_ms: u64) -> bool {
         let deadline_ms = self.chain.genesis().handover_deadline_ms;
         self.dropped_at_ms.is_some_and(|since| now_ms.saturating_sub(since) >= deadline_ms)
