@@ -10,4 +10,14 @@
 
 **Cost.** Up to 4,096 ranges for each lane.
 
-**What remains.** Messages that this relayer has read from their source before, as for an earlier backlog, still come again at 2 MiB/s until it is restarted. So they did before stall-6.
+## Messages that the relayer had read before
+
+**How it showed.** The first fix's author saw by reading that these still came again at 2 MiB/s until the relayer was restarted, as they had before stall-6.
+
+**Cause.** Each message earned one refund for as long as the relayer ran.
+
+**Fix.** A relayer forgets a lane's refunds when it learns of a new era of the destination. That takes the signatures of the destination's governors, so its captured replicas cannot cause it.
+
+**Tests.** `each_recovery_of_a_destination_lets_its_messages_be_read_again_and_nothing_else_does`, and by hand `stall/slow_after_a_restore.py --read`.
+
+**Cost.** A ledger's governors can have each message to it read about four more times with each recovery.

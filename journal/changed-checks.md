@@ -212,3 +212,8 @@ A second reader found the test wrong under that rule, and its replacement as str
 | Its play `repairs` | It also waits until its own expired payment's refund has been suspended, where any refund would do. So check 24 always meets one. |
 | Its check 32 | A report that lacks the lane is a failure with a message, where it was a crash. |
 | `a_header_from_the_end_of_time_does_not_crash_the_gateway` ([clients-68](bug-clients-68.md)) | It raced with the freeze that its own header caused, so it now stops the relayer. Every answer must still be `applied`, and one must now be acknowledged too. |
+
+## Slow and narrow links
+
+`slow_links_stop_a_ledger.py` and `narrow_relayer.py` are no longer expected to fail. Each now asks again when `lanes` cannot tell a height or a backlog, which happened once at a load average of 480.
+Before, an unknown height could pass for progress or for a stall, and an unknown backlog ended the script. Their limits and workloads are unchanged.

@@ -4,9 +4,7 @@ The README's [known issues](../README.md#known-issues) say what each costs a use
 
 | entries | found by | cause | fix to try |
 | --- | --- | --- | --- |
-| stall-43 | A tester of the fix of stall-23. It is older than that fix | By reading, a status request then passes its timeout, so the pacemaker never learns the round trip, and a light view's timeout does not grow. | Let a late status still give its round trip. |
 | governors-77 | A tester of the fix of promises-18, which caused it | `recovery propose` needs two ledgers to confirm the committee, and a ledger that waits for its witnesses shows none. | Let the survey read the committee of a ledger that only waits for its witnesses. |
-| users-20 | A tester of the fix of users-5. It is older than that fix | A read is lost whole after 5 s. Four are open at once and each is hedged, so on a narrow link none ends. Only the count of messages shrinks after a failure. | After a slow failure, halve the bytes and the number of open reads, and hedge no read whose reply is arriving. |
 | governors-74 | A tester of the upgrade | A restore's order had another layout in `3dea7f5b`, and a replica takes a block that it cannot decode for damage. `governors/upgrade_after_a_restore.py` shows it with the earlier program, and `a_restores_order_of_the_earlier_layout_can_be_decoded` shows its cause in CI. | Decode the earlier layout as a submission that is never valid. |
 | known-18 (what remains) | The project's own guide | A step's record holds its refused messages too. Deleting it kept a restore of their source from being adopted ([database-49](bug-database-49.md)). | Delete only records without an accepted transfer, and let a lane's comparison treat a missing delivery as pruned. |
 | promises-27 | The check of the promises | `may_become_valid` calls a refusal final once the deadline has passed. The transaction can then never be accepted, but it can become valid, and a valid late one fails in a block and uses its nonce. | Letting it fail for its deadline at once would cover ledgers and assets, but not accounts, and would turn the error for a mistyped name into a used nonce. An exact rule needs the time at which each account, ledger and asset was added. |

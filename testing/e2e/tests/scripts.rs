@@ -104,6 +104,21 @@ scripts! {
     // clients-66
     a_payment_that_became_a_claim_is_not_called_failed:
         "database/restored_claim_status.py";
+    // stall-43
+    a_ledger_with_slow_links_makes_blocks:
+        "governors/slow_links_stop_a_ledger.py";
+    // users-20
+    a_relayer_on_a_narrow_link_delivers_large_notices:
+        "plain/narrow_relayer.py";
+    // users-20
+    a_relayer_delivers_a_notice_that_takes_longer_than_a_deadline:
+        "plain/narrow_relayer.py 150 --one";
+    // known-19
+    a_leap_of_a_leavers_clock_erases_no_key:
+        "governors/leaver_clock_leaps.py";
+    // known-19
+    a_restart_keeps_no_leavers_key_alive:
+        "governors/leaver_clock_leaps.py --restart";
     // stall-23
     a_link_that_is_dead_in_one_direction_is_replaced:
         "governors/link_dead_in_one_direction.py";
@@ -723,13 +738,6 @@ mod every_answer {
 /// The README's known issues.
 mod open {
     scripts! {
-        // Known issue stall-43
-        a_ledger_with_slow_links_makes_blocks:
-            "governors/slow_links_stop_a_ledger.py" or "made no block for";
-        // Known issue users-20
-        #[should_panic(expected = "messages wait after")]
-        a_relayer_on_a_narrow_link_delivers_large_notices:
-            "plain/narrow_relayer.py";
         // Known issue governors-77
         #[should_panic(expected = "refuses until a ledger answers")]
         a_recovery_needs_no_ledger_that_waits_for_it:

@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""A relayer on a narrow link to its source never delivers a backlog of large notices, nor the payment behind them.
+"""A relayer on a narrow link to its source must deliver a backlog of large notices, and the payment behind them.
 
-usage: narrow_read.py [KB A SECOND] [--control]
+usage: narrow_relayer.py [KB A SECOND] [--control] [--one]
 London's replicas send to the only relayer through a proxy that carries 1,250 KB/s (10 Mbit/s) in all, and shares that evenly.
 Twelve notices of 1 MiB wait, which is 10 s of the link. With --control they are 12 MiB in notices of 1 KiB.
+With --one a single notice waits, and gets five minutes. That is for a link on which it takes longer than a request's deadline.
 """
 
 import contextlib
@@ -13,6 +14,7 @@ from lib import *
 from tidewater import Notice
 
 RATE = 1000 * int(next((it for it in sys.argv[1:] if it.isdigit()), 1250))
+NOTICES, SECONDS = (1, 300) if "--one" in sys.argv else (12, 90)
 server, lock, link = socket.create_server(("127.0.0.1", 0)), threading.Lock(), {"free_at": 0, "bytes": 0}
 
 
@@ -47,7 +49,12 @@ def accept():
 
 
 def waiting():
-    return sum(it["backlog"] for it in net.json("lanes")["lanes"])
+    """A backlog is unknown while a ledger is too slow to answer, and is then asked for again."""
+    for _ in range(20):
+        if None not in (backlogs := [it["backlog"] for it in net.json("lanes")["lanes"]]):
+            return sum(backlogs)
+        time.sleep(1)
+    failed("the backlog is unknown")
 
 
 with Net() as net:
@@ -59,13 +66,13 @@ with Net() as net:
         config.write(f'proxy = {{ address = "127.0.0.1:{server.getsockname()[1]}", only = {only} }}\n')
     size = 1 << 10 if CONTROL else 1 << 20
     with net.client() as client:
-        for _ in range(12):
+        for _ in range(NOTICES):
             client.execute(net.account(0, 1), Send((Order(1, b"7", None, Notice(os.urandom(size))),) * ((1 << 20) // size)))
     net.run("send", "transfer", "--from", "0/2", "--to", "1/2", "--amount", "1")
     time.sleep(3)
     first, began = waiting(), time.time()
     net.run("nodes", "start", "relayer/0")
-    while (left := waiting()) and time.time() < began + 90:
+    while (left := waiting()) and time.time() < began + SECONDS:
         print(f"{time.time() - began:.0f} s: {left} wait, {link['bytes'] >> 20} MiB carried", flush=True)
         time.sleep(5)
     link["bytes"] or failed("the relayer did not use the proxy")

@@ -3,6 +3,7 @@
 
 Ledger 1 applies 400 MB after its backup. The relayer then reads one message from the source, as it does after any short outage of the destination.
 With --control the relayer is restarted after the restore, and so forgets that.
+With --read the relayer is down while the messages are sent, so it has read them all before the restore.
 """
 
 import shutil, sys, time
@@ -16,6 +17,8 @@ with Network() as net:
     for it in range(4):
         shutil.copytree(data(it), net.path(f"backup/{it}"))
     net.run("nodes start ledger/1/0..3")
+    if "--read" in sys.argv:
+        net.run("nodes stop relayer/0")
     load.wait(200)
     net.run("nodes stop relayer/0")
     net.run("send transfer --from 0/1 --to 1/2 --amount 0.01")

@@ -120,6 +120,17 @@ pub trait Source: Send + Sync {
         max_bytes: usize,
     ) -> Result<BatchWithProof, LedgerError>;
 
+    /// Like [`Self::read`], but it may wait for minutes while the reply is arriving over a narrow link.
+    async fn read_backlog(
+        &self,
+        destination: LedgerId,
+        sequences: Range<Sequence>,
+        head: TreeHead,
+        max_bytes: usize,
+    ) -> Result<BatchWithProof, LedgerError> {
+        self.read(destination, sequences, head, max_bytes).await
+    }
+
     /// Returns the current era's recovery, and its first [`EPOCHS_PER_READ`] handovers from epoch
     /// `from` on.
     async fn handovers(&self, from: Epoch) -> Result<Handovers, LedgerError>;

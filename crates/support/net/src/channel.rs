@@ -5,7 +5,11 @@
 //! calls is not detected here, so callers set their own deadlines.
 
 use std::{
-    sync::{Arc, atomic::AtomicUsize},
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
     task::{Context, Poll},
     time::{Duration, Instant},
 };
@@ -22,7 +26,7 @@ use crate::{
     idle_timeout::{IDLE_TIMEOUT, PING_INTERVAL},
     reply_body::ReplyBody,
     route::Route,
-    short_polls::{CheckedSocket, FrameLimit, in_slices},
+    short_polls::{CheckedSocket, FrameLimit, ReadCheck, in_slices},
 };
 
 /// How long all calls fail at once after a failed dial, so that a dead node stays cheap.
@@ -37,16 +41,23 @@ pub struct Channel {
     latest: Arc<Mutex<Option<(Instant, Dial)>>>,
     /// The bytes of replies that have begun to arrive.
     incomplete: Arc<AtomicUsize>,
+    received: ByteCount,
 }
 
 impl Channel {
     pub(crate) fn new(route: Route) -> Self {
-        Self { route: Arc::new(route), latest: Arc::default(), incomplete: Arc::default() }
+        let (latest, incomplete, received) = Default::default();
+        Self { route: Arc::new(route), latest, incomplete, received }
     }
 
     /// The node at the other end.
     pub fn contact(&self) -> &Contact {
         &self.route.contact
+    }
+
+    /// The bytes that have arrived from the node, pings and parts of replies included.
+    pub fn received(&self) -> u64 {
+        self.received.0.load(Relaxed)
     }
 
     fn connection(&self) -> Dial {
@@ -59,8 +70,9 @@ impl Channel {
         if let Some((_, dial)) = latest.as_ref().filter(is_usable) {
             return dial.clone();
         }
-        let route = self.route.clone();
-        let dial = async move { open(&route).await.map_err(|error| route.unreachable(&*error)) };
+        let (route, received) = (self.route.clone(), self.received.clone());
+        let dial =
+            async move { open(&route, received).await.map_err(|error| route.unreachable(&*error)) };
         // A node pays for its handshakes too, since it can close each connection at once.
         let dial = self.route.throttle.clone().run(self.route.cpu.clone().run(in_slices(dial)));
         let dial = dial.boxed().shared();
@@ -81,7 +93,21 @@ impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for Execut
     }
 }
 
-async fn open(route: &Route) -> Result<SendRequest<Body>, tonic::codegen::StdError> {
+/// Counts the bytes that a channel's connections have read.
+#[derive(Clone, Default)]
+struct ByteCount(Arc<AtomicU64>);
+
+impl ReadCheck for ByteCount {
+    fn after_read(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.0.fetch_add(bytes.len() as u64, Relaxed);
+        Ok(())
+    }
+}
+
+async fn open(
+    route: &Route,
+    received: ByteCount,
+) -> Result<SendRequest<Body>, tonic::codegen::StdError> {
     let window = route.window.unwrap_or(HTTP2_WINDOW);
     let stream = CheckedSocket::new(route.dial().await?, FrameLimit(FrameHeaders::default()));
     let (sender, connection) = Builder::new(Executor(route.throttle.clone(), route.cpu.clone()))
@@ -92,7 +118,7 @@ async fn open(route: &Route) -> Result<SendRequest<Body>, tonic::codegen::StdErr
         .keep_alive_interval(PING_INTERVAL)
         .keep_alive_timeout(20 * IDLE_TIMEOUT)
         .keep_alive_while_idle(true)
-        .handshake(TokioIo::new(stream))
+        .handshake(TokioIo::new(CheckedSocket::new(stream, received)))
         .await?;
     tokio::spawn(connection);
     Ok(sender)

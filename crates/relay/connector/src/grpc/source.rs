@@ -79,6 +79,33 @@ impl Source for GrpcLedger {
         head: TreeHead,
         max_bytes: usize,
     ) -> Result<BatchWithProof, LedgerError> {
+        self.read_on(Route::Bulk, destination, sequences, head, max_bytes).await
+    }
+
+    async fn read_backlog(
+        &self,
+        destination: LedgerId,
+        sequences: Range<Sequence>,
+        head: TreeHead,
+        max_bytes: usize,
+    ) -> Result<BatchWithProof, LedgerError> {
+        self.read_on(Route::Backlog, destination, sequences, head, max_bytes).await
+    }
+
+    async fn handovers(&self, from: Epoch) -> Result<Handovers, LedgerError> {
+        self.handovers_in(None, from).await
+    }
+}
+
+impl GrpcLedger {
+    async fn read_on(
+        &self,
+        route: Route,
+        destination: LedgerId,
+        sequences: Range<Sequence>,
+        head: TreeHead,
+        max_bytes: usize,
+    ) -> Result<BatchWithProof, LedgerError> {
         let lane = Lane { source: self.replicas.ledger, destination };
         let (first, end) = (sequences.start, sequences.end);
         let max_bytes = max_bytes.min(pb::MAX_READ_BYTES as usize);
@@ -108,10 +135,6 @@ impl Source for GrpcLedger {
             batch.verify(&head)?;
             Ok(batch)
         };
-        self.replicas.ask(Route::Bulk, request_fn).await
-    }
-
-    async fn handovers(&self, from: Epoch) -> Result<Handovers, LedgerError> {
-        self.handovers_in(None, from).await
+        self.replicas.ask(route, request_fn).await
     }
 }

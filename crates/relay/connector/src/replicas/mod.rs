@@ -2,7 +2,7 @@
 //!
 //! There are two ways to get a true answer. [`Replicas::ask`] sends hedged requests until one reply
 //! verifies. [`Replicas::gather`] asks all replicas, and [`Quorums`] combines their replies. Every
-//! request ends within [`DEADLINE`].
+//! request ends within [`DEADLINE`], except on [`Route::Backlog`].
 
 mod current_state;
 mod error;
@@ -40,6 +40,10 @@ pub use self::{
 
 /// The time after which a request gives up.
 pub const DEADLINE: Duration = Duration::from_secs(5);
+/// The time after which a request on [`Route::Backlog`] gives up even if replies are arriving.
+const BACKLOG_DEADLINE: Duration = Duration::from_secs(600);
+/// A reply is arriving if its connection has received this much in one [`DEADLINE`]. Pings are far less.
+const ARRIVING_BYTES: u64 = 4 << 10;
 /// How long a replica that failed, sent an invalid reply or was slower than a later one is asked
 /// last.
 const DEMOTION: Duration = Duration::from_secs(5);
@@ -72,6 +76,15 @@ pub enum Route {
     RoundRobin,
     /// The replica with the fewest open bulk requests, over the connections for large messages.
     Bulk,
+    /// Like `Bulk`, but the deadline is renewed while replies are arriving. A narrow link may need
+    /// longer than one deadline for a single message.
+    Backlog,
+}
+
+impl Route {
+    fn is_bulk(self) -> bool {
+        matches!(self, Self::Bulk | Self::Backlog)
+    }
 }
 
 /// The connections to one ledger's replicas.
@@ -250,11 +263,14 @@ impl Replicas {
     where
         F: Future<Output = Result<T, ReplicaError>>,
     {
-        let class = usize::from(matches!(route, Route::Bulk));
+        let class = usize::from(route.is_bulk());
         let (factor, greatest) = HEDGE_DELAYS[class];
         let mut hedge =
             (MIN_HEDGE_DELAY + factor * self.average_latency.lock()[class]).min(greatest);
-        let deadline = Instant::now() + DEADLINE;
+        let mut deadline = Instant::now() + DEADLINE;
+        // What each connection had received when the deadline was set, if it can be renewed.
+        let mut renewal = matches!(route, Route::Backlog)
+            .then(|| (Instant::now() + BACKLOG_DEADLINE, self.bulk_received()));
         let mut order = self.order(route).into_iter();
         let (mut asked, mut silent, mut errors) = (FuturesUnordered::new(), Vec::new(), Vec::new());
         loop {
@@ -274,7 +290,7 @@ impl Replicas {
                 Ok(Some((replica, began, Ok(answer)))) => {
                     silent.iter().take_while(|r| **r != replica).for_each(|r| self.demote(*r));
                     let average_latency = &mut self.average_latency.lock()[class];
-                    *average_latency = (*average_latency * 3 + began.elapsed()) / 4;
+                    *average_latency = (*average_latency * 3 + began.elapsed().min(DEADLINE)) / 4;
                     return Ok(answer);
                 }
                 Ok(Some((replica, _, Err(error)))) => {
@@ -289,7 +305,18 @@ impl Replicas {
                         return Err(LedgerError::NotYet);
                     }
                 }
-                Err(_) if Instant::now() >= deadline => return Err(self.quorums.absence(&errors)),
+                Err(_) if Instant::now() >= deadline => {
+                    let arriving = renewal.as_mut().filter(|it| deadline < it.0).map_or(0, |it| {
+                        let before = std::mem::replace(&mut it.1, self.bulk_received());
+                        silent.iter().filter(|r| it.1[**r] - before[**r] >= ARRIVING_BYTES).count()
+                    });
+                    // Byzantine replicas can send for ever. So an honest one must be sending too, or
+                    // another must be left to ask.
+                    if !self.quorums.confirms(arriving) && (arriving == 0 || order.len() == 0) {
+                        return Err(self.quorums.absence(&errors));
+                    }
+                    deadline = Instant::now() + DEADLINE;
+                }
                 // On a congested link another bulk request only adds load, so the delay doubles.
                 Err(_) if order.len() > 0 && class == 1 => {
                     let average_latency = &mut self.average_latency.lock()[class];
@@ -425,15 +452,22 @@ impl Replicas {
         let first = match route {
             Route::Preferred => self.salt,
             Route::Shared(number) => number,
-            Route::RoundRobin | Route::Bulk => self.salt + self.rotation.fetch_add(1, Relaxed),
+            Route::RoundRobin | Route::Bulk | Route::Backlog => {
+                self.salt + self.rotation.fetch_add(1, Relaxed)
+            }
         };
         let mut order: Vec<_> = (0..self.len()).map(|step| (first + step) % self.len()).collect();
-        if matches!(route, Route::Bulk) {
+        if route.is_bulk() {
             order.sort_by_cached_key(|replica| Arc::strong_count(&self.bulk_requests[*replica]));
         }
         let (now, demoted_until) = (Instant::now(), self.demoted_until.lock());
         order.sort_by_key(|replica| demoted_until[*replica] > now);
         order
+    }
+
+    /// By replica, the bytes that have arrived on its connection for large messages.
+    fn bulk_received(&self) -> Vec<u64> {
+        self.bulk.iter().map(|it| it.channel.received()).collect()
     }
 
     fn demote(&self, replica: usize) {

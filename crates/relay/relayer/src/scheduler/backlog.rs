@@ -23,6 +23,8 @@ const MIN_CHUNK: u64 = 64;
 const FEW_MESSAGES: u64 = CHUNK / 8;
 /// A read that takes this long may be too large for its link.
 const SLOW_READ: Duration = Duration::from_secs(1);
+/// A read that takes this long shares its link with too many others.
+const CONGESTED_READ: Duration = Duration::from_secs(3);
 /// A read that takes less than this leaves room for a larger one.
 const QUICK_READ: Duration = Duration::from_millis(500);
 /// The most messages that are taken from one response to a claim.
@@ -60,11 +62,14 @@ pub(super) struct Backlog {
     wanted: BTreeMap<Sequence, Sequence>,
     /// The chunks in flight, by the sequence number at which each ends.
     in_flight: BTreeMap<Sequence, InFlightChunk>,
-    /// The first message of each open read, and the time of its request.
-    open_reads: Vec<(Sequence, Duration)>,
+    /// The messages of each open read, and the time of its request.
+    open_reads: Vec<(Range<Sequence>, Duration)>,
     /// The reduced number of messages in a read, if reads have been slow. A read that times out is
     /// lost entirely, so on a narrow link reads of a fixed size would never deliver anything.
     read_limit: Option<u64>,
+    /// The reduced number of open reads, if reads have been congested. It is what helps with large
+    /// messages, of which a read holds only one.
+    depth_limit: Option<usize>,
     /// How many messages fill a read, while they are large. One chunk is then many reads, which would
     /// otherwise follow each other one at a time.
     filling: Option<u64>,
@@ -82,6 +87,20 @@ impl Backlog {
         if !sequences.is_empty() {
             let end = self.wanted.entry(sequences.start).or_default();
             *end = sequences.end.max(*end);
+        }
+    }
+
+    /// Stops wanting what a slow read is still fetching. On a narrow link the retransmission timer
+    /// expires during every read, and a second copy would only delay the first. What a read does not
+    /// bring is wanted again when it ends.
+    fn leave_to_slow_reads(&mut self, now: Duration) {
+        for (read, asked_at) in self.open_reads.clone() {
+            if (self.depth_limit.is_some() || asked_at + SLOW_READ <= now)
+                && let Some(end) =
+                    self.wanted.extract_if(read.clone(), |_, _| true).map(|(_, end)| end).max()
+            {
+                self.want(read.end..end);
+            }
         }
     }
 
@@ -105,6 +124,10 @@ impl Backlog {
         self.in_flight.retain(|end, _| *end > cursor);
         self.reread_limit.on_cursor(cursor);
         self.claim_at = Duration::ZERO;
+    }
+
+    pub fn on_destination_recovery(&mut self) {
+        self.reread_limit.forget_refunds();
     }
 
     /// The extra time that other relayers are given for their chunks while the source is slow to
@@ -172,11 +195,13 @@ impl Backlog {
     /// Returns the lowest chunk that is wanted and not yet applied, if it may be read now.
     pub fn next_read(&mut self, now: Duration, cursor: Sequence) -> Option<Range<Sequence>> {
         self.wanted.retain(|_, end| *end > cursor);
+        self.leave_to_slow_reads(now);
         let (&start, &end) = self.wanted.first_key_value()?;
         // The chunk at the cursor is exempt from the limit, or the uploads that wait for it would
         // block it.
         let fits = self.has_room() || start <= cursor;
-        if self.read_at > now || self.open_reads.len() >= PIPELINE_DEPTH || !fits {
+        let depth = self.depth_limit.unwrap_or(PIPELINE_DEPTH);
+        if self.read_at > now || self.open_reads.len() >= depth || !fits {
             return None;
         }
         let most = self.read_limit.unwrap_or(CHUNK).min(self.filling.unwrap_or(CHUNK));
@@ -188,14 +213,14 @@ impl Backlog {
         self.want(chunk.end..end);
         let chunk_state = self.in_flight.entry(chunk.end).or_default();
         (chunk_state.unanswered_since, chunk_state.is_in_doubt) = (None, false);
-        self.open_reads.push((chunk.start, now));
+        self.open_reads.push((chunk.clone(), now));
         Some(chunk)
     }
 
     /// Records that `run` was read in response to `asked`, and is being uploaded. `None` means that
     /// the read failed.
     pub fn on_read(&mut self, now: Duration, asked: Range<Sequence>, batch: Option<&MessageBatch>) {
-        if let Some(index) = self.open_reads.iter().position(|(first, _)| *first == asked.start) {
+        if let Some(index) = self.open_reads.iter().position(|(open, _)| *open == asked) {
             let (_, asked_at) = self.open_reads.remove(index);
             self.resize_reads(now.saturating_sub(asked_at), batch.is_some());
         }
@@ -215,8 +240,15 @@ impl Backlog {
     }
 
     /// Adapts the size of reads: it halves after a slow read, and grows by a quarter after a quick
-    /// success.
+    /// success. Their number halves after a congested read, and grows by one after a success that was
+    /// not slow.
     fn resize_reads(&mut self, took: Duration, succeeded: bool) {
+        let depth = self.depth_limit.unwrap_or(PIPELINE_DEPTH);
+        if took >= CONGESTED_READ {
+            self.depth_limit = Some(depth.div_ceil(2));
+        } else if succeeded && took < SLOW_READ {
+            self.depth_limit = Some(depth + 1).filter(|depth| *depth < PIPELINE_DEPTH);
+        }
         let limit = self.read_limit.unwrap_or(CHUNK);
         self.read_time = took.max(self.read_time * 7 / 8);
         if took >= SLOW_READ {
@@ -285,6 +317,38 @@ mod tests {
         assert_eq!(reads_after(None, 0), [(0, CHUNK)]);
         assert_eq!(reads_after(Some(0..CHUNK), 1 << 20), [(1, 2), (2, 3), (3, 4), (4, 5)]);
         assert_eq!(reads_after(Some(1..2), 100), [(5, CHUNK)]);
+    }
+
+    #[test]
+    fn a_congested_link_gets_fewer_reads_at_a_time_until_it_heals() {
+        let (mut backlog, mut now) = (Backlog::default(), Duration::ZERO);
+        backlog.want(Sequence(0)..Sequence(CHUNK));
+        let (slow, quick) = (CONGESTED_READ, Duration::ZERO);
+        let open_reads = [quick, slow, slow, quick, quick, quick].map(|took| {
+            let reads = Vec::from_iter(std::iter::from_fn(|| backlog.next_read(now, Sequence(0))));
+            now += took;
+            for asked in &reads {
+                let lane = Lane { source: LedgerId(0), destination: LedgerId(1) };
+                let mut batch = MessageBatchBuilder::new(lane, asked.start);
+                batch.push(&vec![0; 1 << 20]);
+                backlog.on_read(now, asked.clone(), Some(&batch.finish()));
+            }
+            reads.len()
+        });
+        assert_eq!(open_reads, [1, 4, 1, 1, 2, 4]);
+    }
+
+    #[test]
+    fn a_retransmission_repeats_no_slow_read_unless_that_fails() {
+        let (mut backlog, wanted) = (Backlog::default(), Sequence(0)..Sequence(9));
+        let reads = [Duration::ZERO, SLOW_READ].map(|now| {
+            backlog.abandon();
+            backlog.want(wanted.clone());
+            backlog.next_read(now, Sequence(0))
+        });
+        assert_eq!(reads, [Some(wanted.clone()), None]);
+        backlog.on_read(SLOW_READ, wanted.clone(), None);
+        assert_eq!(backlog.next_read(2 * SLOW_READ, Sequence(0)), Some(wanted));
     }
 
     #[test]

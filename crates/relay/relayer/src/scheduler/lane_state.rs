@@ -141,6 +141,10 @@ impl LaneState {
         self.backlog.on_cursor(inbound.cursor);
     }
 
+    pub fn on_destination_recovery(&mut self) {
+        self.backlog.on_destination_recovery();
+    }
+
     pub fn on_claim(&mut self, now: Duration, response: ClaimResponse) {
         self.backlog.on_claim(now, response, self.sent..self.deliverable().end);
     }

@@ -48,6 +48,8 @@ pub struct DeliveryScheduler {
     sources: BTreeMap<LedgerId, SourceState>,
     /// Each destination's time in Unix milliseconds, and when it was reported.
     times: BTreeMap<LedgerId, (u64, Duration)>,
+    /// The newest era of each ledger that has been recovered.
+    eras: BTreeMap<LedgerId, Era>,
     actions: Vec<Action>,
 }
 
@@ -75,6 +77,7 @@ impl DeliveryScheduler {
         Self {
             sources: genesis.ledger_ids().map(source_state).collect(),
             times: BTreeMap::new(),
+            eras: BTreeMap::new(),
             actions: Vec::new(),
         }
     }
@@ -109,10 +112,16 @@ impl DeliveryScheduler {
         }
     }
 
-    /// Drops the handovers of the eras before `era`, which `source` has begun.
+    /// Drops the handovers of the eras before `era`, which `source` has begun. It may have been
+    /// restored from a backup, so the messages to it may be read again at full speed, once for each era.
     pub fn on_recovery(&mut self, source: LedgerId, era: Era) {
         if let Some(SourceState { handovers, .. }) = self.sources.get_mut(&source) {
             handovers.retain(|(of, _), _| *of >= era);
+        }
+        let known = self.eras.entry(source).or_default();
+        if std::mem::replace(known, era.max(*known)) < era {
+            let inbound = self.sources.values_mut().filter_map(|it| it.lanes.get_mut(&source));
+            inbound.for_each(|(lane_state, _)| lane_state.on_destination_recovery());
         }
     }
 

@@ -3,7 +3,8 @@
 //! A destination decides when uploads count as lost, so a captured one could make the relayer read
 //! from its sources without end. Every read takes its size from the bucket. Time adds [`BYTES_PER_S`],
 //! and messages that were read add [`REFUND`] times their size when the cursor first passes them. So
-//! a lane that moves is never held back, whatever one replica has had the relayer read before.
+//! a lane that moves is never held back, whatever one replica has had the relayer read before. Only a
+//! recovery of the destination, which its governors sign, lets messages earn their refund again.
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
@@ -60,6 +61,11 @@ impl RereadLimit {
             let refund = REFUND * bytes * new / (end.0 - start.0).max(1);
             self.credit = MAX_CREDIT.min(self.credit + refund as i64);
         }
+    }
+
+    /// Lets every message earn a refund once more, because the destination may have lost it.
+    pub fn forget_refunds(&mut self) {
+        self.refunded.clear();
     }
 
     /// Adds `read` to the refunded messages, and returns how many of it are new there.

@@ -124,7 +124,7 @@ async fn read(context: Arc<Context>, request: ReadRequest) -> Response {
     let ReadRequest { lane, sequences, head, .. } = &request;
     context.metrics.reads.inc();
     let source = context.source(lane.source);
-    let batch = source.read(lane.destination, sequences.clone(), *head, CHUNK_BYTES).await;
+    let batch = source.read_backlog(lane.destination, sequences.clone(), *head, CHUNK_BYTES).await;
     debug!(result = ?batch.as_ref().map(|it| it.messages.len()), "read from the source");
     Response::Read(request, batch.ok())
 }

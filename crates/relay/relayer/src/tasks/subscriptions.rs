@@ -87,7 +87,8 @@ async fn follow_handovers(
         let era = known.era();
         if let Ok(newer) = context.chain.read_committees(known, &**source).await {
             if let Some(proof) = newer.recovery().filter(|_| newer.era() > era) {
-                context.notify_scheduler(Event::Recovery(Box::new(proof.clone()))).await;
+                // It concerns the lanes into that ledger too, so it is sent even if the ledger is not served.
+                context.scheduler.send(Event::Recovery(Box::new(proof.clone()))).await.ok();
             }
             for handover in newer.handovers().into_iter().filter(|it| !forwarded.contains(it)) {
                 context.notify_scheduler(Event::Handover(Box::new(handover))).await;

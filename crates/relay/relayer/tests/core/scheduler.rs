@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use tidewater_connector::{CheckpointUpdate, InboundLane};
 use tidewater_protocol::{
-    Delivery, LedgerId, Nodes, Submission,
+    Delivery, Era, LedgerId, Nodes, Sequence, Submission,
     testing::{Testnet, adoption, committee, finalize},
 };
 use tidewater_relayer::{Action, ClaimResponse, DeliveryScheduler};
@@ -334,4 +334,40 @@ fn a_busy_source_whose_clock_is_ahead_is_delayed_by_the_excess_and_no_more() {
             assert!(waited <= excess + 2 * interval, "{waited:?}, with an excess of {excess:?}");
         }
     }
+}
+
+#[test]
+fn each_recovery_of_a_destination_lets_its_messages_be_read_again_and_nothing_else_does() {
+    const ROUNDS: u64 = 400;
+    let mut sim = SimulatedLane::new(1);
+    sim.source.send(LANE.destination, &vec![0; 1 << 20]);
+    let ((finalized, certified), now) = (sim.cut(0), sim.now);
+    let batch = sim.source.batch(LANE.destination, 0..1, 1);
+    let inbound = |cursor, frozen| InboundLane {
+        source: LANE.source,
+        cursor: Sequence(cursor),
+        era: Era(0),
+        epoch: sim.client.epoch(),
+        acknowledged: 0,
+        settled: 0,
+        frozen,
+        paused: None,
+    };
+    let scheduler = &mut sim.schedulers[0];
+    scheduler.on_finalized(now, finalized);
+    scheduler.on_certified(now, certified);
+    // No time passes, so only refunds can allow more reads.
+    let mut is_read_again = |recovered, era| {
+        scheduler.on_recovery(recovered, Era(era));
+        [true, false]
+            .into_iter()
+            .for_each(|it| scheduler.on_inbound(LANE.destination, inbound(0, it)));
+        let Some(Action::Read(request)) = scheduler.poll(now).pop() else { return false };
+        scheduler.on_read(now, request, Some(batch.clone()));
+        scheduler.on_inbound(LANE.destination, inbound(1, false));
+        scheduler.poll(now);
+        true
+    };
+    assert!((1..=ROUNDS).all(|era| is_read_again(LANE.destination, era)));
+    assert!(!(1..=ROUNDS).all(|era| is_read_again(LANE.destination, era)));
 }
