@@ -277,6 +277,12 @@ scripts! {
     // promises-25
     a_ledger_that_joined_after_the_backup_is_a_witness_too:
         "plain/newcomer_is_no_witness.py";
+    // governors-94
+    a_ledger_that_joined_since_the_last_snapshot_is_a_witness_too:
+        "governors/newcomer_since_snapshot.py";
+    // governors-95
+    a_proof_of_loss_outlives_a_restart_after_a_change_of_committee:
+        "governors/proof_forgotten_after_a_change.py";
     // promises-26
     a_damaged_log_of_votes_confirms_nothing_after_a_further_restart:
         "plain/damage_forgotten_on_restart.py";

@@ -121,7 +121,8 @@ pub trait PollListener: Send + Sync + 'static {
     fn on_committee_changed(&self);
 }
 
-/// Polls the ledger's current committee. It never returns.
+/// Polls the ledger's current committee. It never returns. The ledger must have replayed its own
+/// blocks, since the kept proofs are verified against its committee only once.
 pub async fn poll_validators(
     ledger: impl LiveState,
     listener: Arc<dyn PollListener>,
@@ -185,6 +186,10 @@ async fn poll_once(
             () = runtime.sleep(if is_starting { RESTORE_CHECK_INTERVAL } else { VALIDATOR_TIMEOUT }) => {}
         }
         if needs_witnesses && newcomers.learn(ledger, &joined, faults(members.len())) {
+            return;
+        }
+        // `learn` passes over a ledger that has just been registered, so this must come after it.
+        if is_starting && witnesses.lacks_a_registered_ledger() {
             return;
         }
         if is_starting {

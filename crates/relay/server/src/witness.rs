@@ -141,6 +141,12 @@ impl<'a, L: LiveState> WitnessPoll<'a, L> {
         Self { ledger, transport, replicas, began: Mutex::default(), answers: Mutex::default() }
     }
 
+    /// Returns whether the ledger has caught up to a join since this poll chose its witnesses.
+    pub fn lacks_a_registered_ledger(&self) -> bool {
+        let is_lacking = |it: LedgerId| it != self.ledger.id() && !self.replicas.contains_key(&it);
+        self.ledger.with_host(|host| host.relay_state().genesis().ledger_ids().any(is_lacking))
+    }
+
     /// Asks each replica again and again, since either side may still be catching up.
     pub async fn run(&self) -> Infallible {
         *self.began.lock() = Some(self.ledger.runtime().now());

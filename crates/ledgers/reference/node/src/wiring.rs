@@ -131,11 +131,6 @@ impl Replica {
             recovery: None,
             may_testify: validators.is_none(),
         }));
-        if let Some(validators) = validators {
-            let listener = ReportListener { replica: replica.clone(), findings: findings.clone() };
-            let poll = poll_validators(replica.clone(), Arc::new(listener), validators);
-            context.child("validators").spawn(|_| poll);
-        }
         let pipeline = Pipeline {
             replica: replica.clone(),
             key,
@@ -146,6 +141,7 @@ impl Replica {
             timing,
             decisions,
             findings,
+            validators,
         };
         let pipeline = context.child("pipeline").spawn(|context| pipeline.run(context));
         let failure = async move {
@@ -170,12 +166,24 @@ struct Pipeline {
     timing: Timing,
     decisions: watch::Sender<Option<Decision>>,
     findings: Arc<Mutex<validator_reports::RestoreFindings>>,
+    validators: Option<Arc<dyn Validators>>,
 }
 
 impl Pipeline {
     /// Starts the tasks, and returns when an essential one ends.
     async fn run(self, context: impl Runtime) -> Result<Infallible, FatalError> {
-        let Self { replica, key, scheme, wal, inbox, timings, timing, decisions, findings } = self;
+        let Self {
+            replica,
+            key,
+            scheme,
+            wal,
+            inbox,
+            timings,
+            timing,
+            decisions,
+            findings,
+            validators,
+        } = self;
         let Replica {
             ledger, mempool, progress, pacemaker, wakeups, peers, clock, workers, ..
         } = &replica;
@@ -260,6 +268,12 @@ impl Pipeline {
         });
         if has_replayed.await.is_err() {
             return Err(cause_of(executor.await));
+        }
+        // Until now the committee and the register were the snapshot's, which may be out of date.
+        if let Some(validators) = validators {
+            let listener = ReportListener { replica: replica.clone(), findings: findings.clone() };
+            let poll = poll_validators(replica.clone(), Arc::new(listener), validators);
+            context.child("validators").spawn(|_| poll);
         }
 
         let stored = ledger.store.uncommitted_blocks()?.into_iter();
