@@ -217,3 +217,16 @@ A second reader found the test wrong under that rule, and its replacement as str
 
 `slow_links_stop_a_ledger.py` and `narrow_relayer.py` are no longer expected to fail. Each now asks again when `lanes` cannot tell a height or a backlog, which happened once at a load average of 480.
 Before, an unknown height could pass for progress or for a stall, and an unknown backlog ended the script. Their limits and workloads are unchanged.
+
+## Nodes that are still starting
+
+[checks-21](bug-checks-21.md) changed only set-ups.
+
+| check | change |
+| --- | --- |
+| `up` in `clients/common.py`, `stall/lib.py`, `promises/network.sh` and the Rust tests' driver | It also waits until each replica, agent and validator of a new network has been ready, and fails if one never is. |
+| `read_only_key.py`, `strict_umask.py`, `word_from_another_user.py` | Their change of owner passes over a file that a running node has removed. The stopped node's files all change owner, as before. |
+| `up_after_a_join.py` | Frankfurt's replicas hang from their start, where they were paused soon after it. The 25 s for which `up` must stay silent now begin once the other two ledgers are ready. |
+| `one_stale_replica.py` | Its set-up waits for the validators too, where a failing `health` ended it. |
+| `too_old_after_idle_steps.py` | Its set-up waits up to 480 s for the same 2,300 steps. The 20 s of questions and the verdict are unchanged. |
+| `database-drain.py` | A figure that it only prints leaves out a thread that has just ended. |

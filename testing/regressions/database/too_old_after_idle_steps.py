@@ -32,7 +32,7 @@ with Bank("postgres,reference") as net:
         return one(london.owner, "select step from tidewater_private.last_step") - applied_at
 
     threading.Thread(target=over_the_cap, daemon=True).start()
-    need(until(lambda: steps() > (100 if CONTROL else 2300), 120), "the agent made too few steps")
+    need(until(lambda: steps() > (100 if CONTROL else 2300), 480), "the agent made too few steps")
     need(one(london.app, "select count(*) = 0 from tidewater.sends where sequence is not null"), "a send has left")
 
     answers, detail, end = Counter(), "", time.time() + 20

@@ -11,7 +11,7 @@ def play(net):
     net.run("nodes", "stop", "validator/0")
     user, key = 65534 if os.getuid() == 0 else None, net.vote_key(0)
     if user:
-        subprocess.run(["chown", "-R", str(user), net.dir], check=True)
+        net.chown(user)
     if not CONTROL:
         key.chmod(0o400)
     program = shutil.copy(BIN, net.root) if user else BIN  # that user may not reach the build folder

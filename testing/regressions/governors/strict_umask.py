@@ -13,7 +13,7 @@ def play(net):
     net.run("committee", "candidate", "validator/4")
     need(until(lambda: net.vote_key(4).with_name("validator-4.vote.key.proposals").exists(), 30), "the candidate did not start")
     net.run("nodes", "stop", "validator/3")
-    subprocess.run(["chown", "-R", f"{USER}:{USER}", net.dir], check=True)
+    net.chown(USER, USER)
     log = net.root / "validator.log"
     command = [shutil.copy(BIN, net.root), "validator", "--config", net.host / "validator-3.toml"]
     validator = subprocess.Popen(command, user=USER, group=USER, extra_groups=[], stdout=subprocess.DEVNULL, stderr=open(log, "w"))

@@ -1,8 +1,6 @@
 """governors-41: after a join, `up` says that the network is up while a founding ledger has no quorum, because it counts the newcomer in its place.
 
-Frankfurt's replicas are paused as soon as `up` has started them. --control: no ledger has joined."""
-import signal
-
+Frankfurt's replicas hang at their start, since their key files are pipes. --control: no ledger has joined."""
 from ops import CONTROL, main, need, os, say, until
 
 
@@ -13,14 +11,13 @@ def play(net):
         net.change("--add-ledger", "madrid.ledger")
         need(net.settled(), "the join")
     net.down()
-    (net.host / "run/pids.toml").unlink()
+    for key in need(list(net.host.glob("keys/ledger-1-?.identity.key")), "frankfurt's keys"):
+        key.unlink(), os.mkfifo(key, 0o600)
     child = net.spawn("up", "--json", "--http", "127.0.0.1:0")
-    pids = lambda: [it["pid"] for it in net.json("nodes", check=False).get("nodes", []) if it["name"].startswith("ledger/1/") and it["pid"]]
-    need(until(lambda: len(pids()) == 4, 30), "frankfurt was not started")
-    for it in pids():
-        os.kill(it, signal.SIGSTOP)
-    need(not (net.root / "up.out").read_text(), "frankfurt was paused too late")
+    live = lambda: [it["name"] for it in net.json("lanes", check=False).get("ledgers", []) if it["live"] and it["margin"] >= 0]
+    need(until(lambda: live() == ["london"] + ["madrid"] * (not CONTROL), 120), "the other ledgers did not start")
     is_up = net.first_line(child, "up", 25)
+    need(child.poll() is None, "`up` has ended")
     say("up:", bool(is_up))
     net.show("health")
     return ["`up` said that the network is up while no replica of frankfurt answered"] * bool(is_up)

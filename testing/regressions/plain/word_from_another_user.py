@@ -15,7 +15,7 @@ with Net() as net:
     net.run("nodes", "stop", "ledger/0/3")
     net.run("nodes", "stop", "ledger/0/0")
     shutil.rmtree(net.host / "data/ledger-0-0")
-    subprocess.run(["chown", "-R", str(USER), net.dir], check=True)
+    net.chown(USER)
     program, config = shutil.copy(common.BIN, net.root), net.host / "ledger-0-0.toml"
     with open(net.root / "replica.log", "w") as log:
         net.children.append(subprocess.Popen([program, "replica", "--config", config], user=USER, group=USER, extra_groups=[], umask=0o077, stdout=log, stderr=log))

@@ -12,6 +12,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 use tidewater_deploy::{Host, NetworkDir};
+use tidewater_net::NodeName;
 
 pub const SMALL: &str = "--ledgers 2 --validators 4 --relayers 1 --accounts 200";
 /// What each funded account starts with, in minor units.
@@ -143,9 +144,36 @@ impl Workspace {
         text.lines().find_map(|line| line.strip_prefix(&name)?.parse().ok())
     }
 
-    /// Starts `tidewater up`, and waits until it says that it is ready.
+    /// Starts `tidewater up`, and waits until it says that it is ready, and for the nodes of a new
+    /// local network.
     pub fn up(&self, flags: &str) -> Up {
-        Self::start(self.command(&format!("up --json {flags}")))
+        let has_run = || self.path(".tidewater/hosts/local/run").exists();
+        let had_run = has_run();
+        let up = Self::start(self.command(&format!("up --json {flags}")));
+        if has_run() && !had_run {
+            self.await_first_starts();
+        }
+        up
+    }
+
+    /// Waits until each replica, agent and validator has been ready. `up` waits only for quorums, and
+    /// a node that is stopped during its first start has no data to copy, or takes its log for lost.
+    fn await_first_starts(&self) {
+        let host = self.host();
+        // Nobody is ready before the test has started a third party's connector.
+        if host.nodes().into_iter().any(|name| host.socket(name).is_some()) {
+            return;
+        }
+        let is_ready = |name| {
+            let mut socket = TcpStream::connect(host.metrics(name)?).ok()?;
+            socket.write_all(b"GET /readyz HTTP/1.0\r\n\r\n").ok()?;
+            Some(BufReader::new(socket).lines().next()?.ok()?.contains(" 200 "))
+        };
+        for name in host.nodes() {
+            if matches!(name, NodeName::Replica(..) | NodeName::Validator(_)) {
+                assert!(holds_in_time(|| is_ready(name) == Some(true)), "{name} was never ready");
+            }
+        }
     }
 
     /// The same, for a command that the test has prepared.
