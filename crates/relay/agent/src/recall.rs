@@ -3,6 +3,8 @@
 //!
 //! Once a lane is reconciled, each send from before the recovery is compared with the lost messages
 //! that the destination applied. Equal bodies are interchangeable, so they are matched as a multiset.
+//! A send that matches none is in doubt, and never leaves by itself: the lost history may have returned
+//! it, which no other ledger records, and its application may then have paid again.
 //! When no such send is left, the unmatched payments are reported, for the ledger's owner to debit.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -20,7 +22,7 @@ const REPORTED_PER_STEP: usize = 4096;
 pub enum Fate {
     Delivered,
     Refused(MessageError),
-    /// The destination has pruned the records that would tell.
+    /// It may have been returned, or delivered in a block that the destination has pruned.
     InDoubt,
 }
 
@@ -28,10 +30,11 @@ pub enum Fate {
 #[derive(Clone, Default)]
 struct Lane {
     unmatched: Arc<BTreeMap<Digest, VecDeque<LostSend>>>,
-    is_incomplete: bool,
+    /// False if only an order to debit has named them. The backup's sends were compared before that.
+    doubts_others: bool,
 }
 
-canonical!(struct Lane { unmatched, is_incomplete });
+canonical!(struct Lane { unmatched, doubts_others });
 
 #[derive(Clone, Default)]
 pub struct Recall {
@@ -50,9 +53,9 @@ impl Recall {
     }
 
     /// Begins to compare one lane's sends.
-    pub fn begin(&mut self, LostSends { destination, sends, is_complete }: LostSends) {
+    pub fn begin(&mut self, LostSends { destination, sends, is_reconciliation }: LostSends) {
         let lane = self.lanes.entry(destination).or_default();
-        lane.is_incomplete |= !is_complete;
+        lane.doubts_others |= is_reconciliation;
         let unmatched = Arc::make_mut(&mut lane.unmatched);
         sends.into_iter().for_each(|it| unmatched.entry(it.body).or_default().push_back(it));
     }
@@ -62,7 +65,7 @@ impl Recall {
         let lane = self.lanes.get_mut(&destination)?;
         let equal = Arc::make_mut(&mut lane.unmatched).get_mut(&Digest::of(&body.to_bytes()));
         let Some(lost) = equal.and_then(VecDeque::pop_front) else {
-            return lane.is_incomplete.then_some(Fate::InDoubt);
+            return lane.doubts_others.then_some(Fate::InDoubt);
         };
         let reason = |tag| MessageError::from_bytes(vec![tag].into());
         let reason = lost.refusal.map(|tag| reason(tag).unwrap_or(MessageError::Declined));
@@ -124,13 +127,20 @@ mod tests {
 
     use super::*;
 
-    /// No other ledger has a record of a send that was returned, so it matches no lost message.
-    #[test]
-    #[should_panic(expected = "it leaves")] // Known issue governors-81
-    fn a_send_that_the_lost_history_may_have_returned_does_not_leave() {
+    /// The fate of a send that matches no lost message.
+    fn unmatched_fate(is_reconciliation: bool) -> Option<Fate> {
         let (destination, mut recall) = (LedgerId(1), Recall::default());
-        recall.begin(LostSends { destination, sends: Vec::new(), is_complete: true });
-        let any = Body::announcing(Announcement::Restored { era: Era(1) });
-        assert!(recall.fate(destination, &any).is_some(), "it leaves");
+        recall.begin(LostSends { destination, sends: Vec::new(), is_reconciliation });
+        recall.fate(destination, &Body::announcing(Announcement::Restored { era: Era(1) }))
+    }
+
+    #[test]
+    fn a_send_that_the_lost_history_may_have_returned_does_not_leave() {
+        assert!(matches!(unmatched_fate(true), Some(Fate::InDoubt)));
+    }
+
+    #[test]
+    fn a_later_order_to_debit_puts_no_send_in_doubt() {
+        assert!(unmatched_fate(false).is_none());
     }
 }

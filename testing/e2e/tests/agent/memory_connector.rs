@@ -53,6 +53,13 @@ impl Store {
         id
     }
 
+    /// Lets a send that is in doubt leave, as the ledger's owner does.
+    pub fn resend(&mut self, send: u64) {
+        self.advance(send, Stage::InDoubt, Stage::Waiting);
+        let destination = self.sends[send as usize].0.destination.clone();
+        self.waiting.entry(destination).or_default().push_back(send);
+    }
+
     pub fn stage(&self, send: u64) -> Stage {
         self.sends[send as usize].1.clone()
     }

@@ -11,7 +11,7 @@ use tidewater_protocol::{
 use tokio::time::timeout;
 
 use crate::driver::eventually;
-use crate::memory_connector::Stage::Delivered;
+use crate::memory_connector::Stage::{Delivered, InDoubt};
 use crate::network::{Network, agent, transfer};
 
 /// Waits until ledger 0 says that it has lost a header, and checks that it then commits nothing.
@@ -73,6 +73,17 @@ fn an_agent_learns_from_the_validators_of_a_restore_and_goes_on_only_after_a_rec
     (0..2).for_each(|governor| _ = workspace.govern("order", 0, governor));
     (0..2).for_each(|governor| _ = workspace.govern("reconcile", 0, governor));
     adopt(&network, &applied);
+    eventually(|| network.store(0).stage(waiting) == InDoubt);
+    // Once the agent takes sends of any age again, it compares no more of them.
+    let (ended, has_ended) = std::sync::mpsc::channel();
+    network.connectors[0].set_hook(move |step, _| {
+        if step.takes.iter().any(|it| it.made_before_ms == 0) {
+            _ = ended.send(());
+        }
+        Ok(())
+    });
+    eventually(|| has_ended.try_recv().is_ok());
+    network.store(0).resend(waiting);
     eventually(|| network.store(0).stage(waiting) == Delivered);
     assert_eq!(network.store(1).balance("bob"), 111);
     network.start_node(agent(0));

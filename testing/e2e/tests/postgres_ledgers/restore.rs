@@ -57,9 +57,14 @@ fn after_a_restore_the_agent_refuses_to_sign_until_the_runbook_is_followed() {
     let forged = Vec::from_iter(differences.iter().map(|it| &it["forged"]["body"]["data"]));
     assert_eq!(forged, [&hex::encode("forgotten")]);
 
+    deliver(&london, "frankfurt", "newer");
+    assert_eq!(status(&london, "new"), "in_doubt");
+    let resolve =
+        "select tidewater_private.resolve(id, false) from tidewater.sends where key = 'new'";
+    rows(&servers[0].url(Login::Owner), resolve);
     eventually(|| status(&london, "new") == "delivered");
     deliver(&frankfurt, "london", "later");
     let received = "select string_agg(reference, ' ' order by step, index) from tidewater.received";
-    assert_eq!(rows(&frankfurt, received), "kept forgotten new");
+    assert_eq!(rows(&frankfurt, received), "kept forgotten newer new");
     assert_eq!(rows(&london, received), "inbound later");
 }

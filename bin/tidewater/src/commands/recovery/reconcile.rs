@@ -412,9 +412,9 @@ impl Report {
                 "Ledger {other} may have applied others, which it can no longer prove. Before the last governor signs, have its operators list those, and give each governor's command the list with --statement. \
                  Any that is left out is debited from nobody until `tidewater limits debit` names it, and `tidewater positions` will show their sum."
             )?;
-            if !is_reference {
-                text += "Every other send that waits in the restored store is in doubt, until the owner resolves it: in PostgreSQL, with tidewater_private.resolve.\n";
-            }
+        }
+        if !is_reference {
+            text += "Every other send that waits in the restored store is in doubt, until the owner resolves it: see docs/postgres.md, \"After a restore to an earlier time\".\n";
         }
         Ok(text)
     }

@@ -231,3 +231,28 @@ async fn after_a_restore_the_owner_resolves_each_doubt_and_each_lost_payment_onc
     }
     assert_fails(&ledger.app, &pay("all", "bob", "1000"), "cannot pay").await;
 }
+
+#[tokio::test]
+async fn the_guides_statement_returns_a_send_that_is_in_doubt_once() {
+    let mut ledger = Ledger::start().await;
+    run(&ledger.app, &pay("payment", "alice", "10")).await;
+    run(&ledger.app, "select ledger.notify('notice', 'alice', 'paris', 'bob', 'hello')").await;
+    run(&ledger.app, &pay("certain", "alice", "1")).await;
+    let sends = ledger.agent.take(9).await;
+    let recalled = sends[..2].iter().map(|it| Recalled { send: it.id, is_delivered: false });
+    ledger.agent.step(CommitRequest { recalled: recalled.collect(), ..Default::default() }).await;
+    let guide = include_str!("../../../../../docs/postgres.md");
+    let statement = guide.split_once("To return one").unwrap().1.split("```").nth(1).unwrap();
+    for _ in 0..2 {
+        for send in &sends {
+            let statement = statement.replacen("sql", "", 1).replace("ID", &send.id.to_string());
+            run(&ledger.owner, &statement).await;
+        }
+        ledger.agent.step(CommitRequest::default()).await;
+        let statuses = "select string_agg(status, ' ' order by id) from tidewater.sends";
+        assert_eq!(run(&ledger.app, statuses).await, "returned returned waiting");
+        assert_eq!(ledger.balance("alice").await, "999");
+        let pending = "select count(*) from tidewater_private.pending_returns";
+        assert_eq!(run(&ledger.owner, pending).await, "0");
+    }
+}

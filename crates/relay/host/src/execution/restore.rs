@@ -63,7 +63,7 @@ impl<T> BlockExecution<'_, T> {
     pub(super) fn debit_unlisted(&mut self, destination: LedgerId, transfers: &[LostTransfer]) {
         let new = self.host.relay_state.lost_transfers(destination).undebited(transfers);
         let sends = new.into_iter().map(Into::into).collect();
-        self.debit(LostSends { destination, sends, is_complete: true });
+        self.debit(LostSends { destination, sends, is_reconciliation: false });
     }
 
     /// Executes a checked `ClaimLost` about the lane from `source`.

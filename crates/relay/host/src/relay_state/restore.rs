@@ -24,8 +24,8 @@ pub struct LostSends {
     pub destination: LedgerId,
     /// The messages, in the order in which they were applied.
     pub sends: Vec<LostSend>,
-    /// False if the destination may have applied others, whose records it has pruned.
-    pub is_complete: bool,
+    /// Whether they come with the lane's reconciliation, and not with a later order to debit them.
+    pub is_reconciliation: bool,
 }
 
 /// What the source of an inbound message has recorded of the lost history's decision on it.
@@ -165,7 +165,7 @@ impl Restores {
             refused_sends: Arc::new(refused_sends.map(|it| it.sequence).collect()),
         });
         self.waiting.remove(&source);
-        Ok((true, Some(LostSends { destination: source, sends, is_complete: has_all_sends })))
+        Ok((true, Some(LostSends { destination: source, sends, is_reconciliation: true })))
     }
 
     /// Drops the records of `source` that concern only messages before `cursor`.
