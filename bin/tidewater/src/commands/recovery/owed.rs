@@ -2,9 +2,13 @@
 //! the restored ledger lacks (protocol.md, section 6, "After a restore"). No lane brings them again, so
 //! `recovery reconcile` makes them claims.
 
-use anyhow::{Context, Result, ensure};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
 use tidewater_ledger_client::Client;
-use tidewater_protocol::{Era, Lane, LimitChange, LimitOrder, LostTransfer, MessageId, Submission};
+use tidewater_protocol::{
+    Era, Lane, LimitChange, LimitOrder, LostTransfer, MessageId, Sequence, Submission,
+};
 
 use crate::connection::retry;
 use crate::governance::{GovernanceClient, TimeoutArg};
@@ -32,22 +36,10 @@ impl Owed {
         client: &Client,
         wait: TimeoutArg,
     ) -> Result<Self> {
-        let read = async |ledger, other, first| {
-            let page = async || client.lost_transfers(ledger, other, first).await;
-            retry(wait.timeout, is_transient, page).await
-        };
-        let applied = read(lane.destination, lane.source, 0).await?.applied;
-        let (mut owed, mut next) = (Self { lane, transfers: Vec::new(), is_incomplete: false }, 0);
-        for count in 0.. {
-            ensure!(count < MAX_PAGES, "its list of lost payments has no end");
-            let page = read(lane.source, lane.destination, next).await?;
-            owed.is_incomplete |= page.forgotten >= Some(applied);
-            if page.debited.is_empty() {
-                break;
-            }
-            owed.transfers.extend(page.debited.into_iter().filter(|it| it.position() >= applied));
-            next = page.next;
-        }
+        let read = async || client.lost_transfers(lane.destination, lane.source, 0).await;
+        let applied = retry(wait.timeout, is_transient, read).await?.applied;
+        let (transfers, is_incomplete) = debited_from(applied, lane, client, wait.timeout).await?;
+        let owed = Self { lane, transfers, is_incomplete };
         let begun = owed.transfers.iter().map(|it| it.era.next()).fold(source_era, Ord::max);
         if applied.0 < begun {
             let proof = async || {
@@ -85,6 +77,28 @@ impl Owed {
         }
         text
     }
+}
+
+/// The transfers from position `first` on that the source of `lane` has debited again, and whether there
+/// are others that it no longer lists.
+pub async fn debited_from(
+    first: (Era, Sequence),
+    lane: Lane,
+    client: &Client,
+    timeout: Duration,
+) -> Result<(Vec<LostTransfer>, bool)> {
+    let (mut transfers, mut is_incomplete, mut next) = (Vec::new(), false, 0);
+    for _ in 0..MAX_PAGES {
+        let read = async || client.lost_transfers(lane.source, lane.destination, next).await;
+        let page = retry(timeout, is_transient, read).await?;
+        is_incomplete |= page.forgotten >= Some(first);
+        if page.debited.is_empty() {
+            return Ok((transfers, is_incomplete));
+        }
+        transfers.extend(page.debited.into_iter().filter(|it| it.position() >= first));
+        next = page.next;
+    }
+    bail!("its list of lost payments has no end")
 }
 
 /// One line for each of the `transfers` of `lane`.

@@ -17,6 +17,13 @@ use crate::names;
 #[derive(Default)]
 pub struct Statement(Vec<(Lane, LostSend, Option<Era>)>);
 
+/// One line of a statement, for a limit order.
+pub struct StatedTransfer {
+    pub transfer: LostTransfer,
+    /// False if the transfer's era is only assumed, which the order cannot say.
+    pub names_era: bool,
+}
+
 /// Whether `send` is from a statement, which gives no digest of a body.
 pub fn is_stated(send: &LostSend) -> bool {
     send.body == Digest::default()
@@ -61,12 +68,13 @@ impl Statement {
     }
 
     /// The payments, for one order. All must be on `lane`, and those that name no era count as of `era`.
-    pub fn transfers(&self, lane: Lane, era: Era) -> Result<Vec<LostTransfer>> {
+    pub fn transfers(&self, lane: Lane, era: Era) -> Result<Vec<StatedTransfer>> {
         ensure!(self.0.iter().all(|it| it.0 == lane), "the statement has payments of another lane");
         let most = LostTransfer::PER_ORDER;
         ensure!((1..=most).contains(&self.0.len()), "one order names from 1 to {most} payments");
         let transfers = self.0.iter().filter_map(|(_, send, named)| {
-            Some(LostTransfer { era: named.unwrap_or(era), ..send.transfer()? })
+            let transfer = LostTransfer { era: named.unwrap_or(era), ..send.transfer()? };
+            Some(StatedTransfer { transfer, names_era: named.is_some() })
         });
         Ok(transfers.collect())
     }

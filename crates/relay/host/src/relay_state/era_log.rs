@@ -31,6 +31,11 @@ impl EraLog {
         self.beginnings.iter().find(|it| is_lost(it.0) && it.1 < loss.sent).map(|it| it.0)
     }
 
+    /// Whether an adopted era after `era` can have given a message the number `sequence`.
+    pub fn has_later_use(&self, era: Era, sequence: Sequence) -> bool {
+        self.beginnings.iter().any(|it| it.0 > era && it.1 <= sequence)
+    }
+
     fn begin(&mut self, era: Era, kept: Sequence) {
         if self.beginnings.iter().any(|it| it.0 >= era && it.1 <= kept) {
             return;

@@ -67,22 +67,16 @@ impl LostTransfers {
         }
     }
 
-    /// Those of the last restore's `transfers` that have not been debited again, each once. Whoever names
-    /// one need not know its era, and then gives the backup's. So if either of two transfers with one number
-    /// has that era, they are the same unless their senders or values differ.
+    /// Those of the last restore's `transfers` that have not been debited again, each once.
     pub fn undebited<'a>(&self, transfers: &'a [LostTransfer]) -> Vec<&'a LostTransfer> {
         let mut by_number = BTreeMap::<_, Vec<_>>::new();
         for it in self.debited.iter().filter(|it| it.position() >= self.sent) {
             by_number.entry(it.sequence).or_default().push(it);
         }
-        let is_same = |a: &LostTransfer, b: &LostTransfer| {
-            let is_alike = (a.from, a.asset, a.amount) == (b.from, b.asset, b.amount);
-            a.era == b.era || (is_alike && a.era.min(b.era) == self.sent.0)
-        };
         let mut new = Vec::new();
         for transfer in transfers {
             let listed = by_number.entry(transfer.sequence).or_default();
-            if !listed.iter().any(|it| is_same(it, transfer)) {
+            if !listed.iter().any(|it| transfer.passes_for(it, self.sent.0)) {
                 listed.push(transfer);
                 new.push(transfer);
             }
