@@ -289,9 +289,14 @@ scripts! {
     // governors-50
     a_payment_that_was_debited_again_outlives_its_destinations_restore:
         "governors/two_restores.py payment";
+    // governors-77
+    a_recovery_needs_no_ledger_that_waits_for_it:
+        "governors/propose_awaits_waiting_ledger.py";
     // governors-72
     a_payment_that_a_lost_account_has_spent_is_not_refunded:
         "governors/spent_by_a_lost_account.py";
+    the_debt_of_a_lost_account_is_shown_and_can_be_repaid:
+        "governors/debt_of_a_lost_account.py";
     // ledger-35
     health_names_stores_that_are_older_than_their_logs_of_votes:
         "plain/stores_older_than_logs.py";
@@ -744,10 +749,6 @@ mod every_answer {
 /// The README's known issues.
 mod open {
     scripts! {
-        // Known issue governors-77
-        #[should_panic(expected = "refuses until a ledger answers")]
-        a_recovery_needs_no_ledger_that_waits_for_it:
-            "governors/propose_awaits_waiting_ledger.py";
         // Known issue known-18
         #[should_panic(expected = "refused notices are kept without a bound")]
         refused_notices_fill_no_database:

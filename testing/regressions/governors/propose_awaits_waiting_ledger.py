@@ -15,7 +15,10 @@ def play(net):
     net.restore(0, "backup"), net.run("nodes", "start", "ledger/1/0..3", "validator/0..3")
     need(until(lambda: "backup" in net.run("health", check=False).stdout, 60), "`health` did not report the restore")
     time.sleep(6)
-    return ["the runbook's first step refuses until a ledger answers that waits for the runbook"] * (net.show("recovery", "propose", "plan.toml").returncode != 0)
+    if net.show("recovery", "propose", "plan.toml").returncode != 0:
+        return ["the runbook's first step refuses until a ledger answers that waits for the runbook"]
+    net.order("plan.toml", 0), net.reconcile("plan.toml", 0), net.adopt("plan.toml", 1, "london")
+    return ["no payment arrives after the runbook"] * (not net.pays("london", "frankfurt", 120))
 
 
 main(play)

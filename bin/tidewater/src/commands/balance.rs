@@ -4,11 +4,12 @@ use std::process::ExitCode;
 
 use serde_json::json;
 use tidewater_cli::Output;
+use tidewater_ledger_client::Error;
 
 use crate::address::Address;
 use crate::connection::with_client;
 use crate::network_dir::NetworkDirArg;
-use crate::table::Table;
+use crate::table::{Table, comma_separated};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -23,7 +24,19 @@ pub fn run(Args { account, dir_arg }: Args, out: Output) -> anyhow::Result<ExitC
     with_client(&dir_arg, async |dir, client| {
         let (account, register) =
             (Address::parse(&account, dir.network())?, dir.network().register());
-        let found = client.account(account.ledger, account.account).await?;
+        let found = client.account(account.ledger, account.account).await;
+        if let Err(unknown @ Error::UnknownAccount(..)) = &found {
+            let debts =
+                register.asset_ids().zip(client.debts(account.ledger, account.account).await?);
+            let debts = debts.filter(|(_, debt)| *debt > 0);
+            let debts = comma_separated(debts.map(|(asset, debt)| register.money(asset, debt)));
+            anyhow::ensure!(
+                debts.is_empty(),
+                "{}. A restore has lost it, and it owes {debts} for payments that it had sent",
+                unknown.explain(register)
+            );
+        }
+        let found = found?;
         let mut unnamed = found.balances.iter().skip(register.assets().len());
         anyhow::ensure!(
             unnamed.all(|balance| *balance == 0),

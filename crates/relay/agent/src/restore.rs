@@ -15,7 +15,7 @@ use tidewater_net::async_trait;
 use tidewater_net::tonic::{Request, Response, Status};
 use tidewater_protocol::{Digest, Era, Height, Submission, VerifiedHeader};
 use tidewater_server::restore_check::{HeaderId, Polls, Report, RestoreCheck};
-use tidewater_server::{FinalChain, LiveState, PollListener, report_loss, testify};
+use tidewater_server::{FinalChain, LiveState, PollListener, report_loss, testify, waiting_at};
 use tokio::sync::watch;
 
 use crate::effects;
@@ -157,6 +157,7 @@ impl Diagnostics for RestoreGate {
                 Some(RestoreCheck::Undecided | RestoreCheck::AwaitsLedgers(_))
             ),
             awaits_ledgers: silent.iter().map(|it| it.0.into()).collect(),
+            waiting_at: waiting_at(&self.ledger, silent),
             height: self.ledger.signed_height().0,
             clock_error_ms: self.ledger.clock_error_ms(),
             voting: self.ledger.is_ready(),

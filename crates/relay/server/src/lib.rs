@@ -39,4 +39,4 @@ pub use pool::SubmissionPool;
 pub use rpc::RelayService;
 pub use runtime::Runtime;
 pub use validator_poll::{PollListener, Sockets, Validators, median_offset_ms, poll_validators};
-pub use witness::{Witnesses, report_loss, testify};
+pub use witness::{Witnesses, report_loss, testify, waiting_at};

@@ -71,6 +71,15 @@ pub fn report_loss(ledger: &impl LiveState, lost: Option<&Finality>) -> pb::Cond
     }
 }
 
+/// What a replica that waits for `silent` witnesses shows of its committee, which governors need in order
+/// to recover those. It serves no evidence meanwhile, so it shows nothing if it holds any.
+pub fn waiting_at(ledger: &impl LiveState, silent: &[LedgerId]) -> Option<Bytes> {
+    (!silent.is_empty()).then_some(())?;
+    ledger.with_host(|host| {
+        host.relay_state().evidence().is_empty().then(|| host.header().checkpoint().to_bytes())
+    })
+}
+
 /// The replicas of the ledgers that have joined, as the validators name them. A restored ledger's own
 /// register lacks those that joined after its backup, and they may have accepted its certificates.
 #[derive(Default)]

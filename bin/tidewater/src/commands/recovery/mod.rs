@@ -33,7 +33,7 @@ use tidewater_protocol::{Era, Genesis, LedgerId};
 
 use self::plan::{Governor, Plan};
 use self::report::Report;
-use self::survey::{OverrideArg, SILENCE_TIMEOUT, Survey};
+use self::survey::{OverrideArg, SILENCE_TIMEOUT, Standing, Survey};
 use crate::committee_change::{ChangeArgs, CommitteeDiff};
 use crate::connection::{retry, with_client};
 use crate::governance::{GovernanceClient, TimeoutArg};
@@ -257,7 +257,8 @@ async fn propose(
     let overridden = overriding.allow(&objections)?;
     let eras = survey.holdings.iter().map(|it| (it.ledger, it.era));
     (plan.epoch, plan.earlier_eras) = (epoch, eras.filter(|(_, era)| *era > Era(0)).collect());
-    plan.abandons = survey.holdings.iter().filter(|it| it.is_lost).map(|it| it.ledger).collect();
+    let lost = survey.holdings.iter().filter(|it| it.standing == Standing::Lost);
+    plan.abandons = lost.map(|it| it.ledger).collect();
     plan.save(file)?;
     let change = CommitteeDiff::between(&sitting, &next);
     let order = dir_arg.suggest(&format!("recovery order {} --key GOVERNOR_KEY", file.display()));
@@ -274,7 +275,8 @@ async fn propose(
 }
 
 /// Fails if evidence names one of `members`. Returns the ledgers whose evidence is incomplete. A
-/// ledger that has lost blocks is left out, because it serves nothing until it is recovered.
+/// ledger that has lost blocks is left out, because it serves nothing until it is recovered. So is one
+/// that waits for that recovery, and holds no evidence.
 async fn check_not_convicted(
     members: &[ValidatorEntry],
     survey: &Survey,
@@ -282,7 +284,9 @@ async fn check_not_convicted(
     governance: &GovernanceClient,
 ) -> Result<Vec<LedgerId>> {
     let observer = Observer::new(&governance.network, &governance.dialer);
-    let is_lost = |ledger| survey.holdings.iter().any(|it| it.ledger == ledger && it.is_lost);
+    let is_excused = |ledger| {
+        survey.holdings.iter().any(|it| it.ledger == ledger && it.standing != Standing::Running)
+    };
     let read = async || {
         let record = observer.evidence().await.ok();
         let offenders = || record.iter().flat_map(|it| &it.summaries).flat_map(|it| &it.validators);
@@ -290,7 +294,7 @@ async fn check_not_convicted(
             |it: &&ValidatorEntry| offenders().any(|named| named.key == it.member.key.to_string());
         let named = comma_separated(members.iter().filter(is_named).map(|it| &it.name));
         let is_silent = |it: &LedgerId| {
-            !is_lost(*it) && record.as_ref().is_none_or(|record| record.silent.contains(it))
+            !is_excused(*it) && record.as_ref().is_none_or(|record| record.silent.contains(it))
         };
         let silent = Vec::from_iter(governance.genesis.ledger_ids().filter(is_silent));
         if silent.is_empty() || !named.is_empty() { Ok(named) } else { Err(silent) }

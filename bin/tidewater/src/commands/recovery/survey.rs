@@ -44,12 +44,21 @@ impl OverrideArg {
     }
 }
 
-/// What one ledger's newest signed header says.
+/// How a ledger has shown its newest header.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Standing {
+    Running,
+    /// It has lost the block of that header.
+    Lost,
+    /// It waits for a lost ledger as its witness, and holds no evidence.
+    AwaitsRecovery,
+}
+
+/// What one ledger's newest header says.
 pub struct Holding {
     pub ledger: LedgerId,
     pub era: Era,
-    /// Whether the ledger has lost the block of that header.
-    pub is_lost: bool,
+    pub standing: Standing,
     pub epoch: Epoch,
     pub committee: Digest,
 }
@@ -71,13 +80,15 @@ impl Survey {
     ) -> Result<Self> {
         let observer = Observer::new(&governance.network, &governance.dialer);
         let holding = async |ledger| {
-            let ask = async || match client.newest(ledger).await {
-                Ok(newest) => Ok(Holding::of(&newest.header().checkpoint(), false)),
-                Err(_) => governance
-                    .lost_header(ledger, &observer)
-                    .await
-                    .map(|it| Holding::of(&it.checkpoint(), true))
-                    .ok_or(()),
+            let ask = async || {
+                if let Ok(newest) = client.newest(ledger).await {
+                    return Ok(Holding::of(&newest.header().checkpoint(), Standing::Running));
+                }
+                if let Some(lost) = governance.lost_header(ledger, &observer).await {
+                    return Ok(Holding::of(&lost.checkpoint(), Standing::Lost));
+                }
+                let waiting = observer.awaiting_recovery(ledger).await;
+                waiting.map(|it| Holding::of(&it, Standing::AwaitsRecovery)).ok_or(())
             };
             retry(timeout, |()| true, ask).await.ok()
         };
@@ -155,11 +166,11 @@ impl Survey {
 }
 
 impl Holding {
-    fn of(newest: &Checkpoint, is_lost: bool) -> Self {
+    fn of(newest: &Checkpoint, standing: Standing) -> Self {
         let (epoch, committee) = match newest.next {
             Some(next) => (newest.epoch.next(), next),
             None => (newest.epoch, newest.committee),
         };
-        Self { ledger: newest.source, era: newest.era, is_lost, epoch, committee }
+        Self { ledger: newest.source, era: newest.era, standing, epoch, committee }
     }
 }

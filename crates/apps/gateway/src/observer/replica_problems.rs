@@ -9,7 +9,8 @@ use tidewater_connector::pb::{LatestRequest, validator_client::ValidatorClient};
 use tidewater_ledger_rpc::pb::{self, diagnostics_client::DiagnosticsClient};
 use tidewater_net::{Channel, Dialer, Network};
 use tidewater_protocol::{
-    Bytes, Committee, Decode, LedgerId, LossProof, SignedHeader, VerifiedHeader, faults, quorum,
+    Bytes, Checkpoint, Committee, Decode, LedgerId, LossProof, SignedHeader, VerifiedHeader,
+    faults, quorum,
 };
 use tokio::time::timeout;
 use utoipa::ToSchema;
@@ -20,6 +21,7 @@ const TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The problems that one replica reports.
 #[derive(Clone, Debug, Serialize, ToSchema)]
+#[cfg_attr(test, derive(Default))]
 pub struct ReplicaCondition {
     /// The replica's name.
     pub name: String,
@@ -65,6 +67,9 @@ pub struct ReplicaCondition {
     /// The proof of the lost height, which has been verified.
     #[serde(skip)]
     lost: Option<LossProof>,
+    /// The newest block of a replica that waits for other ledgers and holds no evidence.
+    #[serde(skip)]
+    waiting_at: Option<Checkpoint>,
 }
 
 impl Observer {
@@ -72,6 +77,13 @@ impl Observer {
     pub async fn lost_header(&self, ledger: LedgerId) -> Option<LossProof> {
         let own = self.conditions.read().await.into_iter().filter(|it| it.ledger == ledger.0);
         own.filter_map(|it| it.lost).max_by_key(|it| (it.checkpoint().era, it.checkpoint().height))
+    }
+
+    /// A recent checkpoint of `ledger`, if a quorum of its replicas have its era and committee, hold no
+    /// evidence, and wait only for ledgers that have lost blocks. They serve nothing until those are recovered.
+    pub async fn awaiting_recovery(&self, ledger: LedgerId) -> Option<Checkpoint> {
+        let needed = quorum(self.network.replica_contacts(ledger).len());
+        awaiting_recovery(&self.conditions.read().await, ledger, needed)
     }
 
     /// The newest header of `ledger` that one of `validators` holds, if a quorum of its replicas wait for
@@ -97,6 +109,23 @@ impl Observer {
         let lacking = waiting.iter().filter(|it| it.height < newest.header().height.0);
         (lacking.count() >= needed).then_some(newest)
     }
+}
+
+fn awaiting_recovery(
+    conditions: &[ReplicaCondition],
+    ledger: LedgerId,
+    needed: usize,
+) -> Option<Checkpoint> {
+    let is_lost =
+        |other: &u16| conditions.iter().any(|it| it.ledger == *other && it.lost.is_some());
+    let own = conditions.iter().filter(|it| it.ledger == ledger.0);
+    let waiting =
+        own.filter(|it| !it.awaits_ledgers.is_empty() && it.awaits_ledgers.iter().all(is_lost));
+    let shown = Vec::from_iter(waiting.filter_map(|it| it.waiting_at.as_ref()));
+    let held = |it: &Checkpoint| (it.source, it.era, it.epoch, it.committee, it.next);
+    let is_agreed =
+        |one: &Checkpoint| shown.iter().filter(|it| held(it) == held(one)).count() >= needed;
+    shown.iter().copied().find(|it| is_agreed(it)).cloned()
 }
 
 /// Connections to every replica's `Diagnostics` service.
@@ -176,6 +205,7 @@ impl ReplicaDiagnostics {
             awaits_ledgers,
             lost_committee,
             lacks_voted_block,
+            waiting_at,
         } = reply;
         let lost = lost.and_then(|it| self.verify_loss(ledger, it, lost_committee));
         let has_problem = lost.is_some()
@@ -211,6 +241,34 @@ impl ReplicaDiagnostics {
             skipped_leaders,
             failed_views,
             lost,
+            waiting_at: waiting_at.and_then(|it| Checkpoint::from_bytes(it).ok()),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_protocol::Epoch;
+    use tidewater_protocol::testing::{Testnet, finalize};
+
+    use super::*;
+
+    #[test]
+    fn a_waiting_ledger_shows_its_committee_by_a_quorum_and_only_if_it_awaits_a_lost_one() {
+        let network = Testnet::new(4, 2);
+        let [lost, newest] = [0, 1].map(|it| network.source(LedgerId(it)).cut());
+        let restored = ReplicaCondition {
+            lost: Some(LossProof::Header(finalize(&lost))),
+            ..Default::default()
+        };
+        let waiting = |epoch| ReplicaCondition {
+            ledger: 1,
+            awaits_ledgers: vec![0],
+            waiting_at: Some(Checkpoint { epoch: Epoch(epoch), ..newest.checkpoint() }),
+            ..Default::default()
+        };
+        let all = [restored, waiting(9), waiting(1), waiting(1), waiting(1)];
+        let shown = |of| awaiting_recovery(of, LedgerId(1), 3).map(|it| it.epoch);
+        assert_eq!([&all[..], &all[1..], &all[..4]].map(shown), [Some(Epoch(1)), None, None]);
     }
 }

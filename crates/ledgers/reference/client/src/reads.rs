@@ -142,6 +142,16 @@ impl Client {
         found.ok_or(Error::UnknownAccount(ledger, account))
     }
 
+    /// Returns what an account owes for lost payments, by asset, even if a restore has lost the account.
+    pub async fn debts(&self, ledger: LedgerId, account: AccountId) -> Result<Vec<u128>, Error> {
+        let request_fn = |stub: Stub| async move {
+            let request = pb::AccountRequest { account: account.0 };
+            let reply = stub.ledger().account(request).await?.into_inner();
+            Ok((Height(reply.height), pb::unpack_balances(&reply.debts)))
+        };
+        Ok(self.reference(ledger)?.agree(request_fn).await?)
+    }
+
     /// Returns a nonce above all that this client has seen the account use. Another signer may have
     /// used it since. This needs no quorum, so a transaction can be signed for a stalled ledger.
     pub async fn unseen_nonce(&self, ledger: LedgerId, account: AccountId) -> Result<u64, Error> {

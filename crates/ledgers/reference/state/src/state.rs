@@ -253,10 +253,14 @@ impl LedgerState {
             Some(if self.host.limits().is_retired(asset) { 0 } else { balance })
         });
         let key = self.application.accounts.key(&self.application.config, account);
-        let assets = self.host.register().asset_ids();
-        let debts =
-            assets.map(|asset| restore.as_ref().map_or(0, |it| it.debt(account, asset))).collect();
+        let debts = self.debts(account);
         Some(Account { key, balances: balances.collect::<Option<_>>()?, debts, next_nonce })
+    }
+
+    /// What `account` owes for lost payments, by asset. One that a restore has lost can owe too.
+    pub fn debts(&self, account: AccountId) -> Vec<u128> {
+        let (assets, restore) = (self.host.register().asset_ids(), &self.application.restore);
+        assets.map(|asset| restore.as_ref().map_or(0, |it| it.debt(account, asset))).collect()
     }
 
     /// Whether `account` exists and can no longer use `nonce`.

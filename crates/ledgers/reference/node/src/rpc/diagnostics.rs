@@ -5,7 +5,7 @@ use tidewater_ledger_rpc::pb::{self, diagnostics_server::Diagnostics};
 use tidewater_ledger_store::state_sync::Backfill;
 use tidewater_net::async_trait;
 use tidewater_net::tonic::{Request, Response, Status};
-use tidewater_server::{report_loss, testify};
+use tidewater_server::{report_loss, testify, waiting_at};
 
 use crate::progress::RestartRefusal;
 use crate::replica::Replica;
@@ -31,6 +31,7 @@ impl Diagnostics for Replica {
             lacks_voted_block: self.progress.lacks_voted_block()
                 && !self.progress.awaits_recovery(),
             awaits_ledgers: silent.iter().map(|it| it.0.into()).collect(),
+            waiting_at: waiting_at(self, silent),
             height: self.store().committed().0,
             clock_error_ms: self.clock_error_ms(),
             repairing: self.store().salvageable().is_some(),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_ledger_rpc::pb;
 use tidewater_ledger_state::AccountId;
-use tidewater_protocol::Encode;
+use tidewater_protocol::{Encode, Height};
 use tidewater_server::rpc::Connection;
 
 use super::context::{RpcResult, RpcState};
@@ -18,18 +18,24 @@ impl RpcState {
         connection: &Connection,
         request: pb::AccountRequest,
     ) -> RpcResult<pb::AccountReply> {
-        let asked = self
-            .read_sealed_state(connection, move |state| state.account(AccountId(request.account)));
-        let (height, account) = asked.await?;
-        let absent = pb::AccountReply { height: height.0, ..Default::default() };
-        Ok(account.map_or(absent, |account| pb::AccountReply {
-            height: height.0,
-            exists: true,
-            key: account.key.map(|key| key.to_bytes()).unwrap_or_default(),
-            balances: pb::pack_balances(account.balances),
-            debts: pb::pack_balances(account.debts),
-            next_nonce: account.next_nonce,
-        }))
+        let id = AccountId(request.account);
+        let asked = self.read_sealed_state(connection, move |state| {
+            state.account(id).ok_or_else(|| state.debts(id))
+        });
+        let (Height(height), account) = asked.await?;
+        Ok(match account {
+            Ok(account) => pb::AccountReply {
+                height,
+                exists: true,
+                key: account.key.map(|key| key.to_bytes()).unwrap_or_default(),
+                balances: pb::pack_balances(account.balances),
+                debts: pb::pack_balances(account.debts),
+                next_nonce: account.next_nonce,
+            },
+            Err(debts) => {
+                pb::AccountReply { height, debts: pb::pack_balances(debts), ..Default::default() }
+            }
+        })
     }
 
     pub(super) async fn balances(
