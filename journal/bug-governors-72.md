@@ -14,4 +14,11 @@
 
 **Cost.** In those two states a new payment to such a number, even a mistyped one, waits for the governors and is not refunded. A stranger can make claims that way, and 65,536 of them pause the lane until they are dismissed.
 
-A lost account that was paid by an account of its own ledger still has a debt that nothing repays: the payer has the value back, and no other ledger has a record of that transaction.
+## What remains
+
+If a lost account was paid by an account of its own ledger, the payer has the value back, and the lost account has a debt. No command showed that, because a replica said nothing of an account that does not exist.
+It now reports the debts of such a number too, and `tidewater balance` names them. The reconciliation's output lists the senders to ask about.
+The debt is repaid if somebody pays the lost account from another ledger, and the governors pay that claim out, which takes the debt: `governors/debt_of_a_lost_account.py` plays both.
+
+Nothing can take it from the payer by itself. The payment was only in the lost blocks, so the restored ledger and all others are in the same state whichever account had paid. Governors who know the payer from other records would need
+an order that moves the debt, which is a change of the signed bytes. `a_lost_accounts_debt_is_taken_from_its_payer_on_the_same_ledger` is expected to fail.

@@ -230,3 +230,8 @@ Before, an unknown height could pass for progress or for a stall, and an unknown
 | `one_stale_replica.py` | Its set-up waits for the validators too, where a failing `health` ended it. |
 | `too_old_after_idle_steps.py` | Its set-up waits up to 480 s for the same 2,300 steps. The 20 s of questions and the verdict are unchanged. |
 | `database-drain.py` | A figure that it only prints leaves out a thread that has just ended. |
+
+## Sends that wait during a restore
+
+`an_agent_learns_from_the_validators_of_a_restore…` and `after_a_restore_the_agent_refuses_to_sign_until_the_runbook_is_followed` make a send on the restored store before its recovery, and expected it to leave by itself.
+Since [governors-81](bug-governors-81.md) the agent puts it in doubt. Both now assert that, let it leave as the owner would, and keep their other assertions. The second makes one more payment first, which shows that the comparison has ended.

@@ -236,6 +236,22 @@ fn a_payment_that_a_lost_account_may_have_spent_is_not_refunded() {
     }
 }
 
+/// Alice has paid 20 to an account that the backup lacks, which has paid them on to A.
+#[test]
+#[should_panic(expected = "its payer has the value back")] // Known issue governors-72 (what remains)
+fn a_lost_accounts_debt_is_taken_from_its_payer_on_the_same_ledger() {
+    let mut net = Network::new();
+    let backup = net.back_up(B);
+    let lost = open(&mut net);
+    net.send(B, [transfer(B, lost, 20)]);
+    assert_eq!(net.balance(B, lost), 20);
+    let (_, order) = restore(&mut net, backup);
+    net.execute(B, order);
+    net.execute(B, reconciliation(&net, 2, &[paid(lost, 20)]));
+    assert_eq!(net.of(B).debts(lost)[0], 20);
+    assert_eq!(net.balance(B, ALICE), OPENING - 20, "its payer has the value back");
+}
+
 /// B's governors go on without C, to which Alice has paid all that she had.
 #[test]
 #[should_panic(expected = "spent twice")] // Known issue governors-53 (what remains)
