@@ -16,9 +16,11 @@
 
 ## What remains
 
-If a lost account was paid by an account of its own ledger, the payer has the value back, and the lost account has a debt. No command showed that, because a replica said nothing of an account that does not exist.
-It now reports the debts of such a number too, and `tidewater balance` names them. The reconciliation's output lists the senders to ask about.
-The debt is repaid if somebody pays the lost account from another ledger, and the governors pay that claim out, which takes the debt: `governors/debt_of_a_lost_account.py` plays both.
+A lost account that was paid from its own ledger keeps its debt. A reference ledger has no transfer between two of its own accounts, so that takes the pay-out of another account's claim.
+After the restore that claim is open again. A pay-out takes only its claimant's debt, so a second one pays the value twice.
 
-Nothing can take it from the payer by itself. The payment was only in the lost blocks, so the restored ledger and all others are in the same state whichever account had paid. Governors who know the payer from other records would need
-an order that moves the debt, which is a change of the signed bytes. `a_lost_accounts_debt_is_taken_from_its_payer_on_the_same_ledger` is expected to fail.
+No command showed the debt, because a replica said nothing of an account that does not exist. It now reports the debts of such a number too, and `tidewater balance` names them, so governors who repeat a pay-out can check its first payee.
+`governors/debt_of_a_lost_account.py` tests that.
+
+The ledger cannot take the debt by itself. The first pay-out was only in the lost blocks, so every ledger is in the same state whichever claim had paid the lost account. A pay-out would have to name the account whose debt it takes,
+which is a change of the signed order. `a_claim_that_was_paid_out_to_a_lost_account_repays_its_debt` is expected to fail.

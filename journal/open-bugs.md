@@ -8,7 +8,7 @@ The README's [known issues](../README.md#known-issues) say what each costs a use
 | known-18 (what remains) | The project's own guide | A step's record holds its refused messages too. Deleting it kept a restore of their source from being adopted ([database-49](bug-database-49.md)). | Delete only records without an accepted transfer, and let a lane's comparison treat a missing delivery as pruned. |
 | promises-27 | The check of the promises | `may_become_valid` calls a refusal final once the deadline has passed. The transaction can then never be accepted, but it can become valid, and a valid late one fails in a block and uses its nonce. | Letting it fail for its deadline at once would cover ledgers and assets, but not accounts, and would turn the error for a mistyped name into a used nonce. An exact rule needs the time at which each account, ledger and asset was added. |
 | agent-3 (what remains) | The fix's own tests | A restored ledger learns of its lost payments from their destination's blocks. Without a hold, or above its limit, those are pruned after the retention. | None is automatic: [no finite disk keeps them all](bug-agent-3.md). A hold by default would only move the limit. |
-| governors-72 (what remains) | The fix's author | A payment between two accounts of one ledger is in no other ledger's records. | A new signed order, by which governors move a lost account's debt to its payer: see [the entry](bug-governors-72.md#what-remains). |
+| governors-72 (what remains) | The fix's author | A lost pay-out is in no other ledger's records, so nothing ties its payee's debt to the claim. | Let a pay-out name the lost account whose debt it takes, which changes the signed order: see [the entry](bug-governors-72.md#what-remains). |
 | governors-83 (what remains) | The fix's author | A `LostTransfer` does not say whether its era was named or assumed. | Add that to the signed order, and to the ledger's list of debits: see [the entry](bug-governors-83.md#what-remains). |
 | governors-50 (what remains) | The fix's author | The source keeps 65,536 debited transfers for each lane. A source that is restored again, from the same backup or an older one, reads its destination's blocks, in which a claim is no delivery. | Page the list out of the state. Let the destination serve its `lost_credit` claims as a statement. |
 | ledger-35 | A tester of the voting eras | The stores are restored, the logs of votes are newer, and no validator saw the lost blocks. The restore check passes, so no voting era begins, and the engines wait for a block that nobody has. Moving `engine` away on all four ends it. | Let a quorum of replicas sign a statement of the loss, which an abandonment can carry in place of a header: see [the entry](bug-ledger-35.md). |

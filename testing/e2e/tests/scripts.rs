@@ -295,7 +295,7 @@ scripts! {
     // governors-72
     a_payment_that_a_lost_account_has_spent_is_not_refunded:
         "governors/spent_by_a_lost_account.py";
-    the_debt_of_a_lost_account_is_shown_and_can_be_repaid:
+    the_debt_of_a_lost_account_is_shown_until_it_is_repaid:
         "governors/debt_of_a_lost_account.py";
     // ledger-35
     health_names_stores_that_are_older_than_their_logs_of_votes:

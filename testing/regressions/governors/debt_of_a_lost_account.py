@@ -1,17 +1,17 @@
-"""governors-72, what remains: an account that was opened after the backup is paid from its own ledger, and pays the value on to frankfurt.
-After the restore its payer has the value back, and `balance` must show the lost account's debt. A payment from another ledger, and the pay-out of its claim, repay that."""
+"""governors-72: an account that was opened after the backup is paid by frankfurt, and pays the value back.
+After the restore `balance` must show the lost account's debt, until the pay-out of its claim has taken that."""
 
 from ops import main, need, until
 
 
 def play(net):
     net.start()
-    total = lambda: sum(map(net.money, ["london/1", "london/2", "frankfurt/1"]))
+    total = lambda: sum(map(net.money, ["london/2", "frankfurt/1"]))
     opening = total()
     net.backup(0, "backup")
     key = net.json("keys", "new", "carol.key")["public_key"]
     carol = "london/" + str(net.json("keys", "open", key, "--from", "london/0")["account"]).split("/")[-1]
-    net.run("send", "transfer", "--from", "london/1", "--to", carol, "--amount", 900, "--wait")
+    net.run("send", "transfer", "--from", "frankfurt/1", "--to", carol, "--amount", 900, "--wait")
     net.run("send", "transfer", "--from", carol, "--key", "carol.key", "--to", "frankfurt/1", "--amount", 900, "--wait")
     net.restore(0, "backup")
     need(until(lambda: "backup" in net.run("health", check=False).stdout, 120), "`health` did not report the restore")
@@ -21,7 +21,6 @@ def play(net):
     if "owes 900.00 EUR" not in answer():
         return ["no command shows the lost account's debt"]
 
-    net.run("send", "transfer", "--from", "frankfurt/1", "--to", carol, "--amount", 900)
     claims = need(until(lambda: net.json("limits", "claims", "frankfurt/london", check=False).get("claims"), 120), "the claim")
     net.run("limits", "pay-out", "frankfurt/london", "--claim", claims[0]["claim"], "--to", 2, *net.governors(0))
     return ["the debt was not repaid"] * ("owes" in answer() or total() != opening)
