@@ -289,6 +289,9 @@ scripts! {
     // governors-50
     a_payment_that_was_debited_again_outlives_its_destinations_restore:
         "governors/two_restores.py payment";
+    // governors-90
+    a_refund_is_not_dropped_after_an_adoption_that_skips_a_restore:
+        "governors/refund_after_skipped_restore.py";
     // governors-77
     a_recovery_needs_no_ledger_that_waits_for_it:
         "governors/propose_awaits_waiting_ledger.py";

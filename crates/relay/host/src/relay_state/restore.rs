@@ -289,6 +289,10 @@ impl RelayState {
     pub(crate) fn on_source_restored(&mut self, id: MessageId, era: Era) {
         self.clients[id.lane.source.index()].forget_reopened(Sequence(u64::MAX));
         self.log_beginning(id.lane.source, era, id.sequence);
+        // An adoption that skipped this era knew only where a later one began.
+        if self.light_client(id.lane.source).is_some_and(|it| era <= it.era()) {
+            self.epochs.restores.on_adoption(id.lane.source, era, id.sequence);
+        }
     }
 
     /// Notes that message `id` announces a limit.

@@ -9,10 +9,14 @@ use crate::network::*;
 
 /// Restores B, and returns the order that abandons its lost blocks.
 fn restore(net: &mut Network, backup: Backup) -> (Recovery, Submission) {
-    let lost = finalize(net.of(B).header());
-    net.restore(B, backup);
+    restore_ledger(net, B, backup)
+}
+
+fn restore_ledger(net: &mut Network, ledger: LedgerId, backup: Backup) -> (Recovery, Submission) {
+    let lost = finalize(net.of(ledger).header());
+    net.restore(ledger, backup);
     let era = lost.header.era.next();
-    let recovery = net.keys.recovery(B, era, Epoch(0), &net.keys.genesis.committee);
+    let recovery = net.keys.recovery(ledger, era, Epoch(0), &net.keys.genesis.committee);
     let lost = Some(abandonment(&recovery, lost));
     (recovery.clone(), Submission::Recovery { recovery, lost })
 }
@@ -236,20 +240,64 @@ fn a_payment_that_a_lost_account_may_have_spent_is_not_refunded() {
     }
 }
 
-/// Alice has paid 20 to an account that the backup lacks, which has paid them on to A.
+/// governors-90: A uses the numbers of refused payments again in era 1, and B adopts only era 2.
 #[test]
-#[should_panic(expected = "its payer has the value back")] // Known issue governors-72 (what remains)
-fn a_lost_accounts_debt_is_taken_from_its_payer_on_the_same_ledger() {
+fn a_new_message_of_a_skipped_era_does_not_get_a_lost_ones_outcome() {
+    let mut net = Network::new();
+    let [of_a, of_b] = [A, B].map(|it| net.back_up(it));
+    net.send(A, (0..20).map(|_| transfer(B, NOBODY, 1)));
+    net.deliver_all(A, B);
+    net.deliver_all(B, A);
+    let (_, order) = restore(&mut net, of_b);
+    net.execute(B, order);
+    net.execute(B, reconciliation(&net, 2, &[]));
+
+    let (_, order) = restore_ledger(&mut net, A, of_a);
+    net.execute(A, order);
+    for source in [B, C] {
+        let page = ReconciliationPage::split(&[], &[]).remove(0);
+        let empty = Reconciliation::deferral(Lane { source, destination: A }, Era(1));
+        let mut order = Reconciliation { has_all_sends: true, pages: vec![page.digest()], ..empty };
+        (0..2).for_each(|it| order.approve(net.keys.genesis.network, it, &governor_key(A, it)));
+        net.execute(A, Submission::Reconciliation { order, index: 0, page });
+    }
+    net.send(A, [transfer(B, BOB, 500)]);
+    let backup = net.back_up(A);
+    net.execute_block(A, true, Vec::new());
+    let (recovery, order) = restore_ledger(&mut net, A, backup);
+    let proof = RecoveryProof { recovery, signed_header: finalize(&net.execute(A, order).header) };
+    let start = Resumption::at(TreeHead::empty(), ConsistencyProof::default(), Sequence(0));
+    let resumption = start.pages(&MemoryTree::default(), 0).expect("it has every leaf").remove(0);
+    net.execute(B, Submission::Adoption(adoption(B, &proof, resumption)));
+    let refused = reasons(&net.deliver_all(A, B));
+    assert_eq!(net.cursor(A, B), net.sent(A, B));
+    assert_eq!((refused, net.balance(B, BOB)), (vec![], OPENING + 500));
+}
+
+/// Bob's claim was paid out to an account that the backup lacks, which has paid the value on to A.
+#[test]
+#[should_panic(expected = "the claim is paid twice")] // Known issue governors-72 (what remains)
+fn a_claim_that_was_paid_out_to_a_lost_account_repays_its_debt() {
     let mut net = Network::new();
     let backup = net.back_up(B);
-    let lost = open(&mut net);
-    net.send(B, [transfer(B, lost, 20)]);
-    assert_eq!(net.balance(B, lost), 20);
+    net.execute_block(B, true, Vec::new());
+    let (_, order) = restore(&mut net, backup);
+    net.execute(B, order);
+    assert_eq!(order_next(&mut net, LimitChange::ClaimLost(vec![lost_transfer(0, 20)])), Ok(true));
+    let backup = net.back_up(B);
+    let pay_out = |net: &mut Network| {
+        let (asset, payee) = (AssetId(0), open(net));
+        let order = LimitChange::PayOut { claim: 0, asset, to: payee.address(), amount: 20 };
+        assert_eq!(order_next(net, order), Ok(true));
+        payee
+    };
+    let lost = pay_out(&mut net);
     let (_, order) = restore(&mut net, backup);
     net.execute(B, order);
     net.execute(B, reconciliation(&net, 2, &[paid(lost, 20)]));
     assert_eq!(net.of(B).debts(lost)[0], 20);
-    assert_eq!(net.balance(B, ALICE), OPENING - 20, "its payer has the value back");
+    let successor = pay_out(&mut net);
+    assert_eq!(net.balance(B, successor), 0, "the claim is paid twice");
 }
 
 /// B's governors go on without C, to which Alice has paid all that she had.
