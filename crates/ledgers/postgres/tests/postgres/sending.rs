@@ -251,7 +251,7 @@ async fn the_guides_statement_returns_a_send_that_is_in_doubt_once() {
         ledger.agent.step(CommitRequest::default()).await;
         let statuses = "select string_agg(status, ' ' order by id) from tidewater.sends";
         assert_eq!(run(&ledger.app, statuses).await, "returned returned waiting");
-        assert_eq!(ledger.balance("alice").await, "999");
+        assert_eq!(ledger.balance("alice").await, "999.00");
         let pending = "select count(*) from tidewater_private.pending_returns";
         assert_eq!(run(&ledger.owner, pending).await, "0");
     }
