@@ -14,7 +14,8 @@ A debit that named the live era was refused by the ledger, but only after it had
 **Fix.** `limits debit` reads the ledger's list of debits, applies the ledger's own rule (`LostTransfer::passes_for`), and signs nothing if a line would be left out and is no certain repeat. It refuses the live era too.
 `limits credit` asks for the era of each number that a later era of the source may have had, and accepts such an era. It refuses a position that is named twice, or that belongs to another payment in the source's list of debits.
 
-**Tests.** `a_skipped_payment_is_credited_although_a_lost_era_had_its_number`, the end of `an_order_debits_a_lost_payment_that_the_reconciliation_did_not_list`, and the unit tests in `limits/lost.rs`.
+**Tests.** The end of `an_order_debits_a_lost_payment_that_the_reconciliation_did_not_list`, and the unit tests in `limits/lost.rs` and `era_log.rs`.
+The credit of a later era has not been played with processes. An attempt failed in its set-up: an agent releases nothing for a day after a recovery, so there was nothing to skip.
 
 **Cost.** `limits credit` needs its source to answer if that has ever had a recovery. A ledger does not record the era in which it skipped a number, so that rests on the statement, as the amount does: one payment that is named under two eras makes two claims.
 An era between a restore and a later ordinary recovery is still refused only by the ledger, after the order is signed.

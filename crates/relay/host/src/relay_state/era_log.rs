@@ -101,6 +101,14 @@ mod tests {
     }
 
     #[test]
+    fn a_later_era_can_have_used_only_the_numbers_from_its_beginning_on() {
+        let mut log = EraLog::default();
+        log.begin(Era(1), Sequence(5));
+        let used = [(0, 4), (0, 5), (1, 5)].map(|it| log.has_later_use(Era(it.0), Sequence(it.1)));
+        assert_eq!(used, [false, true, false]);
+    }
+
+    #[test]
     fn a_full_log_still_knows_every_abandoned_backup() {
         let mut log = EraLog::default();
         (1..50).for_each(|era| log.begin(Era(era), Sequence(10 * era)));
