@@ -3,6 +3,9 @@
 //! Only the open page and a few full ones are in memory, whatever the backlog. A full page is stored
 //! as two records, its messages and its leaves, so that they can be pruned separately. The open page
 //! is part of the snapshot.
+//!
+//! Messages are shared, or copied into a buffer of their exact size. The allocator would keep megabytes
+//! for each size that a growing buffer has had, on each thread (journal/bug-checks-20.md).
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -14,7 +17,7 @@ use tidewater_connector::LedgerError;
 use tidewater_connector::api::Record;
 use tidewater_protocol::{
     BatchWithProof, ConsistencyProof, Decode, DecodeError, Digest, Encode, Frontier, Lane,
-    MemoryTree, MessageBatch, MessageBatchBuilder, MessageId, Nodes, Reader, Sequence, TreeHead,
+    MemoryTree, MessageBatch, MessageId, Nodes, Reader, Sequence, TreeHead,
 };
 
 use crate::AgentError;
@@ -31,23 +34,47 @@ const CACHED_PAGES: usize = 8;
 struct Page {
     before: Frontier,
     tree: MemoryTree,
-    messages: MessageBatchBuilder,
+    /// Consecutive batches, none empty. A full page has one.
+    parts: Vec<MessageBatch>,
     bytes: usize,
 }
 
 impl Page {
-    fn new(lane: Lane, before: Frontier) -> Self {
-        let messages = MessageBatchBuilder::new(lane, Sequence(before.size()));
-        Self { tree: MemoryTree::resume(before.clone()), before, messages, bytes: 0 }
+    fn new(before: Frontier) -> Self {
+        Self { tree: MemoryTree::resume(before.clone()), before, parts: Vec::new(), bytes: 0 }
     }
 
     fn range(&self) -> Range<u64> {
         self.before.size()..self.tree.size()
     }
 
-    fn batch(&self) -> MessageBatch {
-        self.messages.clone().finish()
+    fn batch(&self, lane: Lane) -> MessageBatch {
+        concatenate(lane, Sequence(self.before.size()), &self.parts)
     }
+
+    /// Adds the first of `messages`, until the page is full, and returns the rest.
+    fn fill(&mut self, messages: &MessageBatch) -> MessageBatch {
+        for (sequence, body) in messages.iter() {
+            if self.is_full() {
+                break;
+            }
+            self.tree.append(MessageId { lane: messages.lane(), sequence }.leaf_hash(body));
+            self.bytes += body.len();
+        }
+        let (part, rest) = messages.split_at(Sequence(self.tree.size()));
+        self.parts.extend((!part.is_empty()).then_some(part));
+        rest
+    }
+
+    fn is_full(&self) -> bool {
+        self.range().count() as u64 == PAGE_MESSAGES || self.bytes >= PAGE_BYTES
+    }
+}
+
+/// Copies consecutive batches into one.
+fn concatenate(lane: Lane, first: Sequence, parts: &[MessageBatch]) -> MessageBatch {
+    let packed = Vec::from_iter(parts.iter().map(|it| &it.packed()[..])).concat();
+    MessageBatch::from_packed(lane, first, packed.into()).expect("each part holds whole messages")
 }
 
 /// The part of a lane that is in memory. Cloning is cheap.
@@ -63,7 +90,7 @@ pub struct Outbox {
 
 impl Outbox {
     pub fn new(lane: Lane, before: Frontier) -> Self {
-        let open = Page::new(lane, before).into();
+        let open = Page::new(before).into();
         Self { lane, full: VecDeque::new(), open, kept_messages: 0, kept_leaves: 0 }
     }
 
@@ -114,28 +141,23 @@ impl Outbox {
     pub fn append(&mut self, batch: &MessageBatch, records: &Records) -> Vec<Record> {
         self.full.drain(..self.full.len().saturating_sub(CACHED_PAGES));
         let (destination, mut filled) = (self.lane.destination, Vec::new());
-        for (sequence, body) in batch.iter() {
-            let page = self.push(sequence, body);
-            if page.range().count() as u64 == PAGE_MESSAGES || page.bytes >= PAGE_BYTES {
-                let next = Page::new(self.lane, self.open.tree.frontier().clone());
-                let page = std::mem::replace(&mut self.open, next.into());
+        let mut rest = batch.clone();
+        while !rest.is_empty() {
+            let open = Arc::make_mut(&mut self.open);
+            rest = open.fill(&rest);
+            if open.is_full() {
+                let next = Page::new(open.tree.frontier().clone());
+                let page = std::mem::replace(open, next);
+                let (messages, last) = (page.batch(self.lane), page.range().end - 1);
                 let leaves = Vec::from_iter(page.range().filter_map(|it| page.tree.node(0, it)));
                 filled.extend([
-                    records.encode(Log::Messages(destination), sequence.0, &page.batch()),
-                    records.encode(Log::Leaves(destination), sequence.0, &(&page.before, leaves)),
+                    records.encode(Log::Messages(destination), last, &messages),
+                    records.encode(Log::Leaves(destination), last, &(&page.before, leaves)),
                 ]);
-                self.full.push_back(page);
+                self.full.push_back(Page { parts: vec![messages], ..page }.into());
             }
         }
         filled
-    }
-
-    fn push(&mut self, sequence: Sequence, body: &[u8]) -> &Page {
-        let page = Arc::make_mut(&mut self.open);
-        page.tree.append(MessageId { lane: self.lane, sequence }.leaf_hash(body));
-        page.messages.push(body);
-        page.bytes += body.len();
-        page
     }
 
     fn page(&self, sequence: u64) -> Option<&Page> {
@@ -169,29 +191,36 @@ impl Outbox {
         max_bytes: usize,
         records: &Records,
     ) -> Result<BatchWithProof, LedgerError> {
-        let end = sequences.end.min(Sequence(size));
-        let (mut batch, mut bytes) = (MessageBatchBuilder::new(self.lane, sequences.start), 0);
-        'pages: while batch.end() < end {
-            let (next, room) = (batch.end(), max_bytes.saturating_sub(bytes));
-            for page in self.messages_from(next.0..end.0, room, records)? {
-                if !page.range().contains(&batch.end()) {
-                    return Err(self.absent(batch.end().0));
+        let (first, mut end) = (sequences.start, sequences.end.min(Sequence(size)));
+        let (mut parts, mut next, mut bytes) = (Vec::new(), first, 0);
+        while next < end {
+            for page in
+                self.messages_from(next.0..end.0, max_bytes.saturating_sub(bytes), records)?
+            {
+                if !page.range().contains(&next) {
+                    return Err(self.absent(next.0));
                 }
-                for (sequence, body) in page.skip_to(batch.end()).iter() {
+                let part = page.skip_to(next);
+                for (sequence, body) in part.iter() {
                     bytes += size_of::<u32>() + body.len();
-                    if sequence == end || (bytes > max_bytes && !batch.is_empty()) {
-                        break 'pages;
+                    if sequence == end || (bytes > max_bytes && sequence > first) {
+                        end = sequence;
+                        break;
                     }
-                    batch.push(body);
+                }
+                next = part.end().min(end);
+                parts.push(part.split_at(next).0);
+                if next == end {
+                    break;
                 }
             }
         }
-        self.prove(sequences.start.0, records, |nodes| {
-            BatchWithProof::build(nodes, batch.finish(), size)
-        })
+        let batch = concatenate(self.lane, first, &parts);
+        self.prove(first.0, records, |nodes| BatchWithProof::build(nodes, batch, size))
     }
 
-    /// Returns at least one page, and about as many as hold `sequences` or fill `room`.
+    /// Returns the parts of a page in memory, or else at least one stored page, and about as many
+    /// as hold `sequences` or fill `room`.
     fn messages_from(
         &self,
         sequences: Range<u64>,
@@ -199,12 +228,14 @@ impl Outbox {
         records: &Records,
     ) -> Result<Vec<MessageBatch>, LedgerError> {
         if let Some(page) = self.page(sequences.start) {
-            return Ok(vec![page.batch()]);
+            let parts = page.parts.iter().filter(|it| it.end().0 > sequences.start);
+            return Ok(parts.cloned().collect());
         }
         let pages = ((sequences.end - sequences.start) / PAGE_MESSAGES).min(room as u64 >> 14) + 1;
         let log = Log::Messages(self.lane.destination);
-        let pages =
-            records.load_blocking(log, sequences.start, pages as u32).map_err(unavailable)?;
+        let pages = records
+            .load_blocking_within(log, sequences.start, pages as u32, room)
+            .map_err(unavailable)?;
         match pages.is_empty() {
             true => Err(self.absent(sequences.start)),
             false => Ok(pages.into_iter().map(|(_, page)| page).collect()),
@@ -286,7 +317,7 @@ pub fn unavailable(error: AgentError) -> LedgerError {
 
 impl Encode for Outbox {
     fn encode(&self, out: &mut Vec<u8>) {
-        (self.lane, &self.open.before, self.open.batch().packed()).encode(out);
+        (self.lane, &self.open.before, self.open.batch(self.lane).packed()).encode(out);
     }
 }
 
@@ -295,15 +326,15 @@ impl Decode for Outbox {
         let (lane, before, packed): (Lane, Frontier, Bytes) = reader.read()?;
         let batch = MessageBatch::from_packed(lane, Sequence(before.size()), packed)?;
         let mut outbox = Self::new(lane, before);
-        batch.iter().for_each(|(sequence, body)| _ = outbox.push(sequence, body));
-        Ok(outbox)
+        let rest = Arc::make_mut(&mut outbox.open).fill(&batch);
+        rest.is_empty().then_some(outbox).ok_or(DecodeError::Invalid("open page"))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use tidewater_connector::api::socket;
-    use tidewater_protocol::{LedgerId, testing::replica_key};
+    use tidewater_protocol::{LedgerId, MessageBatchBuilder, testing::replica_key};
 
     use super::*;
 
@@ -320,6 +351,42 @@ mod tests {
         for (sequence, is_lost) in [(255, false), (256, true), (511, true), (600, false)] {
             assert_eq!(outbox.tree_from(sequence, None).is_err(), is_lost);
             assert_eq!(matches!(outbox.absent(sequence), LedgerError::Unavailable(_)), is_lost);
+        }
+    }
+
+    #[tokio::test]
+    async fn pages_and_reads_do_not_depend_on_how_the_messages_were_appended() {
+        let lane = Lane { source: LedgerId(0), destination: LedgerId(1) };
+        let key = replica_key(lane.source, 0);
+        let records = Records::new(Arc::new(socket::connect("unused")), &key, Digest::default());
+        let mut all = MessageBatchBuilder::new(lane, Sequence(0));
+        (0..600).for_each(|it| _ = all.push(&vec![it as u8; if it < 300 { 6 } else { 1996 }]));
+        let all = all.finish();
+        let between = |first, end| all.split_at(Sequence(end)).0.skip_to(Sequence(first));
+        for step in [1, 7, 256, 600] {
+            let (mut outbox, mut filled) = (Outbox::new(lane, Frontier::new()), Vec::new());
+            for first in (0..600).step_by(step) {
+                filled.extend(outbox.append(&between(first, first + step as u64), &records));
+            }
+            let pages = [(0, 256), (256, 432), (432, 564)].map(|(first, end)| {
+                records.encode(Log::Messages(lane.destination), end - 1, &between(first, end))
+            });
+            assert!(filled.iter().step_by(2).eq(&pages));
+            let restored = Outbox::from_bytes(outbox.to_bytes()).unwrap();
+            assert_eq!(restored.open.batch(lane), between(564, 600));
+            for (first, asked_end, max_bytes, end) in [
+                (0, 600, 1 << 20, 600),
+                (3, 9, 0, 4),
+                (250, 600, 60, 256),
+                (250, 600, 70, 257),
+                (250, 256, 1 << 20, 256),
+                (570, 590, 1 << 20, 590),
+                (560, 900, 21_000, 570),
+            ] {
+                let asked = Sequence(first)..Sequence(asked_end);
+                let read = outbox.read_messages(asked, 600, max_bytes, &records).unwrap();
+                assert_eq!(read.messages, between(first, end));
+            }
         }
     }
 }

@@ -187,7 +187,19 @@ impl Records {
         start: u64,
         max_records: u32,
     ) -> Result<Vec<(u64, T)>, AgentError> {
-        let request = LoadRequest { log: log.number(), start, max_records, max_bytes: LOAD_BYTES };
+        self.load_blocking_within(log, start, max_records, usize::MAX)
+    }
+
+    /// The same, for a caller that has room for only about `max_bytes`.
+    pub fn load_blocking_within<T: Decode>(
+        &self,
+        log: Log,
+        start: u64,
+        max_records: u32,
+        max_bytes: usize,
+    ) -> Result<Vec<(u64, T)>, AgentError> {
+        let max_bytes = max_bytes.clamp(1, LOAD_BYTES as usize) as u32;
+        let request = LoadRequest { log: log.number(), start, max_records, max_bytes };
         let deadline = Instant::now() + CALL_TIMEOUT;
         let read = || {
             let (connector, (sender, receiver)) = (self.connector.clone(), mpsc::channel());

@@ -1,5 +1,6 @@
 //! A thread with an async runtime of its own, for work that must not delay any other.
 
+use std::time::Duration;
 use std::{io, thread};
 
 use tokio::{
@@ -7,6 +8,10 @@ use tokio::{
     sync::oneshot,
     task::JoinSet,
 };
+
+/// How long an idle blocking thread is kept. Idle threads are woken in turn, so with Tokio's ten seconds
+/// a trickle of work keeps all those of a burst, and the allocator keeps megabytes for each.
+const WORKER_KEEP_ALIVE: Duration = Duration::from_millis(100);
 
 /// A thread with a runtime of its own. Dropping this ends its tasks, and waits for that.
 pub struct RuntimeThread {
@@ -19,8 +24,9 @@ impl RuntimeThread {
     pub fn start(name: &str) -> io::Result<Self> {
         // Tasks from other threads arrive in the global queue, which is polled as often as the
         // local one.
-        let runtime =
-            Builder::new_current_thread().global_queue_interval(2).enable_all().build()?;
+        let mut builder = Builder::new_current_thread();
+        builder.global_queue_interval(2).thread_keep_alive(WORKER_KEEP_ALIVE);
+        let runtime = builder.enable_all().build()?;
         let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
         let run = move || _ = runtime.block_on(stopped);
         let thread = thread::Builder::new().name(name.into()).spawn(run)?;
