@@ -104,6 +104,15 @@ scripts! {
     // clients-66
     a_payment_that_became_a_claim_is_not_called_failed:
         "database/restored_claim_status.py";
+    // governors-91
+    a_payment_does_not_get_the_receipt_of_an_equal_one_that_a_restore_lost:
+        "governors/receipt_of_a_lost_payment.py";
+    // governors-92
+    a_refunded_payment_stays_refunded_after_its_destinations_restore:
+        "governors/refunded_goes_back.py";
+    // governors-93
+    a_transaction_that_a_restore_lost_is_not_denied:
+        "governors/lost_transaction_not_yet.py";
     // stall-43
     a_ledger_with_slow_links_makes_blocks:
         "governors/slow_links_stop_a_ledger.py";

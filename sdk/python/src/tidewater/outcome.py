@@ -123,7 +123,9 @@ class Settled:
             return Verified(message, "failed and refunded", reason)
         if outcome.refund is None and reason == "Suspended":
             return Verified(message, "held as a claim by its destination")
-        if outcome.refund is None:
+        # A restored destination repeats a transfer's refusal without the refund, which it has sent.
+        is_repeated = outcome.refusal is not None and reason != "AppliedEarlier"
+        if outcome.refund is None and not (is_repeated and isinstance(_content(message), Transfer)):
             return Verified(message, "failed, nothing to refund", reason)
         return Verified(message, "failed, refund not shown", reason)
 

@@ -116,7 +116,10 @@ impl Gateway {
         check: SourceCheck,
     ) -> Result<MessageReceipt, Error> {
         let status = match check {
-            SourceCheck::Skipped => self.observer.client.status(id).await?,
+            SourceCheck::Skipped => {
+                let client = &self.observer.client;
+                client.unless_sent_anew(id, client.status(id).await?).await?
+            }
             _ => match self.observer.resolve(id, check == SourceCheck::Required).await? {
                 Resolution::Applied(bound) => MessageStatus::Applied(bound),
                 Resolution::Displaced => return Err(Error::Displaced(id)),

@@ -45,17 +45,24 @@ impl Observer {
         };
         let silent = |_| Err(LedgerError::Unavailable("the source does not answer".into()).into());
         match timeout(SOURCE_TIMEOUT, self.as_sent(id, needs_source)).await.unwrap_or_else(silent) {
-            Ok(sent) if sent.messages == applied.batch.messages => Ok(Resolution::Applied(applied)),
-            // Those bytes may be a stale replica's, from a history that the source has lost.
-            Ok(_) if !needs_source => Box::pin(self.resolve(id, true)).await,
-            Ok(sent) => match self.client.current_status(id, |it| *it == sent.messages).await? {
-                MessageStatus::Applied(it) if it.batch.messages == sent.messages => {
-                    Ok(Resolution::Applied(it))
+            // Other bytes may be a stale replica's, from a history that the source has lost.
+            Ok(sent) if sent.messages != applied.batch.messages && !needs_source => {
+                Box::pin(self.resolve(id, true)).await
+            }
+            Ok(sent) => {
+                let status = match sent.messages == applied.batch.messages {
+                    true => MessageStatus::Applied(applied),
+                    false => self.client.current_status(id, |it| *it == sent.messages).await?,
+                };
+                match self.client.unless_sent_anew(id, status).await? {
+                    MessageStatus::Applied(it) if it.batch.messages == sent.messages => {
+                        Ok(Resolution::Applied(it))
+                    }
+                    MessageStatus::Applied(_) => Ok(Resolution::Displaced),
+                    MessageStatus::Pending => Ok(Resolution::Pending),
+                    MessageStatus::Pruned => Ok(Resolution::Pruned),
                 }
-                MessageStatus::Applied(_) => Ok(Resolution::Displaced),
-                MessageStatus::Pending => Ok(Resolution::Pending),
-                MessageStatus::Pruned => Ok(Resolution::Pruned),
-            },
+            }
             Err(Error::Ledger(LedgerError::NotYet)) => Ok(Resolution::Displaced),
             Err(error) if needs_source => {
                 Err(LedgerError::Unavailable(format!("cannot ask the source: {error}")).into())

@@ -209,6 +209,10 @@ impl Observer {
             let step = block.map(|it| Step::at(Stage::Final, it));
             status.reach(step.unwrap_or(by_now(Stage::Final, lane.source)));
         }
+        let repeated = match &found {
+            Ok(Resolution::Applied(bound)) => bound.repeated_refusal(),
+            _ => None,
+        };
         match found {
             Ok(Resolution::Applied(bound)) => {
                 status.settle(&bound, certified_ms, self.network.register())
@@ -289,6 +293,9 @@ impl Observer {
             },
         }
         self.follow_back(&mut status, tip.as_ref()).await;
+        if let Some(refusal) = repeated {
+            self.follow_repeated_refusal(&mut status, refusal).await;
+        }
         status.tighten();
         Ok(status)
     }
@@ -366,6 +373,34 @@ impl Observer {
                     age_ms,
                 ));
             }
+        }
+    }
+
+    /// Adds the refund that a lost history of the destination has sent, and whose receipt nothing names
+    /// any more. The `refusal` that repeats it arrives later, and shows whether the source has it.
+    async fn follow_repeated_refusal(&self, status: &mut Status, refusal: MessageId) {
+        let source = status.message.lane.source;
+        let arrival = timeout(SEARCH, async {
+            let Resolution::Applied(bound) = self.resolution(refusal).await? else {
+                return Ok(None);
+            };
+            let is_open = self.is_claim_open(refusal, Some(status.message.sequence)).await?;
+            Ok::<_, Error>(Some((bound, is_open)))
+        });
+        let Ok(Ok(Some((bound, is_open)))) = arrival.await else {
+            let reason = "cannot tell whether it was refunded: its destination was restored and has repeated the refusal, whose arrival is not shown".into();
+            return status.cannot_tell(Waiting { cause: Cause::Source, reason });
+        };
+        let header = &bound.receipt.signed_header.header;
+        let by = |stage| Step::by(stage, source, header.time_ms);
+        match bound.outcome().map(|(_, outcome)| stage_of(outcome)) {
+            Ok(Stage::Suspended) => {
+                status.reach(Step::at(Stage::Suspended, header));
+                self.follow_claim(status, refusal).await;
+            }
+            Ok(Stage::Applied) if is_open => status.reach(by(Stage::Suspended)),
+            Ok(Stage::Applied) => status.reach(by(Stage::Refunded)),
+            _ => {}
         }
     }
 

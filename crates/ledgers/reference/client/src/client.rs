@@ -15,7 +15,7 @@ use tidewater_ledger_state::{
 };
 use tidewater_net::{Dialer, Network};
 use tidewater_protocol::{
-    Encode, Height, LedgerId, MAX_LEDGERS, Message, SigningKey, VerifiedHeader,
+    Encode, Era, Height, LedgerId, MAX_LEDGERS, Message, SigningKey, VerifiedHeader,
 };
 use tokio::sync::mpsc::Receiver;
 
@@ -171,12 +171,20 @@ impl Client {
 
     /// Returns the verified receipt of the transaction with this id. A ledger that has pruned
     /// anything cannot tell an unknown id from a pruned one, unless the transaction is in a
-    /// mempool.
+    /// mempool. Nor can one that has had a recovery, which may have abandoned its block.
     pub async fn transaction_by_id(&self, id: TransactionId) -> Result<Receipt, Error> {
         let replicas = self.reference(id.ledger)?;
         let matches = |it: &LedgerEvent| matches!(*it, LedgerEvent::Transaction(TransactionEvent { id: hash, .. }) if hash == id.hash);
         match replicas.find(id.lookup(false), matches).await {
             Err(LedgerError::Pruned) => Ok(replicas.find(id.lookup(true), matches).await?),
+            Err(LedgerError::NotYet) if replicas.era().await? > Era(0) => {
+                // The mempools are asked before the blocks, so one that becomes final meanwhile is found.
+                let is_pending = self.confirmed_arrived_ms(id).await.is_some();
+                match replicas.find(id.lookup(false), matches).await {
+                    Err(LedgerError::NotYet) if !is_pending => Err(LedgerError::Pruned.into()),
+                    found => Ok(found?),
+                }
+            }
             found => Ok(found?),
         }
     }

@@ -27,6 +27,7 @@ mod origin;
 mod outcome;
 mod reads;
 mod salt;
+mod sent_anew;
 mod session;
 mod transaction_id;
 mod wallet;

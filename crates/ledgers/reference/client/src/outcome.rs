@@ -21,6 +21,7 @@ use crate::{
     client::RETRY,
     displacement::{agreed_status, current_status},
     lookup::Lookups,
+    sent_anew::unless_sent_anew,
 };
 
 impl Client {
@@ -50,6 +51,19 @@ impl Client {
         Ok(current_status(source, destination, id, is_ours).await?)
     }
 
+    /// Returns `status`, unless its receipt is of a message that the source has lost in a restore, and
+    /// has sent anew with the same number and bytes. It then returns the status of the new one. This
+    /// client must have heard from the source since that restore.
+    pub async fn unless_sent_anew(
+        &self,
+        id: MessageId,
+        status: MessageStatus,
+    ) -> Result<MessageStatus, Error> {
+        let (source, destination) =
+            (self.ledger(id.lane.source)?, self.ledger(id.lane.destination)?);
+        Ok(Box::pin(unless_sent_anew(source, destination, id, status)).await?)
+    }
+
     /// Returns the receipt that covers a sequence number and some that follow, for reading a whole
     /// lane. They do not show the messages' bytes.
     pub async fn lane_receipts(&self, id: MessageId) -> Result<MessageStatus<Vec<Receipt>>, Error> {
@@ -77,7 +91,7 @@ impl Client {
                 }
                 status => status,
             };
-            match status {
+            match async { self.unless_sent_anew(id, status?).await }.await {
                 Ok(MessageStatus::Applied(bound)) => {
                     return is_ours(&bound.batch.messages)
                         .then_some(*bound)
@@ -197,8 +211,12 @@ impl Client {
             Ok(sent) => sent.messages == applied.messages,
             Err(error) => *error == LedgerError::Pruned.into(),
         };
+        let is_current = async |bound: &BoundReceipt| {
+            let status = MessageStatus::Applied(bound.clone().into());
+            self.unless_sent_anew(id, status.clone()).await == Ok(status)
+        };
         match settled {
-            Ok((certified, bound)) if is_the_same(&bound.batch) => {
+            Ok((certified, bound)) if is_the_same(&bound.batch) && is_current(&bound).await => {
                 let refund = self.refund(&bound).await;
                 let receipt = bound.receipt;
 

@@ -12,7 +12,7 @@ use tidewater_protocol::{
 
 use tidewater_host::{SourceReceipt, SourceReceiptError};
 
-use crate::{Body, Content, LedgerEvent, MessageError, Outcome, Receipt};
+use crate::{Body, Content, LedgerEvent, MessageError, MessageFailure, Outcome, Receipt};
 
 const VERSION: u8 = 3;
 
@@ -67,6 +67,22 @@ impl BoundReceipt {
         self.batch.verify(&applied.head)?;
         Ok((message, applied.outcome(sequence)))
     }
+
+    /// If the message is a transfer that a restored destination has refused again, returns that
+    /// refusal. It carries no refund, because the lost history has sent one.
+    pub fn repeated_refusal(&self) -> Option<MessageId> {
+        let (message, Outcome::Failed(failure)) = self.outcome().ok()? else { return None };
+        let sequence = failure.refusal.filter(|_| was_refunded_before(&message, failure))?;
+        Some(MessageId { lane: message.id.lane.reverse(), sequence })
+    }
+}
+
+fn was_refunded_before(message: &Message, failure: MessageFailure) -> bool {
+    let content = Body::parse(&message.body).map(|it| it.content);
+    matches!(content, Some(Content::Transfer { .. }))
+        && failure.refusal.is_some()
+        && !failure.is_refunded
+        && failure.reason != MessageError::AppliedEarlier
 }
 
 /// The outcome of a message, as far as a proof shows it.
@@ -239,7 +255,9 @@ fn with_refund(
     let Some(refund) = refund else {
         return Ok(match outcome {
             Outcome::Delivered => ProvenOutcome::Delivered,
-            Outcome::Failed(it) if it.is_refunded => ProvenOutcome::RefundNotShown(it.reason),
+            Outcome::Failed(it) if it.is_refunded || was_refunded_before(message, it) => {
+                ProvenOutcome::RefundNotShown(it.reason)
+            }
             Outcome::Failed(it) if it.reason == MessageError::Suspended => ProvenOutcome::Held,
             Outcome::Failed(it) => ProvenOutcome::Failed(it.reason),
         });

@@ -10,7 +10,9 @@ use tidewater_ledger_state::{LedgerEvent, Receipt};
 use tidewater_protocol::{Message, MessageBatch, MessageId, Sequence};
 
 use super::receipts::SentRange;
-use crate::{MessageStatus, displacement::current_status, lookup::Lookups};
+use crate::{
+    MessageStatus, displacement::current_status, lookup::Lookups, sent_anew::unless_sent_anew,
+};
 
 /// The most messages, and the most bytes, that one lookup compares individually.
 const COMPARED: u64 = 16;
@@ -45,7 +47,7 @@ pub async fn look_up(
 
     // Both heads include these messages. If one tree extends the other, they hold the same bytes
     // (protocol.md, section 2).
-    let (replicas, source) = (&*source, GrpcLedger::new(source.clone()));
+    let (replicas, source) = (&source, GrpcLedger::new(source.clone()));
     let (old, new) = (anchor.min(applied.head), anchor.max(applied.head));
     if source.consistency(lane.destination, old, new).await.is_ok() {
         return vec![Finding::Proven(receipt, covered)];
@@ -72,7 +74,11 @@ pub async fn look_up(
         .collect()
 }
 
-async fn compare(source: &Replicas, destination: &Replicas, sent: &Message) -> Option<Finding> {
+async fn compare(
+    source: &Arc<Replicas>,
+    destination: &Replicas,
+    sent: &Message,
+) -> Option<Finding> {
     let MessageId { sequence, .. } = sent.id;
     let is_ours = |batch: &MessageBatch| batch.iter().eq([(sequence, &sent.body[..])]);
     let status = match destination.find_message(sent.id).await.ok()? {
@@ -81,7 +87,7 @@ async fn compare(source: &Replicas, destination: &Replicas, sent: &Message) -> O
         }
         status => status,
     };
-    match status {
+    match unless_sent_anew(source, destination, sent.id, status).await.ok()? {
         MessageStatus::Applied(bound) if is_ours(&bound.batch.messages) => {
             Some(Finding::Proven(bound.receipt, sequence..sequence.next()))
         }
