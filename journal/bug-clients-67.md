@@ -14,3 +14,5 @@ A failing checker ends with its failures, and `.ci/run` repeats them at its own 
 **What failed on the way.** Five plays at load averages of 500 to 730, on 32 cores, failed for lack of time. Two did not end, one of them with ten times the usual sample. In three, the gateway could not tell, left steps out of timelines,
 or named silent ledgers, which fails checks 24, 25 and 32. Those limits are unchanged, so the checker still needs a machine that is not overloaded. Check 32 crashed on a silent ledger, and now reports it.
 It is not known why a transaction that was sent again got no answer in 30 s there, while its ledger made blocks. The first form of the play's new wait asked for a refund's receipt, which crashed check 31.
+One whole run at a load average of 460 failed checks 23, 24 and 34 in `liars`, and missed five falsified records. Its arrival times were up to 0.4 s early, we infer because a replica corrects its clock by its peers' delayed messages.
+The next whole run, at 150, passed.
