@@ -9,6 +9,7 @@ In governors-95 the committee had changed since that snapshot, and the restored 
 It also verified the certificate in `shown-proofs` against the snapshot's committee, and dropped it.
 
 **Fix.** The poll begins after the replay. It begins again whenever the register has a ledger that is not among its witnesses, which covers a join that the replica learns from a peer.
+A second tester read that the first version then overlooked a change of members that came with the join. That is mended too, and has no test.
 
 **Tests.** `governors/newcomer_since_snapshot.py` and `governors/proof_forgotten_after_a_change.py`.
 

@@ -185,11 +185,15 @@ async fn poll_once(
             never = &mut asking_witnesses, if needs_witnesses => match never {},
             () = runtime.sleep(if is_starting { RESTORE_CHECK_INTERVAL } else { VALIDATOR_TIMEOUT }) => {}
         }
-        if needs_witnesses && newcomers.learn(ledger, &joined, faults(members.len())) {
-            return;
-        }
-        // `learn` passes over a ledger that has just been registered, so this must come after it.
-        if is_starting && witnesses.lacks_a_registered_ledger() {
+        // `learn` passes over a ledger that has just been registered, so it must come first.
+        if (needs_witnesses && newcomers.learn(ledger, &joined, faults(members.len())))
+            || (is_starting && witnesses.lacks_a_registered_ledger())
+        {
+            // The change that adds a ledger may replace members too.
+            if committee(ledger) != members {
+                shown.forget_certificate();
+                listener.on_committee_changed();
+            }
             return;
         }
         if is_starting {
