@@ -149,6 +149,24 @@ scripts! {
     // database-50
     no_quotes_hide_a_call_that_sends_twice:
         "database/expansion_behind_quotes.py";
+    // database-51
+    a_listener_sees_the_outcome_of_each_resolved_send:
+        "database/resolve_missed.py";
+    // database-52
+    a_hold_keeps_the_released_blocks_that_a_database_still_has:
+        "database/hold_released_blocks.py";
+    // database-53
+    no_comment_cast_or_cursor_hides_a_call_that_sends_twice:
+        "database/expansion_in_other_forms.py";
+    // database-54
+    a_batch_works_with_legacy_strings:
+        "database/legacy_strings.py";
+    // database-55
+    a_batch_in_a_function_may_have_a_literal_beside_an_expansion:
+        "database/batch_in_a_function.py";
+    // database-56
+    returns_that_are_slow_only_together_stop_no_database:
+        "database/slow_returns.py";
     // promises-1
     two_lost_disks_undo_no_receipt:
         "promises/two-lost-disks.sh";

@@ -21,6 +21,7 @@ use crate::{
     encoding::{request_json, signed, step_result},
     error::Error,
     holds::{HOLD_LIMIT, Holds},
+    return_limit::ReturnLimit,
     session::{OPEN, Session, load},
     watcher::Watcher,
 };
@@ -52,6 +53,7 @@ pub struct PostgresConnector {
     /// It outlasts a failed session, because it may have to unblock the next one's connections.
     watcher: Mutex<Option<Watcher>>,
     holds: Mutex<Holds>,
+    return_limit: ReturnLimit,
 }
 
 impl PostgresConnector {
@@ -65,6 +67,7 @@ impl PostgresConnector {
             unopened: tokio::sync::Mutex::default(),
             watcher: Mutex::default(),
             holds: Holds::new(HOLD_LIMIT).into(),
+            return_limit: ReturnLimit::default(),
         }
     }
 
@@ -196,8 +199,9 @@ impl PostgresConnector {
         let logs = records().map(|it| signed(it.log)).collect::<Result<Vec<i32>, _>>()?;
         let positions = records().map(|it| signed(it.position)).collect::<Result<Vec<i64>, _>>()?;
         let blobs: Vec<&[u8]> = records().map(|it| &it.data[..]).collect();
-        let json =
-            request_json(&request, &self.holds.lock().overdue(&request.effects, Instant::now()));
+        let (began, max_returns) = (Instant::now(), self.return_limit.begin_step());
+        let overdue = self.holds.lock().overdue(&request.effects, began);
+        let json = request_json(&request, &overdue, max_returns);
         let arguments: [&(dyn ToSql + Sync); 6] = [&lease, &step, &json, &logs, &positions, &blobs];
         let mut attempts = 1..ATTEMPTS;
         let row = loop {
@@ -207,6 +211,7 @@ impl PostgresConnector {
                     tracing::warn!(step, "repeating a step: {cause}");
                 }
                 Err(Error::Held { lane, sequence, cause, message }) => {
+                    self.return_limit.on_answer(max_returns, began.elapsed());
                     let (mut holds, now) = (self.holds.lock(), Instant::now());
                     holds.on_failure(&lane, sequence, &cause, now);
                     if holds.needs_new_session(&lane, &cause, session.began, now) {
@@ -219,6 +224,7 @@ impl PostgresConnector {
                 result => break result?,
             }
         };
+        self.return_limit.on_answer(max_returns, began.elapsed());
         let CommitRequest { numbered, effects, returned, refused, settled, .. } = &request;
         let rows = numbered.len()
             + effects.len()

@@ -26,16 +26,18 @@ fn to_text(bytes: &[u8]) -> Cow<'_, str> {
 }
 
 /// Encodes everything in a request but its lease, step and records, and adds each lane's `overdue`
-/// errors.
+/// errors and the most returns to credit.
 pub(crate) fn request_json(
     request: &CommitRequest,
     overdue: &BTreeMap<String, Vec<String>>,
+    max_returns: u32,
 ) -> String {
     fn list<T>(items: &[T], encode: impl Fn(&T) -> Value) -> Value {
         items.iter().map(encode).collect()
     }
     json!({
         "overdue": overdue,
+        "max_returns": max_returns,
         "ledgers": list(&request.ledgers, |it| json!({ "name": it.name, "max_data": it.max_data })),
         "assets": list(&request.assets, |it| {
             json!({ "name": it.name, "decimals": it.decimals, "home": it.home })

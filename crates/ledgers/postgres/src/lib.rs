@@ -11,6 +11,7 @@ mod error;
 mod holds;
 mod local_server;
 mod replay_connector;
+mod return_limit;
 mod schema;
 mod server_programs;
 mod session;

@@ -8,7 +8,7 @@ use crate::{database::Database, error::Error};
 
 /// The migrations, in order. A released migration never changes, so a function's last definition
 /// is the current one.
-const MIGRATIONS: [&str; 18] = [
+const MIGRATIONS: [&str; 19] = [
     include_str!("../sql/migrations/001_tables.sql"),
     include_str!("../sql/migrations/002_send.sql"),
     include_str!("../sql/migrations/003_sequencer.sql"),
@@ -27,6 +27,7 @@ const MIGRATIONS: [&str; 18] = [
     include_str!("../sql/migrations/016_types.sql"),
     include_str!("../sql/migrations/017_returns.sql"),
     include_str!("../sql/migrations/018_quotas.sql"),
+    include_str!("../sql/migrations/019_bounds.sql"),
 ];
 
 /// The version of the schema that this program installs and needs.
@@ -90,6 +91,7 @@ pub async fn try_migrations(database: &Database) -> Result<(), Error> {
 async fn migrate(transaction: &Transaction<'_>, options: InstallOptions<'_>) -> Result<i32, Error> {
     // The advisory lock excludes other installers. Its key is "tidewatr" in ASCII.
     let prepare = "set local search_path = pg_catalog, pg_temp; set local lock_timeout = '30s';
+                   set local standard_conforming_strings = on;
                    select pg_advisory_xact_lock(x'7469646577617472'::bigint)";
     transaction.batch_execute(prepare).await?;
     let inspect = "select current_setting('server_version_num')::int >= 140000

@@ -167,6 +167,39 @@ async fn a_return_on_which_the_function_fails_is_offered_until_it_is_credited_on
     assert_eq!(run(&ledger.app, "select kind, refusal from tidewater.received").await, "return|");
 }
 
+// database-56
+#[tokio::test]
+async fn returns_that_are_too_many_for_one_step_are_credited_once_in_later_ones() {
+    let mut ledger = Ledger::start().await;
+    let pay = "ledger.pay(n::text, 'alice', 'paris', 'carol', 'EUR', 1)";
+    run(&ledger.app, &format!("select {pay} from generate_series(1, 200) n")).await;
+    run(&ledger.owner, "select * from tidewater.send('n', 'alice', 'paris', 'carol', null, null)")
+        .await;
+    let sends = ledger.agent.take(999).await;
+    // This stands for a timeout, which no search among the effects survives either.
+    let hook = "if (select count(*) from ledger_private.entries
+                    where xmin::text::bigint >= pg_current_xact_id()::text::bigint) >= 150
+                then raise query_canceled; end if";
+    before_each_entry(&ledger, hook).await;
+    let returned = sends.iter().map(|it| Returned {
+        send: it.id,
+        reason: "over_cap".into(),
+        detail: "".into(),
+    });
+    let step = CommitRequest { returned: returned.collect(), ..Default::default() };
+    for _ in 0..2 {
+        assert!(ledger.agent.try_step(step.clone()).await.is_err());
+        ledger.agent.open().await.unwrap();
+    }
+    ledger.agent.step(step).await;
+    assert_eq!(ledger.balance("alice").await, "928.00");
+    for _ in 0..3 {
+        ledger.agent.take(9).await;
+    }
+    assert_eq!(ledger.balance("alice").await, "1000.00");
+    assert_eq!(run(&ledger.owner, "table tidewater_private.pending_returns").await, "");
+}
+
 #[tokio::test]
 async fn the_search_for_a_bad_effect_leaves_no_trace_of_any_call_but_the_last() {
     let mut ledger = Ledger::start().await;

@@ -225,6 +225,9 @@ async fn after_a_restore_the_owner_resolves_each_doubt_and_each_lost_payment_onc
     assert_fails(&ledger.owner, &resolve(1, false), "is not in doubt").await;
     assert_eq!(run(&ledger.app, statuses).await, "delivered delivered waiting waiting");
     assert_eq!(references(&ledger.agent.take(9).await), ["unpaid"]);
+    // database-51: the outcome is in a later step than the one that was shown before it.
+    let steps = "select count(*), count(distinct step) from tidewater.outcomes";
+    assert_eq!(run(&ledger.app, steps).await, "2|2");
     for count in ["1", "0"] {
         assert_eq!(run(&ledger.owner, "select ledger.debit_lost_payments()").await, count);
         assert_eq!(ledger.balance("bob").await, "997.50");

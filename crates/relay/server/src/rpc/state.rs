@@ -66,6 +66,10 @@ impl<L: FinalChain> Frontend<L> {
             })
         });
         let (height, answer) = read.await?;
+        // limits.md, "Backups": a hold is shown only once it keeps the blocks that are still there.
+        if backups.is_some() {
+            self.wait_until_final(self.ledger.hold_stored_at()).await?;
+        }
         Ok(pb::LimitsReply { height: height.0, answer: answer.ok_or_else(catching_up)? })
     }
 

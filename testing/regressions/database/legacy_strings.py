@@ -1,0 +1,12 @@
+"""database-54: a batch fails with "invalid regular expression" in a session with `standard_conforming_strings = off`. `--control` leaves it on."""
+
+from bank import *
+
+with Bank() as net:
+    with psycopg.connect(net.db[0].app, autocommit=True) as db:
+        db.execute(f"set standard_conforming_strings = {'on' if CONTROL else 'off'}")
+        try:
+            ids = db.execute("select ledger.pay(n::text, '0', 'frankfurt', '7', 'EUR', 1) from generate_series(1, 3) n").fetchall()
+        except psycopg.errors.InvalidRegularExpression as error:
+            ids = print(error) or []
+    verdict(len(ids) == 3, "a correct batch of ledger.pay fails for a setting of its session")
