@@ -218,13 +218,18 @@ impl<R: Runtime> CatchUp<R> {
     /// be faster. Returns the height reached.
     async fn download(&self, may_skip: bool, timeouts: &Timeouts) -> Height {
         let mut download = Download::new(self.dispatched().next().0, self.peers.faults());
-        let mut answers = FuturesUnordered::new();
+        let (mut answers, mut hopeful_at) = (FuturesUnordered::new(), self.workers.now());
         loop {
             download.skip_to(self.dispatched().next().0);
             let snapshot = self.snapshot().0;
             let is_far = snapshot > download.next() + FAR_BEHIND_BLOCKS
                 || download.bytes_below(snapshot) > FAR_BEHIND_BYTES;
-            if (may_skip && is_far) || download.next() <= self.peers.upgraded_at().0 {
+            // A silent peer's timeout grows, so it must not be what delays a state sync.
+            if download.is_ready() || !download.is_doubtful() || snapshot < download.next() {
+                hopeful_at = self.workers.now();
+            }
+            let is_stuck = self.workers.now() >= hopeful_at + TIMERS.transfer_timeout;
+            if (may_skip && (is_far || is_stuck)) || download.next() <= self.peers.upgraded_at().0 {
                 break;
             }
             for (peer, sealed) in self.sources() {

@@ -56,8 +56,7 @@ impl<T> Download<T> {
 
     /// The heights to request now from a peer that claims to have the blocks up to `newest`.
     pub fn request(&mut self, peer: u16, newest: u64) -> Option<Range<u64>> {
-        let failed = self.failed_at.values().filter(|height| **height <= self.next).count();
-        if self.requests.contains_key(&peer) || (failed > self.faults && self.next > self.first) {
+        if self.requests.contains_key(&peer) || (self.is_doubtful() && self.next > self.first) {
             return None;
         }
         let failed_at = self.failed_at.get(&peer).copied().unwrap_or(u64::MAX);
@@ -93,6 +92,12 @@ impl<T> Download<T> {
             None => _ = self.failed_at.insert(peer, heights.start),
         }
         self.buffered.extend(heights.zip(blocks).filter(|(height, _)| *height >= self.next));
+    }
+
+    /// Whether more than f peers have failed to supply the next block, so that the rest may all be
+    /// Byzantine.
+    pub fn is_doubtful(&self) -> bool {
+        self.failed_at.values().filter(|height| **height <= self.next).count() > self.faults
     }
 
     /// Whether the next block has arrived.
