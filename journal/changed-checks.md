@@ -235,3 +235,9 @@ Before, an unknown height could pass for progress or for a stall, and an unknown
 
 `an_agent_learns_from_the_validators_of_a_restore…` and `after_a_restore_the_agent_refuses_to_sign_until_the_runbook_is_followed` make a send on the restored store before its recovery, and expected it to leave by itself.
 Since [governors-81](bug-governors-81.md) the agent puts it in doubt. Both now assert that, let it leave as the owner would, and keep their other assertions. The second makes one more payment first, which shows that the comparison has ended.
+
+## Deliveries that arrive out of order
+
+`deliveries_that_arrive_out_of_order_are_applied_in_order` gives its deliveries to one replica, as soon as the four have started. If that replica begins to vote too late for its first view, it is skipped as a leader for eight seconds, and the test allows two.
+The fix of [stall-43](bug-stall-43.md) changed the order of the simulated tasks, and the test's seed then lost that race. Of 30 other seeds, one lost it before that fix and two after it.
+The test now begins after the first period of skipping. Its seed, deliveries and limits are unchanged.

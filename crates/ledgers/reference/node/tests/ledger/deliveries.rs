@@ -8,6 +8,9 @@ use crate::cluster::{Cluster, HERE, THERE, run_test};
 #[test]
 fn deliveries_that_arrive_out_of_order_are_applied_in_order() {
     run_test(async |cluster| {
+        // Only replica 0 gets the deliveries, so it must lead. If it began to vote too late for its
+        // first view, it is skipped until the first period of eight seconds has ended.
+        cluster.sleep(8500).await;
         let mut source = cluster.network.source(THERE);
         for _ in 0..10 {
             source.send(HERE, b"not a body, so refused");
