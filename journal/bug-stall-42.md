@@ -18,6 +18,6 @@
 
 **Fix.** A relayer forgets a lane's refunds when it learns of a new era of the destination. That takes the signatures of the destination's governors, so its captured replicas cannot cause it.
 
-**Tests.** `each_recovery_of_a_destination_lets_its_messages_be_read_again_and_nothing_else_does`, and by hand `stall/slow_after_a_restore.py --read`.
+**Tests.** `each_recovery_of_a_destination_lets_its_messages_be_read_again_and_nothing_else_does`. `stall/slow_after_a_restore.py --read` plays it on real processes, but has not been run.
 
 **Cost.** A ledger's governors can have each message to it read about four more times with each recovery.
