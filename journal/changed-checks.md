@@ -241,3 +241,4 @@ Since [governors-81](bug-governors-81.md) the agent puts it in doubt. Both now a
 `deliveries_that_arrive_out_of_order_are_applied_in_order` gives its deliveries to one replica, as soon as the four have started. If that replica begins to vote too late for its first view, it is skipped as a leader for eight seconds, and the test allows two.
 The fix of [stall-43](bug-stall-43.md) changed the order of the simulated tasks, and the test's seed then lost that race. Of 30 other seeds, one lost it before that fix and two after it.
 The test now begins after the first period of skipping. Its seed, deliveries and limits are unchanged.
+A second reader found it as strict. Another read the two scripts of users-20 and stall-43, and found that their retries can lengthen a wait by some seconds, but that an unknown height no longer passes.

@@ -128,6 +128,9 @@ scripts! {
     // known-19
     a_restart_keeps_no_leavers_key_alive:
         "governors/leaver_clock_leaps.py --restart";
+    // stall-50
+    a_leaver_that_no_ledger_serves_erases_its_key:
+        "governors/leaver_unheard.py";
     // stall-23
     a_link_that_is_dead_in_one_direction_is_replaced:
         "governors/link_dead_in_one_direction.py";

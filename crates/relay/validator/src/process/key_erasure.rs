@@ -37,21 +37,30 @@ pub(super) fn has_happened(config: &Config) -> io::Result<bool> {
     }
 }
 
-/// Waits until the handover deadline has passed. The wall clock never decides that alone, because it
-/// can leap, and an erasure cannot be undone.
+/// A restarted leaver that hears from no ledger for this fraction of the deadline, which is a day by
+/// default, goes by its own clock.
+const UNHEARD_SHARE: u32 = 7;
+
+/// Waits until the handover deadline has passed. The wall clock decides that alone only as a last
+/// resort, because it can leap, and an erasure cannot be undone.
 async fn await_deadline(node: &Node) {
     let deadline = Duration::from_millis(node.genesis.handover_deadline_ms);
     // Whether it had left before this start, and when this process first knew that it has left.
     let (mut is_from_earlier_run, mut known_since) = (true, None);
+    let at_start_ms = node.latest.time_ms();
     let mut synced = node.rotation.synced.subscribe();
     synced.wait_for(Option::is_some).await.ok();
     loop {
         let left = synced.borrow().clone().filter(|it| it.has_left());
         if let Some(state) = left {
-            let has_run_out = known_since.get_or_insert_with(Instant::now).elapsed() >= deadline;
-            // Restarts must not keep a key alive, so then a ledger's time can confirm the clock.
-            let confirmed_ms = now_ms().min(node.latest.time_ms());
-            if has_run_out || (is_from_earlier_run && state.is_past_deadline(confirmed_ms)) {
+            let running = known_since.get_or_insert_with(Instant::now).elapsed();
+            // Restarts must not keep a key alive, so then a ledger's time can confirm the clock. A
+            // ledger may no longer serve a leaver, so the wait for that is bounded.
+            let ledgers_ms = node.latest.time_ms();
+            let is_unheard = running >= deadline / UNHEARD_SHARE && ledgers_ms == at_start_ms;
+            let confirmed_ms = if is_unheard { now_ms() } else { now_ms().min(ledgers_ms) };
+            if running >= deadline || (is_from_earlier_run && state.is_past_deadline(confirmed_ms))
+            {
                 return;
             }
         } else {
