@@ -734,6 +734,12 @@ scripts! {
     // governors-21
     a_ledger_can_join_after_a_recovery_of_the_committee:
         "governors/join_after_recovery.py";
+    // governors-96
+    a_ledger_can_join_after_every_ledger_was_restored_from_before_a_change:
+        "governors/join_after_all_were_restored.py";
+    // governors-96
+    a_joined_ledger_is_found_after_every_founder_was_restored_from_before_it:
+        "governors/join_after_all_were_restored.py --joined-before";
     // governors-4, governors-5, governors-6
     anchors_joins_and_changes_of_committee_work_in_any_order:
         "governors/random_procedures.py 1 replace join replace restart wipe rotate trust restart";

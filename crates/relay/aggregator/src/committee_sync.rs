@@ -103,6 +103,11 @@ impl SharedChain {
         }
     }
 
+    /// Waits until the chain has reached `epoch`.
+    pub(crate) async fn await_epoch(&self, epoch: Epoch) {
+        self.chain.subscribe().wait_for(|chain| chain.epoch() >= epoch).await.ok();
+    }
+
     fn publish(&self) {
         self.network.iter().for_each(|network| self.get().publish_to(network));
     }

@@ -3,13 +3,14 @@
 //!
 //! It asks the ledgers for the committee changes that they have carried out, and verifies each
 //! along its own chain. So a ledger can withhold a change but cannot invent one, and one honest
-//! ledger is enough. The result reaches the rest of the process through [`Network::latest`].
+//! ledger is enough. A ledger lacks the changes that its recovery skipped, so those come from the
+//! validators. The result reaches the rest of the process through [`Network::latest`].
 
 use std::{convert::Infallible, io, path::Path, sync::Arc};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tidewater_connector::{
-    GrpcLedger, LedgerError, Source, connect_all,
+    GrpcLedger, Handovers, LedgerError, Source, connect_all,
     replicas::{DEADLINE, Replicas},
 };
 use tidewater_net::{Dialer, Network};
@@ -19,7 +20,7 @@ use tokio::{
     time::{Instant, sleep, timeout, timeout_at},
 };
 
-use crate::rotation_client::{Successor, ask_for_successor};
+use crate::rotation_client::{Successor, ask_for_change, ask_for_successor};
 use crate::{CommitteeChain, SharedChain, TrustAnchor, rotation_file, timing::TIMERS};
 
 /// Asks the ledgers, and returns `network` with the ledgers and assets that they prove. It waits
@@ -76,7 +77,7 @@ async fn read_current(
         let (began, replicas) =
             (Instant::now(), Replicas::of(&network.latest(), ledger, dialer, 0));
         let newest = replicas.newest().await;
-        let read = read_changes(network, chain, &GrpcLedger::new(replicas)).await;
+        let read = read_changes(network, dialer, chain, &GrpcLedger::new(replicas)).await;
         match read.and(newest) {
             Ok(newest) if newest.header().epoch <= chain.get().epoch() => return Ok(()),
             Ok(_) => return Err(LedgerError::Unavailable("its committee is unknown".into())),
@@ -96,7 +97,7 @@ pub async fn follow_register(network: &Network, dialer: &Dialer) -> Infallible {
             loop {
                 // A gateway's operator may adopt an anchor at any time.
                 chain.load_anchor().ok();
-                if let Err(error) = read_changes(network, chain, &*source).await {
+                if let Err(error) = read_changes(network, dialer, chain, &*source).await {
                     tracing::debug!(source = %source.ledger(), %error, "cannot read the changes");
                 }
                 sleep(TIMERS.change_poll).await;
@@ -176,10 +177,26 @@ fn sources(network: &Network, dialer: &Dialer) -> Vec<Arc<dyn Source>> {
 /// those changes are read from genesis and from the earlier anchors too. They add nothing to the register.
 async fn read_changes(
     network: &Network,
+    dialer: &Dialer,
     chain: &SharedChain,
     source: &dyn Source,
 ) -> Result<(), LedgerError> {
-    catch_up(chain, source).await?;
+    // A ledger that was restored from before a change never carries it out: its recovery begins in
+    // a later epoch. If every ledger was, only the validators have that change.
+    while let Some(recovered_to) = catch_up(chain, source).await? {
+        let mut known = chain.get();
+        let next = known.epoch().next().min(recovered_to);
+        let is_found = tokio::select! {
+            // Nobody waits for validators once another ledger has supplied the change.
+            biased;
+            () = chain.await_epoch(next) => true,
+            is_found = ask_for_change(network.genesis(), dialer, &mut known, DEADLINE) => is_found,
+        };
+        if !is_found {
+            break;
+        }
+        chain.merge(&known);
+    }
     if network.latest().ledgers().all(|ledger| network.admission(ledger).is_some()) {
         return Ok(());
     }
@@ -198,12 +215,13 @@ async fn read_from_each_anchor(network: &Network, source: &dyn Source) -> Result
 }
 
 /// Extends `chain` by the changes that `source` has carried out. It reads a further page only after
-/// the chain has grown, so the source cannot prolong it.
-async fn catch_up(chain: &SharedChain, source: &dyn Source) -> Result<(), LedgerError> {
+/// the chain has grown, so the source cannot prolong it. Returns the epoch in which the source says
+/// that its newest era began, if these changes do not reach it. That is an unverified hint.
+async fn catch_up(chain: &SharedChain, source: &dyn Source) -> Result<Option<Epoch>, LedgerError> {
     loop {
         let mut known = chain.get();
         let from = known.epoch();
-        let changes = source.handovers(from).await?.changes;
+        let Handovers { changes, recoveries, .. } = source.handovers(from).await?;
         let extend = spawn_blocking(move || {
             // Section 6: each change is verified against the committee that it ends.
             known.extend_with(&changes);
@@ -211,7 +229,8 @@ async fn catch_up(chain: &SharedChain, source: &dyn Source) -> Result<(), Ledger
         });
         let known = extend.await.map_err(|error| LedgerError::Unavailable(error.to_string()))?;
         if known.epoch() == from {
-            return Ok(());
+            let newest = recoveries.iter().map(|it| &it.recovery).max_by_key(|it| it.era);
+            return Ok(newest.map(|it| it.epoch).filter(|epoch| *epoch > from));
         }
         chain.merge(&known);
     }

@@ -189,6 +189,14 @@ pub async fn run(
         writeln!(text, "Ledger {name} is reconciled with ledger {other}.")?;
         stages.push((lane, Stage::Reconciled { report: Some(report) }));
     }
+    // The ledger waits for each of its lanes, also for one whose source this command has not found.
+    let known = governance.genesis.ledger_ids().count();
+    let unknown = lanes.iter().filter(|it| it.source.index() >= known && it.loss.is_some());
+    for source in unknown.map(|it| it.source).filter(|_| with.len() == known) {
+        let why = "no ledger or validator has shown how it joined".to_owned();
+        writeln!(text, "Nothing was signed about ledger {source}, so its lanes wait: {why}")?;
+        stages.push((Lane { source, destination: ledger }, Stage::Unanswered { why }));
+    }
     #[derive(Serialize)]
     struct Outcome {
         lane: Lane,

@@ -29,7 +29,7 @@ use std::{
 
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
-use tidewater_aggregator::{CommitteeHistory, SharedChain};
+use tidewater_aggregator::{CommitteeChain, CommitteeHistory, SharedChain};
 use tidewater_connector::{Destination, InboundLane, connect_all, replicas::CurrentState};
 use tidewater_ledger_client::{Client, Error};
 use tidewater_net::{Dialer, Network};
@@ -215,6 +215,9 @@ impl Observer {
         let term = (known.era(), known.oldest_active_epoch());
         if tip.is_some_and(|tip| (tip.era, tip.epoch) != term || !known.is_on_chain()) {
             let read = async {
+                // Discovery may have had changes from the validators that no ledger has.
+                let anchor = self.committees.get().anchor().clone();
+                self.committees.merge(&CommitteeChain::known_to(&self.network, anchor));
                 let known = committee_history.lock().clone();
                 if let Ok(newer) = self.committees.read_committees(known, &*chain.source).await {
                     *committee_history.lock() = newer;
