@@ -307,6 +307,9 @@ scripts! {
     // promises-25
     a_ledger_that_joined_after_the_backup_is_a_witness_too:
         "plain/newcomer_is_no_witness.py";
+    // governors-100
+    a_send_that_is_in_doubt_in_a_backup_is_debited_once:
+        "database/doubt_in_a_backup.py";
     // governors-94
     a_ledger_that_joined_since_the_last_snapshot_is_a_witness_too:
         "governors/newcomer_since_snapshot.py";
