@@ -17,7 +17,7 @@ A review of the known issues found these by reading. None of the nine items is i
 **Cause.** The handover deadline was compared with the validator's wall clock alone. A ledger that had yet to hand over could then need a recovery.
 
 **Fix.** A leaver counts the deadline on its monotonic clock, from the moment at which its process knows of the change. After a restart the stored time counts too, but only if both its own clock and some ledger's final header are past the deadline.
-A ledger can therefore neither have a key erased early nor keep it alive, and restarts keep it only while every ledger is down.
+A ledger can therefore neither have a key erased early nor keep it alive, and restarts keep it only while no ledger serves the leaver ([stall-50](bug-stall-50.md)).
 
 **Tests.** `governors/leaver_clock_leaps.py`, which failed without the fix. With `--restart` it checks that a restart does not renew the deadline.
 

@@ -213,10 +213,13 @@ A second reader found the test wrong under that rule, and its replacement as str
 | Its check 32 | A report that lacks the lane is a failure with a message, where it was a crash. |
 | `a_header_from_the_end_of_time_does_not_crash_the_gateway` ([clients-68](bug-clients-68.md)) | It raced with the freeze that its own header caused, so it now stops the relayer. Every answer must still be `applied`, and one must now be acknowledged too. |
 
+A second reader found these as strict, by reading.
+
 ## Slow and narrow links
 
 `slow_links_stop_a_ledger.py` and `narrow_relayer.py` are no longer expected to fail. Each now asks again when `lanes` cannot tell a height or a backlog, which happened once at a load average of 480.
 Before, an unknown height could pass for progress or for a stall, and an unknown backlog ended the script. Their limits and workloads are unchanged.
+A second reader accepted both, and noted that a retry can run about 20 s past a limit.
 
 ## Nodes that are still starting
 
@@ -231,14 +234,17 @@ Before, an unknown height could pass for progress or for a stall, and an unknown
 | `too_old_after_idle_steps.py` | Its set-up waits up to 480 s for the same 2,300 steps. The 20 s of questions and the verdict are unchanged. |
 | `database-drain.py` | A figure that it only prints leaves out a thread that has just ended. |
 
+A second reader found these as strict, except that faults no longer fall on a first start by chance.
+
 ## Sends that wait during a restore
 
 `an_agent_learns_from_the_validators_of_a_restore…` and `after_a_restore_the_agent_refuses_to_sign_until_the_runbook_is_followed` make a send on the restored store before its recovery, and expected it to leave by itself.
 Since [governors-81](bug-governors-81.md) the agent puts it in doubt. Both now assert that, let it leave as the owner would, and keep their other assertions. The second makes one more payment first, which shows that the comparison has ended.
+A second reader found both as strict.
 
 ## Deliveries that arrive out of order
 
 `deliveries_that_arrive_out_of_order_are_applied_in_order` gives its deliveries to one replica, as soon as the four have started. If that replica begins to vote too late for its first view, it is skipped as a leader for eight seconds, and the test allows two.
 The fix of [stall-43](bug-stall-43.md) changed the order of the simulated tasks, and the test's seed then lost that race. Of 30 other seeds, one lost it before that fix and two after it.
 The test now begins after the first period of skipping. Its seed, deliveries and limits are unchanged.
-A second reader found it as strict. Another read the two scripts of users-20 and stall-43, and found that their retries can lengthen a wait by some seconds, but that an unknown height no longer passes.
+A second reader found it as strict.
