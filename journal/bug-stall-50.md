@@ -1,4 +1,4 @@
-# stall-50: a restarted leaver that no ledger served kept its key past the deadline
+# stall-50 and stall-60: a restarted leaver that no ledger served kept its key past the deadline
 
 **How it showed.** One ledger had not handed over, and the other had `public = "closed"`. A leaver was down when its deadline passed. After its start it kept its key until it had run for a whole further deadline.
 
@@ -8,7 +8,9 @@
 
 **Fix.** A restarted leaver that has had no newer header for a seventh of the deadline goes by its clock. That is a day by default.
 
-**Test.** `governors/leaver_unheard.py`, which failed without the fix.
+**What failed on the way.** At first one header after the restart ended that rule for good, which the next tester showed (stall-60).
+
+**Tests.** `governors/leaver_unheard.py` and `governors/leaver_heard_once.py`. Each failed without its fix.
 
 **Cost.** A leaver whose clock has leapt a week, and that is then restarted and cut off for a day, erases its key early.
 

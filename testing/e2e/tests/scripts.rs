@@ -131,6 +131,9 @@ scripts! {
     // stall-50
     a_leaver_that_no_ledger_serves_erases_its_key:
         "governors/leaver_unheard.py";
+    // stall-60
+    a_leaver_that_hears_a_ledger_only_once_erases_its_key:
+        "governors/leaver_heard_once.py";
     // stall-23
     a_link_that_is_dead_in_one_direction_is_replaced:
         "governors/link_dead_in_one_direction.py";
@@ -791,6 +794,10 @@ mod every_answer {
 /// The README's known issues.
 mod open {
     scripts! {
+        // Known issue database-60
+        #[should_panic(expected = "BUG: a correct batch fails for the body of a function")]
+        a_function_that_is_not_running_fails_no_batch:
+            "database/expansion_in_a_look_up.py";
         // Known issue known-18
         #[should_panic(expected = "refused notices are kept without a bound")]
         refused_notices_fill_no_database:

@@ -47,7 +47,8 @@ async fn await_deadline(node: &Node) {
     let deadline = Duration::from_millis(node.genesis.handover_deadline_ms);
     // Whether it had left before this start, and when this process first knew that it has left.
     let (mut is_from_earlier_run, mut known_since) = (true, None);
-    let at_start_ms = node.latest.time_ms();
+    // The ledgers' newest time, and when this process first saw it.
+    let (mut ledgers_ms, mut heard_at) = (node.latest.time_ms(), Instant::now());
     let mut synced = node.rotation.synced.subscribe();
     synced.wait_for(Option::is_some).await.ok();
     loop {
@@ -56,8 +57,10 @@ async fn await_deadline(node: &Node) {
             let running = known_since.get_or_insert_with(Instant::now).elapsed();
             // Restarts must not keep a key alive, so then a ledger's time can confirm the clock. A
             // ledger may no longer serve a leaver, so the wait for that is bounded.
-            let ledgers_ms = node.latest.time_ms();
-            let is_unheard = running >= deadline / UNHEARD_SHARE && ledgers_ms == at_start_ms;
+            if node.latest.time_ms() != ledgers_ms {
+                (ledgers_ms, heard_at) = (node.latest.time_ms(), Instant::now());
+            }
+            let is_unheard = running.min(heard_at.elapsed()) >= deadline / UNHEARD_SHARE;
             let confirmed_ms = if is_unheard { now_ms() } else { now_ms().min(ledgers_ms) };
             if running >= deadline || (is_from_earlier_run && state.is_past_deadline(confirmed_ms))
             {
