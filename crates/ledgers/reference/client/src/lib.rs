@@ -22,6 +22,7 @@ mod lane_diff;
 mod limits;
 mod lookup;
 mod lost_history;
+mod lost_transfers;
 mod nonces;
 mod origin;
 mod outcome;

@@ -1,14 +1,12 @@
 //! Reads a ledger's limits, as f + 1 replicas report them.
 
-use tidewater_connector::{
-    LedgerError, pb,
-    replicas::{Replicas, Stub},
-};
+use tidewater_connector::{pb, replicas::Stub};
 use tidewater_ledger_state::limits::{ClaimsPage, LaneSummary};
 use tidewater_ledger_state::{EraLog, LeafRun, LostTransfersPage, OutcomeLog};
 use tidewater_net::MAX_FRAME;
 use tidewater_protocol::{Decode, Height, Lane, LedgerId, Sequence};
 
+use crate::lost_transfers::lost_transfers;
 use crate::{Client, Error};
 
 impl Client {
@@ -81,20 +79,4 @@ impl Client {
         };
         Ok(self.ledger(lane.destination)?.agree(request_fn).await?)
     }
-}
-
-/// See [`Client::lost_transfers`].
-pub async fn lost_transfers(
-    replicas: &Replicas,
-    other: LedgerId,
-    first_transfer: u64,
-) -> Result<LostTransfersPage, LedgerError> {
-    let lost_transfers_of = Some(other.0.into());
-    let request_fn = |stub: Stub| async move {
-        let request = pb::LimitsRequest { lost_transfers_of, first_transfer, ..Default::default() };
-        let mut stub = stub.max_decoding_message_size(MAX_FRAME).relay();
-        let reply = stub.limits(request).await?.into_inner();
-        Ok((Height(reply.height), LostTransfersPage::from_bytes(reply.answer)?))
-    };
-    replicas.agree(request_fn).await
 }

@@ -9,7 +9,7 @@ use tidewater_connector::{GrpcLedger, LedgerError, Source, replicas::Replicas};
 use tidewater_ledger_state::{Body, BoundReceipt, Content};
 use tidewater_protocol::{Announcement, Era, Header, LedgerId, MessageId, Sequence};
 
-use crate::{MessageStatus, displacement::agreed_status, limits::lost_transfers};
+use crate::{MessageStatus, displacement::agreed_status, lost_transfers::lost_transfers};
 
 /// How far after the backup's last message `Restored` is sought. No user sends before it.
 const ANNOUNCEMENTS: u64 = 256;
