@@ -6,7 +6,7 @@ The README's [known issues](../README.md#known-issues) say what each costs a use
 | --- | --- | --- | --- |
 | governors-74 | A tester of the upgrade | A restore's order had another layout in `3dea7f5b`, and a replica takes a block that it cannot decode for damage. `governors/upgrade_after_a_restore.py` shows it with the earlier program, and `a_restores_order_of_the_earlier_layout_can_be_decoded` shows its cause in CI. | Decode the earlier layout as a submission that is never valid. |
 | known-18 (what remains) | The project's own guide | A step's record holds its refused messages too. Deleting it kept a restore of their source from being adopted ([database-49](bug-database-49.md)). | Delete only records without an accepted transfer, and let a lane's comparison treat a missing delivery as pruned. |
-| governors-91, governors-92 (what remains) | Reading their fix | A client looks for a restore only once it has seen the source's new era, so that a receipt needs no source. A ledger keeps no record of a closed claim. [Details](bug-governors-91.md). | Ask the source for its era with every receipt, at the cost of that independence. Record how each claim was closed. |
+| clients-81, governors-92, governors-93 (what remains) | A tester of the clients | A client looks for a restore only once it has seen the source's new era, so that a receipt needs no source. A ledger keeps no record of a closed claim, or of a transaction that it has lost. [Details](bug-clients-80.md). | Ask the source for its era with every receipt, at the cost of that independence. Record how each claim was closed. |
 | database-52 (what remains) | A tester of the clients | `connector.proto` lets the owner delete a released record at any time. Only PostgreSQL's `prune` reads the agent's [record of a hold](bug-database-52.md). | Give `CommitRequest` the first held block. |
 | database-56 (what remains) | A tester of the clients, by reading | A replay rebuilds a step's returns, so the agent [cannot spread them](bug-database-56.md) over several steps. | Store a limit on returns in each step's input, and the rest in the snapshot. |
 | promises-27 | The check of the promises | `may_become_valid` calls a refusal final once the deadline has passed. The transaction can then never be accepted, but it can become valid, and a valid late one fails in a block and uses its nonce. | Letting it fail for its deadline at once would cover ledgers and assets, but not accounts, and would turn the error for a mistyped name into a used nonce. An exact rule needs the time at which each account, ledger and asset was added. |

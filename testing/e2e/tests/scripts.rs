@@ -113,6 +113,18 @@ scripts! {
     // governors-93
     a_transaction_that_a_restore_lost_is_not_denied:
         "governors/lost_transaction_not_yet.py";
+    // clients-80
+    a_gateway_that_knows_of_a_restore_gives_no_lost_receipt_while_the_source_is_silent:
+        "governors/lost_receipt_beside_a_silent_source.py";
+    // clients-82
+    a_dismissed_refund_is_not_called_refunded_after_a_restore:
+        "governors/dismissed_called_refunded.py";
+    // clients-83
+    a_recovery_that_is_no_restore_makes_no_id_too_old:
+        "governors/too_old_without_a_restore.py";
+    // governors-101
+    a_frozen_lanes_silent_source_is_not_taken_for_two_silent_ledgers:
+        "governors/frozen_lane_source_down.py";
     // stall-43
     a_ledger_with_slow_links_makes_blocks:
         "governors/slow_links_stop_a_ledger.py";
@@ -806,6 +818,10 @@ mod open {
         #[should_panic(expected = "BUG: it looked for a transaction that was called invalid")]
         a_transaction_that_was_called_invalid_uses_no_nonce:
             "plain/invalid_then_in_a_block.py";
+        // Known issue clients-81
+        #[should_panic(expected = "BUG: a payment that was not credited was called applied")]
+        a_client_that_has_not_heard_of_a_restore_gives_no_lost_receipt:
+            "governors/lost_receipt_for_a_fresh_client.py";
     }
 }
 

@@ -20,7 +20,9 @@ pub enum LedgerError {
     #[error("the ledger has not come that far yet")]
     NotYet,
     /// At least f + 1 replicas have pruned it, and none had it.
-    #[error("too old to know: the ledger has pruned its records from that time")]
+    #[error(
+        "too old to know: the ledger has pruned its records from that time, unless a restore has lost them"
+    )]
     Pruned,
     /// Too few replicas gave a valid reply, so it is unknown whether the thing exists.
     #[error("cannot tell, for want of a usable answer: {0}")]

@@ -74,7 +74,8 @@ impl Observer {
                     return Err(error);
                 }
                 // The first receipt may be a stale replica's, from before an adoption.
-                Ok(match self.client.agreed_status(id).await? {
+                let status = self.client.agreed_status(id).await?;
+                Ok(match self.client.unless_sent_anew(id, status).await? {
                     MessageStatus::Applied(it) => Resolution::Applied(it),
                     MessageStatus::Pending => Resolution::Pending,
                     MessageStatus::Pruned => Resolution::Pruned,

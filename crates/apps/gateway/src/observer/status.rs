@@ -157,9 +157,10 @@ impl Observer {
             }
             from => from.as_ref().map(|it| it.tip.clone()),
         };
+        let inbound = to.as_ref().and_then(|it| it.inbound(lane.source));
         let (block, body) = match &tip {
             Some(tip) => self.origin(message, tip).await,
-            None if found.is_err() => {
+            None if found.is_err() && inbound.is_none() => {
                 return Err(LedgerError::Unavailable("neither ledger answers".into()).into());
             }
             None => (None, None),
@@ -209,6 +210,8 @@ impl Observer {
             let step = block.map(|it| Step::at(Stage::Final, it));
             status.reach(step.unwrap_or(by_now(Stage::Final, lane.source)));
         }
+        let adopted = to.as_ref().and_then(|it| it.tip.adopted.get(lane.source.index()));
+        let is_unadopted = tip.as_ref().zip(adopted).is_some_and(|(tip, era)| tip.era > *era);
         let repeated = match &found {
             Ok(Resolution::Applied(bound)) => bound.repeated_refusal(),
             _ => None,
@@ -259,15 +262,17 @@ impl Observer {
                 );
                 status.cannot_tell(Waiting { cause: Cause::Relayer, reason });
             }
-            Err(_)
-                if to
-                    .as_ref()
-                    .and_then(|it| it.inbound(lane.source))
-                    .is_some_and(|it| it.frozen && it.cursor > sequence) =>
-            {
+            Err(_) if inbound.is_some_and(|it| it.frozen && it.cursor > sequence) => {
                 let source = self.ledger_name(lane.source);
                 let reason = format!(
                     "cannot tell whether it was applied: the bytes under its number may be forged, since its lane is frozen, and could not be compared with those that ledger {source} sent"
+                );
+                status.cannot_tell(Waiting { cause: Cause::Source, reason });
+            }
+            Err(_) if is_unadopted && inbound.is_some_and(|it| it.cursor > sequence) => {
+                let source = self.ledger_name(lane.source);
+                let reason = format!(
+                    "cannot tell whether it was applied: ledger {source} has had a recovery that its destination has not adopted, and does not show whether it has used this number again"
                 );
                 status.cannot_tell(Waiting { cause: Cause::Source, reason });
             }
@@ -385,9 +390,12 @@ impl Observer {
                 return Ok(None);
             };
             let is_open = self.is_claim_open(refusal, Some(status.message.sequence)).await?;
-            Ok::<_, Error>(Some((bound, is_open)))
+            // Read last, so that it counts a claim that was closed during that search.
+            let page = self.client.claims(refusal.lane, 0).await?;
+            let are_all_open = page.next == page.claims.len() as u64;
+            Ok::<_, Error>(Some((bound, is_open, are_all_open)))
         });
-        let Ok(Ok(Some((bound, is_open)))) = arrival.await else {
+        let Ok(Ok(Some((bound, is_open, are_all_open)))) = arrival.await else {
             let reason = "cannot tell whether it was refunded: its destination was restored and has repeated the refusal, whose arrival is not shown".into();
             return status.cannot_tell(Waiting { cause: Cause::Source, reason });
         };
@@ -399,7 +407,12 @@ impl Observer {
                 self.follow_claim(status, refusal).await;
             }
             Ok(Stage::Applied) if is_open => status.reach(by(Stage::Suspended)),
-            Ok(Stage::Applied) => status.reach(by(Stage::Refunded)),
+            Ok(Stage::Applied) if are_all_open => status.reach(by(Stage::Refunded)),
+            // A ledger keeps no record of a closed claim, so any of them may have held this refund.
+            Ok(Stage::Applied) => {
+                let reason = "cannot tell whether it was refunded: its destination was restored, and its refund has arrived, but may have been among the claims that the governors have paid or dismissed".into();
+                status.cannot_tell(Waiting { cause: Cause::Source, reason });
+            }
             _ => {}
         }
     }

@@ -171,13 +171,13 @@ impl Client {
 
     /// Returns the verified receipt of the transaction with this id. A ledger that has pruned
     /// anything cannot tell an unknown id from a pruned one, unless the transaction is in a
-    /// mempool. Nor can one that has had a recovery, which may have abandoned its block.
+    /// mempool. Nor can one that has been restored, which may have abandoned its block.
     pub async fn transaction_by_id(&self, id: TransactionId) -> Result<Receipt, Error> {
         let replicas = self.reference(id.ledger)?;
         let matches = |it: &LedgerEvent| matches!(*it, LedgerEvent::Transaction(TransactionEvent { id: hash, .. }) if hash == id.hash);
         match replicas.find(id.lookup(false), matches).await {
             Err(LedgerError::Pruned) => Ok(replicas.find(id.lookup(true), matches).await?),
-            Err(LedgerError::NotYet) if replicas.era().await? > Era(0) => {
+            Err(LedgerError::NotYet) if self.was_restored(id.ledger).await? => {
                 // The mempools are asked before the blocks, so one that becomes final meanwhile is found.
                 let is_pending = self.confirmed_arrived_ms(id).await.is_some();
                 match replicas.find(id.lookup(false), matches).await {
@@ -187,6 +187,12 @@ impl Client {
             }
             found => Ok(found?),
         }
+    }
+
+    /// Whether any recovery of `ledger` was a restore. No other recovery abandons blocks.
+    async fn was_restored(&self, ledger: LedgerId) -> Result<bool, Error> {
+        Ok(self.ledger(ledger)?.era().await? > Era(0)
+            && self.limits(ledger).await?.iter().any(|it| it.follows_a_restore()))
     }
 
     /// Returns the verified receipt of another transaction that used this one's nonce. If there is

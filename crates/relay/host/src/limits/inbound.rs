@@ -19,7 +19,7 @@ use crate::budget::Meter;
 pub const REMEMBERED_ORDERS: usize = 4096;
 
 /// After a restore that begins era e, a lane's orders are numbered from e times this.
-const ORDERS_PER_ERA: u64 = 1 << 32;
+pub(super) const ORDERS_PER_ERA: u64 = 1 << 32;
 
 /// The first tag of the current layout. An earlier release stored only whether the lane is paused in
 /// that byte, and kept no claims and one order.

@@ -23,3 +23,11 @@ pub struct LaneSummary {
 }
 
 canonical!(struct LaneSummary { source, pause, next_order, budget, assets, loss });
+
+impl LaneSummary {
+    /// Whether the lane's destination has ever been restored. Only a restore skips order numbers
+    /// (limits.md, "Orders").
+    pub fn follows_a_restore(&self) -> bool {
+        self.next_order >= super::inbound::ORDERS_PER_ERA
+    }
+}
