@@ -810,6 +810,10 @@ mod open {
         #[should_panic(expected = "BUG: a correct batch fails for the body of a function")]
         a_function_that_is_not_running_fails_no_batch:
             "database/expansion_in_a_look_up.py";
+        // Known issue governors-110
+        #[should_panic(expected = "seated after every ledger lost a change never votes")]
+        a_validator_that_is_seated_after_every_ledger_was_restored_votes:
+            "governors/seated_after_all_were_restored.py";
         // Known issue known-18
         #[should_panic(expected = "refused notices are kept without a bound")]
         refused_notices_fill_no_database:
