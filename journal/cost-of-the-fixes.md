@@ -1,6 +1,25 @@
-# What the fixes have cost so far
+# What the fixes have cost
 
-Release builds of `3dea7f5b` and `f4017a3b`, in three alternating runs with seed 1, on a 32-core AMD EPYC without AVX-512. All twelve audits were clean. Later fixes were not measured.
+Release builds of `3dea7f5b` and of the nearly final code, in alternating runs on a 32-core AMD EPYC without AVX-512, whose host had other tenants. All twelve audits were clean, and every run missed some limit of its scenario.
+The main job used seed 1 and `8ab99d9f`. The outage used seeds 1 and 2 with `37c323b8`, and seed 3 with `8ab99d9f`. Each cell has the three runs in order.
+
+| | limit | `3dea7f5b` | with the fixes |
+| --- | --- | --- | --- |
+| `main-job.toml`: p99 from send to receipt, in ms | 50 | 292, 82, 81 | 247, 108, 161 |
+| its cores | 14 | 19.6, 16.8, 16.7 | 20.1, 18.1, 18.6 |
+| its memory, in GB | | 6.3, 5.9, 5.9 | 6.9, 6.4, 6.5 |
+| `outage.toml`: recovery, in s | 10 | 30.2, 25.7, 27.8 | 38.1, 35.1, 40.3 |
+| its p99 from final to applied on the other lanes, in ms | 200 | 253, 162, 215 | 241, 210, 272 |
+| its memory, in GB | 16 | 11.9, 11.5, 12.0 | 12.5, 12.6, 12.7 |
+| its honest relayers' uploads, in GB | | 3.8, 3.3, 3.3 | 5.9, 5.6, 5.5 |
+
+**The fixes made the long outage's recovery about ten seconds slower,** and the relayers upload about 60% more during that scenario. The cause was not looked for.
+They also cost about 8% more processor time and 0.6 GB of memory. In the one pair of main jobs that the host did not disturb, the p99 rose from 82 to 108 ms.
+The [changelog](../CHANGELOG.md) lists the changed formats, and each bug's entry its other costs.
+
+## An earlier measurement
+
+Release builds of `3dea7f5b` and `f4017a3b`, in three alternating runs with seed 1, on a 32-core AMD EPYC without AVX-512. All twelve audits were clean.
 The machine's host had other tenants, and latency rose with the time that its processors waited, for both commits. Each cell has the three runs in order.
 
 | | `3dea7f5b` | `f4017a3b` |
@@ -27,5 +46,5 @@ Every run of both commits missed the main job's limits on cores and latency, and
 | p99 from final to applied on the other lanes, in ms | 200 | 251, 213, 217 |
 | Memory, in GB | 16 | 12.9, 12.6, 12.8 |
 
-`3dea7f5b` was not played beside it, so the share of the fixes is not known. The drain took 320,000 messages a second, where that commit took about 270,000 in `outage-short.toml` above. Much earlier commits recovered in 11 to 15 s,
+The table at the top compares it with `3dea7f5b`. The drain took 320,000 messages a second, where that commit took about 270,000 in `outage-short.toml` above. Much earlier commits recovered in 11 to 15 s,
 on other machines. The harness raises the budgets for this scenario, so it does not test the bound on queued fuel at its default.
