@@ -2,6 +2,8 @@
 
 **How it showed.** `a_backlog_is_kept_in_the_connectors_store_and_not_in_the_agents_memory` allows an agent 130 MB for a backlog of 400 MB, and once measured 150. At load averages of about 370, six runs measured 93, 130, 137, 147, 149 and 158 MB.
 
+**Who found it.** A run of CI.
+
 **Cause.** It was memory that the allocator kept, and not the backlog: with `MIMALLOC_PURGE_DELAY=0`, four runs beside those measured 73 to 80 MB. The figure followed the number of threads, by about 13 MB for each.
 Relayers and validators that fall behind ask in bursts, which start blocking threads. Tokio wakes idle threads in turn and ends one only after ten idle seconds, so the checkpoints' publisher kept them all alive.
 Each read of messages copied whole pages into a growing buffer, and we infer that the allocator kept a block of 4 MB on each thread for each large size that the buffer passed.

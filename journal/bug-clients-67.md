@@ -3,6 +3,8 @@
 **How it showed.** CI's run of the play `repairs` failed two comparisons of check 24, and its output was cut before their details. Three of three further plays failed in the same way, two of them with CI's seed:
 "1/0/114 has the stage resolved and not refused".
 
+**Who found it.** A run of CI.
+
 **Cause.** The check was wrong, and the gateway was right. Since [clients-66](bug-clients-66.md), every message whose value its destination holds as a claim is `suspended` and then `resolved`, also a refund.
 The check expected that only of the payment that such a refund answers. The play nearly always asks about such a refund, so neither the seed nor the load mattered.
 

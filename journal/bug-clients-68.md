@@ -2,6 +2,8 @@
 
 **How it showed.** `a_header_from_the_end_of_time_does_not_crash_the_gateway` failed once, at a load average of 250. A copy that asked again and again saw `unknown` within two seconds, in three of three runs.
 
+**Who found it.** A run of CI.
+
 **Cause.** The test's header is a second one at a height that the ledger has signed. The relayer proves that fork, and the lane freezes. The bytes under a number may then be forged, and this source shows no message to compare them with.
 So `unknown` is the right stage, and the test passed only if it asked before the freeze. But the reason was false: it said that too few replicas of the destination answer.
 

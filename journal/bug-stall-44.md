@@ -12,3 +12,5 @@ It was then asked for the next one with a doubled timeout, which cost 4 s, and f
 **Test.** `a_peer_that_serves_nothing_delays_a_state_sync_by_two_timeouts_at_most`, which failed without the fix. The fix of stall-43 gives every seed another schedule, so we replayed the five seeds without its change to the status requests. All failed without this fix, and passed with it.
 
 **Cost.** If only one peer still has the missing blocks, and takes over two seconds to answer, the replica restores a snapshot where it would have executed them. A silent peer still costs a state sync four seconds.
+
+The remaining 2,400 of the 12,800 new seeds, all of them absences, were played with both fixes, and passed.

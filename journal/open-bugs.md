@@ -6,6 +6,8 @@ The README's [known issues](../README.md#known-issues) say what each costs a use
 | --- | --- | --- | --- |
 | governors-74 | A tester of the upgrade | A restore's order had another layout in `3dea7f5b`, and a replica takes a block that it cannot decode for damage. `governors/upgrade_after_a_restore.py` shows it with the earlier program, and `a_restores_order_of_the_earlier_layout_can_be_decoded` shows its cause in CI. | Decode the earlier layout as a submission that is never valid. |
 | governors-110, governors-111 | A tester of the fix of [governors-96](bug-governors-96.md), which does not reach them | A validator asks its peers for changes only while it is deciding one. A relayer's chain begins at genesis at each start, and it asks only the deciding committee for a change that no ledger has. The second was seen once. | Let a validator also ask its own chain's members while a source is off that chain. Ask the newest known members for old changes too. |
+| promises-29 | The check of the promises | By reading, the agent makes a binary search in its store for each receipt, and a gateway's lookups then all pass their deadline together. | Refuse the lookups that cannot end in time, or keep an index of deliveries. |
+| promises-30 | The check of the promises | The command learns of the newcomer only after it has built its list of ledgers. | Begin the command again with the later register. |
 | known-18 (what remains) | The project's own guide | A step's record holds its refused messages too. Deleting it kept a restore of their source from being adopted ([database-49](bug-database-49.md)). | Delete only records without an accepted transfer, and let a lane's comparison treat a missing delivery as pruned. |
 | clients-81, governors-92, governors-93 (what remains) | A tester of the clients | A client looks for a restore only once it has seen the source's new era, so that a receipt needs no source. A ledger keeps no record of a closed claim, or of a transaction that it has lost. [Details](bug-clients-80.md). | Ask the source for its era with every receipt, at the cost of that independence. Record how each claim was closed. |
 | database-52 (what remains) | A tester of the clients | `connector.proto` lets the owner delete a released record at any time. Only PostgreSQL's `prune` reads the agent's [record of a hold](bug-database-52.md). | Give `CommitRequest` the first held block. |

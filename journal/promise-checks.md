@@ -56,3 +56,33 @@ Release programs. The check broke 18 promises, other testers of that commit brok
   All said that they were overloaded, and no lane was over a second late at the end. It was not counted and not repeated. One more play gave no verdict, because its own script had a race, and was played again.
 - Not played: added delay, an outage of ten minutes, a standby agent beside pruning, the first checker's `outage` and `mixed`, stall-5, stall-6, stall-8 and stall-9, floods from many addresses,
   and the known issues that have only a test in Rust or none.
+
+## At `37c323b8`
+
+Release programs. The check broke five promises, all by known issues. Other testers of that commit broke 20 more, 73 held, and the rates of P6 and P8 were not checked.
+
+- **None of the ten recorded plays passed outright.** They carried 5.8 million messages through 85 faults. Six records are complete, and show no lost, repeated, reordered or forged message and no wrong balance. In the other four a loss is not ruled out.
+- The load average was 100 to 800 and a sync took 80 to 430 ms, so later plays kept their data in memory. Eight plays missed time limits or did not finish. The two full-size plays that finished had a p99 of 93 and 64 s: probably the machine or known-16, and **not cleared**.
+- In four plays, `limits resume` just after a join said that it could not tell, and worked when repeated. Streams were up to 16 s late in one play with its data in memory, and five proofs lacked their outcome in another play.
+- Receipts from a slow database collapse: at 25 payments a second and 50 ms between agent and server, 2 to 4 came each second, and the rest got a true 503. One play showed the same for 300 s. We took it for overload, and it has no number.
+  Its script passed at 0, 4 and 20 ms, but for one run at 4 ms whose proxy shared the clients' process.
+- The unexplained closed network of the last check was very probably a slow disk. The same stall came back on open networks while a sync took 200 to 390 ms, and not on replicas with their data in memory.
+- The first checker's five small plays held, except for a stale expectation (clients-67). `power-cuts.sh` lost nothing in 20 cuts. 29 scripts passed, one after a run without a verdict, and four scripts of known issues showed their bugs.
+- Not played: added delay, full disks, a backlog of 12 million, a standby agent beside pruning, floods from many addresses, users-20, stall-42, some scripts that CI runs, and the known issues that have only a test in Rust or none.
+
+## At `2dca2952`
+
+Release programs, in 30 runs, none of which was repeated. 60 promises held, 36 were broken, and 4 were not checked (P6, P19, P61 and P85). The list has each verdict.
+The runs showed five of the 36. The other 31 are those that an open known issue breaks, by our reading of its entry. Earlier checks did not count such promises, so the totals cannot be compared.
+
+- **None of the three recorded plays passed outright.** They carried 2.2 million messages through 56 faults. All three records are complete, and show no lost, repeated, reordered or forged message, no wrong balance and no false answer.
+- **The full-size play missed the ten seconds, with a p99 of 29.6 s.** It had 13 lying validators, two lying replicas, two databases and only three faults, and carried 14,000 of the 20,000 messages a second that were offered.
+  One database applied about 3,300 a second, and its lanes had not caught up 50 s after either heal. It applied 13,000 a second once the load had stopped. The other took 10 s to come back from a crash,
+  which made a stream 10.7 s late, and 30 s more to catch up. The play raises the budgets, where known-16 asks to lower them for so slow a database. We took this for known-16 on an overloaded machine, but it is **not cleared** by a run on a quiet one.
+- The two small plays, one of them on a closed network, had a p99 of 0.6 and 2.9 s while the promise's conditions held. Starved replicas were all ready again within two seconds.
+  **Both failed on P94:** each first `limits resume`, just after the `committee approve` of a join, exited with 3, since it "learnt too late of a newcomer". That is true and changes nothing, and the next try worked.
+  The plays do not wait for the handovers, but the runbook does not clearly ask for that either.
+- The first checker's five small plays held, and `power-cuts.sh` lost nothing in 19 cuts. 23 scripts passed, and those of promises-27 and known-18 showed their bugs.
+- The three plays ran side by side, and took the load average to 207 on 32 cores. It was 120 to 440 in the other runs. **All data was kept in memory,** so no run met a real disk's syncs.
+- Not played: added delay, full disks, a long outage or a backlog of 12 million, narrow links between replicas, a standby agent beside pruning, a hostile connector, the sponsors' quotas, floods from many addresses, an upgrade, and the other known issues.
+  The three plays drew empty disks, but no old or damaged ones. The scripts of the bugs that were fixed since `37c323b8` were left to CI.

@@ -4,22 +4,9 @@
 
 import re
 
-from nacl.signing import SigningKey
-
-from load import Gateway, tagged, u
+from load import tagged, u
 from ops import CONTROL, main, need, say, time, until
-
-
-def outlive_the_retention(net, source, destination):
-    """A replica prunes only below its last two snapshots, and makes one for each 100,000 messages. Returns whether the source has pruned the present."""
-    gateway = Gateway(net)
-    network, seed = bytes.fromhex(gateway.get("/v1/network")["id"]), bytes.fromhex((net.dir / "faucet/seed.key").read_text().split()[1])
-    key = SigningKey(tagged("tidewater/faucet/account", seed + u(2, source) + u(8, 98)))
-    for nonce in range(110):
-        body = u(2, source) + u(8, 98) + u(8, nonce) + bytes(key.verify_key) + b"\0\0" + u(4, 2000) + (u(2, destination) + b"\x0298\0\1" + u(4, 0)) * 2000
-        body += key.sign(b"\0" + tagged("tidewater/transaction/2", network + body)).signature
-        need(until(lambda: gateway.ask("/v1/transactions", {"transaction": body.hex()})[0] == 200, 40), "the notices were not sent")
-    return until(lambda: gateway.ask(f"/v1/ledgers/{source}/accounts/98/transactions/0")[0] == 410, 20)
+from runbook_restore import outlive_the_retention
 
 
 def play(net):

@@ -92,16 +92,21 @@ def open_lane(net, source, destination):
     net.run("limits", "resume", name, *net.governors(destination))
 
 
-def outlive_the_retention(net, source, destination):
-    """A replica prunes only below its last two snapshots, and makes one for each 100,000 messages. Returns whether the source has pruned the present."""
+def outlive_the_retention(net, source, destination, insists=True):
+    """A replica prunes only below its last two snapshots, and makes one for each 100,000 messages. Returns whether the source has pruned the present.
+    If it `insists`, a source that has not done so soon gets the work for one more snapshot, and more time."""
     gateway = Gateway(net)
     network, seed = bytes.fromhex(gateway.get("/v1/network")["id"]), bytes.fromhex((net.dir / "faucet/seed.key").read_text().split()[1])
     key = SigningKey(tagged("tidewater/faucet/account", seed + u(2, source) + u(8, 98)))
-    for nonce in range(110):
-        body = u(2, source) + u(8, 98) + u(8, nonce) + bytes(key.verify_key) + b"\0\0" + u(4, 2000) + (u(2, destination) + b"\x0298\0\1" + u(4, 0)) * 2000
-        body += key.sign(b"\0" + tagged("tidewater/transaction/2", network + body)).signature
-        need(until(lambda: gateway.ask("/v1/transactions", {"transaction": body.hex()})[0] == 200, 40), "the notices were not sent")
-    return until(lambda: gateway.ask(f"/v1/ledgers/{source}/accounts/98/transactions/0")[0] == 410, 20)
+
+    def prunes_after(nonces, seconds):
+        for nonce in nonces:
+            body = u(2, source) + u(8, 98) + u(8, nonce) + bytes(key.verify_key) + b"\0\0" + u(4, 2000) + (u(2, destination) + b"\x0298\0\1" + u(4, 0)) * 2000
+            body += key.sign(b"\0" + tagged("tidewater/transaction/2", network + body)).signature
+            need(until(lambda: gateway.ask("/v1/transactions", {"transaction": body.hex()})[0] == 200, 40), "the notices were not sent")
+        return until(lambda: gateway.ask(f"/v1/ledgers/{source}/accounts/98/transactions/0")[0] == 410, seconds)
+
+    return prunes_after(range(110), 20) or (insists and prunes_after(range(110, 165), 90))
 
 
 def copy(source, target):
@@ -138,7 +143,7 @@ def play(net):
     time.sleep(2)
     load.add(2, opening=0)
     time.sleep(4)
-    CONTROL or say("frankfurt has pruned:", outlive_the_retention(net, 1, 2))
+    CONTROL or say("frankfurt has pruned:", outlive_the_retention(net, 1, 2, insists=False))
     time.sleep(4)
 
     # So that the record says what each account must hold, none of london's own payments is under way when its disks fail.

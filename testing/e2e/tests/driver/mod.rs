@@ -236,7 +236,7 @@ pub fn eventually(claim: impl FnMut() -> bool) {
     assert!(holds_in_time(claim), "the condition did not hold before the timeout");
 }
 
-fn holds_in_time(mut claim: impl FnMut() -> bool) -> bool {
+pub fn holds_in_time(mut claim: impl FnMut() -> bool) -> bool {
     let deadline = Instant::now() + TIMEOUT;
     while !claim() {
         if Instant::now() >= deadline {
