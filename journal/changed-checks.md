@@ -253,8 +253,10 @@ A second reader found it as strict.
 
 `invented_lost_payment.py` once ended in its set-up, at a load average of 350, because its source had not pruned 20 s after the last notice. It usually has by the time of that notice. We suspect a snapshot that was slow or skipped, but did not show it.
 In that case alone, the set-up now sends the work for one more snapshot and waits 90 s more. `edited_answers_end.py` and `skipped_restore.py` share it. What the three check is unchanged, and a source that never prunes still fails them.
+A second reader found them as strict about what they claim, but noted that this could hide a skipped snapshot. The set-up now says when it happens.
 
 ## A forgery that was not applied
 
 `a_forgery_freezes_its_lane_on_a_ledger_that_gained_the_newcomer_by_a_recovery` once ended in its set-up, at a load average of over 300: the forged delivery was not seen to be applied in 180 s. **The cause is not known.**
-The set-up had two gaps, which are closed. It now builds the forgery only on a header that has the true notice, and offers it again until it is applied, as a relayer would. It prints the lanes if that fails. The limit and the checks are unchanged.
+By reading, the likeliest is a stale header of the source, on which the forgery gets the number of the true notice. The set-up now takes only a forgery that follows the notice, and prints the lanes if that is not applied. The limit and the checks are unchanged.
+Our first change also offered the forgery again. A second reader found that this could hide a dropped delivery, so it is offered once, as before.

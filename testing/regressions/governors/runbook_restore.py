@@ -106,7 +106,10 @@ def outlive_the_retention(net, source, destination, insists=True):
             need(until(lambda: gateway.ask("/v1/transactions", {"transaction": body.hex()})[0] == 200, 40), "the notices were not sent")
         return until(lambda: gateway.ask(f"/v1/ledgers/{source}/accounts/98/transactions/0")[0] == 410, seconds)
 
-    return prunes_after(range(110), 20) or (insists and prunes_after(range(110, 165), 90))
+    if prunes_after(range(110), 20):
+        return True
+    insists and say("the source has not pruned in 20 s, and gets more work and time")
+    return insists and prunes_after(range(110, 165), 90)
 
 
 def copy(source, target):
