@@ -1,3 +1,19 @@
+# test: every_answer::is_told_on_a_healthy_network_and_none_is_left_unasked
+#   arguments: healthy
+# test: every_answer::is_true_with_stale_replicas
+#   arguments: stale
+# test: every_answer::is_true_with_lying_replicas
+#   arguments: lying
+# test: every_answer::is_true_while_the_source_is_down
+#   arguments: source-down
+# test: every_answer::is_true_while_the_destination_is_down
+#   arguments: destination-down
+# test: every_answer::is_true_during_a_backfill
+#   arguments: backfill
+# test: every_answer::is_true_after_pruning
+#   arguments: pruned
+# test: every_answer::is_true_across_a_join
+#   arguments: join
 """Every HTTP route and every reading command gives a true answer or cannot tell, and none goes back on an earlier one.
 
 The argument names a case. A network that has its quorums must also tell: see oracle.py.

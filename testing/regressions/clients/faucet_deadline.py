@@ -1,3 +1,5 @@
+# test: a_faucet_that_runs_out_of_time_says_what_it_signed
+#   bug: clients-62
 """clients-62: a faucet call that reaches its deadline says what it has signed, so that every payment can be accounted for.
 
 London answers reads and makes no block. The second call waits 30 s for the first, signs, and then runs out of time.

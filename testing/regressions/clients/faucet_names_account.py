@@ -1,3 +1,5 @@
+# test: the_faucet_names_an_account_that_it_could_not_fund
+#   bug: clients-65
 """clients-65: the faucet opens an account, fails to fund it, and answers 422 without naming the account.
 
 `--control` leaves the cap alone.

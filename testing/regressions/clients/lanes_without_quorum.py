@@ -1,3 +1,5 @@
+# test: lanes_names_a_ledger_without_a_quorum
+#   bug: clients-30
 """`lanes` never sums up as if it knew the lanes of a ledger that has no quorum. `--control` keeps the quorum."""
 
 import sys

@@ -1,3 +1,5 @@
+# test: leavers_erase_no_key_that_a_pending_plan_names
+#   bug: stall-22
 """stall-22. Leavers erase keys that a pending recovery needs, if its plan differs from the sitting committee by one member.
 
 London's governors order a recovery to validators 0 to 3, of five. During its delay the operators replace validators 0 and 1.

@@ -1,3 +1,5 @@
+# test: a_reader_of_notices_skips_none_after_a_restore
+#   bug: clients-35
 """A reader of notices misses none after its ledger was restored: it gets them, or an error. `--control` leaves out the restore."""
 
 import sys

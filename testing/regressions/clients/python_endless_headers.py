@@ -1,3 +1,5 @@
+# test: endless_headers_hold_no_python_request
+#   bug: clients-33
 """A gateway that sends interim answers for ever cannot hold Python past its patience. Needs no network."""
 
 import socket

@@ -1,3 +1,5 @@
+# test: python_learns_the_outcome_of_a_payment_that_a_recovery_kept
+#   bug: clients-34
 """Python learns the outcome of a payment that a recovery has kept. `--control` leaves out the restore. Needs sdk/python on PYTHONPATH."""
 
 import sys

@@ -1,3 +1,5 @@
+# test: python_calls_no_credited_payment_displaced
+#   bug: clients-40
 """clients-40: while the source does not answer, Python's `wait` calls a credited payment displaced.
 
 Needs sdk/python on PYTHONPATH. With --control london keeps running.

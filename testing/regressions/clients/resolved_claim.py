@@ -1,3 +1,5 @@
+# test: a_claim_that_was_paid_or_dismissed_is_not_called_suspended
+#   bug: clients-61
 """clients-61: `status` no longer says `suspended` once the governors have paid or dismissed the claim."""
 
 from common import SMALL, Net, http, until, verdict

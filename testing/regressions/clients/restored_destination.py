@@ -1,3 +1,5 @@
+# test: no_receipt_of_a_restored_destinations_lost_history_counts
+#   bug: clients-32
 """After its destination was restored, a message's outcome is never read from the lost history. `--control` stops the stale replica."""
 
 import os

@@ -1,3 +1,5 @@
+# test: send_gives_its_advice_however_it_ends
+#   bug: clients-31
 """A `send` that has signed never ends as if it had failed, or without saying how to learn its outcome."""
 
 import signal

@@ -1,3 +1,5 @@
+# test: one_stale_replica_of_a_source_makes_no_payment_displaced
+#   bug: clients-50
 """clients-50: one source replica with the lost history "confirms" the lost bytes, so Python's `wait`
 calls a payment displaced that is then credited.
 

@@ -1,3 +1,5 @@
+# test: a_stream_of_receipts_tells_of_a_restore
+#   bug: known-23
 """A reader of a lane's receipts is told of a restore, and a client that stays open can pay after it. Needs sdk/python on PYTHONPATH."""
 
 import threading

@@ -1,3 +1,5 @@
+# test: one_unreadable_rotation_file_stops_no_validator
+#   bug: stall-21
 """stall-21. One validator of four is down, and another cannot read one of the two copies of KEY.rotation (EIO).
 
 A link to /proc/self/mem stands in for the bad sector: it opens, and a read gives EIO. CONTROL=1 flips a bit instead."""

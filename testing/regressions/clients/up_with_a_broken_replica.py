@@ -1,3 +1,5 @@
+# test: up_resumes_although_one_replica_cannot_start
+#   bug: clients-43
 """clients-43: `up` does not resume while one of a ledger's four replicas cannot start.
 
 The replica's key file is lost. A second replica takes 8 s to start (SIGSTOP).

@@ -1,3 +1,5 @@
+# test: a_timeline_names_no_later_block_as_the_acknowledgement
+#   bug: clients-52
 """clients-52: once its source has pruned, a timeline names a later block as the acknowledgement.
 
 The destination is a database, which keeps the receipt. `--control` leaves the source's retention alone.

@@ -1,3 +1,5 @@
+# test: an_agent_answers_during_long_steps
+#   bug: database-33
 """database-33: while its steps take over two seconds, a healthy agent answers nothing, and its lane cannot be paused.
 
 The owner's function takes 10 ms for each payment, and there is a backlog, so the agent chooses steps of 4 to 10 s.

@@ -1,3 +1,5 @@
+# test: a_trusted_reader_can_read_the_views
+#   bug: database-24
 """database-24: a role that was granted `select` on the views cannot read them, even as a trusted login.
 
 --control also grants it `execute` on the private function that the views call.

@@ -1,3 +1,5 @@
+# test: a_batch_in_a_function_may_have_a_literal_beside_an_expansion
+#   bug: database-55
 """database-55: a correct batch in a PL/pgSQL function fails if its statement has an unrelated `)).*` and any literal. `--control` has no literal."""
 
 from bank import *

@@ -1,3 +1,5 @@
+# test: a_batch_may_send_from_its_loop_too
+#   bug: clients-55
 """clients-55: a batch of sends fails if anything else sends while it runs, although it calls `send` from one place.
 
 The owner's function pays each row of a batch, and tells each payee by a notice. `--control` has ten rows, which PL/pgSQL fetches at once.

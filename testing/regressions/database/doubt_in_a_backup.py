@@ -1,3 +1,5 @@
+# test: a_send_that_is_in_doubt_in_a_backup_is_debited_once
+#   bug: governors-100
 """governors-100: a send that is in doubt in a backup, and that the lost history let leave, is debited twice by the runbook of a second restore.
 
 --control: the second backup is made after the doubt was resolved."""

@@ -1,3 +1,5 @@
+# test: an_empty_last_signed_file_keeps_no_standby_out
+#   bug: database-22
 """database-22: after an upgrade, a standby agent that has never signed takes its empty `last_signed` for damaged, and never takes over.
 
 TIDEWATER_OLD_BIN is a build of 3dea7f5b. Its standby runs for a moment, and creates the file. Without that variable the script

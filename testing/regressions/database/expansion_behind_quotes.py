@@ -1,3 +1,5 @@
+# test: no_quotes_hide_a_call_that_sends_twice
+#   bug: database-50
 """An expanded function that makes its own key must fail, and not send once for each column, whatever its statement's texts hold.
 
 `--control` has the same statements without the characters that look like a comment or a quote.

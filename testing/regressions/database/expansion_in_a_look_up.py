@@ -1,3 +1,6 @@
+# test: open::a_function_that_is_not_running_fails_no_batch
+#   fails with: BUG: a correct batch fails for the body of a function
+#   bug: database-60
 """database-60: a correct batch fails for a `.*` in an SQL function that is not running. `--control` writes `select * from` there."""
 
 from bank import *

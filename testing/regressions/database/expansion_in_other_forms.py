@@ -1,3 +1,5 @@
+# test: no_comment_cast_or_cursor_hides_a_call_that_sends_twice
+#   bug: database-53
 """database-53: an expanded function that makes its own key must fail, and not send once for each column. `--control` writes `select * from`."""
 
 from bank import *

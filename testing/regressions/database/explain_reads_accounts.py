@@ -1,3 +1,5 @@
+# test: explain_shows_no_other_accounts_name
+#   bug: clients-42
 """clients-42: an application reads others' account names from the estimates of a plain EXPLAIN.
 
 --control leaves out the ANALYZE, which autovacuum would run within a minute.

@@ -1,3 +1,5 @@
+# test: explain_shows_no_other_applications_payment
+#   bug: database-21
 """database-21: an application reads another's payments, letter by letter, from EXPLAIN ANALYZE of the views.
 
 --control runs the same search on the rows that the query returns, without EXPLAIN.

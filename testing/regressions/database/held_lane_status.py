@@ -1,3 +1,5 @@
+# test: a_lane_that_a_database_holds_is_not_called_in_flight
+#   bug: clients-63
 """clients-63: while a database holds a lane after an error, `status` neither says that nothing holds it up, nor blames the relayers."""
 
 from bank import *

@@ -1,3 +1,5 @@
+# test: a_hold_keeps_the_released_blocks_that_a_database_still_has
+#   bug: database-52
 """database-52: `limits hold` succeeds although a database's agent has released the blocks since the backup, and `prune` then deletes them.
 
 Frankfurt has a backup, and pays london 500 EUR. London's agent releases that block, which stays in the database. Frankfurt's

@@ -1,3 +1,5 @@
+# test: a_database_with_another_encoding_blocks_no_lane
+#   bug: database-12
 """database-12. After a dump is restored into a LATIN1 database, one payment with a euro sign stops all its lanes for good.
 
 frankfurt is moved as docs/postgres.md allows: its agent is stopped, and a pg_dump is restored into a new database.

@@ -1,3 +1,5 @@
+# test: a_batch_works_with_legacy_strings
+#   bug: database-54
 """database-54: a batch fails with "invalid regular expression" in a session with `standard_conforming_strings = off`. `--control` leaves it on."""
 
 from bank import *

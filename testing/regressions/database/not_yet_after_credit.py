@@ -1,3 +1,5 @@
+# test: no_credited_payment_is_called_not_yet_applied
+#   bug: database-45
 """database-45: the gateway says "has not been applied" of a payment that the database's views show as received.
 
 The agent reaches its database through a proxy, which delays the replies on the connection that makes the steps, as lost

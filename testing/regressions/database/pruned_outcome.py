@@ -1,3 +1,5 @@
+# test: a_pruned_outcome_is_never_not_yet
+#   bug: clients-53
 """clients-53: an outcome that its source has pruned is said to be unknown "yet".
 
 `--control` does not prune.

@@ -1,3 +1,6 @@
+# test: open::refused_notices_fill_no_database
+#   fails with: refused notices are kept without a bound
+#   bug: known-18
 """known-18: another ledger's user fills a database's disk with notices that it refuses.
 
 London sends 150 MB of notices to an account that does not exist, and nobody prunes. Frankfurt keeps each twice. Its quota

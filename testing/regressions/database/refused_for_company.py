@@ -1,3 +1,5 @@
+# test: no_payment_is_refused_for_sharing_a_step
+#   bug: database-31
 """database-31: good payments are finally refused because they shared a step.
 
 The owner's function keeps a running total with one upsert, which PostgreSQL rejects if two rows have one key.

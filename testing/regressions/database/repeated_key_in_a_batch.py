@@ -1,3 +1,5 @@
+# test: a_repeated_key_in_a_batch_returns_the_first_id
+#   bug: clients-45
 """clients-45: a statement that sends a batch fails if two neighbouring rows have one key.
 
 --control puts another row between the two.

@@ -1,3 +1,5 @@
+# test: a_replaced_agent_denies_nothing
+#   bug: database-28
 """database-28: an agent that was cut off and replaced still answers for its ledger.
 
 London has two agents, each behind the ledger's address on its own side, as with a virtual IP. The first one's

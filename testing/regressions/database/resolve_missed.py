@@ -1,3 +1,5 @@
+# test: a_listener_sees_the_outcome_of_each_resolved_send
+#   bug: database-51
 """database-51: a reader of `step > last` misses the outcome of a send that the owner resolves after a restore.
 
 London's backup has two waiting sends. They are delivered, frankfurt prunes, and london is restored, so both are `in_doubt`.

@@ -1,3 +1,5 @@
+# test: a_payment_that_became_a_claim_is_not_called_failed
+#   bug: clients-66
 """clients-66: a delivered payment that a restored destination holds as a claim is `refused`, even after the claim is paid to its recipient.
 
 The recipient's account was opened after frankfurt's backup. `--control` opens it again before the payment is delivered again.

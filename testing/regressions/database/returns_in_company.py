@@ -1,3 +1,5 @@
+# test: returns_that_fail_only_together_are_all_credited
+#   bug: database-34
 """database-34: returns that fail only together are credited one at a time, ever more slowly.
 
 The owner's function is that of database-31. Forty sends of one account are returned in one step. `--control` returns them one by one.

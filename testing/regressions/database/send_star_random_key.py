@@ -1,3 +1,5 @@
+# test: send_runs_once_with_a_generated_key
+#   bug: clients-41
 """clients-41: `select (tidewater.send(..)).*` sends twice if the key is generated and an argument is a subquery.
 
 --control names the currency without a subquery.

@@ -1,3 +1,5 @@
+# test: send_runs_once_with_a_subquery_as_an_argument
+#   bug: database-20
 """database-20: `select (tidewater.send(..)).*` still runs twice if an argument is a subquery.
 
 The owner's function follows the guide, and looks the currency up in a subquery. --control writes `select * from tidewater.send(..)`.

@@ -1,3 +1,5 @@
+# test: returns_that_are_slow_only_together_stop_no_database
+#   bug: database-56
 """database-56: a step whose returns take the owner's function over 30 s is repeated for ever, and the whole ledger stops.
 
 London's function takes 16 ms for each effect. One payroll of 2,048 sends is over the cap, so all are returned in one step.

@@ -1,3 +1,5 @@
+# test: an_old_hold_refuses_no_later_payment
+#   bug: database-25
 """database-25: an error of a second finally refuses a good payment, because an earlier hold of its lane was never ended.
 
 A table is missing for a few seconds, and the payment that it holds expires. A minute later the table is missing again.

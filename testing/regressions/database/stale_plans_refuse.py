@@ -1,3 +1,5 @@
+# test: a_sessions_stale_plans_refuse_no_payment
+#   bug: database-30
 """database-30: after the owner widens a column, the agent's old session refuses every payment.
 
 PL/pgSQL keeps the types of a record's fields for the life of a session. The function works in any new one.

@@ -1,3 +1,5 @@
+# test: statistics_are_dropped_from_partitions_too
+#   bug: clients-54
 """clients-54: `drop_statistics` silently keeps the samples of a table whose name needs quotes, or that has partitions.
 
 `--control` uses a plain table.

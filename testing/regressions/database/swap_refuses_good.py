@@ -1,3 +1,5 @@
+# test: a_table_that_is_swapped_refuses_no_payment
+#   bug: database-29
 """database-29: replacing the owner's accounts by a prepared table, in one transaction, refuses no payment.
 
 The owner's function looks each recipient up through a STABLE helper. --control declares that helper VOLATILE.

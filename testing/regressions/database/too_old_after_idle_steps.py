@@ -1,3 +1,5 @@
+# test: a_kept_receipt_of_a_database_is_never_too_old
+#   bug: database-27
 """database-27: a database says "too old to know" of a payment that it applied seconds ago.
 
 The agent keeps its last 2,048 headers in memory, and stores only those of blocks with an event. After 2,048

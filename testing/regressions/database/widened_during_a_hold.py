@@ -1,3 +1,5 @@
+# test: a_column_that_is_widened_during_a_hold_refuses_nothing
+#   bug: database-32
 """database-32: the owner widens a column while a lane is held, and the agent's session still refuses the payment.
 
 A counter overflows its integer column. The owner mends that 12 s later, well within the minute, but after the agent's one

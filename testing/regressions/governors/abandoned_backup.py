@@ -1,3 +1,5 @@
+# test: a_backup_that_an_earlier_restore_abandoned_pays_nothing_twice
+#   bug: governors-70
 """london is restored from Monday's backup, and later from Tuesday's, which the first restore had abandoned. Payments are credited twice, or debited from nobody.
 
 --control: the second restore is from Monday's backup again."""

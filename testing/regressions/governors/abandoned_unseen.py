@@ -1,3 +1,5 @@
+# test: governors_abandon_no_block_unseen
+#   bug: governors-34
 """No governor signs away final blocks without being shown that.
 
 As repeat_abandons_blocks.py, but both governors' scripts repeat the old order with --json, each after `recovery show`. --control: only one does."""

@@ -1,3 +1,5 @@
+# test: adopt_trusts_no_committee_that_the_plan_removes
+#   bug: governors-33
 """Governors who adopt with a plan never trust a committee that the plan removes.
 
 The plan replaces validators 0 to 2. London's governors begin their era with the old committee instead, and that committee hands over to

@@ -1,3 +1,5 @@
+# test: a_lost_payment_that_was_held_as_a_claim_is_debited
+#   bug: governors-54
 """governors-54: london is restored, and holds a payment as a claim, which it pays. Then frankfurt is restored, and takes that payment for refused.
 
 --control: frankfurt's backup is made after london's restore."""

@@ -1,3 +1,5 @@
+# test: an_order_debits_a_payment_whose_number_another_lost_era_used
+#   bug: governors-75
 """`limits debit` reports an order in effect, and debits nobody, if another lost era used the payment's number.
 
 london pays, is restored, and pays again in era 1. frankfurt is restored to before both, and gets them back as claims and from the lane.

@@ -1,3 +1,4 @@
+# test: the_debt_of_a_lost_account_is_shown_until_it_is_repaid
 """governors-72: an account that was opened after the backup is paid by frankfurt, and pays the value back.
 After the restore `balance` must show the lost account's debt, until the pay-out of its claim has taken that."""
 

@@ -1,3 +1,5 @@
+# test: approve_calls_no_proposal_decided_that_never_was
+#   bug: governors-13
 """`committee approve` never reports a proposal as decided that the validators did not decide.
 
 Two of four validators are gone for good, so `approve` times out and says that repeating it is safe. The governors

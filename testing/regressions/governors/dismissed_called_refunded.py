@@ -1,3 +1,5 @@
+# test: a_dismissed_refund_is_not_called_refunded_after_a_restore
+#   bug: clients-82
 """A payment's refund is suspended, and the governors dismiss the claim, so its stage is `resolved`. Its destination is restored, and repeats
 the refusal. The stage is then `refunded`, although its sender never got the money.
 

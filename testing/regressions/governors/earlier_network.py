@@ -1,3 +1,9 @@
+# test: an_earlier_releases_busy_network_is_refused_and_left_as_it_was
+#   arguments: busy
+#   bug: safety-20, safety-21, safety-22, safety-25, stall-20
+# test: an_earlier_releases_quiet_network_is_upgraded_and_its_laggard_agrees
+#   arguments: quiet
+#   bug: safety-23, safety-26
 """Upgrades the data that 3dea7f5b left: `earlier_network.py busy|quiet [ARCHIVE]`. `make_earlier_network.py` describes it.
 
 busy: every node and `upgrade` refuse, and change nothing. quiet: the network goes on, with its balances, its proof and its laggard."""

@@ -1,3 +1,5 @@
+# test: no_governor_has_later_refunds_dropped
+#   bug: governors-71
 """One governor raises `answers_end` in the plan's reconciliation. The next, who is told to add --override, signs it unseen. Every later refund from that ledger is then dropped.
 
 --control: the plan is left as the command wrote it. Needs pynacl."""

@@ -1,3 +1,5 @@
+# test: an_order_is_not_taken_for_an_earlier_equal_one
+#   bug: governors-30
 """An order file that nobody has handed in is not reported as executed because an earlier order said the same."""
 from ops import CONTROL, main, need, say, sys
 

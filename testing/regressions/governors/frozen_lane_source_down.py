@@ -1,3 +1,5 @@
+# test: a_frozen_lanes_silent_source_is_not_taken_for_two_silent_ledgers
+#   bug: governors-101
 """governors-101: on a frozen lane whose source is down, the gateway says that neither ledger answers, although the destination does.
 
 --control: the lane is not frozen."""

@@ -1,3 +1,5 @@
+# test: health_fails_while_an_outgoing_committee_lacks_its_quorum
+#   bug: governors-38
 """governors-38: `health` exits with 0, and says that the network can lose a validator, while a handover lacks its quorum and no lane can move.
 
 Both leavers are down before the handover. --control: only one is."""

@@ -1,3 +1,5 @@
+# test: one_governor_cannot_invent_a_lost_payment
+#   bug: governors-52
 """governors-52: one governor adds an invented payment to the plan's reconciliation. The next governor's command signs it, and a customer loses 1,000.00.
 
 --control: frankfurt has pruned nothing. Needs pynacl."""

@@ -1,3 +1,5 @@
+# test: a_candidate_listens_at_its_ipv6_address
+#   bug: governors-20
 """A candidate listens at the IPv6 address that it was given. --control: an IPv4 address."""
 
 from ops import CONTROL, main, need, socket, until

@@ -1,3 +1,8 @@
+# test: a_ledger_can_join_after_every_ledger_was_restored_from_before_a_change
+#   bug: governors-96
+# test: a_joined_ledger_is_found_after_every_founder_was_restored_from_before_it
+#   arguments: --joined-before
+#   bug: governors-96
 """Both founders are restored by the runbook from backups that are older than a change of committee, so no founder has that change.
 A ledger that joins later starts all the same, and the commands find it.
 

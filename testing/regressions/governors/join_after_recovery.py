@@ -1,3 +1,5 @@
+# test: a_ledger_can_join_after_a_recovery_of_the_committee
+#   bug: governors-21
 """After a recovery of the committee, a ledger that joins by the runbook starts, or is told what it lacks.
 
 Its operator's folder holds only network.toml, as docs/operations.md says. --control: the recovery keeps the committee."""

@@ -1,3 +1,8 @@
+# test: a_leap_of_a_leavers_clock_erases_no_key
+#   bug: known-19
+# test: a_restart_keeps_no_leavers_key_alive
+#   arguments: --restart
+#   bug: known-19
 """London is down, so a leaver must keep its key until the handover deadline. Its clock leaps eight days, and it is restarted with that clock.
 It must still have the key, and erase it once london has handed over. It needs `cc`.
 

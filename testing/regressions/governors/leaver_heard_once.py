@@ -1,3 +1,5 @@
+# test: a_leaver_that_hears_a_ledger_only_once_erases_its_key
+#   bug: stall-60
 """A leaver is restarted once, late in its handover deadline, while london has not handed over. It hears frankfurt for a moment, and then no ledger.
 It must erase its key once the deadline has passed and no ledger has answered for a seventh of it, and not only a whole deadline after the restart.
 

@@ -1,3 +1,5 @@
+# test: a_leaver_that_no_ledger_serves_erases_its_key
+#   bug: stall-50
 """A leaver is stopped for the whole of its handover deadline, while london has not handed over. The ledgers have `public = "closed"`, so frankfurt no longer serves it.
 It must erase its key when it starts, and not only after running for another whole deadline.
 

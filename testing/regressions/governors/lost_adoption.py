@@ -1,3 +1,5 @@
+# test: a_restored_ledger_is_told_of_the_adoptions_that_it_lacks
+#   bug: governors-51
 """governors-51: the backup is older than another ledger's recovery. After the runbook, the lane from that ledger stands.
 
 --control: the backup is made after the recovery."""

@@ -1,3 +1,5 @@
+# test: a_gateway_that_knows_of_a_restore_gives_no_lost_receipt_while_the_source_is_silent
+#   bug: clients-80
 """As receipt_of_a_lost_payment.py, but london falls silent after the new payment. A gateway that has seen london's new era, and has rightly said that the payment waits,
 then gives it the lost payment's receipt. The payment is never credited.
 

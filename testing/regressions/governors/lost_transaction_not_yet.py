@@ -1,3 +1,5 @@
+# test: a_transaction_that_a_restore_lost_is_not_denied
+#   bug: governors-93
 """A transaction is final, and its payment is delivered. Its ledger is restored from an earlier backup, and debits it again. `status`, `proof` and the gateway then
 say that the transaction is not final yet, where the documents promise "cannot tell".
 

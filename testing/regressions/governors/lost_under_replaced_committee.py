@@ -1,3 +1,8 @@
+# test: a_lost_payment_between_two_recoveries_is_debited
+#   arguments: --between
+#   bug: governors-56
+# test: a_lost_payment_under_a_replaced_committee_is_debited
+#   bug: governors-56
 """governors-56: the backup is older than a recovery that replaced the committee. A payment under the replaced one is debited from nobody, though nothing is pruned.
 
 --control: the replaced committee is that of genesis. --between: it is that of an earlier recovery."""

@@ -1,3 +1,5 @@
+# test: a_ledger_that_joined_since_the_last_snapshot_is_a_witness_too
+#   bug: governors-94
 """madrid joins, london is backed up, and london pays madrid. Then london is restored, and the validators get empty disks. Every other ledger is up.
 london's replicas choose their witnesses before they have replayed the join, so madrid is not asked: london signs again, and the payment is doubled.
 

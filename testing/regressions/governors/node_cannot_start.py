@@ -1,3 +1,5 @@
+# test: up_outlasts_a_node_that_cannot_be_started
+#   bug: governors-19
 """`up` goes on when one node cannot be started for a moment.
 
 The program's file is away for three seconds, as during an upgrade, and one validator dies meanwhile. --control: the file stays."""

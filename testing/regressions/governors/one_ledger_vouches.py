@@ -1,3 +1,5 @@
+# test: one_ledger_silences_no_objection_to_a_plan
+#   bug: governors-35
 """One ledger cannot silence the check of a plan. London's governors begin an era in the last epoch, and pass that plan to frankfurt's.
 --control: london does not begin it."""
 from ops import CONTROL, main, need, until

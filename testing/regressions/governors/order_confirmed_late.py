@@ -1,3 +1,5 @@
+# test: an_order_that_is_confirmed_late_is_not_called_in_effect
+#   bug: governors-37
 """governors-37: a pause that was confirmed at the terminal after others had paused and resumed the lane is reported as executed and in effect.
 
 --control: nobody else gives an order while the question waits."""

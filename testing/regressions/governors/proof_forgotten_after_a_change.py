@@ -1,3 +1,5 @@
+# test: a_proof_of_loss_outlives_a_restart_after_a_change_of_committee
+#   bug: governors-95
 """promises-17 again, where the committee has changed since the last snapshot. london and the validators are restored from one backup, and london rightly refuses to sign.
 It restarts while frankfurt is down, checks its kept proof against the committee from before its replay, drops it, and signs.
 

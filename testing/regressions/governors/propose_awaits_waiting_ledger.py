@@ -1,3 +1,5 @@
+# test: a_recovery_needs_no_ledger_that_waits_for_it
+#   bug: governors-77
 """After the fix of promises-18, a healthy ledger waits for a restored one's recovery, and `recovery propose` refuses for want of the healthy one's answer.
 
 Everything restarts, london from a backup and the validators with empty disks. --control: the validators keep their disks."""

@@ -1,3 +1,5 @@
+# test: the_public_reaches_the_validators_after_a_change_of_committee
+#   bug: governors-14
 """The public, which is served at addresses of its own, can still relay after a change of committee.
 
 Each validator has `public = "ADDRESS"`, and the public has a network.toml with those addresses, as docs/operations.md says.

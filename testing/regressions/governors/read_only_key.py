@@ -1,3 +1,5 @@
+# test: a_leaver_erases_a_key_that_is_read_only
+#   bug: governors-42
 """governors-42: a leaver whose vote key is read-only (mode 0400) never erases it, and fails at every start.
 
 Under root, the validator runs as the user 65534, as the systemd unit runs it as its own. --control: the key keeps mode 0600.

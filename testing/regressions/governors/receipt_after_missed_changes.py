@@ -1,3 +1,5 @@
+# test: a_source_that_missed_changes_proves_its_outcomes_to_a_newcomer
+#   bug: safety-12, agent-9
 """A ledger that was restored to before a join and a later change of committee proves its outcomes on the lane to the newcomer.
 
 The newcomer is down when the proof is made."""

@@ -1,3 +1,5 @@
+# test: a_payment_does_not_get_the_receipt_of_an_equal_one_that_a_restore_lost
+#   bug: governors-91
 """london is restored and reconciled, and frankfurt has yet to adopt that. A new payment has the number and the bytes of a lost one, as a standing order's has.
 `send --wait`, `status` and `proof` give it the lost payment's receipt: it is called applied, and proved delivered, before frankfurt can apply it. It is then refunded.
 

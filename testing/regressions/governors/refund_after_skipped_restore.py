@@ -1,3 +1,5 @@
+# test: a_refund_is_not_dropped_after_an_adoption_that_skips_a_restore
+#   bug: governors-90
 """london is restored, and then frankfurt, before london has had frankfurt's messages again. frankfurt has a further recovery before london adopts its restore.
 london takes frankfurt's new messages for those of the lost history: it drops a refund, and learns that the refused payment was delivered.
 

@@ -1,3 +1,5 @@
+# test: a_refunded_payment_stays_refunded_after_its_destinations_restore
+#   bug: governors-92
 """A payment is refused and refunded. Its destination is restored, and repeats the refusal. The payment's stage goes back from `refunded` to `refused` for good,
 which says that the refund has yet to arrive.
 

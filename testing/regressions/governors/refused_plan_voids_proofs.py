@@ -1,3 +1,5 @@
+# test: a_plan_that_no_ledger_took_voids_no_proof
+#   bug: governors-57
 """A plan that was trusted, and refused because a ledger had joined meanwhile, voids no proof once the next plan has that ledger.
 
 --control: the refused plan is never trusted."""

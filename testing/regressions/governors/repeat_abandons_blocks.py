@@ -1,3 +1,5 @@
+# test: a_repeated_order_abandons_no_final_block
+#   bug: governors-17
 """Final blocks are abandoned only if a quorum of governors has signed for that.
 
 Two governors order an ordinary recovery, which is pending for a day. Three of london's replicas then return from a backup, while

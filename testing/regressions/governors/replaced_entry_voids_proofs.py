@@ -1,3 +1,5 @@
+# test: a_replaced_entry_voids_no_proof_about_another_ledger
+#   bug: governors-59
 """A recovery that replaces one ledger's entry voids no proof about the ledger after it, whose entry it keeps.
 
 --control: the plan replaces no entry."""

@@ -1,3 +1,5 @@
+# test: a_backup_with_a_pending_recovery_can_be_recovered
+#   bug: governors-16
 """A ledger whose pending recovery replaced an earlier one can be recovered after a restore.
 
 London's governors order a recovery and then correct it, as docs/operations.md allows. During the delay london is backed up, and

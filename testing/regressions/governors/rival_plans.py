@@ -1,3 +1,5 @@
+# test: the_ordered_one_of_two_plans_can_be_trusted_again
+#   bug: governors-58
 """Of two plans for one epoch, the operators can trust the one that the governors have ordered, though they trusted it once before.
 
 --control: it had not been trusted before."""

@@ -1,3 +1,8 @@
+# test: the_runbook_restores_a_reference_ledger_from_before_the_retention_a_change_and_a_join
+#   arguments: reference
+#   bug: governors-45
+# test: the_runbook_restores_a_database_from_before_the_retention_a_change_and_a_join
+#   arguments: postgres
 """The runbook for a restore, to the letter and under load, from a backup that is older than the retention, a change of committee and a join.
 
 Afterwards every lane moves, nothing was paid or refunded twice, the sums agree, and whatever was in doubt has been listed and resolved.

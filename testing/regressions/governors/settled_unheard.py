@@ -1,3 +1,5 @@
+# test: nothing_is_called_settled_while_no_validator_answers
+#   bug: governors-40
 """governors-40: `committee show` says that every ledger is settled, in the epoch before a decided change, when it hears from no validator.
 
 --control: the validators answer."""

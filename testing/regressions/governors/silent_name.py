@@ -1,3 +1,5 @@
+# test: as_root::a_name_that_gets_no_answer_stops_no_lane
+#   bug: governors-15
 """A host that is lost together with its name in the DNS stops no lane.
 
 The network has the shape of packaging/topology.toml: four named hosts, "any one of which may be lost". The script moves into a

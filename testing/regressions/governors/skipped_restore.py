@@ -1,3 +1,5 @@
+# test: an_adoption_that_skips_a_restore_passes_over_no_payment
+#   bug: governors-69
 """london is restored, and has a second recovery before frankfurt has adopted the first. frankfurt has pruned its blocks meanwhile.
 The adoption passes over the payments that london made between the two, and london learns that they were delivered.
 

@@ -1,3 +1,5 @@
+# test: a_ledger_with_slow_links_makes_blocks
+#   bug: stall-43
 """The queues on the links between london's replicas grow slowly, until each byte waits DELAY seconds. Nothing is lost. The ledger must still make blocks.
 
 --control: the queues stay at 0.3 s."""

@@ -1,3 +1,5 @@
+# test: a_restored_account_spends_nothing_twice_while_a_ledger_is_silent
+#   bug: governors-53
 """governors-53: while one other ledger does not answer, a restored ledger's account spends again what it had paid to that ledger.
 
 --control: frankfurt answers."""

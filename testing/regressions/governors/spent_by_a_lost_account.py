@@ -1,3 +1,5 @@
+# test: a_payment_that_a_lost_account_has_spent_is_not_refunded
+#   bug: governors-72
 """governors-72: an account that was opened after the backup is paid by frankfurt, and pays the value on to new-york. frankfurt has not learnt the outcome when london is restored.
 The runbook refunds frankfurt's sender, and can take the debit from nobody.
 

@@ -1,3 +1,5 @@
+# test: a_payment_that_may_be_spent_on_a_deferred_lane_is_not_refunded
+#   bug: governors-76
 """governors-72, what remains: as spent_by_a_lost_account.py, but new-york is down during the runbook, and is deferred.
 The runbook refunds frankfurt's sender, and can take the debit from nobody.
 

@@ -1,3 +1,5 @@
+# test: as_root::a_validator_reads_what_root_wrote_under_a_strict_umask
+#   bug: governors-43
 """governors-43: `recovery trust` and `committee approve`, typed as root with a umask of 027, write files that a validator of another user cannot read.
 
 The first ends the validator at every start, and the second's proposal is thrown away. It needs root. --control: the umask is 022.

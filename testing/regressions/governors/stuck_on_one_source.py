@@ -1,3 +1,5 @@
+# test: health_counts_no_validator_that_is_stuck_on_one_source
+#   bug: known-23
 """`health` does not count a validator that is stuck on one source.
 
 One validator of four is down, and another cannot reach london, so london's lanes stand."""

@@ -1,3 +1,5 @@
+# test: a_recovery_that_is_no_restore_makes_no_id_too_old
+#   bug: clients-83
 """london has a recovery that is no restore, and has pruned nothing. An id that it has not seen is then "too old to know: the ledger has pruned its records".
 
 --control: there is no recovery."""

@@ -1,3 +1,5 @@
+# test: a_transactions_proof_is_verified_before_it_is_written
+#   bug: governors-62
 """`proof` of a transaction writes no file that does not verify, in a folder that has only the newest trust anchor.
 
 --control: the folder has both anchors."""

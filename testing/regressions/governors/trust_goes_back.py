@@ -1,3 +1,5 @@
+# test: trusting_an_earlier_plan_again_changes_nothing
+#   bug: governors-39
 """governors-39: repeating `recovery trust` with an earlier plan takes the nodes back to a committee that a later recovery has removed.
 
 --control: the step is not repeated."""

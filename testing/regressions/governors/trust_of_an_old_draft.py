@@ -1,3 +1,5 @@
+# test: an_old_draft_takes_no_node_back
+#   bug: governors-60
 """`recovery trust` of a plan that is two epochs old takes no node back to validators that have left since.
 
 --control: it is not trusted."""

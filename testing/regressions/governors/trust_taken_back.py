@@ -1,3 +1,5 @@
+# test: a_trusted_plan_can_be_taken_back
+#   bug: governors-61, safety-29
 """A committee can still change after its operators have trusted a plan, and then gone back to the sitting committee.
 
 Before that, it decided a change that reached no ledger. --control: there is no such decision."""

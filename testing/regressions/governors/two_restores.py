@@ -1,3 +1,8 @@
+# test: a_refund_that_two_restores_lost_is_paid_once
+#   bug: governors-49
+# test: a_payment_that_was_debited_again_outlives_its_destinations_restore
+#   arguments: payment
+#   bug: governors-50
 """governors-49 and -50: london is restored and reconciled, and later frankfurt, from a backup that is older than london's restore. Value vanishes.
 
 Usage: [payment], which is governors-50. --control: frankfurt's backup is made after london's restore."""

@@ -1,3 +1,5 @@
+# test: no_plan_is_written_while_evidence_cannot_be_read
+#   bug: known-23
 """`recovery propose` writes no plan while it cannot read a ledger's evidence, unless it is told to. A silent ledger blocks nothing."""
 
 from ops import main, need, until

@@ -1,3 +1,5 @@
+# test: a_proposal_shows_only_valid_approvals
+#   bug: governors-44
 """governors-44: `committee show FILE` counts and names approvals that it has not verified, so an edited proposal looks as if members had approved it.
 
 --control: the file is not edited."""

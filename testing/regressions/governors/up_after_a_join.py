@@ -1,3 +1,5 @@
+# test: up_waits_for_every_founder_after_a_join
+#   bug: governors-41
 """governors-41: after a join, `up` says that the network is up while a founding ledger has no quorum, because it counts the newcomer in its place.
 
 Frankfurt's replicas hang at their start, since their key files are pipes. --control: no ledger has joined."""

@@ -1,3 +1,5 @@
+# test: an_order_that_is_called_void_is_never_executed
+#   bug: governors-31
 """An order that is called invalid, "so it has had no effect and never will", is never executed."""
 from ops import CONTROL, main, need, say, sys
 

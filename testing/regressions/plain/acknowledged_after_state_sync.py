@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# test: a_state_sync_keeps_the_acknowledged_messages
+#   bug: promises-12
 """promises-12: a state sync drops the acknowledged messages that are within the retention, and nothing fetches them again.
 
 Each replica of london gets a new disk in turn, and the next only 4 s after the last is ready. A payment from before, which is far younger than

@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# test: a_peers_log_of_votes_counts_as_lost
+#   bug: promises-13
 """promises-13: a replica takes another replica's vote log for its own, and panics at every start.
 
 Two of london's replicas go down, so that the others vote to skip a view, and are then stopped too. Replica 0 lost its disk, and is given a copy of

@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# test: a_busy_account_can_be_read_from_distant_replicas
+#   bug: clients-24
 """clients-24. A busy account cannot be read, or paid from, if the replicas are at different distances.
 
 frankfurt/0 is credited in every block. The commands reach frankfurt's replicas through proxies that hold

@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# test: a_damaged_log_of_votes_confirms_nothing_after_a_further_restart
+#   bug: promises-26
 """A validator whose newest votes were in zeroed sectors says so only until its next restart. Then its log passes for intact, and confirms a restored ledger.
 
 london pays frankfurt and is restored. The validators lose the sectors that were written since the backup, and their `latest` files. They start, find the damage, and are

@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# test: a_ledger_whose_admission_is_decided_is_not_denied
+#   bug: promises-28
 """A ledger whose admission is decided is said not to exist, until a relayer has carried the change to some ledger.
 
 The relayer is down while madrid is admitted. --control leaves it up.

@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# test: an_operators_word_that_is_called_accepted_counts
+#   bug: ledger-18
 """ledger-18: `--vote-without-log` reports success for a word that a starting replica throws away.
 
 Replica 0 has lost its disk and replica 3 is down. The command is typed while replica 0 is (re)starting. If it succeeds, the replica must vote.

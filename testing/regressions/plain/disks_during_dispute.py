@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# test: a_forgery_is_listed_and_repaired_after_every_disk_was_replaced_during_the_dispute
+#   bug: ledger-32
 """ledger-32: during a dispute a replica keeps its blocks a day longer, but a new disk fetches only `retention_s` of them, and is called ready.
 
 A guilty quorum forges a transfer into frankfurt, which displaces a true payment. Frankfurt's disks are then replaced in turn, each when `health` lists no

@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# test: a_slow_download_sends_no_governor_to_a_recovery
+#   bug: ledger-16
 """ledger-16: `health` says that a ledger has lost its blocks, and sends the governors to a recovery, while a running replica has them all.
 
 Three of london's replicas lose their disks. The fourth keeps running, and they download its blocks over a slow link (a proxy that delays what it sends).

@@ -1,4 +1,8 @@
 #!/usr/bin/env python3
+# test: a_restored_ledger_remembers_the_proof_of_its_loss
+#   bug: promises-17
+# test: a_restored_ledger_remembers_the_proof_of_its_loss_through_a_restart
+#   arguments: --restart
 """promises-17: a restored ledger forgets the certificate that proved its loss, and signs when the ledger that showed it is next away.
 
 london and the validators are restored from one backup. london rightly refuses to sign. While it waits for its governors, frankfurt is paused. With --restart, london is then restarted.

@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# test: a_hold_that_has_not_arrived_is_not_called_in_effect
+#   bug: safety-38
 """safety-38: `limits hold` reports success although the source never gets the order, and a backup taken on that word loses a payment.
 
 london has paused the lane from frankfurt, as a lane of a ledger that has joined is until it is opened. --control leaves it open.

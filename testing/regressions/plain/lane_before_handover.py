@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# test: a_lane_is_not_denied_before_its_destination_has_the_newcomer
+#   bug: promises-14
 """promises-14: a ledger that was down during a join is said to have "no such lane", and to be short of replicas, until it has handed over.
 
 frankfurt is down while madrid joins, and returns while the relayer is down. --control starts the relayer first.

@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# test: a_lost_store_beside_a_kept_log_undoes_no_receipt
+#   bug: ledger-17
 """ledger-17: two replicas that have lost their stores, and kept their logs of votes, answer from before a confirmed payment.
 
 Replica 3 is down while london confirms a payment. The others then stop, and 0 and 1 lose their stores, but not `engine/`. They start with replica 3,

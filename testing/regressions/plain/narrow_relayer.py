@@ -1,4 +1,9 @@
 #!/usr/bin/env python3
+# test: a_relayer_on_a_narrow_link_delivers_large_notices
+#   bug: users-20
+# test: a_relayer_delivers_a_notice_that_takes_longer_than_a_deadline
+#   arguments: 150 --one
+#   bug: users-20
 """A relayer on a narrow link to its source must deliver a backlog of large notices, and the payment behind them.
 
 usage: narrow_relayer.py [KB A SECOND] [--control] [--one]

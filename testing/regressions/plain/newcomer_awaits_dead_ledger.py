@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# test: a_newcomer_waits_for_no_dead_ledger
+#   bug: promises-20
 """promises-20: validators that once lost a disk, and caught up long ago, count as lost for every later ledger, so any dead ledger keeps a newcomer from starting.
 
 Two validators get empty disks, one after the other. Later frankfurt is down, and madrid is admitted. --control keeps the disks.

@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# test: a_ledger_that_joined_after_the_backup_is_a_witness_too
+#   bug: promises-25
 """A restored ledger asks only the ledgers that its backup knows, so one that joined later is no witness, and a payment to it is doubled.
 
 After london's backup madrid joins, while frankfurt is down, and london pays madrid. Then london is restored and the validators get empty disks. Every node

@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# test: notices_can_be_read_after_uneven_pruning
+#   bug: clients-23
 """clients-23. An account's first page of notices cannot be read once its replicas have pruned to different heights.
 
 frankfurt/7 gets notices all the time. The operators of frankfurt's replicas have each chosen a retention.

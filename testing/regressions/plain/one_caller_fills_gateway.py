@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# test: one_address_shuts_nobody_else_out_of_a_gateway
+#   bug: known-17
 """known-17. One caller fills a gateway's budget of uploads, and nobody else can post a large transaction.
 
 One address leaves 256 MiB of request bodies unfinished. Another then posts a notice of 100 KB, which should become final.

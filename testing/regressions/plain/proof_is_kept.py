@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# test: a_saved_proof_is_not_replaced_by_a_weaker_one
+#   bug: clients-25
 """clients-25. `tidewater proof`, run again, silently replaces a saved proof with one that shows less.
 
 With --control the destination stays up. It uses repro/plain/lib.py.

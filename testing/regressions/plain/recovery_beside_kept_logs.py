@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# test: a_recovery_goes_on_beside_newer_logs_of_votes
+#   bug: ledger-31
 """ledger-31: a ledger whose stores went back to a backup, and whose logs of votes did not, stands although its governors order a recovery.
 
 --control restores the logs too. --one keeps only replica 0's, which is a race. --cure then removes the logs, and repeats the order.

@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# test: no_message_is_skipped_that_a_distant_replica_still_has
+#   bug: safety-37
 """safety-37: `limits skip` gives up a payment that a ready replica of its source still has, if that replica is far away.
 
 london/3 keeps an hour of messages and the others a second. frankfurt is restored from a backup. london/3 then answers 0.4 s later, and is ready. The relayer is down.

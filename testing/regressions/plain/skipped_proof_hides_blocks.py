@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# test: a_skipped_finality_proof_hides_no_older_block
+#   bug: safety-43
 """safety-43: a replica that falls behind for longer than the retention skips some finality proofs. That must not hide the older blocks that it has.
 
 Frankfurt applies a payment, and then its replicas are paused in turn. It takes no snapshot, so it prunes nothing, and `recovery examine` must still

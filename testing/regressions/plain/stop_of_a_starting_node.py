@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# test: a_node_is_dead_when_nodes_stop_returns
+#   bug: nodes-stop
 """`nodes stop` must not report a node as stopped while it runs, because `up` has started it and has not yet written down its process id.
 
 The script holds `up` in that state: it pauses `up`, and takes the node out of the file of process ids.

@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# test: health_names_stores_that_are_older_than_their_logs_of_votes
+#   bug: ledger-35
 """ledger-35: london's stores go back to a backup, its logs of votes do not, and no validator saw the lost blocks. It stands, and `health` must say why, and what ends that."""
 
 import shutil

@@ -1,4 +1,12 @@
 #!/usr/bin/env python3
+# test: validators_with_empty_disks_confirm_no_restored_ledger
+#   bug: promises-15
+# test: validators_with_old_disks_confirm_no_restored_database
+#   arguments: --postgres --old
+#   bug: promises-15
+# test: a_network_whose_validators_were_all_wiped_goes_on_once_every_ledger_answers
+#   arguments: --intact
+#   bug: promises-15
 """promises-15: validators that have lost their votes must not tell a restored ledger that it has lost nothing.
 
 london pays frankfurt, and is then restored from a backup. Every validator gets an empty disk, or with --old the disk that it had at the backup. No node lies.

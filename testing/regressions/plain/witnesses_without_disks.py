@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# test: witnesses_with_empty_disks_confirm_no_restored_ledger
+#   bug: promises-18
 """promises-18: replicas with empty disks testify that their ledger has accepted nothing, so a restored ledger signs.
 
 london is restored and the validators get empty disks. So do three of frankfurt's replicas, and the fourth, which has everything, is down. --control keeps frankfurt's disks.

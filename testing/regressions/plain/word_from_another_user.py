@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# test: as_root::a_replica_takes_the_word_of_another_user_whatever_the_umask
+#   bug: ledger-30
 """ledger-30: a replica that runs as its own user, as under the shipped systemd unit, ignores the word of a root whose umask is 027 or 077.
 
 Replica 0 has lost its disk and replica 3 is down. It needs root. --control gives the word with umask 022.

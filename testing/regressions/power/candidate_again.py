@@ -1,3 +1,5 @@
+# test: a_candidate_can_be_made_again_after_a_failed_write
+#   bug: power-8
 """power-8. The public file of a candidate cannot be written, or the power fails first. Repeating the command must then give that candidate's file.
 CONTROL=1 fails nothing."""
 

@@ -1,3 +1,5 @@
+# test: an_erased_key_never_returns
+#   bug: power-6
 """power-6. The sync of a leaver's erased vote key fails once. It restarts, reads the zeros from the kernel's cache and takes its key for erased,
 but the disk still has the secret. Its operator stops it for good, and after a reboot the key can be read. CONTROL=1 fails nothing."""
 

@@ -1,3 +1,5 @@
+# test: a_flood_on_the_metrics_port_ends_no_replica
+#   bug: power-9
 """power-9. A caller with no key opens connections to a replica's metrics port, and leaves a request's headers unfinished on each.
 Nothing limits them: they pin 400 KB each, and take the files that the store needs. CONTROL=1 sends the same to the replica's main port."""
 

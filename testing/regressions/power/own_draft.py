@@ -1,3 +1,5 @@
+# test: writing_a_file_removes_no_draft_of_the_users
+#   bug: power-7
 """power-7. Writing NAME deletes the user's own NAME.draft without a word, even if that is a secret key or a signed order. CONTROL=1 names them NAME.old."""
 
 from lab import *

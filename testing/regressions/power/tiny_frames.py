@@ -1,3 +1,5 @@
+# test: tiny_frames_pin_little_memory
+#   bug: power-11
 """power-11. A caller with no key stalls a `Submit` stream by reading no reply, and then sends DATA frames of one byte. Each is charged 10 bytes and
 holds about 250. CONTROL=1 sends as many bytes in frames of 16 KB."""
 

@@ -1,3 +1,5 @@
+# test: up_goes_on_when_it_cannot_print
+#   bug: power-10
 """power-10. `up > FILE 2>&1`, with FILE on a full disk and the data on a sound one. CONTROL=1 puts only standard error there."""
 
 import subprocess

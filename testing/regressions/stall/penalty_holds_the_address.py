@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# test: a_strangers_penalties_stop_no_relayer_at_its_address
+#   bug: stall-41
 """A stranger's penalties must not be served by an honest relayer at the same address (a NAT, or a proxy before the replicas).
 
 The stranger keeps 200 connections to each replica, each with one tiny false delivery, which costs next to nothing to check.
