@@ -8,8 +8,8 @@ from bank import *
 with Bank() as net:
     london = net.db[0]
     sql(london.owner, """create schema bank;
-        create function bank.pay(key text, memo text, out id bigint, out is_new boolean) language sql
-        as $$ select * from tidewater.send(key, '0', 'frankfurt', '7', 'EUR', 1, memo) $$""")
+        create function bank.pay(key text, memo text, out id bigint, out text text) language sql
+        as $$ select tidewater.pay(key, '0', 'frankfurt', '7', 'EUR', 1, memo, batch => true), memo $$""")
     rows = lambda json: f"(select * from jsonb_each_text('{json}')) o" if CONTROL else f"(select (jsonb_each_text('{json}')).*) o"
     failed = []
 

@@ -12,11 +12,8 @@ create function ledger.payroll(count integer) returns void language plpgsql secu
 declare
     sent record;
 begin
-    for sent in select s.* from generate_series(1, count) n, tidewater.send(n::text, '0', 'frankfurt', '7', 'EUR', 1) s loop
-        if sent.is_new then
-            perform ledger_private.debit('0', 'EUR', 1);
-            perform ledger.notify('advice ' || sent.id, '0', 'frankfurt', '7', 'Your pay is on its way');
-        end if;
+    for sent in select id from generate_series(1, count) n, tidewater.pay(n::text, '0', 'frankfurt', '7', 'EUR', 1, batch => true) id loop
+        perform ledger.notify('advice ' || sent.id, '0', 'frankfurt', '7', 'Your pay is on its way');
     end loop;
 end $$"""
 

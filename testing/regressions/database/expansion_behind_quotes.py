@@ -10,8 +10,8 @@ from bank import *
 with Bank() as net:
     london = net.db[0]
     sql(london.owner, """create schema bank;
-        create function bank.pay(memo text, out id bigint, out is_new boolean) language sql
-        as $$ select * from tidewater.send(gen_random_uuid()::text, '0', 'frankfurt', '7', 'EUR', 1, memo) $$""")
+        create function bank.pay(memo text, out id bigint, out text text) language sql
+        as $$ select tidewater.pay(gen_random_uuid()::text, '0', 'frankfurt', '7', 'EUR', 1, memo), memo $$""")
     count = lambda: one(london.owner, "select count(*) from tidewater.sends")
     dashes, quote = ("", "") if CONTROL else ("--", "'")
     twice = []

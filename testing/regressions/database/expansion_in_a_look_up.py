@@ -1,5 +1,4 @@
-# test: open::a_function_that_is_not_running_fails_no_batch
-#   fails with: BUG: a correct batch fails for the body of a function
+# test: a_function_that_is_not_running_fails_no_batch
 #   bug: database-60
 """database-60: a correct batch fails for a `.*` in an SQL function that is not running. `--control` writes `select * from` there."""
 
@@ -12,8 +11,8 @@ with Bank() as net:
         create table bank.orders as select generate_series(1, 3) as id, '7' as payee;
         create function bank.row_of(i int) returns bank.orders language sql stable as $$ select * from bank.orders where id = i $$;
         create function bank.find(i int) returns bank.orders language sql stable as $$ select {body} $$;
-        create function bank.pay(i int, out id bigint, out is_new boolean) language plpgsql as $$ begin
-            select s.id, s.is_new into id, is_new from bank.find(i) o, tidewater.send(i::text, '0', 'frankfurt', o.payee, null, null) s;
+        create function bank.pay(i int, out id bigint, out recipient text) language plpgsql as $$ begin
+            select s, o.payee into id, recipient from bank.find(i) o, tidewater.pay(i::text, '0', 'frankfurt', o.payee, null, null, batch => true) s;
         end $$""")
     try:
         sent = sql(london.owner, "select p.id from bank.orders o, bank.pay(o.id) p")

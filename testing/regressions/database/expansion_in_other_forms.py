@@ -8,9 +8,9 @@ with Bank() as net:
     london = net.db[0]
     call = lambda expanded: "* from bank.pay('rent')" if CONTROL else expanded
     sql(london.owner, f"""create schema bank;
-        create type bank.sent as (id bigint, is_new boolean);
+        create type bank.sent as (id bigint, text text);
         create function bank.pay(memo text) returns bank.sent language sql
-        as $$ select * from tidewater.send(gen_random_uuid()::text, '0', 'frankfurt', '7', 'EUR', 1, memo) $$;
+        as $$ select tidewater.pay(gen_random_uuid()::text, '0', 'frankfurt', '7', 'EUR', 1, memo), memo $$;
         create function bank.pay_rent() returns bank.sent language sql as $$ select {call("(bank.pay('rent')).*")} $$;
         create function bank.quoted() returns void language plpgsql
         as $$ begin perform 1 as "a--b", {call("(bank.pay('rent')).*")}; end $$""")

@@ -1,6 +1,6 @@
 # test: send_runs_once_with_a_generated_key
 #   bug: clients-41
-"""clients-41: `select (tidewater.send(..)).*` sends twice if the key is generated and an argument is a subquery.
+"""clients-41: `select (ledger_private.send(..)).*` sends twice if the key is generated and an argument is a subquery.
 
 --control names the currency without a subquery.
 """
@@ -15,17 +15,13 @@ language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
 declare
     sent record;
 begin
-    select (tidewater.send(gen_random_uuid()::text, sender, destination, recipient, {ASSET}, amount)).* into sent;
-    if sent.is_new then
-        perform ledger_private.debit(sender, 'EUR', amount);
-        insert into ledger_private.entries (send, debit, credit, asset, amount) values (sent.id, sender, 'clearing:' || destination, 'EUR', amount);
-    end if;
+    select (ledger_private.send(gen_random_uuid()::text, sender, destination, recipient, {ASSET}, amount)).* into sent;
     return sent.id;
 end $$"""
 
 with Bank() as net:
     london, frankfurt = net.db
-    sql(london.owner, PAY)
+    sql(london.owner, SEND_WITH_ROW + PAY)
     before = balance(london, "0"), balance(frankfurt, "7")
     for n in range(10):
         try:
@@ -35,4 +31,4 @@ with Bank() as net:
     need(ended(london, 60), "the sends did not end")
     debited, credited = before[0] - balance(london, "0"), balance(frankfurt, "7") - before[1]
     print(sql(london.app, "select status, count(*) from tidewater.sends group by 1"), f"debited {debited}, credited {credited}")
-    verdict(debited == credited, "one expanded call of tidewater.send made two sends for one debit")
+    verdict(debited == credited, "one expanded call of ledger_private.send made two sends for one debit")

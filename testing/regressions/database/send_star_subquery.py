@@ -1,13 +1,13 @@
 # test: send_runs_once_with_a_subquery_as_an_argument
 #   bug: database-20
-"""database-20: `select (tidewater.send(..)).*` still runs twice if an argument is a subquery.
+"""database-20: `select (ledger_private.send(..)).*` still runs twice if an argument is a subquery.
 
-The owner's function follows the guide, and looks the currency up in a subquery. --control writes `select * from tidewater.send(..)`.
+The owner's function follows the guide, and looks the currency up in a subquery. --control writes `select * from ledger_private.send(..)`.
 """
 
 from bank import *
 
-CALL = "tidewater.send(key, sender, destination, recipient, (select code from ledger_private.home_currency), amount)"
+CALL = "ledger_private.send(key, sender, destination, recipient, (select code from ledger_private.home_currency), amount)"
 PAY = f"""
 create table ledger_private.home_currency as select 'EUR'::text as code;
 create function ledger.transfer(key text, sender text, destination text, recipient text, amount numeric) returns bigint
@@ -16,16 +16,12 @@ declare
     sent record;
 begin
     select {f"* from {CALL}" if CONTROL else f"({CALL}).*"} into sent;
-    if sent.is_new then
-        perform ledger_private.debit(sender, 'EUR', amount);
-        insert into ledger_private.entries (send, debit, credit, asset, amount) values (sent.id, sender, 'clearing:' || destination, 'EUR', amount);
-    end if;
     return sent.id;
 end $$"""
 
 with Bank() as net:
     london, frankfurt = net.db
-    sql(london.owner, PAY)
+    sql(london.owner, SEND_WITH_ROW + PAY)
     before = balance(london, "0"), balance(frankfurt, "7")
     for n in range(10):
         try:
@@ -35,4 +31,4 @@ with Bank() as net:
     need(ended(london, 60), "the sends did not end")
     debited, credited = before[0] - balance(london, "0"), balance(frankfurt, "7") - before[1]
     print(sql(london.app, "select status, count(*) from tidewater.sends group by 1"), f"debited {debited}, credited {credited}")
-    verdict(debited == credited, "first sends with a subquery as an argument were reported as repeats, so they left with no debit")
+    verdict(debited == credited == 1000, "first sends with a subquery as an argument were reported as repeats, so they left with no debit")

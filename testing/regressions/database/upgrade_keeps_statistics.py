@@ -15,7 +15,7 @@ with Net() as net:
     london = Db(net, 0)
     need(until(lambda: one(london.root, "select count(*) from tidewater.ledgers"), 60), "the agent did not run")
     for n in range(40):
-        sql(london.owner, "select tidewater.send(%s, '0', 'frankfurt', %s, 'EUR', 1, %s)", f"k{n}", *SECRET.values())
+        sql(london.owner, f"select tidewater.{'pay' if CONTROL else 'send'}(%s, '0', 'frankfurt', %s, 'EUR', 1, %s)", f"k{n}", *SECRET.values())
     sql(london.root, "analyze")  # as autovacuum does
     if not CONTROL:
         time.sleep(5), net.run("nodes", "stop", "relayer/0"), time.sleep(600)  # The changelog's steps 1 and 2.

@@ -6,9 +6,11 @@ do $$
 declare
     prefix text := current_setting('tidewater.role_prefix');
     app text := prefix || '_app';        -- reads outcomes, and pays through the owner's functions
-    sender text := prefix || '_sender';  -- also calls tidewater.send, and so is trusted to debit
+    sender text := prefix || '_sender';  -- also calls tidewater.pay, and so can pay from any account
     agent text := prefix || '_agent';    -- makes the connector's calls, and reads no table
     existing oid[] := current_setting('tidewater.existing_objects');
+    -- The roles that could call the `tidewater.send` which this upgrade has dropped.
+    earlier_senders text[] := nullif(current_setting('tidewater.earlier_senders', true), '');
     has_example boolean := to_regprocedure('ledger_private.debit(text, text, numeric)') is not null;
     new_roles text[] := '{}';
     name text;
@@ -29,10 +31,11 @@ begin
     for object in
         select o.*, case when o.name in ('tidewater', 'tidewater.ledgers', 'tidewater.assets', 'tidewater.sends',
                                          'tidewater.outcomes', 'tidewater.received') then array[app, sender]
-                         -- The views and `send` call these as their caller, who cannot name them.
-                         when o.name ~ ('^tidewater_private\.(check_isolation|has_statement_sent|check_place|'
-                                        'has_place_ids|place_id|planned_id)$') then '{public}'
-                         when o.name = 'tidewater.send' then array[sender]
+                         -- The views call these as their caller, who cannot name them.
+                         when o.name ~ '^tidewater_private\.(check_isolation|find_account)$' then '{public}'
+                         when o.name = 'tidewater.pay' then
+                             case when earlier_senders is null or sender = any (new_roles) then earlier_senders || sender
+                                  else earlier_senders end
                          when o.name ~ '^tidewater_private(\.(schema_version|open|commit|confirm|poll|load|has_lease))?$' then array[agent]
                          when o.name ~ '^ledger(\.(accounts|entries|balances|pay|notify))?$' then array[app]
                          else '{}' end as grantees

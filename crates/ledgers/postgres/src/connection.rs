@@ -12,7 +12,9 @@ use crate::{database::Database, error::Error};
 const SETTINGS: &str = "
     set search_path = pg_catalog, pg_temp; set default_transaction_isolation = 'read committed';
     set client_min_messages = warning; set lock_timeout = '1s'; set statement_timeout = 0;
-    set idle_session_timeout = 0";
+    set idle_session_timeout = 0;
+    select set_config('transaction_timeout', '0', false)
+    where current_setting('transaction_timeout', true) is not null";
 
 /// One run of one server, identified by the microsecond at which it started.
 #[derive(Clone, Copy, PartialEq, Eq)]

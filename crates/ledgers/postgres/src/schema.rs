@@ -6,32 +6,46 @@ use tokio_postgres::{GenericClient, Transaction, error::SqlState};
 
 use crate::{database::Database, error::Error};
 
-/// The migrations, in order. A released migration never changes, so a function's last definition
-/// is the current one.
-const MIGRATIONS: [&str; 19] = [
-    include_str!("../sql/migrations/001_tables.sql"),
-    include_str!("../sql/migrations/002_send.sql"),
-    include_str!("../sql/migrations/003_sequencer.sql"),
-    include_str!("../sql/migrations/004_effects.sql"),
-    include_str!("../sql/migrations/005_connector.sql"),
-    include_str!("../sql/migrations/006_prune.sql"),
-    include_str!("../sql/migrations/007_watermark.sql"),
-    include_str!("../sql/migrations/008_keys.sql"),
-    include_str!("../sql/migrations/009_copies.sql"),
-    include_str!("../sql/migrations/010_effects.sql"),
-    include_str!("../sql/migrations/011_roles.sql"),
-    include_str!("../sql/migrations/012_views.sql"),
-    include_str!("../sql/migrations/013_calls.sql"),
-    include_str!("../sql/migrations/014_restores.sql"),
-    include_str!("../sql/migrations/015_callers.sql"),
-    include_str!("../sql/migrations/016_types.sql"),
-    include_str!("../sql/migrations/017_returns.sql"),
-    include_str!("../sql/migrations/018_quotas.sql"),
-    include_str!("../sql/migrations/019_bounds.sql"),
+/// The version of the schema that this program installs and needs.
+pub const SCHEMA_VERSION: i32 = 20;
+
+/// The versions that [`install`] can upgrade. Version 0 is a database without the schema.
+const RELEASED_VERSIONS: [i32; 3] = [0, 6, 19];
+
+/// A file of SQL, which runs in each database whose version is below the given one.
+type Script = (i32, &'static str);
+
+/// The schema, in the order in which it is installed. A migration changes tables and types, and never
+/// changes once it is released. Every other file has the current functions or views of one subject,
+/// and each upgrade runs it again.
+const SCHEMA: [Script; 16] = [
+    (SCHEMA_VERSION, include_str!("../sql/functions/text.sql")),
+    (SCHEMA_VERSION, include_str!("../sql/functions/statistics.sql")),
+    (6, include_str!("../sql/migrations/006_tables.sql")),
+    (19, include_str!("../sql/migrations/019_tables.sql")),
+    (20, include_str!("../sql/migrations/020_tables.sql")),
+    (SCHEMA_VERSION, include_str!("../sql/functions/keys.sql")),
+    (SCHEMA_VERSION, include_str!("../sql/functions/views.sql")),
+    (SCHEMA_VERSION, include_str!("../sql/functions/pay.sql")),
+    (SCHEMA_VERSION, include_str!("../sql/functions/sequencer.sql")),
+    (SCHEMA_VERSION, include_str!("../sql/functions/apply.sql")),
+    (SCHEMA_VERSION, include_str!("../sql/functions/effects.sql")),
+    (SCHEMA_VERSION, include_str!("../sql/functions/quotas.sql")),
+    (SCHEMA_VERSION, include_str!("../sql/functions/restores.sql")),
+    (SCHEMA_VERSION, include_str!("../sql/functions/durability.sql")),
+    (SCHEMA_VERSION, include_str!("../sql/functions/connector.sql")),
+    (SCHEMA_VERSION, include_str!("../sql/functions/prune.sql")),
 ];
 
-/// The version of the schema that this program installs and needs.
-pub const SCHEMA_VERSION: i32 = MIGRATIONS.len() as i32;
+/// The example ledger. Its owner may change it, so each file has the version in which it last changed.
+const EXAMPLE: [Script; 6] = [
+    (6, include_str!("../sql/example/006_tables.sql")),
+    (19, include_str!("../sql/example/019_tables.sql")),
+    (20, include_str!("../sql/example/020_tables.sql")),
+    (6, include_str!("../sql/example/accounts.sql")),
+    (19, include_str!("../sql/example/views.sql")),
+    (20, include_str!("../sql/example/pay.sql")),
+];
 
 /// The choices for [`install`].
 #[derive(Clone, Copy, Debug, Default)]
@@ -117,18 +131,20 @@ async fn migrate(transaction: &Transaction<'_>, options: InstallOptions<'_>) -> 
         transaction.batch_execute(include_str!("../sql/bootstrap.sql")).await?;
     }
     let found = installed_version(transaction).await?;
-    for (version, migration) in (1..).zip(MIGRATIONS).filter(|(version, _)| *version > found) {
-        transaction.batch_execute(migration).await?;
+    if found < SCHEMA_VERSION {
+        if !RELEASED_VERSIONS.contains(&found) {
+            return Err(Error::Misconfigured(format!(
+                "this database has schema version {found}, which no release had: upgrade it to \
+                 version 19 with release 488b43de first"
+            )));
+        }
+        run_newer(transaction, &SCHEMA, found).await?;
         let record = "insert into tidewater_private.migrations (version) values ($1)";
-        transaction.execute(record, &[&version]).await?;
+        transaction.execute(record, &[&SCHEMA_VERSION]).await?;
     }
     check_version(transaction).await?;
-    let creates_example = options.example_ledger && !has_example;
-    if creates_example {
-        transaction.batch_execute(include_str!("../sql/example_ledger.sql")).await?;
-    }
-    if creates_example || (has_example && found < SCHEMA_VERSION) {
-        transaction.batch_execute(include_str!("../sql/example_views.sql")).await?;
+    if has_example || options.example_ledger {
+        run_newer(transaction, &EXAMPLE, if has_example { found } else { 0 }).await?;
     }
     if (1..SCHEMA_VERSION).contains(&found) && !options.is_checked {
         let has_steps = "select exists (select from tidewater_private.records)";
@@ -141,6 +157,18 @@ async fn migrate(transaction: &Transaction<'_>, options: InstallOptions<'_>) -> 
         }
     }
     Ok(found)
+}
+
+/// Runs the scripts that a database of version `found` lacks.
+async fn run_newer(
+    transaction: &Transaction<'_>,
+    scripts: &[Script],
+    found: i32,
+) -> Result<(), Error> {
+    for (_, script) in scripts.iter().filter(|(version, _)| *version > found) {
+        transaction.batch_execute(script).await?;
+    }
+    Ok(())
 }
 
 /// Deletes the history that is older than `keep`, in small transactions, and returns how many sends,

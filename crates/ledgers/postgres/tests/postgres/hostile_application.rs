@@ -15,7 +15,7 @@ async fn an_application_can_neither_mint_nor_change_a_message_or_an_outcome() {
     let mut ledger = Ledger::start().await;
     run(&ledger.app, &pay("real", "alice", "1")).await;
     for attack in [
-        "select tidewater.send('k', 'alice', 'paris', 'carol', 'EUR', 5)",
+        "select tidewater.pay('k', 'alice', 'paris', 'carol', 'EUR', 5)",
         "select ledger.deposit('{alice}', 'EUR', 5)",
         "select ledger.assign('{alice}', 'tidewater_app', null)",
         "insert into ledger.entries (debit, credit, asset, amount) values ('x', 'alice', 'EUR', 5)",
@@ -55,14 +55,13 @@ async fn an_application_can_neither_mint_nor_change_a_message_or_an_outcome() {
     for (role, expected) in [
         ("public", ""),
         ("tidewater_app", "notify pay"),
-        ("tidewater_sender", "send"),
+        ("tidewater_sender", "pay"),
         (
             "tidewater_agent",
             "commit confirm end_blocking_sessions has_lease load open poll schema_version",
         ),
     ] {
-        let public =
-            "check_isolation check_place has_place_ids has_statement_sent place_id planned_id";
+        let public = "check_isolation find_account";
         let mut expected = Vec::from_iter(public.split(' ').chain(expected.split_whitespace()));
         expected.sort_unstable();
         let may_call = functions(&format!("has_function_privilege('{role}', oid, 'execute')"));

@@ -47,7 +47,7 @@ async fn install_works_in_an_existing_database_and_is_safe_to_repeat() {
     assert_misconfigured(&url(Login::Agent), "permission denied").await;
     run(&owner, "grant bank_agent to tidewater_agent; grant bank_sender to tidewater_app").await;
     assert_misconfigured(&url(Login::Agent), "no function tidewater_private.apply").await;
-    let send = "select tidewater.send('k', 'a', 'paris', 'b', 'EUR', 1)";
+    let send = "select tidewater.pay('k', 'a', 'paris', 'b', 'EUR', 1)";
     assert_fails(&app, send, "the agent has not yet run on this database").await;
 
     let with_example = InstallOptions { example_ledger: true, ..options };

@@ -173,7 +173,7 @@ async fn returns_that_are_too_many_for_one_step_are_credited_once_in_later_ones(
     let mut ledger = Ledger::start().await;
     let pay = "ledger.pay(n::text, 'alice', 'paris', 'carol', 'EUR', 1)";
     run(&ledger.app, &format!("select {pay} from generate_series(1, 200) n")).await;
-    run(&ledger.owner, "select * from tidewater.send('n', 'alice', 'paris', 'carol', null, null)")
+    run(&ledger.owner, "select * from tidewater.pay('n', 'alice', 'paris', 'carol', null, null)")
         .await;
     let sends = ledger.agent.take(999).await;
     // This stands for a timeout, which no search among the effects survives either.

@@ -1,4 +1,4 @@
-//! `tidewater.send`, the sequencer, and outcomes.
+//! `tidewater.pay`, the sequencer, and outcomes.
 
 use std::collections::BTreeSet;
 
@@ -181,7 +181,7 @@ async fn an_arguments_collation_changes_nothing() {
     let pay =
         format!("select ledger.pay('a', 'alice', 'paris', 'c', 'EUR', 1, number) from {invoices}");
     let send = format!(
-        "select id from {invoices}, tidewater.send(number, 'alice', 'paris', 'c', null, null)"
+        "select id from {invoices}, tidewater.pay(number, 'alice', 'paris', 'c', null, null) id"
     );
     for (client, sql) in [(&ledger.app, pay), (&ledger.owner, send)] {
         assert_eq!(run(client, &sql).await, run(client, &sql).await);

@@ -1,4 +1,4 @@
-//! Upgrading a database that has schema version 6, and installing again.
+//! Upgrading a database that has schema version 6 or 19, and installing again.
 
 use tidewater_connector::api::ConnectorError;
 use tidewater_postgres::{
@@ -6,23 +6,20 @@ use tidewater_postgres::{
     try_migrations,
 };
 
-use crate::fixture::{Agent, Ledger, applying, pay, references, run, transfer};
+use crate::fixture::{Agent, Ledger, applying, assert_fails, pay, references, run, transfer};
 
 /// What version 6 installed under the prefix `bank`, with a credit and an agent's lease.
 const VERSION_6: &str = concat!(
     "set tidewater.role_prefix = 'bank'; set search_path = pg_catalog;",
     include_str!("../../sql/bootstrap.sql"),
-    include_str!("../../sql/migrations/001_tables.sql"),
-    include_str!("../../sql/migrations/002_send.sql"),
-    include_str!("../../sql/migrations/003_sequencer.sql"),
-    include_str!("../../sql/migrations/004_effects.sql"),
-    include_str!("../../sql/migrations/005_connector.sql"),
-    include_str!("../../sql/migrations/006_prune.sql"),
-    include_str!("../../sql/example_ledger.sql"),
+    include_str!("../released/001_tables.sql"),
+    include_str!("../released/002_send.sql"),
+    include_str!("../released/003_sequencer.sql"),
+    include_str!("../released/004_effects.sql"),
+    include_str!("../released/005_connector.sql"),
+    include_str!("../released/006_prune.sql"),
+    include_str!("../released/example_ledger_6.sql"),
     r#"
-    create view ledger.accounts as select * from ledger_private.accounts;
-    create view ledger.entries as select * from ledger_private.entries;
-    create view ledger.balances as select credit as account, asset, 0::numeric as balance from ledger_private.entries;
     insert into tidewater_private.migrations select generate_series(1, 6);
     create role bank_app; create role bank_sender; create role bank_agent;
     revoke all on all functions in schema tidewater, tidewater_private from public;
@@ -42,6 +39,42 @@ const VERSION_6: &str = concat!(
         '{}', '{}', '{}')"#,
 );
 
+/// What version 19 installed under the prefix `bank`.
+const VERSION_19: &str = concat!(
+    "set tidewater.role_prefix = 'bank'; set tidewater.existing_objects = '{}';",
+    "set search_path = pg_catalog;",
+    include_str!("../../sql/bootstrap.sql"),
+    include_str!("../released/001_tables.sql"),
+    include_str!("../released/002_send.sql"),
+    include_str!("../released/003_sequencer.sql"),
+    include_str!("../released/004_effects.sql"),
+    include_str!("../released/005_connector.sql"),
+    include_str!("../released/006_prune.sql"),
+    include_str!("../released/007_watermark.sql"),
+    include_str!("../released/008_keys.sql"),
+    include_str!("../released/009_copies.sql"),
+    include_str!("../released/010_effects.sql"),
+    include_str!("../released/011_roles.sql"),
+    include_str!("../released/012_views.sql"),
+    include_str!("../released/013_calls.sql"),
+    include_str!("../released/014_restores.sql"),
+    include_str!("../released/015_callers.sql"),
+    include_str!("../released/016_types.sql"),
+    include_str!("../released/017_returns.sql"),
+    include_str!("../released/018_quotas.sql"),
+    include_str!("../released/019_bounds.sql"),
+    include_str!("../released/example_ledger.sql"),
+    include_str!("../released/example_views.sql"),
+    include_str!("../released/roles.sql"),
+    r#"
+    insert into tidewater_private.migrations select generate_series(1, 19);
+    grant bank_agent to ledger_agent; grant bank_app to ledger_app;
+    select ledger.deposit('{alice}', 'EUR', 100), ledger.assign('{alice}', 'ledger_app', null);
+    select tidewater_private.open(7, 'london');
+    select tidewater_private.commit(7, 1, '{"releases": {}, "ledgers": [{"name": "paris", "max_data": 99}],
+        "assets": [{"name": "EUR", "decimals": 2, "home": "paris"}], "effects": []}', '{}', '{}', '{}')"#,
+);
+
 fn bank(ledger: &Ledger, login: Login) -> Database {
     let url = ledger.server.url(login);
     Database::new(&url.replace("/ledger?", "/bank?").replace("/postgres?", "/bank?")).unwrap()
@@ -49,9 +82,13 @@ fn bank(ledger: &Ledger, login: Login) -> Database {
 
 /// Creates the database `bank` with version 6, and returns its owner's connection.
 async fn install_version_6(ledger: &Ledger) -> Client {
+    install_released(ledger, VERSION_6).await
+}
+
+async fn install_released(ledger: &Ledger, schema: &str) -> Client {
     run(&ledger.connect(Login::Superuser).await, "create database bank owner ledger_owner").await;
     let owner = bank(ledger, Login::Owner).connect().await.unwrap();
-    run(&owner, VERSION_6).await;
+    run(&owner, schema).await;
     owner
 }
 
@@ -88,7 +125,7 @@ async fn an_upgrade_by_a_superuser_keeps_the_rows_the_prefix_the_owner_and_the_p
                   where pronamespace::regnamespace::text ~ '^(tidewater|ledger)'";
     assert_eq!(run(&owner, owners).await, "ledger_owner");
     let senders = "select grantee::regrole from pg_proc, aclexplode(proacl)
-                   where oid = 'tidewater.send'::regproc order by grantee::regrole::text";
+                   where oid = 'tidewater.pay'::regproc order by grantee::regrole::text";
     assert_eq!(run(&owner, senders).await, "ledger_owner\ntidewater_sender");
 }
 
@@ -114,6 +151,63 @@ async fn an_upgrade_deletes_the_statistics_of_payments_and_keeps_the_views() {
     assert_eq!(run(&app, "select count(*) from tidewater.sends").await, "3");
     let options = "select reloptions from pg_class where oid = 'tidewater.sends'::regclass";
     assert_eq!(run(&owner, options).await, "{security_barrier=true}");
+}
+
+#[tokio::test]
+async fn an_upgrade_from_19_keeps_keys_and_balances_and_stops_each_old_wrapper() {
+    let ledger = Ledger::start().await;
+    let owner = install_released(&ledger, VERSION_19).await;
+    let app = bank(&ledger, Login::App).connect().await.unwrap();
+    let id = run(&app, &pay("rent", "alice", "10")).await;
+    let wrapper = "create function public.old() returns void language plpgsql as $$ begin
+        perform ledger_private.debit('alice', 'EUR', 1), tidewater.send('old', 'alice', 'paris', 'c', 'EUR', 1);
+        end $$";
+    run(&owner, wrapper).await;
+
+    let found = install(&bank(&ledger, Login::Owner), InstallOptions::default()).await.unwrap();
+    assert_eq!(found.previous_version, 19);
+    assert_fails(&owner, "select tidewater_private.poll(7)", "another agent").await;
+    assert_fails(&owner, "select public.old()", "does not exist").await;
+    assert_eq!(run(&app, &pay("rent", "alice", "10")).await, id);
+    let mut agent = Agent::new(bank(&ledger, Login::Agent));
+    agent.open().await.unwrap();
+    agent.step(applying([transfer(0, "alice", 500)])).await;
+    assert_fails(&app, &pay("too much", "alice", "95.01"), "has 95.00 EUR").await;
+    run(&app, &pay("rest", "alice", "95")).await;
+    assert_eq!(references(&agent.take(9).await), ["rent", "rest"]);
+    let senders = "select grantee::regrole from pg_proc, aclexplode(proacl)
+                   where oid = 'tidewater.pay'::regproc order by grantee::regrole::text";
+    assert_eq!(run(&owner, senders).await, "bank_sender\nledger_owner");
+}
+
+#[tokio::test]
+async fn an_upgraded_schema_has_the_functions_views_and_columns_of_a_new_one() {
+    let definitions = "set search_path = pg_catalog;
+        select pg_get_functiondef(oid) from pg_proc where pronamespace::regnamespace::text ~ '^tidewater(_private)?$'
+        union all select definition from pg_views where schemaname ~ '^(tidewater|ledger)'
+        union all select concat_ws(' ', table_schema, table_name, column_name, udt_name)
+                  from information_schema.columns where table_schema ~ '^(tidewater|ledger)' order by 1";
+    for schema in [VERSION_6, VERSION_19] {
+        let ledger = Ledger::start().await;
+        let owner = install_released(&ledger, schema).await;
+        install(&bank(&ledger, Login::Owner), InstallOptions::default()).await.unwrap();
+        assert_eq!(run(&owner, definitions).await, run(&ledger.owner, definitions).await);
+    }
+}
+
+#[tokio::test]
+async fn an_upgrade_does_not_overwrite_a_pay_that_the_owner_has_changed() {
+    let ledger = Ledger::start().await;
+    let owner = install_released(&ledger, VERSION_19).await;
+    let source = run(&owner, "select pg_get_functiondef('ledger.pay'::regproc)").await;
+    run(&owner, &source.replace("begin", "begin assert amount < 50;")).await;
+    let database = bank(&ledger, Login::Owner);
+    let error = try_migrations(&database).await.unwrap_err().to_string();
+    assert!(error.contains("you have changed ledger.pay"), "{error}");
+    run(&owner, "alter function ledger.pay rename to own_pay").await;
+    install(&database, InstallOptions::default()).await.unwrap();
+    let app = bank(&ledger, Login::App).connect().await.unwrap();
+    run(&app, "select ledger.notify('n', 'alice', 'paris', 'carol', 'hello')").await;
 }
 
 // database-47
@@ -176,5 +270,5 @@ async fn installing_again_keeps_a_function_of_another_role_and_a_view_that_was_r
     run(&database.connect().await.unwrap(), changes).await;
     install(&database, InstallOptions { confine_apps: true, ..Default::default() }).await.unwrap();
     assert_eq!(ledger.agent.step(applying([transfer(0, "bob", 1)])).await.refusals, []);
-    crate::fixture::assert_fails(&ledger.app, "table ledger.balances", "permission denied").await;
+    assert_fails(&ledger.app, "table ledger.balances", "permission denied").await;
 }

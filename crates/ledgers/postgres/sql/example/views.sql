@@ -1,15 +1,7 @@
--- The views of the example ledger. The installer runs this file when it creates that ledger, and after
--- each upgrade of the schema.
+-- The views of the example ledger, and its part in a restore.
 --
 -- Like Tidewater's own views, they show an application only its own accounts, and a step's credits only
 -- once the watermark has reached that step.
-
-alter table ledger_private.entries add if not exists step bigint;
-alter table ledger_private.entries alter step set default nullif(current_setting('tidewater.step', true), '')::bigint;
-
-select tidewater_private.drop_statistics('ledger_private.accounts', 'address'),
-       tidewater_private.drop_statistics('ledger_private.entries', 'debit', 'credit', 'amount'),
-       tidewater_private.drop_statistics('ledger_private.totals', 'account', 'debited', 'credited');
 
 create or replace view ledger_private.durable_entries as
 select at, send, debit, credit, asset, amount from ledger_private.entries

@@ -86,9 +86,9 @@ begin
     end loop;
 end $$;
 
-select tidewater_private.drop_statistics('tidewater_private.sends', 'key', 'sender', 'recipient', 'amount', 'reference'),
-       tidewater_private.drop_statistics('tidewater_private.received', 'sender', 'recipient', 'amount', 'reference', 'detail'),
-       tidewater_private.drop_statistics('tidewater_private.outcomes', 'detail');
+select tidewater_private.drop_statistics('tidewater_private.sends', 'key', 'sender', 'recipient', 'amount', 'reference');
+select tidewater_private.drop_statistics('tidewater_private.received', 'sender', 'recipient', 'amount', 'reference', 'detail');
+select tidewater_private.drop_statistics('tidewater_private.outcomes', 'detail');
 
 -- What decides which rows a relation's name stands for, as the caller's snapshot shows it.
 create function tidewater_private.definition(relation oid) returns text

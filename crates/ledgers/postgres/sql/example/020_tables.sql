@@ -1,0 +1,21 @@
+-- This upgrade replaces `ledger.pay`, which would silently remove any check that the owner has added to
+-- it. The hashes are of its bodies in versions 6 and 19.
+do $$ begin
+    if exists (select from pg_proc
+               where oid = to_regprocedure('ledger.pay(text, text, text, text, text, numeric, text, timestamptz)')
+                 and md5(prosrc) not in ('5ad9994b1a4ab0221d7bf234087f7515', '465627169b28c44036f977cab5c43ebf')) then
+        raise sqlstate 'TW002' using message = 'you have changed ledger.pay, which this upgrade must replace: '
+            'rename yours, and afterwards make your changes again in the new one';
+    end if;
+end $$;
+
+-- A payer sums only the credits that it has not summed before. Every transaction below a snapshot's
+-- `xmin` has ended, so the sum of those transactions' credits is final.
+alter table ledger_private.entries add xid xid8 not null default '0';
+alter table ledger_private.entries alter xid set default pg_current_xact_id();
+create index on ledger_private.entries (credit, asset, xid);
+drop index if exists ledger_private.entries_credit_asset_idx;
+alter table ledger_private.totals
+    add summed numeric not null default 0,         -- the credits of the transactions below `summed_before`
+    add summed_before xid8 not null default '0',
+    add summed_in text;                            -- the server and table, since a dump's ids mean nothing in another
