@@ -1,6 +1,6 @@
 # Changing the signed bytes once
 
-**Summary.** [protocol-2.md](../docs/protocol-2.md) specifies rules 2. Nothing of it is built. Every option below was reasoned about on paper, and every size is calculated.
+**Summary.** [protocol-2.md](../docs/protocol-2.md) specifies rules 2. Nothing of it is built. Every option below was reasoned about on paper, and every size is calculated. [A review](signed-bytes-2-review.md) then attacked it, and changed some rules.
 
 **The problem.** A checkpoint takes 143 + 88 n bytes, which is 11,407 at 128 ledgers, and each delivery carries one. Each join repeats all the members in every later proof, 20.8 kB for 100.
 No replica or governor key can be replaced, no ledger can leave, anybody can read any payment, and an upgrade stops the network. Each cure alters signed bytes, and every such change costs three verifiers and a transition. So they change together.
@@ -21,7 +21,7 @@ No replica or governor key can be replaced, no ledger can leave, anybody can rea
 
 | question | chosen | not chosen |
 | --- | --- | --- |
-| What a handover carries | The difference: 712 bytes for a join. | The head alone: a light client could not compare its source's assets with its own. The whole register: 39 kB at 128 ledgers. |
+| What a handover carries | The difference: 744 bytes for a join. | The head alone: a light client could not compare its source's assets with its own. The whole register: 39 kB at 128 ledgers. |
 | What a switch may change | Only `rules`. The outgoing program can verify it, and the two committees have the same members. | Anything: no evidence could pair an old certificate with a new one. |
 | Evidence across the switch | Direct, so validators treat the two epochs as one. A validator with no consistency proof then abstains for two epochs in place of one. | Only through the handover: enough for promise 5, but a lane that shrank across the switch would name nobody. |
 | Later rules in a submission | An envelope that is not decoded. | Decoding what the program knows: replicas of two releases would give two verdicts. |
@@ -48,10 +48,10 @@ No replica or governor key can be replaced, no ledger can leave, anybody can rea
 ## First ideas that failed on paper
 
 - **A node stops when a valid change names rules that it lacks.** Then 27 validators could halt every ledger, and every monitor, with rules that nobody has, and no recovery could run. Now replicas do not vote for such a block, and relayers go on under the rules that they have.
-- **Everything under later rules is "not yet".** A source that switched by a recovery could then not end its old era at a destination that was behind, which would go on accepting the replaced committee's forgeries. `EraEnded` is now a stable form.
+- **Everything under later rules is "not yet".** A source that switched by a recovery could then not end its old era at a destination that was behind, which would go on accepting the replaced committee's forgeries. `EraEnded` was made a stable form, until the review found that two recoveries do without that.
 - **Only a dispute may carry a revision without a change.** A guilty quorum could then block the end of an era by not endorsing the keys that signed it.
 - **A key proof may begin at a pending recovery's committee.** Governors alone could then replace their ledger's keys, without even the public delay.
 - **Validators retire a key when they see the change.** A destination could know of the revision first, while the thief still got a certificate and froze the lane with it. They now retire it before they commit.
 - **A validator may sign the switch's handover late**, as it may any other. A captured source could then have it contradict what it had signed in the new form, and have it named.
 - **Salting bodies is enough.** A block with one event has that event's hash in its public header, and a `PayOut` names an account and an amount. Events are salted too.
-- **A replica with no room for unchecked checkpoints keeps the blocks that hold them.** A faulty proposer and a silent source could then fill its disk. It now withholds its vote.
+- **A replica with no room for unchecked checkpoints keeps the blocks that hold them.** A faulty proposer and a silent source could then fill its disk. Withholding its vote failed in the review, so it now only stops proposing.
