@@ -10,6 +10,7 @@ mod connection;
 mod consent;
 mod deadline;
 mod governance;
+mod host_ledgers;
 mod http_listener;
 mod lane_tables;
 mod last_words;

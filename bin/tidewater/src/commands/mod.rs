@@ -1,6 +1,7 @@
 //! The subcommands. Each has its own module, with an `Args` type and a `run` function.
 
 mod agent;
+mod backup;
 mod balance;
 mod committee;
 mod completions;
@@ -24,6 +25,7 @@ mod proof;
 mod recovery;
 mod relayer;
 mod replica;
+mod restore;
 mod send;
 mod status;
 mod undeploy;
@@ -80,6 +82,10 @@ pub enum Command {
     Recovery(recovery::Args),
     /// Create a network for several machines from a topology file
     Init(init::Args),
+    /// Make a verified copy of this host's ledgers, which may be running
+    Backup(backup::Args),
+    /// Give this host's replicas the newest blocks that any copy has, and say what may be lost
+    Restore(restore::Args),
     /// Check and convert the data that an earlier release left on a stopped host
     Upgrade(upgrade::Args),
     /// Set up and prune a PostgreSQL database that is a ledger
@@ -130,6 +136,8 @@ impl Command {
             Self::Evidence(args) => evidence::run(args, out),
             Self::Recovery(args) => recovery::run(args, out),
             Self::Init(args) => init::run(args, out),
+            Self::Backup(args) => backup::run(args, out),
+            Self::Restore(args) => restore::run(args, out),
             Self::Upgrade(args) => upgrade::run(args, out),
             Self::Postgres(args) => postgres::run(args, out),
             Self::Connector(args) => connector::run(args, out),

@@ -18,7 +18,7 @@ use tidewater_net::{NodeName, Proxy};
 use tidewater_protocol::LedgerId;
 
 use crate::error::{At, Error, Result};
-use crate::layout::{NETWORK_FILE, data_folder, file_stem, role, timings_file};
+use crate::layout::{HOST_NAME_FILE, NETWORK_FILE, data_folder, file_stem, role, timings_file};
 use crate::node_config::{self, ReplicaSettings};
 use crate::node_keys::PublicKeys;
 use crate::supervisor::Launch;
@@ -60,6 +60,11 @@ impl Host {
     /// The directory's path.
     pub fn folder(&self) -> &Path {
         &self.folder
+    }
+
+    /// The host's name in its topology.
+    pub fn name(&self) -> Option<String> {
+        Some(fs::read_to_string(self.folder.join(HOST_NAME_FILE)).ok()?.trim().into())
     }
 
     /// The nodes that have a configuration here, in order.

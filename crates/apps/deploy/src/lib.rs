@@ -35,4 +35,6 @@ pub use node_config::ReplicaSettings;
 pub use node_keys::PublicKeys;
 pub use process_tree::children;
 pub use supervisor::{Exit, Launch, Supervisor};
-pub use topology::{AssetPlan, HostPlan, Kind, LedgerPlan, Names, Placement, Shape, Topology};
+pub use topology::{
+    AssetPlan, HostPlan, Kind, LOCAL, LedgerPlan, Names, Placement, Shape, Topology,
+};

@@ -81,11 +81,10 @@ impl NetworkDir {
     /// The directory of the host `name`: the one under `hosts`, or this directory if it is a copy
     /// of that one.
     pub fn host(&self, name: &str) -> Result<Host> {
-        let label = |folder: &PathBuf| std::fs::read_to_string(folder.join(HOST_NAME_FILE));
         [self.folder.join(HOSTS_FOLDER).join(name), self.folder.clone()]
             .into_iter()
-            .find(|folder| label(folder).is_ok_and(|label| label.trim() == name))
             .map(Host::at)
+            .find(|host| host.name().is_some_and(|it| it == name))
             .ok_or_else(|| Error::NoHost { folder: self.folder.clone(), name: name.into() })
     }
 

@@ -110,6 +110,17 @@ pub async fn follow_register(network: &Network, dialer: &Dialer) -> Infallible {
     }
 }
 
+/// The admission of `ledger` that [`await_admission`] has kept in `file`, which `network` then knows.
+pub fn stored_admission(network: &Network, ledger: LedgerId, file: &Path) -> Option<Admission> {
+    let stored = rotation_file::read(file, network.id()).unwrap_or_else(|error| {
+        tracing::warn!(%error, file = %file.display(), "the stored admission is ignored");
+        None
+    });
+    // This node verified those changes before it stored them, from the trust anchor of that time.
+    let stored = stored.and_then(|it| Admission::from_bytes(it).ok());
+    stored.filter(|it| network.restore_admission(ledger, it))
+}
+
 /// For a ledger that is not in the network file: waits until the committee has admitted it, and
 /// returns the changes up to that one. They are kept in `file`, so a restart does not wait again.
 /// For any other ledger it returns no changes, at once.
@@ -122,13 +133,7 @@ pub async fn await_admission(
     if !network.has_joined(ledger) {
         return Ok(Admission::NONE);
     }
-    let stored = rotation_file::read(file, network.id()).unwrap_or_else(|error| {
-        tracing::warn!(%error, file = %file.display(), "the stored admission is ignored");
-        None
-    });
-    // This node verified those changes before it stored them, from the trust anchor of that time.
-    let stored = stored.and_then(|it| Admission::from_bytes(it).ok());
-    if let Some(admission) = stored.filter(|it| network.restore_admission(ledger, it)) {
+    if let Some(admission) = stored_admission(network, ledger, file) {
         return Ok(admission);
     }
     let anchor = network.anchor_path().unwrap_or_default();

@@ -36,7 +36,9 @@ pub use bls_certificate::request_aggregate;
 pub use committee_chain::{CommitteeChain, TrustAnchor};
 pub use committee_history::CommitteeHistory;
 pub use committee_sync::{SharedChain, read_committees};
-pub use discovery::{await_admission, confirm_register, discover, follow_register};
+pub use discovery::{
+    await_admission, confirm_register, discover, follow_register, stored_admission,
+};
 pub use frame_limits::{MAX_VOTES_PER_FRAME, largest_checkpoint};
 pub use rotation_client::{Successor, ask_for_change, ask_for_successor, largest_proposal};
 pub use rotation_messages::{

@@ -4,6 +4,8 @@
 //! contents or the new ones. POSIX makes a name durable only when its folder is synced, and a folder
 //! that exists may never have been. So each function syncs every ancestor before it returns.
 
+pub mod seal;
+
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown};

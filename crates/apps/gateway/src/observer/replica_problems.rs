@@ -205,6 +205,7 @@ impl ReplicaDiagnostics {
             awaits_ledgers,
             lost_committee,
             lacks_voted_block,
+            has_current_store: _,
             waiting_at,
         } = reply;
         let lost = lost.and_then(|it| self.verify_loss(ledger, it, lost_committee));

@@ -12,6 +12,7 @@
 
 mod clock;
 mod consensus;
+pub mod copies;
 mod error;
 mod execution;
 pub mod hooks;
@@ -30,6 +31,7 @@ mod replica;
 mod router;
 mod rpc;
 mod runtime;
+mod store_seal;
 mod sync;
 mod timing;
 mod upgrade;

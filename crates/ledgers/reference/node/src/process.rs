@@ -28,6 +28,7 @@ use crate::execution::committer::Timings;
 use crate::p2p::peers::Links;
 use crate::replica::Replica;
 use crate::runtime::tokio::TokioRuntime;
+use crate::store_seal;
 use crate::wiring::Setup;
 
 /// A replica's TOML file.
@@ -102,7 +103,8 @@ impl Config {
         options
     }
 
-    pub(crate) fn store_folder(&self) -> PathBuf {
+    /// The folder of the replica's store.
+    pub fn store_folder(&self) -> PathBuf {
         self.data.join("store")
     }
 
@@ -310,6 +312,7 @@ impl<'a> Process<'a> {
         tokio::select! {
             failure = failure => Err(failure),
             failure = config.await_operators_word(&waiting) => Err(failure),
+            failure = store_seal::keep_renewed(config.store_folder(), &waiting) => Err(failure),
             Ok(Err(error)) = serving => Err(FatalError::Listen(config.listen, error)),
         }
     }

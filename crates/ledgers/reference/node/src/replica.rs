@@ -1,7 +1,7 @@
 //! [`Replica`], the handle through which the RPC service, the metrics and tests use a running replica.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::{Mutex, RwLockReadGuard};
 use tidewater_ledger_state::{InvalidTransaction, LedgerConfig, LedgerState, Transaction};
@@ -40,6 +40,8 @@ pub struct Replica {
     pub(crate) refused: ReasonCounter,
     pub(crate) rate_limited: ReasonCounter,
     pub(crate) scrub_passes: Arc<AtomicU64>,
+    /// Whether its store is current, as `store_seal` defines it.
+    pub(crate) has_current_store: Arc<AtomicBool>,
 }
 
 impl Replica {

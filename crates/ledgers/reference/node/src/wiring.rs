@@ -118,6 +118,7 @@ impl Replica {
             refused: ReasonCounter::default(),
             rate_limited: ReasonCounter::default(),
             scrub_passes: Arc::default(),
+            has_current_store: Arc::default(),
         };
 
         let proofs = submit_handover_proofs(replica.clone());

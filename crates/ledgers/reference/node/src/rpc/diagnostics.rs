@@ -1,6 +1,8 @@
 //! The `Diagnostics` service, which reports a replica's health. It answers even before the replica
 //! has caught up.
 
+use std::sync::atomic::Ordering;
+
 use tidewater_ledger_rpc::pb::{self, diagnostics_server::Diagnostics};
 use tidewater_ledger_store::state_sync::Backfill;
 use tidewater_net::async_trait;
@@ -41,6 +43,7 @@ impl Diagnostics for Replica {
             leader: self.leader().into(),
             skipped_leaders: self.skipped_leaders().into_iter().map(u32::from).collect(),
             failed_views,
+            has_current_store: self.has_current_store.load(Ordering::Relaxed),
             voting: self.progress.is_voting(),
             ..report_loss(self, lost)
         }))

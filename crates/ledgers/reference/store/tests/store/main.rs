@@ -10,6 +10,7 @@ mod corruption;
 mod crashes;
 mod peers;
 mod persistence;
+mod pinned;
 mod reading;
 mod retention;
 mod state_sync;

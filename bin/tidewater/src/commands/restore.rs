@@ -1,0 +1,202 @@
+//! `tidewater restore`: gives a host's replicas the newest blocks that any copy has, and says whether
+//! anything can be lost, and what to type next.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, ensure};
+use futures::future::join_all;
+use serde::Serialize;
+use serde_json::json;
+use tidewater_cli::{Output, block_on};
+use tidewater_deploy::Host;
+use tidewater_ledger_node::Config;
+use tidewater_ledger_node::copies::{
+    Change, CopyError, LedgerCopies, Restored, RestoredReplica, RunningReplica, find_stores,
+};
+use tidewater_ledger_rpc::pb::{ConditionRequest, diagnostics_client::DiagnosticsClient};
+use tidewater_net::{Dialer, Network, NodeName, keyfile};
+use tidewater_protocol::{Height, LedgerId};
+
+use crate::host_ledgers::{HostLedger, HostLedgersArg};
+use crate::names;
+
+/// How long a replica may take to say whether its store is current.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+
+const FOR_A_DATABASE: &str = "it is a PostgreSQL database. Promote its synchronous standby with \
+    `pg_ctl promote`, or recover its base backup with all the WAL that `pg_receivewal --synchronous` \
+    has written. Either loses nothing, and its agent goes on by itself. With any older copy, follow \
+    \"After a restore to an earlier time\" in docs/postgres.md";
+const FOR_A_CONNECTOR: &str = "its connector keeps its data. Restore the newest copy of that store \
+    with its own tools. `tidewater health` then says whether it lacks a step";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Folders that hold backups, or replicas' data. The host's own stores are always considered
+    #[arg(value_name = "FOLDER")]
+    copies: Vec<PathBuf>,
+
+    #[command(flatten)]
+    ledgers: HostLedgersArg,
+}
+
+#[derive(Serialize)]
+struct Outcome {
+    ledger: LedgerId,
+    #[serde(flatten)]
+    restored: Restored,
+}
+
+pub fn run(args: Args, out: Output) -> Result<ExitCode> {
+    let (host, ledgers) = args.ledgers.open()?;
+    let mut stores = Vec::new();
+    for folder in &args.copies {
+        let found = find_stores(folder)?;
+        ensure!(!found.is_empty(), "{} holds no backup, so nothing was changed", folder.display());
+        stores.extend(found);
+    }
+    let (mut outcomes, mut not_restored) = (Vec::new(), Vec::new());
+    let (mut lines, mut failures) = (Vec::new(), Vec::new());
+    for (ledger, kind) in ledgers {
+        let name = names::ledger(ledger);
+        let reason = match kind {
+            HostLedger::Replicas(replicas) => {
+                match restore(ledger, replicas, &stores, &args.ledgers) {
+                    Ok(restored) => {
+                        lines.extend(describe(ledger, &restored));
+                        outcomes.push(Outcome { ledger, restored });
+                    }
+                    Err(error) => failures.push(format!("cannot restore ledger {name}: {error:#}")),
+                }
+                continue;
+            }
+            HostLedger::Database => FOR_A_DATABASE,
+            HostLedger::Connector => FOR_A_CONNECTOR,
+        };
+        lines.push(format!("Ledger {name} is unchanged: {reason}."));
+        not_restored.push(json!({ "ledger": ledger, "reason": reason }));
+    }
+    ensure!(failures.is_empty(), "{}", [failures, lines].concat().join("\n"));
+    ensure!(!outcomes.is_empty(), "nothing was restored.\n{}", lines.join("\n"));
+
+    let next = next_commands(&host, &outcomes, &args.ledgers);
+    lines.push("\nStart every replica, on all hosts, and see that the ledgers run:".into());
+    lines.extend(next.iter().map(|command| format!("  {command}")));
+    let doubtful = outcomes.iter().filter(|it| !it.restored.nothing_lost);
+    lines.extend(doubtful.map(|it| recovery_steps(it.ledger, &args.ledgers)));
+    let result = json!({ "ledgers": outcomes, "not_restored": not_restored, "next": next });
+    out.result(&result, lines.join("\n"))?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn restore(
+    ledger: LedgerId,
+    replicas: Vec<(u16, Config)>,
+    stores: &[PathBuf],
+    arg: &HostLedgersArg,
+) -> Result<Restored> {
+    let (_, config) = replicas.first().ok_or(CopyError::NoStore)?;
+    let dialer =
+        Dialer::new(&keyfile::read_signing_key(&config.key)?).through(config.proxy.clone());
+    let copies = LedgerCopies::new(replicas, stores)?;
+    let running = block_on(async { Ok(ask_replicas(copies.network(), &dialer, ledger).await) })?;
+    copies.restore(stores, &running).map_err(|error| match error {
+        CopyError::Running(indexes) => {
+            let names = listed(indexes.into_iter().map(|it| NodeName::Replica(ledger, it)));
+            anyhow!(
+                "replicas with older data are running, so nothing was changed. Stop them, and \
+                 repeat this. Under `up`: {}",
+                arg.suggest(&format!("nodes stop {names}"))
+            )
+        }
+        other => other.into(),
+    })
+}
+
+/// What the ledger's running replicas, on any host, say of their stores.
+async fn ask_replicas(network: &Network, dialer: &Dialer, ledger: LedgerId) -> Vec<RunningReplica> {
+    let ask = async |(index, contact)| {
+        let mut client = DiagnosticsClient::new(dialer.channel(&contact));
+        let reply = tokio::time::timeout(ANSWER_TIMEOUT, client.condition(ConditionRequest {}));
+        let reply = reply.await.ok()?.ok()?.into_inner();
+        let (height, is_current) = (Height(reply.height), reply.has_current_store);
+        Some(RunningReplica { index, height, is_current })
+    };
+    let answers = join_all((0..).zip(network.replica_contacts(ledger)).map(ask)).await;
+    answers.into_iter().flatten().collect()
+}
+
+fn describe(ledger: LedgerId, restored: &Restored) -> Vec<String> {
+    let Restored { replicas, current, needed, nothing_lost } = restored;
+    let (name, count) = (names::ledger(ledger), current.len());
+    let verdict = if *nothing_lost {
+        format!(
+            "Ledger {name} has lost nothing, and needs no order and no new era. Current stores: \
+             {count}, of {needed} needed."
+        )
+    } else if count >= *needed {
+        format!(
+            "Cannot tell whether ledger {name} has lost blocks: a copy has final blocks that its \
+             replicas' own disks lacked, so those disks were rolled back."
+        )
+    } else {
+        format!(
+            "Cannot tell whether ledger {name} has lost blocks. Current stores: {count}, of {needed} \
+             needed. If another host's disk survives, start its replica and repeat this."
+        )
+    };
+    let line = |RestoredReplica { replica, newest, change }: &RestoredReplica| {
+        let what = match change {
+            Change::Kept => format!("keeps its store, at {newest}"),
+            Change::KeptDamaged => format!(
+                "keeps its damaged store, which reaches {newest}. The replica will use what is intact"
+            ),
+            Change::Restored { source, earlier } => {
+                let kept = earlier.iter().map(|it| format!(". Its old store is {}", it.display()));
+                format!(
+                    "is restored to {newest}, from {}{}",
+                    source.display(),
+                    String::from_iter(kept)
+                )
+            }
+        };
+        format!("  {} {what}.", NodeName::Replica(ledger, *replica))
+    };
+    [verdict].into_iter().chain(replicas.iter().map(line)).collect()
+}
+
+fn next_commands(host: &Host, outcomes: &[Outcome], arg: &HostLedgersArg) -> Vec<String> {
+    let is_restored = |name: &NodeName| {
+        outcomes.iter().any(|it| matches!(name, NodeName::Replica(id, _) if *id == it.ledger))
+    };
+    let start = if host.is_running() {
+        let stopped =
+            host.nodes().into_iter().filter(is_restored).filter(|it| host.is_stopped(*it));
+        let stopped = Some(listed(stopped)).filter(|it| !it.is_empty());
+        stopped.map(|names| arg.suggest(&format!("nodes start {names}")))
+    } else {
+        let flag = host.name().filter(|it| it != tidewater_deploy::LOCAL);
+        let flag = flag.map(|name| format!(" --host {name}")).unwrap_or_default();
+        Some(arg.dir_arg.suggest(&format!("up{flag}")))
+    };
+    start.into_iter().chain([arg.dir_arg.suggest("health")]).collect()
+}
+
+fn recovery_steps(ledger: LedgerId, arg: &HostLedgersArg) -> String {
+    let (name, suggest) = (names::ledger(ledger), |it: &str| arg.dir_arg.suggest(it));
+    format!(
+        "Only if `health` says that {name} was restored from an old backup, and no newer copy exists \
+         (see \"After a restore\" in docs/operations.md), its governors run:\n  {}\n  {}\n  {}\n\
+         and then each other ledger's governors:\n  {}",
+        suggest("recovery propose plan.toml"),
+        suggest("recovery order plan.toml --key KEY"),
+        suggest("recovery reconcile plan.toml --key KEY"),
+        suggest(&format!("recovery adopt plan.toml --from {name} --key KEY")),
+    )
+}
+
+fn listed(nodes: impl Iterator<Item = NodeName>) -> String {
+    Vec::from_iter(nodes.map(|it| it.to_string())).join(" ")
+}

@@ -1,0 +1,51 @@
+//! Why a backup or a restore failed.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use tidewater_protocol::Height;
+
+use crate::error::FatalError;
+
+/// Why a backup or a restore failed. No store has been harmed.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message is its documentation")]
+pub enum CopyError {
+    #[error(transparent)]
+    Fatal(#[from] FatalError),
+    #[error("cannot use {}: {}", .0.display(), .1)]
+    Unusable(PathBuf, Box<FatalError>),
+    #[error("{} is damaged: {}", .0.display(), .1)]
+    Damaged(PathBuf, Box<FatalError>),
+    #[error("no intact store of this ledger was found")]
+    NoStore,
+    #[error("this ledger joined the network later, and no `admission` file lies beside its stores")]
+    NoAdmission,
+    #[error(
+        "{} and {} have different blocks at height {height}, so the ledger has forked. Leave out the \
+         branch that its peers have not accepted",
+        .first.display(), .second.display()
+    )]
+    Conflict { first: PathBuf, second: PathBuf, height: Height },
+    #[error(
+        "{0}. It has newer blocks than any intact copy. To use what is left of them, put it in place \
+         of a replica's `store` folder. To give them up, leave it out"
+    )]
+    NewerDamaged(Box<Self>),
+    #[error("replicas {0:?} are running on older data")]
+    Running(Vec<u16>),
+}
+
+impl CopyError {
+    /// Classifies the failure of reading the store in `folder`.
+    pub(super) fn of_store(folder: &Path, error: impl Into<FatalError>) -> Self {
+        match error.into() {
+            error if error.is_damage() => Self::Damaged(folder.into(), error.into()),
+            error => Self::Unusable(folder.into(), error.into()),
+        }
+    }
+
+    pub(super) fn file(path: &Path) -> impl FnOnce(io::Error) -> Self {
+        |error| FatalError::File(path.into(), error).into()
+    }
+}

@@ -1,0 +1,13 @@
+//! Backups and restores of a reference ledger's stores (backups.md).
+//!
+//! Only stores are copied. A log of votes is never backed up, restored or moved.
+
+mod backup;
+mod error;
+mod ledger_copies;
+mod restore;
+
+pub use backup::Backup;
+pub use error::CopyError;
+pub use ledger_copies::{LedgerCopies, PARTIAL, Position, find_stores};
+pub use restore::{Change, Restored, RestoredReplica, RunningReplica};

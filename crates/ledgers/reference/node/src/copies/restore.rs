@@ -1,0 +1,265 @@
+//! Restores a ledger's replicas on one host from the newest copy of its store.
+//!
+//! A store is replaced only by a newer, verified one, and is then kept as `store.replaced-N`. The new
+//! one gets its name last, so a restore that was killed can simply be repeated.
+//!
+//! A quorum has stored each final block. Any f + 1 replicas include one of that quorum, so if that many
+//! stores are [current](crate::store_seal), no final block is lost. Fewer cannot show it.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::os::unix::fs::{MetadataExt, lchown};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io};
+
+use serde::Serialize;
+use tidewater_ledger_store::{Directory, Disk, Error};
+use tidewater_net::durable_file;
+use tidewater_protocol::{Height, quorum};
+
+use super::error::CopyError;
+use super::ledger_copies::{LedgerCopies, PARTIAL, Position, StoreCopy};
+use crate::error::FatalError;
+use crate::process::Config;
+use crate::store_seal;
+
+/// What a running replica says of its store.
+#[derive(Clone, Copy, Debug)]
+pub struct RunningReplica {
+    /// The replica's index in its ledger.
+    pub index: u16,
+    /// The height of its newest block.
+    pub height: Height,
+    /// Whether its store is current.
+    pub is_current: bool,
+}
+
+/// What a restore did to one replica's store.
+#[derive(Debug, Serialize)]
+#[serde(tag = "change", rename_all = "snake_case")]
+pub enum Change {
+    /// Nothing: no copy is newer, or the replica gets the rest from its peers.
+    Kept,
+    /// Nothing: it is damaged, but may have newer blocks than any intact copy.
+    KeptDamaged,
+    /// It is now a copy of a newer store.
+    Restored {
+        /// That store.
+        source: PathBuf,
+        /// Where the earlier store is kept, if there was one.
+        earlier: Option<PathBuf>,
+    },
+}
+
+/// One replica after a restore.
+#[derive(Debug, Serialize)]
+pub struct RestoredReplica {
+    /// The replica's index in its ledger.
+    pub replica: u16,
+    /// Its store's newest block.
+    #[serde(flatten)]
+    pub newest: Position,
+    /// What was done to its store.
+    #[serde(flatten)]
+    pub change: Change,
+}
+
+/// The result of restoring one ledger on one host.
+#[derive(Debug, Serialize)]
+pub struct Restored {
+    /// The host's replicas.
+    pub replicas: Vec<RestoredReplica>,
+    /// The replicas, on any host, whose stores are current.
+    pub current: Vec<u16>,
+    /// How many current stores show that no final block is lost.
+    pub needed: usize,
+    /// Whether they show it. Otherwise nobody here can tell.
+    pub nothing_lost: bool,
+}
+
+/// A replica on this host.
+struct Local<'a> {
+    index: u16,
+    config: &'a Config,
+    /// The lock on its store, or `None` while the replica runs.
+    lock: Option<Arc<Directory>>,
+    copy: Option<StoreCopy>,
+    is_damaged: bool,
+    is_current: bool,
+}
+
+impl Local<'_> {
+    fn newest(&self) -> Position {
+        self.copy.as_ref().map(|it| it.newest).unwrap_or_default()
+    }
+}
+
+impl LedgerCopies {
+    /// Gives this host's replicas the newest blocks that their own stores or the `others` have.
+    pub fn restore(
+        &self,
+        others: &[PathBuf],
+        running: &[RunningReplica],
+    ) -> Result<Restored, CopyError> {
+        let mut copies = Vec::new();
+        for folder in others {
+            match self.read(folder) {
+                Err(error @ CopyError::Damaged(..)) => tracing::warn!("{error}"),
+                copy => copies.extend(copy?),
+            }
+        }
+        let locals = self.replicas.iter().map(|(index, it)| self.inspect(*index, it, running));
+        let locals = locals.collect::<Result<Vec<_>, _>>()?;
+        let intact = locals.iter().filter(|it| !it.is_damaged);
+        let mut sources = Vec::from_iter(intact.clone().flat_map(|it| &it.copy).chain(&copies));
+        sources.sort_by_key(|it| Reverse(it.newest));
+        let newest = *sources.first().ok_or(CopyError::NoStore)?;
+        sources.iter().try_for_each(|it| check_one_branch(it, newest))?;
+        let newest_final = sources.iter().map(|it| it.newest_final()).max().unwrap_or_default();
+        let newest = newest.newest;
+        sources.retain(|it| it.newest == newest);
+
+        // A replica reports no era, so its height is taken to be of the newest.
+        let is_local = |index| locals.iter().any(|it| it.index == index);
+        let answers = running.iter().filter(|it| it.is_current && !is_local(it.index));
+        let answers = answers.map(|it| (it.index, Position { height: it.height, ..newest }));
+        let own = locals.iter().filter(|it| it.is_current).map(|it| (it.index, it.newest()));
+        let current = BTreeMap::from_iter(answers.chain(own));
+        let reached = current.values().copied().max().unwrap_or_default();
+
+        // A current store is worth more than a copy, so it stays if a peer will have the newer blocks.
+        let is_free = |it: &Local| it.lock.is_some() && !it.is_current;
+        let has_peer =
+            reached >= newest || intact.clone().any(|it| is_free(it) || it.newest() == newest);
+        let is_behind =
+            |it: &Local| it.newest() < newest || (it.is_damaged && it.newest() == newest);
+        let replaced = locals.iter().filter(|it| is_behind(it) && (is_free(it) || !has_peer));
+        let unlocked = replaced.clone().filter(|it| it.lock.is_none());
+        let unlocked = Vec::from_iter(unlocked.map(|it| it.index));
+        if !unlocked.is_empty() {
+            return Err(CopyError::Running(unlocked));
+        }
+
+        let (replaced, mut replicas) = (BTreeSet::from_iter(replaced.map(|it| it.index)), vec![]);
+        for local in &locals {
+            let (newest, change) = match replaced.contains(&local.index) {
+                true => (newest, self.replace(local, &mut sources)?),
+                false if local.is_damaged => (local.newest(), Change::KeptDamaged),
+                false => (local.newest(), Change::Kept),
+            };
+            replicas.push(RestoredReplica { replica: local.index, newest, change });
+        }
+        let needed = self.replica_count() - quorum(self.replica_count()) + 1;
+        // A final block beyond all of them shows that whole disks were rolled back.
+        let nothing_lost = current.len() >= needed && newest_final <= reached;
+        Ok(Restored { replicas, current: current.into_keys().collect(), needed, nothing_lost })
+    }
+
+    /// Locks and verifies a stopped replica's store. A running replica checks its own.
+    fn inspect<'a>(
+        &self,
+        index: u16,
+        config: &'a Config,
+        running: &[RunningReplica],
+    ) -> Result<Local<'a>, CopyError> {
+        let folder = config.store_folder();
+        let new = Vec::from_iter(folder.ancestors().take_while(|it| !it.exists()));
+        let lock = match Directory::open(&folder) {
+            Err(Error::Locked { .. }) => None,
+            lock => Some(Arc::new(lock.map_err(FatalError::from)?)),
+        };
+        new.into_iter().for_each(|it| give_to_owner(config, it));
+        let (copy, damage) = match self.read(&folder) {
+            Err(error @ CopyError::Damaged(..)) => (None, Some(error)),
+            copy => (copy?, None),
+        };
+        let is_current = match (damage, &lock, &copy) {
+            (Some(damage), ..) => Err(damage),
+            (_, None, _) => Ok(running.iter().any(|it| it.index == index && it.is_current)),
+            (_, Some(_), None) => Ok(false),
+            (_, Some(disk), Some(_)) => (self.verify(disk.clone()))
+                .map(|store| store_seal::is_current(&folder, &store))
+                .map_err(|error| CopyError::of_store(&folder, error)),
+        };
+        let (is_damaged, is_current) = match is_current {
+            Err(error @ CopyError::Damaged(..)) => {
+                tracing::warn!("{error}");
+                (true, false)
+            }
+            is_current => (false, is_current?),
+        };
+        // Opening a store may write an index that it lacked.
+        lock.iter().for_each(|_| give_to_owner(config, &folder));
+        Ok(Local { index, config, lock, copy, is_damaged, is_current })
+    }
+
+    /// Replaces a stopped replica's store by the first intact one of the equally new `sources`.
+    fn replace(&self, local: &Local, sources: &mut Vec<&StoreCopy>) -> Result<Change, CopyError> {
+        // The store may be a link to another volume.
+        let folder = local.config.store_folder();
+        let folder = fs::canonicalize(&folder).map_err(CopyError::file(&folder))?;
+        let partial = folder.with_added_extension(PARTIAL);
+        let (source, store) = loop {
+            let source = *sources.first().ok_or(CopyError::NoStore)?;
+            match self.write(source, &partial) {
+                Err(error @ CopyError::Damaged(..)) if sources.len() == 1 => {
+                    return Err(CopyError::NewerDamaged(error.into()));
+                }
+                Err(CopyError::Damaged(..)) => _ = sources.remove(0),
+                store => break (source.folder.clone(), store?),
+            }
+        };
+        // The replica may have voted for blocks that no copy has executed yet.
+        let voted = local.copy.iter().flat_map(|it| it.store.uncommitted_blocks()).flatten();
+        let voted = Vec::from_iter(voted.filter(|it| it.height > store.committed()));
+        store.persist_blocks(&voted).map_err(FatalError::from)?;
+        self.copy_admission(&local.config.data)?;
+        [&partial, &local.config.data].into_iter().for_each(|it| give_to_owner(local.config, it));
+
+        let is_empty =
+            local.lock.as_ref().is_some_and(|it| it.list().is_ok_and(|it| it.is_empty()));
+        let swap = || {
+            let earlier = (!is_empty).then(|| set_aside(&folder)).transpose()?;
+            if is_empty {
+                fs::remove_dir_all(&folder)?;
+            }
+            durable_file::rename(&partial, &folder).map(|()| earlier)
+        };
+        Ok(Change::Restored { source, earlier: swap().map_err(CopyError::file(&folder))? })
+    }
+}
+
+/// Fails if `newest` has another block than the last one of `other`, in the same era.
+fn check_one_branch(other: &StoreCopy, newest: &StoreCopy) -> Result<(), CopyError> {
+    let height = other.newest.height;
+    match other.header(height).zip(newest.header(height)) {
+        Some((ours, theirs)) if ours.era == theirs.era && ours != theirs => {
+            let (first, second) = (other.folder.clone(), newest.folder.clone());
+            Err(CopyError::Conflict { first, second, height })
+        }
+        _ => Ok(()),
+    }
+}
+
+fn set_aside(store: &Path) -> io::Result<PathBuf> {
+    let mut names = (1u64..).map(|it| store.with_added_extension(format!("replaced-{it}")));
+    let free = names.find(|it| !it.exists()).ok_or(io::ErrorKind::AlreadyExists)?;
+    durable_file::rename(store, &free)?;
+    store_seal::remove(&free).map(|()| free)
+}
+
+/// Gives a folder and its entries to the owner of the replica's key, in case root runs the restore.
+/// Nobody else may give a file away, or needs to.
+fn give_to_owner(config: &Config, folder: &Path) {
+    let Some(key) = fs::metadata(&config.key).ok().filter(|it| it.uid() != 0) else { return };
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
+    for path in entries.chain([folder.to_owned()]) {
+        // A hard link may lead to a file outside the folder.
+        if fs::symlink_metadata(&path)
+            .is_ok_and(|it| it.uid() == 0 && (it.is_dir() || it.nlink() == 1))
+        {
+            _ = lchown(path, Some(key.uid()), Some(key.gid()));
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! A consistent view of a store that another process may be writing, from which it can be copied.
+//!
+//! Files only grow, and an open file outlives its removal. So the view opens every file and notes its
+//! length, and begins again if the list of files has changed meanwhile. A file's length is noted
+//! before that of the files to which it refers. The result is a state that a crash could have left.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io};
+
+use crate::disk::ReadOnly;
+use crate::identity::Identity;
+use crate::volume::{self, Volume};
+use crate::{Disk, Error, File, Options, Result, Store, quarantine};
+
+/// How often the files are opened before the folder counts as changing too fast.
+const ATTEMPTS: usize = 1000;
+const COPIED_AT_ONCE: usize = 1 << 20;
+
+/// The files of a store, as they were at one moment. It takes no lock, and changes nothing.
+#[derive(Clone)]
+pub struct PinnedStore(Arc<BTreeMap<String, Arc<PinnedFile>>>);
+
+struct PinnedFile {
+    file: fs::File,
+    size: u64,
+}
+
+impl PinnedStore {
+    /// Whether `folder` has any file of a store.
+    pub fn exists(folder: &Path) -> bool {
+        names(folder).is_ok_and(|names| !names.is_empty())
+    }
+
+    /// Pins the store in `folder`, with its quarantined stores.
+    pub fn open(folder: &Path) -> Result<Self> {
+        let failed = |cause| Error::disk(&folder.display().to_string(), cause);
+        let pin = |name: &String| {
+            let file = fs::File::open(folder.join(name))?;
+            io::Result::Ok((name.clone(), Arc::new(PinnedFile { size: file.size()?, file })))
+        };
+        for _ in 0..ATTEMPTS {
+            let before = names(folder).map_err(failed)?;
+            let files: io::Result<_> = before.iter().map(pin).collect();
+            if names(folder).map_err(failed)? == before {
+                return Ok(Self(Arc::new(files.map_err(failed)?)));
+            }
+        }
+        Err(failed(io::Error::other("its list of files keeps changing")))
+    }
+
+    /// Opens the intact parts of the store for queries by height.
+    pub fn read(&self, options: Options) -> Result<Store> {
+        let disk = Arc::new(self.clone());
+        let root = Volume::new(Arc::new(ReadOnly { disk, prefix: String::new() }));
+        let identity = Identity::salvage(&root, &options)?;
+        quarantine::salvage(root, identity, options)
+    }
+
+    /// Durably copies the files to an empty disk.
+    pub fn copy_to(&self, target: &dyn Disk) -> Result<()> {
+        let mut buffer = vec![0; COPIED_AT_ONCE];
+        for (name, source) in self.0.iter() {
+            let failed = |cause| Error::disk(name, cause);
+            let copy = target.create(name).map_err(failed)?;
+            for offset in (0..source.size).step_by(COPIED_AT_ONCE) {
+                let piece = &mut buffer[..COPIED_AT_ONCE.min((source.size - offset) as usize)];
+                source.read(offset, piece).map_err(|cause| Error::reading(name, cause))?;
+                // Small syncs keep a replica on the same disk from waiting for a large one.
+                copy.write(offset, piece).and_then(|()| copy.sync()).map_err(failed)?;
+            }
+            // Whoever verifies the copy then reads the disk.
+            copy.evict_from_cache();
+        }
+        target.sync().map_err(|cause| Error::disk("the folder", cause))
+    }
+}
+
+/// The store's files. History refers to blocks, and offsets refer to pages, so those come last.
+fn names(folder: &Path) -> io::Result<Vec<String>> {
+    let mut names = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        names.extend(entry?.file_name().into_string().ok().filter(|name| {
+            volume::parse(name).is_some()
+                || !quarantine::numbers(std::slice::from_ref(name)).is_empty()
+        }));
+    }
+    names.sort();
+    names.sort_by_key(|name| matches!(volume::parse(name), Some(("blocks" | "pages", ..))));
+    Ok(names)
+}
+
+fn read_only<T>() -> io::Result<T> {
+    Err(io::ErrorKind::ReadOnlyFilesystem.into())
+}
+
+impl Disk for PinnedStore {
+    fn list(&self) -> io::Result<Vec<String>> {
+        Ok(self.0.keys().cloned().collect())
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(self.0.get(name).ok_or(io::ErrorKind::NotFound)?.clone())
+    }
+
+    fn create(&self, _: &str) -> io::Result<Arc<dyn File>> {
+        read_only()
+    }
+
+    fn rename(&self, _: &str, _: &str) -> io::Result<()> {
+        read_only()
+    }
+
+    fn remove(&self, _: &str) -> io::Result<()> {
+        read_only()
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        read_only()
+    }
+
+    fn pause(&self, _: Duration) {}
+
+    fn salt(&self) -> u64 {
+        0
+    }
+}
+
+impl File for PinnedFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.size)
+    }
+
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        if offset.saturating_add(buffer.len() as u64) > self.size {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        File::read(&self.file, offset, buffer)
+    }
+
+    fn write(&self, _: u64, _: &[u8]) -> io::Result<()> {
+        read_only()
+    }
+
+    fn truncate(&self, _: u64) -> io::Result<()> {
+        read_only()
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        read_only()
+    }
+}

@@ -1,0 +1,50 @@
+//! Seal files, which tell a folder from a copy of it.
+//!
+//! A copy of a file has another inode or another birth time, while a `chown`, a rename and a reboot
+//! change neither. A copy that is written over the original keeps both, so a seal is renewed every
+//! [`RENEWAL`]: an older copy then names a file that no longer exists.
+//!
+//! A snapshot of a whole file system keeps inodes and birth times, and is not recognised.
+
+use std::fs::{self, File, Metadata};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
+
+/// How often a running node renews its seals.
+pub const RENEWAL: Duration = Duration::from_secs(5);
+
+/// A file's inode, and its birth time in nanoseconds of Unix time.
+pub type Stamp = (u64, u64);
+
+/// A seal is written once, so its modification time serves on a file system without birth times.
+fn stamp(metadata: &Metadata) -> io::Result<Stamp> {
+    let born = metadata.created().or_else(|_| metadata.modified())?;
+    Ok((metadata.ino(), born.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as u64))
+}
+
+/// The stamp of the file at `path`, if there is one.
+pub fn stamp_of(path: &Path) -> io::Result<Option<Stamp>> {
+    match fs::metadata(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        metadata => stamp(&metadata?).map(Some),
+    }
+}
+
+/// Durably replaces `path` by a new file, whose contents may name its stamp.
+pub fn replace(path: &Path, contents: impl FnOnce(Stamp) -> Vec<u8>) -> io::Result<Stamp> {
+    let draft = path.with_added_extension("tidewater-draft");
+    _ = fs::remove_file(&draft);
+    let mut file = File::create_new(&draft)?;
+    let new = file.metadata()?;
+    file.write_all(&contents(stamp(&new)?))?;
+    if new.created().is_err() {
+        file.set_modified(new.modified()?)?;
+    }
+    // The rename precedes the sync, so that a program which walks the folder rarely sees the draft.
+    fs::rename(&draft, path)?;
+    file.sync_all()?;
+    crate::sync_name(path)?;
+    stamp(&new)
+}

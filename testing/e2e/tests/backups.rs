@@ -1,0 +1,160 @@
+//! `tidewater backup` and `tidewater restore`, as backups.md has an operator use them.
+#![allow(clippy::unwrap_used)]
+
+mod driver;
+
+use std::fs;
+use std::path::PathBuf;
+
+use driver::{OPENING_BALANCE, SMALL, Workspace, eur, eventually};
+use serde_json::{Value, json};
+
+fn data(workspace: &Workspace, replica: u16) -> PathBuf {
+    workspace.host().data(format!("ledger/0/{replica}").parse().unwrap())
+}
+
+/// Ledger 0 pays ten cents, and is paid one.
+fn exchange(workspace: &Workspace) {
+    workspace.send("transfer --from 0/1 --to 1/1 --amount 0.10");
+    workspace.send("transfer --from 1/2 --to 0/2 --amount 0.01");
+}
+
+fn assert_books(workspace: &Workspace, exchanges: i64) {
+    for (account, cents) in [("0/1", -10), ("1/1", 10), ("1/2", -1), ("0/2", 1)] {
+        let expected = eur(OPENING_BALANCE.strict_add_signed(cents * exchanges));
+        workspace.wait_for(&format!("balance {account}"), "/balances/EUR", expected);
+    }
+    assert_eq!(workspace.run("evidence list")["evidence"], json!([]));
+}
+
+/// Makes the backup `first` under traffic, and runs on. Returns the number of exchanges.
+fn back_up_and_run_on(workspace: &Workspace) -> i64 {
+    exchange(workspace);
+    let mut exchanges = 2;
+    std::thread::scope(|scope| {
+        let backup = scope.spawn(|| workspace.run("backup first"));
+        while !backup.is_finished() {
+            exchange(workspace);
+            exchanges += 1;
+        }
+    });
+    exchange(workspace);
+    eventually(|| (0..4).all(|it| data(workspace, it).join("store/seal").exists()));
+    exchanges
+}
+
+fn destroy(workspace: &Workspace, replicas: &[u16]) {
+    workspace.run("nodes stop ledger/0/0..3");
+    replicas.iter().for_each(|it| fs::remove_dir_all(data(workspace, *it)).unwrap());
+}
+
+fn changes(restored: &Value) -> Vec<&str> {
+    let replicas = restored["ledgers"][0]["replicas"].as_array().unwrap();
+    replicas.iter().map(|it| it["change"].as_str().unwrap()).collect()
+}
+
+/// Types the first command that `restore` has suggested.
+fn start(workspace: &Workspace, restored: &Value) {
+    workspace.run(restored["next"][0].as_str().unwrap().split_once(' ').unwrap().1);
+}
+
+#[test]
+fn with_two_current_stores_a_restore_loses_nothing_and_needs_no_order() {
+    let workspace = &Workspace::new();
+    let _up = workspace.up(SMALL);
+    let exchanges = back_up_and_run_on(workspace);
+    destroy(workspace, &[0, 1]);
+    let restored = workspace.run("restore first");
+    assert_eq!(changes(&restored), ["restored", "restored", "kept", "kept"]);
+    for restored in [&restored, &workspace.run("restore first")] {
+        assert_eq!(restored["ledgers"][0]["current"], json!([2, 3]));
+        assert_eq!(restored["ledgers"][0]["nothing_lost"], true);
+    }
+    start(workspace, &restored);
+    exchange(workspace);
+    assert_books(workspace, exchanges + 1);
+    assert_eq!(workspace.run("backup second")["ledgers"][0]["era"], 0);
+}
+
+#[test]
+fn with_only_a_backup_a_restore_cannot_tell_and_its_recovery_ends_with_exact_books() {
+    let workspace = &Workspace::new();
+    let _up = workspace.up(SMALL);
+    let exchanges = back_up_and_run_on(workspace);
+    destroy(workspace, &[0, 1, 2, 3]);
+    let restored = workspace.run("restore first --ledger london");
+    assert_eq!(changes(&restored), ["restored"; 4]);
+    assert_eq!(restored["ledgers"][0]["nothing_lost"], false);
+    start(workspace, &restored);
+    for replica in (0..4).map(|it| format!("ledger/0/{it}")) {
+        eventually(|| workspace.metric(&replica, "ledger_blocks_lost") == Some(1));
+    }
+    // Running on a copy does not make it current.
+    assert_eq!(workspace.run("restore first")["ledgers"][0]["current"], json!([]));
+    workspace.run("recovery propose plan.toml");
+    for (step, ledger) in [("order", 0), ("reconcile", 0), ("adopt", 1)] {
+        (0..2).for_each(|governor| _ = workspace.govern(step, ledger, governor));
+    }
+    exchange(workspace);
+    assert_books(workspace, exchanges + 1);
+}
+
+#[test]
+fn a_restore_takes_the_newest_intact_copy_keeps_what_it_replaces_and_can_be_repeated() {
+    let workspace = &Workspace::new();
+    let _up = workspace.up(SMALL);
+    let exchanges = back_up_and_run_on(workspace);
+    workspace.assert_fails("backup first", "is not empty");
+    workspace.run("nodes stop ledger/0/0..3");
+    let newest = workspace.run("backup second --ledger 0")["ledgers"][0]["height"].clone();
+    workspace.run("backup damaged --ledger 0");
+    let file = workspace.path("damaged/ledger-0/store/blocks-0-1-0");
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[30] ^= 1;
+    fs::write(file, bytes).unwrap();
+    assert_eq!(changes(&workspace.run("restore first")), ["kept"; 4]);
+
+    destroy(workspace, &[0, 1, 2, 3]);
+    workspace.assert_fails("restore", "no intact store");
+    workspace.assert_fails("restore .tidewater/faucet", "holds no backup");
+    workspace.assert_fails("restore first damaged", "newer blocks than any intact copy");
+    workspace.run("restore first");
+    // A restore that is killed between its two renames leaves this.
+    let store = data(workspace, 0).join("store");
+    fs::rename(&store, store.with_extension("tidewater-partial")).unwrap();
+    let restored = workspace.run("restore damaged second first");
+    for (index, replica) in (0..).zip(restored["ledgers"][0]["replicas"].as_array().unwrap()) {
+        assert_eq!(replica["height"], newest);
+        assert_eq!(data(workspace, index).join("store.replaced-1/identity-0").exists(), index > 0);
+    }
+    assert_eq!(restored["ledgers"][0]["nothing_lost"], false);
+    start(workspace, &restored);
+    exchange(workspace);
+    assert_books(workspace, exchanges + 1);
+}
+
+#[test]
+fn a_host_with_one_replica_learns_from_the_other_hosts_that_nothing_is_lost() {
+    let workspace = &Workspace::new();
+    let _up = workspace.up(SMALL);
+    let exchanges = back_up_and_run_on(workspace);
+    destroy(workspace, &[0]);
+    let (old, new) = (workspace.host().folder().to_owned(), workspace.path("north"));
+    fs::create_dir_all(new.join("keys")).unwrap();
+    fs::write(new.join("host"), "north").unwrap();
+    for file in ["network.toml", "network.id", "accounts-0.keys"] {
+        fs::copy(old.join(file), new.join(file)).unwrap();
+    }
+    for file in ["ledger-0-0.toml", "keys/ledger-0-0.identity.key"] {
+        fs::rename(old.join(file), new.join(file)).unwrap();
+    }
+    let restored = workspace.run("restore first --dir north");
+    assert_eq!(changes(&restored), ["restored"]);
+    assert_eq!(restored["ledgers"][0]["nothing_lost"], false);
+    workspace.run("nodes start ledger/0/1..3");
+    workspace.wait_for("restore first --dir north", "/ledgers/0/nothing_lost", true);
+    let _north = workspace.up(restored["next"][0].as_str().unwrap().split_once(" up ").unwrap().1);
+    workspace.wait_for("health", "/ledgers/0/margin", 1);
+    exchange(workspace);
+    assert_books(workspace, exchanges + 1);
+}
