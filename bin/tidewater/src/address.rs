@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use tidewater_ledger_client::Error;
 use tidewater_ledger_state::AccountId;
 use tidewater_net::Network;
-use tidewater_protocol::LedgerId;
+use tidewater_protocol::{AccountAddress, LedgerId};
 
 use crate::names;
 
@@ -23,9 +23,14 @@ impl Address {
             network.register().is_reference(ledger),
             Error::NotReference(ledger).explain(network.register())
         );
+        Self::resolve(ledger, &address, network)
+    }
+
+    /// The account that `address` names on the reference ledger `ledger`.
+    pub fn resolve(ledger: LedgerId, address: &AccountAddress, network: &Network) -> Result<Self> {
         let unknown =
             || format!("there is no account {address} on ledger {}", names::ledger(ledger));
-        let number = network.account_number(ledger, &address).with_context(unknown)?;
+        let number = network.account_number(ledger, address).with_context(unknown)?;
         Ok(Self { ledger, account: AccountId(number) })
     }
 }

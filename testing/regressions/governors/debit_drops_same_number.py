@@ -36,7 +36,7 @@ def play(net):
     runbook(net, 0, "third.toml"), net.adopt("third.toml", 0, "frankfurt")
     need(net.pays("frankfurt", "london"), "the lanes")
     say("too much before the order:", total() - opening)
-    (net.root / "statement").write_text("".join(f"{it} 1 70.00 EUR 1\n" for it in first))
+    (net.root / "statement").write_text("message,sender,amount,asset,payee,era\n" + "".join(f"{it},1,70.00,EUR,1,0\n" for it in first))
     need(net.show("limits", "debit", "london/frankfurt", "--statement", "statement", *net.governors(0)).returncode == 0, "the order")
     time.sleep(2), net.show("positions")
     return [f"`limits debit` took effect for all 20 payments, and the ledgers still hold {total() - opening} too much"] * (total() != opening)

@@ -110,14 +110,6 @@ impl LostTransfer {
     pub fn is_like(&self, other: &Self) -> bool {
         (self.from, self.asset, self.amount) == (other.from, other.asset, other.amount)
     }
-
-    /// Whether a restored source takes `other` for this transfer (limits.md, "Lost transfers"). Whoever
-    /// names one need not know its era, and then gives the `backup_era`.
-    pub fn passes_for(&self, other: &Self, backup_era: Era) -> bool {
-        let may_be_assumed = self.era.min(other.era) == backup_era;
-        self.sequence == other.sequence
-            && (self.era == other.era || (may_be_assumed && self.is_like(other)))
-    }
 }
 
 impl From<&LostTransfer> for LostSend {

@@ -148,6 +148,13 @@ impl Network {
         self.store(ledger).balance(account)
     }
 
+    /// Writes a statement of one line to the file `stated`.
+    #[allow(dead_code)]
+    pub fn write_statement(&self, line: &str) {
+        let text = format!("message,sender,amount,asset,payee\n{line}\n");
+        std::fs::write(self.workspace.path("stated"), text).unwrap();
+    }
+
     /// Makes a send, and returns its id.
     pub fn send(&self, ledger: usize, send: Outgoing) -> u64 {
         self.store(ledger).send(send)

@@ -158,10 +158,11 @@ enum Subcommand {
     },
     /// As the governors of a lane's restored source, debit the senders of lost payments that its
     /// reconciliation did not list
+    #[command(mut_arg("keys", |it| it.help("The key of one of the source's governors. Repeat it for several")))]
     Debit {
         #[command(flatten)]
         target: Target,
-        /// The destination's list of them, in lines of MESSAGE SENDER AMOUNT ASSET PAYEE
+        /// The destination's list of them, as CSV with the header message,sender,amount,asset,payee
         #[arg(long, value_name = "FILE")]
         statement: std::path::PathBuf,
     },
@@ -169,7 +170,7 @@ enum Subcommand {
     Credit {
         #[command(flatten)]
         target: Target,
-        /// The source's list of those that it has not refunded, in lines of MESSAGE SENDER AMOUNT ASSET PAYEE
+        /// The source's list of those that it has not refunded, as CSV with the header message,sender,amount,asset,payee
         #[arg(long, value_name = "FILE")]
         statement: std::path::PathBuf,
     },
@@ -269,15 +270,15 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
         Subcommand::Debit { target, statement } => {
             let lane = Vec::from_iter(target.lane.rsplit('/')).join("/");
             let timeout = target.signing.wait.timeout;
-            let change = async |_: &Network, client: &Client, lane: Lane| {
-                lost::debit(client, lane.reverse(), &statement, timeout).await
+            let change = async |network: &Network, client: &Client, lane: Lane| {
+                lost::debit(network, client, lane.reverse(), &statement, timeout).await
             };
             order::create(Target { lane, ..target }, change, &dir_arg, out)
         }
         Subcommand::Credit { target, statement } => {
             let timeout = target.signing.wait.timeout;
-            let change = async |_: &Network, client: &Client, lane| {
-                lost::credit(client, lane, &statement, timeout).await
+            let change = async |network: &Network, client: &Client, lane| {
+                lost::credit(network, client, lane, &statement, timeout).await
             };
             order::create(target, change, &dir_arg, out)
         }

@@ -105,7 +105,7 @@ enum Subcommand {
         // because nothing proves its lines. Turn it on when the command calls its list incomplete,
         // and the other ledger's operators have named the rest. See journal/bug-governors-45.md.
         /// Also debit the payments in this file, which their destinations have credited but can no
-        /// longer prove. Each line is like `london/frankfurt/12 SENDER 5.00 EUR`
+        /// longer prove. It is CSV with the header message,sender,amount,asset,payee
         #[arg(long, value_name = "FILE", conflicts_with = "without")]
         statement: Option<PathBuf>,
     },

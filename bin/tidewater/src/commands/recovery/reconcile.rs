@@ -11,17 +11,17 @@ use serde_json::json;
 use tidewater_aggregator::{CommitteeChain, TrustAnchor};
 use tidewater_cli::Output;
 use tidewater_gateway::Contents;
+use tidewater_governance::{Statement, add_statement};
 use tidewater_ledger_client::{Client, LostHistory};
 use tidewater_ledger_state::Loss;
 use tidewater_protocol::{
-    Bytes, Committee, Decimal, Digest, Epoch, Era, Lane, LedgerId, LedgerKind, MessageId,
+    Bytes, Committee, Decimal, Digest, Epoch, Era, Lane, LedgerId, LedgerKind, LostSend, MessageId,
     Reconciliation, ReconciliationPage, RecoveryProof, Sequence, Submission,
 };
 
 use super::owed::Owed;
 use super::plan::Plan;
-use super::statement::{Statement, is_stated};
-use super::{REPEAT_ADVICE, SigningArgs, abandoned};
+use super::{REPEAT_ADVICE, SigningArgs, abandoned, statement};
 use crate::connection::retry;
 use crate::consent::ask_to_sign;
 use crate::governance::GovernanceClient;
@@ -79,11 +79,15 @@ pub async fn run(
     let (mut plan, governor) = signing.open(&governance.genesis)?;
     let (ledger, timeout) = (governor.ledger, signing.wait.timeout);
     let name = names::ledger(ledger);
-    let statement =
-        statement.map(|it| Statement::load(&it, ledger)).transpose()?.unwrap_or_default();
     let unread = || format!("cannot read ledger {name}, which must have begun its new era first");
     let lanes = retry(timeout, is_transient, async || client.limits(ledger).await).await;
     let lanes = lanes.with_context(unread)?;
+    let statement = match &statement {
+        Some(file) => {
+            statement::load(file, ledger, ledger, &governance.network, client, timeout).await?
+        }
+        None => Statement::default(),
+    };
     let (mut stages, mut unadopted, mut text) = (Vec::new(), Vec::new(), String::new());
     for summary in lanes.iter().filter(|it| it.source != ledger && with.contains(&it.source)) {
         let (lane, other) =
@@ -111,7 +115,8 @@ pub async fn run(
                 continue;
             }
         };
-        statement.add_to(&mut history, loss).with_context(|| format!("about ledger {other}"))?;
+        add_statement(&statement, &mut history.order, &mut history.pages, loss)
+            .with_context(|| format!("about ledger {other}"))?;
         let LostHistory { order, pages, bodies } = history;
         if adopted < order.source_era {
             let plan = signing.plan.display();
@@ -227,17 +232,14 @@ fn with_older_sends(
 ) -> Option<(Reconciliation, Vec<ReconciliationPage>, usize)> {
     let [kept, listed] = [fresh_pages, &draft_pages]
         .map(|pages| Vec::from_iter(pages.iter().flat_map(|it| it.sends.iter().cloned())));
-    // A statement's payments come first. The earlier governor may have had another one, or none.
-    let (stated, proved) = kept.split_at(kept.iter().take_while(|it| is_stated(it)).count());
+    // A statement's payments come first, and have no digest of a body. The earlier governor may have
+    // had another statement, or none.
+    let is_stated = |it: &&LostSend| it.body == Digest::default();
+    let (stated, proved) = kept.split_at(kept.iter().take_while(is_stated).count());
     let older = listed.strip_suffix(proved).filter(|_| !fresh.has_all_sends)?;
     let by_number = BTreeSet::from_iter(stated.iter().map(|it| (it.era, it.sequence)));
-    let by_value =
-        BTreeSet::from_iter(stated.iter().map(|it| (it.sequence, &it.from[..], it.value)));
-    // A line without an era may name a payment of any lost era.
-    let older = Vec::from_iter(older.iter().filter(|it| {
-        !by_number.contains(&(it.era, it.sequence))
-            && !by_value.contains(&(it.sequence, &it.from[..], it.value))
-    }));
+    let older =
+        Vec::from_iter(older.iter().filter(|it| !by_number.contains(&(it.era, it.sequence))));
     let listed = Vec::from_iter(stated.iter().chain(older.iter().copied()).chain(proved).cloned());
     // The outcomes are in the other ledger's state, so they are never taken from the plan.
     let refusals = Vec::from_iter(fresh_pages.iter().flat_map(|it| it.refusals.iter().copied()));
@@ -430,7 +432,7 @@ impl Report {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_protocol::{AssetId, LostSend};
+    use tidewater_protocol::AssetId;
 
     use super::*;
 

@@ -4,7 +4,7 @@
 //! A transfer that its restored source has debited again is in no lane. If its destination is restored
 //! too, this list is the only record of who is owed it.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tidewater_protocol::{Era, LostTransfer, Sequence, canonical};
@@ -69,19 +69,8 @@ impl LostTransfers {
 
     /// Those of the last restore's `transfers` that have not been debited again, each once.
     pub fn undebited<'a>(&self, transfers: &'a [LostTransfer]) -> Vec<&'a LostTransfer> {
-        let mut by_number = BTreeMap::<_, Vec<_>>::new();
-        for it in self.debited.iter().filter(|it| it.position() >= self.sent) {
-            by_number.entry(it.sequence).or_default().push(it);
-        }
-        let mut new = Vec::new();
-        for transfer in transfers {
-            let listed = by_number.entry(transfer.sequence).or_default();
-            if !listed.iter().any(|it| transfer.passes_for(it, self.sent.0)) {
-                listed.push(transfer);
-                new.push(transfer);
-            }
-        }
-        new
+        let mut known = BTreeSet::from_iter(self.debited.iter().map(LostTransfer::position));
+        transfers.iter().filter(|it| known.insert(it.position())).collect()
     }
 
     /// Records that `transfer` becomes a claim. Returns false if it has been one before.
@@ -127,7 +116,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "taken for the other")] // Known issue governors-83 (what remains)
     fn an_equal_payment_of_the_backups_era_can_be_named_too() {
         assert!(is_debited(0, 1), "it is taken for the other");
     }
