@@ -37,7 +37,7 @@ with Bank() as net:
     need(until(lambda: status(london, "january") == "delivered", 120), "january's rent")
     release_blocks(frankfurt, "london")
     net.run("postgres", "prune", "--database", frankfurt.owner, "--keep-days", 0), net.restart("ledger/1/0")
-    runbook("first.toml", lambda: pay(london, "never left", "frankfurt", "9", 3, "9"))
+    runbook("first.toml", lambda: pay_unnoticed(london, "never left", "frankfurt", "9", 3, "9"))
     need(status(london, "january") == "in_doubt", "the doubt")
 
     copy(data, net.root / "backup")

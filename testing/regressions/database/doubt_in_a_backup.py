@@ -29,12 +29,12 @@ with Bank("postgres,reference") as net:
             "reconcile" in words and print(said[-1])
         need(ended(london, 120), "sends still wait")
         # A new send leaves only once the comparison has ended.
-        pay(london, plan, "frankfurt", "9", 1, "9"), need(ended(london, 120), "the lane")
+        pay(london, plan, "frankfurt", "9", 1, "8"), need(ended(london, 120), "the lane")
 
     opening = total()
     copy(data, net.root / "backup")
     pay(london, "other", "frankfurt", "9", 1, "9"), need(ended(london, 120), "a payment")
-    runbook("first.toml", lambda: pay(london, "rent", "frankfurt", "7", 500))
+    runbook("first.toml", lambda: pay_unnoticed(london, "rent", "frankfurt", "7", 500))
     sql(london.owner, "select ledger.debit_lost_payments()")
     print("after the first restore:", status(london, "rent"))
     resolve = lambda was_applied: sql(london.owner, "select tidewater_private.resolve(id, %s) from tidewater.sends where status = 'in_doubt'", was_applied)

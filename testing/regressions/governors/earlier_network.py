@@ -31,6 +31,8 @@ def unpack(net, server):
     sql(url("postgres", "postgres"), ROLES), sql(url("postgres", "postgres"), "create database ledger owner ledger_owner")
     server.tool("psql", "-qv", "ON_ERROR_STOP=1", "-f", net.dir / "dump.sql", url("postgres"))
     (net.host / "keys/ledger-1-0.url").write_text(url("ledger_agent"))
+    config = net.host / "ledger-1-0.toml"
+    config.write_text("single_copy = true\n" + config.read_text())
     return url("postgres")
 
 

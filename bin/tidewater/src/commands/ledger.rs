@@ -105,7 +105,9 @@ fn candidate(args: CandidateArgs, dir: &NetworkDir, out: Output) -> Result<()> {
     let is_free = |id: &LedgerId| !host.holds_ledger(*id);
     let next = (register.ledger_count() as u16..=u16::MAX).map(LedgerId).find(is_free);
     let id = args.number.map(LedgerId).or(next).context("no number is free")?;
-    let placements = match args.address.is_empty() {
+    // A ledger without an address is a trial on this machine, like those of `up`.
+    let is_local = args.address.is_empty();
+    let placements = match is_local {
         true if kind != Kind::Reference => JoiningLedger::local_placements(1)?,
         true => JoiningLedger::local_placements(DEFAULT_REPLICAS)?,
         false => args.address,
@@ -114,6 +116,7 @@ fn candidate(args: CandidateArgs, dir: &NetworkDir, out: Output) -> Result<()> {
         kind,
         database,
         socket,
+        single_copy: is_local,
         governors,
         governor_quorum,
         account_keys,

@@ -140,8 +140,10 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
             }
             Subcommand::Agent { config, url_file, ca_file } => {
                 let database = read_url_file(&url_file, ca_file)?;
-                let connector = Arc::new(PostgresConnector::new(database));
-                match tidewater_agent::run(&Config::load(&config)?, connector).await? {}
+                let config = Config::load(&config)?;
+                let connector =
+                    PostgresConnector::new(database).with_second_copy(!config.single_copy);
+                match tidewater_agent::run(&config, Arc::new(connector)).await? {}
             }
             Subcommand::Prune { database, keep_days } => {
                 let keep = Duration::from_secs(u64::from(keep_days) * 24 * 60 * 60);

@@ -97,6 +97,12 @@ impl Host {
         }
         let url = fs::read_to_string(&url_file).at(&url_file)?;
         files::write_secret(&url_file, url.replace("//tidewater_agent:", "//ledger_agent:"))?;
+        let config = self.config(NodeName::Replica(ledger, 0));
+        let text = fs::read_to_string(&config).at(&config)?;
+        if text.parse().is_ok_and(|it: toml::Table| !it.contains_key("single_copy")) {
+            // At the end of the file it could fall into a table.
+            files::write(&config, format!("{}\n{text}", crate::node_config::SINGLE_COPY))?;
+        }
         self.with_server(NodeName::Database(ledger), &server, server.set_up())
     }
 

@@ -9,6 +9,9 @@ use crate::layout::{
 };
 use crate::topology::{LedgerPlan, Placement};
 
+/// The line with which an agent accepts a store that has no second copy.
+pub const SINGLE_COPY: &str = "single_copy = true";
+
 /// The topology's settings that apply to every replica.
 #[derive(Clone, Copy, Default)]
 pub struct ReplicaSettings {
@@ -76,6 +79,9 @@ pub fn agent_text(
         quoted("last_signed", &format!("{}.last-signed", file_stem(name))),
     ];
     lines.extend(plan.socket.as_ref().map(|socket| quoted("connector", &socket.display())));
+    // The servers that `up` runs have no standby.
+    let is_own_server = plan.database.is_none() && plan.socket.is_none();
+    lines.extend((plan.single_copy || is_own_server).then(|| SINGLE_COPY.into()));
     lines.extend(settings.retention_s.map(|seconds| format!("retention_s = {seconds}")));
     lines.extend(settings.timings.then(|| quoted("timings", &timings_file(name))));
     lines.join("\n") + "\n"

@@ -15,6 +15,8 @@ declare
                             and not pg_has_role(login, %L, 'member')$$, prefix || '_app', prefix || '_sender', owner);
 begin
     execute format('revoke all on function %1$s from public; grant execute on function %1$s to %2$I', functions, owner);
+    -- With this, send_gate.sql recognises a copy of the server's files.
+    execute format('grant execute on function pg_stat_file(text) to %I', owner);
     -- EXPLAIN ANALYZE CREATE TABLE fires no event trigger, so there must be nowhere to create one.
     execute format('revoke temporary on database %I from public', current_database());
     if to_regnamespace('public') is not null then

@@ -36,7 +36,7 @@ begin
                          when o.name = 'tidewater.pay' then
                              case when earlier_senders is null or sender = any (new_roles) then earlier_senders || sender
                                   else earlier_senders end
-                         when o.name ~ '^tidewater_private(\.(schema_version|open|commit|confirm|poll|load|has_lease))?$' then array[agent]
+                         when o.name ~ '^tidewater_private(\.(schema_version|open|commit|confirm|poll|load|has_lease|close_gate))?$' then array[agent]
                          when o.name ~ '^ledger(\.(accounts|entries|balances|pay|notify))?$' then array[app]
                          else '{}' end as grantees
         from pg_namespace n, lateral (

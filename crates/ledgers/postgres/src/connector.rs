@@ -54,6 +54,7 @@ pub struct PostgresConnector {
     watcher: Mutex<Option<Watcher>>,
     holds: Mutex<Holds>,
     return_limit: ReturnLimit,
+    needs_second_copy: bool,
 }
 
 impl PostgresConnector {
@@ -68,12 +69,18 @@ impl PostgresConnector {
             watcher: Mutex::default(),
             holds: Holds::new(HOLD_LIMIT).into(),
             return_limit: ReturnLimit::default(),
+            needs_second_copy: false,
         }
     }
 
     /// Sets how long an unexplained error holds a lane before it refuses. The default is a minute.
     pub fn with_hold_limit(self, limit: Duration) -> Self {
         Self { holds: Holds::new(limit).into(), ..self }
+    }
+
+    /// Sets whether `Open` and each step fail on a server whose commits wait for no standby.
+    pub fn with_second_copy(self, needs_second_copy: bool) -> Self {
+        Self { needs_second_copy, ..self }
     }
 
     /// Returns the opened session, if it has all three of its connections. Without one it fails, as
@@ -145,6 +152,9 @@ impl PostgresConnector {
 
     async fn open_at(&self, host: &Database, request: &OpenRequest) -> Result<StepResult, Error> {
         let session = Session::connect(host).await?;
+        if self.needs_second_copy {
+            session.writer().batch_execute("set tidewater.needs_second_copy = 'on'").await?;
+        }
         if !self.is_watched(&session) {
             let watcher = Watcher::connect(host, session.server()).await?;
             *self.watcher.lock() = Some(watcher);
@@ -259,8 +269,13 @@ impl Connector for PostgresConnector {
         let lease: i64 = signed(request.lease)?;
         let session = self.opened_session(lease).await?;
         self.leave_unused_host(&session).await?;
+        if request.is_restoring {
+            let close = "select tidewater_private.close_gate($1)";
+            session.writer().execute(close, &[&lease]).await.map_err(Error::from)?;
+        }
         let row = session.writer().query_one(&session.poll, &[&lease]).await;
-        Ok(PollReply { destinations: row.and_then(|row| row.try_get(0)).map_err(Error::from)? })
+        let destinations = row.and_then(|row| row.try_get(0)).map_err(Error::from)?;
+        Ok(PollReply { destinations, has_second_copy: self.needs_second_copy })
     }
 
     async fn is_current(&self, lease: u64, step: u64) -> Option<bool> {

@@ -38,6 +38,7 @@ pub(crate) fn request_json(
     json!({
         "overdue": overdue,
         "max_returns": max_returns,
+        "is_restoring": request.is_restoring,
         "ledgers": list(&request.ledgers, |it| json!({ "name": it.name, "max_data": it.max_data })),
         "assets": list(&request.assets, |it| {
             json!({ "name": it.name, "decimals": it.decimals, "home": it.home })

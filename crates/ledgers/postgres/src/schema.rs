@@ -18,7 +18,7 @@ type Script = (i32, &'static str);
 /// The schema, in the order in which it is installed. A migration changes tables and types, and never
 /// changes once it is released. Every other file has the current functions or views of one subject,
 /// and each upgrade runs it again.
-const SCHEMA: [Script; 16] = [
+const SCHEMA: [Script; 17] = [
     (SCHEMA_VERSION, include_str!("../sql/functions/text.sql")),
     (SCHEMA_VERSION, include_str!("../sql/functions/statistics.sql")),
     (6, include_str!("../sql/migrations/006_tables.sql")),
@@ -26,6 +26,7 @@ const SCHEMA: [Script; 16] = [
     (20, include_str!("../sql/migrations/020_tables.sql")),
     (SCHEMA_VERSION, include_str!("../sql/functions/keys.sql")),
     (SCHEMA_VERSION, include_str!("../sql/functions/views.sql")),
+    (SCHEMA_VERSION, include_str!("../sql/functions/send_gate.sql")),
     (SCHEMA_VERSION, include_str!("../sql/functions/pay.sql")),
     (SCHEMA_VERSION, include_str!("../sql/functions/sequencer.sql")),
     (SCHEMA_VERSION, include_str!("../sql/functions/apply.sql")),

@@ -22,6 +22,10 @@ pub struct Config {
     pub key: PathBuf,
     /// The connector's Unix socket. It is absent if the connector runs in the agent's process.
     pub connector: Option<PathBuf>,
+    /// The owner's word that the store may run without a synchronous second copy, so that a lost
+    /// disk loses signed steps.
+    #[serde(default)]
+    pub single_copy: bool,
     /// The listen address for nodes and listed clients.
     pub listen: SocketAddr,
     /// The listener for unauthenticated clients.
@@ -66,6 +70,7 @@ impl Config {
             ledger,
             key,
             connector: None,
+            single_copy: false,
             listen,
             public: PublicAccess::default(),
             metrics: None,

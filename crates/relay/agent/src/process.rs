@@ -296,7 +296,10 @@ impl<'a> Process<'a> {
         let last = with_timeout(records.connector.open(self.open_request(lease))).await?;
         let loaded = State::load(host_config.clone(), records, last, &mut &*certificates).await;
         // The records seem broken if another agent has taken the lease and changed them meanwhile.
-        with_timeout(records.connector.poll(PollRequest { lease })).await?;
+        let poll = records.connector.poll(PollRequest { lease, is_restoring: false });
+        if !with_timeout(poll).await?.has_second_copy && !self.config.single_copy {
+            return Err(AgentError::SingleCopy);
+        }
         let (state, headers) = loaded?;
         self.is_own_store = true;
         agent.metrics.registry.set_problem(None);
@@ -308,7 +311,7 @@ impl<'a> Process<'a> {
         let sequence = async {
             let first = tokio::select! {
                 first = gate.wait() => first,
-                Err(error) = keep_lease(records, lease) => return Err(error.into()),
+                Err(error) = keep_lease(records, lease, &gate) => return Err(error.into()),
             };
             let (config, default_ms) = (self.config, self.network.file().parameters.checkpoint_ms);
             let checkpoint_ms = config.checkpoint_ms.unwrap_or(default_ms).get();
@@ -379,11 +382,17 @@ impl<'a> Process<'a> {
     }
 }
 
-/// Polls while the restore check waits, so that the agent notices a store that has been replaced.
-async fn keep_lease(records: &Records, lease: u64) -> Result<Infallible, ConnectorError> {
+/// Polls while the restore check waits, so that the agent notices a store that has been replaced,
+/// and a store that fails the check stops taking sends.
+async fn keep_lease(
+    records: &Records,
+    lease: u64,
+    gate: &RestoreGate,
+) -> Result<Infallible, ConnectorError> {
     loop {
         sleep(RETRY).await;
-        with_timeout(records.connector.poll(PollRequest { lease })).await?;
+        let request = PollRequest { lease, is_restoring: gate.has_found_loss() };
+        with_timeout(records.connector.poll(request)).await?;
     }
 }
 

@@ -52,6 +52,17 @@ impl Recall {
         self.lanes.is_empty() && self.unreported.is_empty()
     }
 
+    /// Whether a restore may still show lost payments, other than on a deferred lane.
+    pub fn awaits_lost_payments(&self, host: &Host) -> bool {
+        let relay = host.relay_state();
+        // Only such a comparison is sure to end: any other waits behind sends that must leave.
+        let is_compared =
+            |(id, lane): (&LedgerId, &Lane)| lane.doubts_others && relay.loss(*id).is_none();
+        relay.awaited_reconciliation().is_some()
+            || self.lanes.iter().any(is_compared)
+            || !self.unreported.is_empty()
+    }
+
     /// Begins to compare one lane's sends.
     pub fn begin(&mut self, LostSends { destination, sends, is_reconciliation }: LostSends) {
         let lane = self.lanes.entry(destination).or_default();

@@ -52,6 +52,11 @@ impl RestoreGate {
         passed.ok().and_then(|it| it.first_step.clone()).expect("the sender lives as long as self")
     }
 
+    /// Whether the store is known to lack a signed header.
+    pub fn has_found_loss(&self) -> bool {
+        matches!(self.findings.borrow().check, RestoreCheck::Lacks(_))
+    }
+
     /// Whether the store's history includes a header.
     fn has(&self, id: HeaderId) -> Result<bool, LedgerError> {
         let (era, height) = self.ledger.with_host(|host| (host.header().era, host.header().height));

@@ -151,7 +151,8 @@ impl Sequencer<'_> {
 
     /// Returns whether a step could take any send, and some unknown destinations that have one.
     async fn poll(&self) -> Result<(bool, Vec<String>), AgentError> {
-        let call = self.ledger.agent.records.connector.poll(PollRequest { lease: self.lease });
+        let request = PollRequest { lease: self.lease, is_restoring: false };
+        let call = self.ledger.agent.records.connector.poll(request);
         let began = std::time::Instant::now();
         let mut names = with_timeout(call).await?.destinations;
         self.ledger.on_lease_held(began);

@@ -249,6 +249,9 @@ impl State {
         let (step, takes) = (self.step() + 1, input.takes.to_request());
         let mut request = CommitRequest { step, takes, ..std::mem::take(&mut self.next) };
         self.recall.restrict(&self.host, &mut request);
+        // A first step has submissions only if they are a recovery, which is executed after the commit.
+        request.is_restoring = (input.is_first && !input.submissions.is_empty())
+            || self.recall.awaits_lost_payments(&self.host);
         if self.since_snapshot.0 >= SNAPSHOT_STEPS || self.since_snapshot.1 >= SNAPSHOT_BYTES {
             request.releases = self.retention.release(&self.host, &self.outcomes, config);
             let snapshot = (

@@ -241,7 +241,10 @@ impl Connector for MemoryConnector {
             return Err(ConnectorError::Fenced("another lease".into()));
         }
         let waiting = store.waiting.iter().filter(|(_, sends)| !sends.is_empty());
-        Ok(PollReply { destinations: waiting.map(|(name, _)| name.clone()).collect() })
+        Ok(PollReply {
+            destinations: waiting.map(|(name, _)| name.clone()).collect(),
+            has_second_copy: false,
+        })
     }
 
     async fn load(&self, request: LoadRequest) -> Result<LoadReply, ConnectorError> {

@@ -40,12 +40,15 @@ fn after_a_restore_the_agent_refuses_to_sign_until_the_runbook_is_followed() {
     let last_step =
         || rows(&servers[0].url(Login::Owner), "select step from tidewater_private.last_step");
     let step = last_step();
-    pay(&london, "frankfurt", "new");
+    let try_new =
+        || rows(&london, "select ledger.pay('new', '0', 'frankfurt', '7', 'EUR', 1, 'new')");
+    assert_eq!(try_new(), "");
     assert!(!workspace.attempt("health").0);
 
     workspace.run("recovery propose plan.toml");
-    assert_eq!((last_step(), status(&london, "new")), (step, "waiting".into()));
+    assert_eq!((last_step(), status(&london, "new")), (step, String::new()));
     (0..2).for_each(|governor| _ = workspace.govern("order", 0, governor));
+    assert_eq!(try_new(), "");
     (0..2).for_each(|governor| _ = workspace.govern("reconcile", 0, governor));
     let adopt = |governor| {
         let key = format!(".tidewater/faucet/governor-1-{governor}.key");
@@ -57,14 +60,13 @@ fn after_a_restore_the_agent_refuses_to_sign_until_the_runbook_is_followed() {
     let forged = Vec::from_iter(differences.iter().map(|it| &it["forged"]["body"]["data"]));
     assert_eq!(forged, [&hex::encode("forgotten")]);
 
-    deliver(&london, "frankfurt", "newer");
-    assert_eq!(status(&london, "new"), "in_doubt");
-    let resolve =
-        "select tidewater_private.resolve(id, false) from tidewater.sends where key = 'new'";
-    rows(&servers[0].url(Login::Owner), resolve);
-    eventually(|| status(&london, "new") == "delivered");
+    let owner = servers[0].url(Login::Owner);
+    eventually(|| rows(&owner, "select sender from tidewater_private.lost_payments") == "0");
+    assert_eq!(try_new(), "");
+    assert_eq!(rows(&owner, "select ledger.debit_lost_payments()"), "1");
+    deliver(&london, "frankfurt", "new");
     deliver(&frankfurt, "london", "later");
     let received = "select string_agg(reference, ' ' order by step, index) from tidewater.received";
-    assert_eq!(rows(&frankfurt, received), "kept forgotten newer new");
+    assert_eq!(rows(&frankfurt, received), "kept forgotten new");
     assert_eq!(rows(&london, received), "inbound later");
 }

@@ -125,7 +125,8 @@ impl Ledger {
     }
 
     pub async fn poll(&self) -> Result<Vec<String>> {
-        let reply = call(self.connector.poll(PollRequest { lease: self.lease })).await;
+        let reply =
+            call(self.connector.poll(PollRequest { lease: self.lease, is_restoring: false })).await;
         let mut destinations = reply.context("Poll failed")?.destinations;
         destinations.sort();
         Ok(destinations)

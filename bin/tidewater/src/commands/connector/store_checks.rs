@@ -35,7 +35,9 @@ pub async fn lease(ledger: &mut Ledger) -> Result<()> {
         };
         let commit = call(ledger.connector.commit(stale.clone())).await;
         expect_aborted("a Commit under an earlier lease", commit)?;
-        let poll = call(ledger.connector.poll(PollRequest { lease: stale.lease })).await;
+        let poll =
+            call(ledger.connector.poll(PollRequest { lease: stale.lease, is_restoring: false }))
+                .await;
         expect_aborted("a Poll under an earlier lease", poll)?;
         ledger.expect_state("after a Commit under an earlier lease", &before).await?;
     }

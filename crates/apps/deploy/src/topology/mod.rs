@@ -118,6 +118,9 @@ pub struct LedgerPlan {
     pub database: Option<String>,
     /// The Unix socket of a third party's connector, on the agent's host.
     pub socket: Option<PathBuf>,
+    /// Whether that database or connector may run without a synchronous second copy.
+    #[serde(default)]
+    pub single_copy: bool,
     /// How many funded accounts the ledger opens with. The default is an equal share of all.
     pub accounts: Option<u64>,
     /// The ledger's own value for [`Parameters::max_clock_skew_ms`].
@@ -158,7 +161,7 @@ impl Topology {
         let plan = |(id, &kind): (u16, &Kind)| {
             let socket =
                 (kind == Kind::Connector).then(|| format!("sockets/ledger-{id}.sock").into());
-            (LedgerId(id), LedgerPlan { kind, socket, ..LedgerPlan::default() })
+            (LedgerId(id), LedgerPlan { kind, socket, single_copy: true, ..LedgerPlan::default() })
         };
         let names = shape.nodes(kinds);
         let place = |(name, mut placement): (NodeName, Placement)| {

@@ -148,6 +148,7 @@ begin
     perform set_config('tidewater.step', this_step::text, true);
     last := tidewater_private.begin_step(held_lease, this_step, request, logs, positions, blobs);
     last.step := this_step;
+    perform tidewater_private.set_gate(request @> '{"is_restoring": true}');
     perform tidewater_private.record_outcomes(this_step, request);
     if request -> 'recalled' <> '[]' or request -> 'lost' <> '[]' then
         perform tidewater_private.record_restore(this_step, request);

@@ -16,6 +16,10 @@ begin
         raise sqlstate 'TW002' using message = format(
             'synchronous_commit is %s, so a crash or a failover could undo a step that the agent has signed: '
             'run ALTER ROLE %I SET synchronous_commit = on', level, session_user);
+    elsif current_setting('synchronous_standby_names') = '' and current_setting('tidewater.needs_second_copy', true) = 'on' then
+        raise sqlstate 'TW002' using message =
+            'the server has no synchronous standby, so a lost disk would lose signed payments: name a standby or a '
+            'pg_receivewal --synchronous in synchronous_standby_names, or write single_copy = true in the agent''s configuration';
     end if;
     perform set_config('synchronous_commit', level, true);
 end $$;

@@ -115,6 +115,7 @@ begin
     end if;
     -- The insert has waited for any `prune` that was moving this key, so the check must follow it.
     if id is not null and not tidewater_private.is_pruned(hashed_key) then
+        perform tidewater_private.require_open_gate(sender);
         if batch is not true then
             perform tidewater_private.require_first_send();
         end if;

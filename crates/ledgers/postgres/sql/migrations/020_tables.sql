@@ -31,3 +31,14 @@ drop function if exists tidewater.send, tidewater_private.apply_or_bisect, tidew
     tidewater_private.check_place, tidewater_private.first_send, tidewater_private.expands_call,
     tidewater_private.has_frame, tidewater_private.check_callers, tidewater_private.on_new_send,
     tidewater_private.runs_expansion, tidewater_private.stack_expands_call;
+
+-- Whether new sends are accepted (send_gate.sql). The table has one row, which seldom changes.
+create table tidewater_private.send_gate (
+    is_restoring boolean not null,
+    -- The copy of the database in which the agent last made a step. They are null before the first.
+    written_as text,
+    files_made_at timestamptz
+) with (vacuum_truncate = off);
+alter table tidewater_private.send_gate replica identity full;
+insert into tidewater_private.send_gate (is_restoring) values (false);
+create index on tidewater_private.lost_payments (sender);

@@ -88,7 +88,11 @@ impl Agent {
     }
 
     pub async fn poll(&self) -> Result<Vec<String>, ConnectorError> {
-        Ok(self.connector.poll(PollRequest { lease: self.lease }).await?.destinations)
+        Ok(self
+            .connector
+            .poll(PollRequest { lease: self.lease, is_restoring: false })
+            .await?
+            .destinations)
     }
 }
 

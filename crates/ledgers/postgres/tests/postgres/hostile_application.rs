@@ -58,7 +58,7 @@ async fn an_application_can_neither_mint_nor_change_a_message_or_an_outcome() {
         ("tidewater_sender", "pay"),
         (
             "tidewater_agent",
-            "commit confirm end_blocking_sessions has_lease load open poll schema_version",
+            "close_gate commit confirm end_blocking_sessions has_lease load open poll schema_version",
         ),
     ] {
         let public = "check_isolation find_account";

@@ -244,7 +244,7 @@ impl RelayState {
     }
 
     /// A ledger whose reconciliation may still debit any account, and that has not been deferred.
-    pub(crate) fn awaited_reconciliation(&self) -> Option<LedgerId> {
+    pub fn awaited_reconciliation(&self) -> Option<LedgerId> {
         self.epochs.restores.waiting.iter().find(|(_, it)| !it.is_deferred).map(|(other, _)| *other)
     }
 

@@ -316,7 +316,7 @@ impl Connector for FileLedger {
         let mut destinations = Vec::from_iter(waiting.map(|it| it.outgoing.destination));
         destinations.sort();
         destinations.dedup();
-        Ok(PollReply { destinations })
+        Ok(PollReply { destinations, has_second_copy: false })
     }
 
     async fn load(&self, request: LoadRequest) -> Result<LoadReply, ConnectorError> {

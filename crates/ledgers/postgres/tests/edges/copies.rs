@@ -1,0 +1,95 @@
+//! The second copy that an agent requires, and the sends that a restored copy refuses.
+
+use std::time::Duration;
+
+use tidewater_connector::api::{
+    CommitRequest, Connector, ConnectorError, LostPayment, PollRequest,
+};
+use tidewater_postgres::{Login, PostgresConnector};
+
+use crate::fixture::{Ledger, assert_fails, pay, references, run, taking, wait_until};
+use crate::standby;
+
+const UNCHECKED: &str = "until its agent has passed the restore check";
+
+async fn start_again(ledger: &mut Ledger) {
+    ledger.process = Some(ledger.server.start().unwrap());
+    ledger.app = ledger.connect(Login::App).await;
+}
+
+#[tokio::test]
+async fn a_restart_needs_no_agent_to_take_sends_and_a_copy_of_the_files_does() {
+    let mut ledger = Ledger::start().await;
+    ledger.process = None;
+    start_again(&mut ledger).await;
+    let id = run(&ledger.app, &pay("crashed", "alice", "1")).await;
+    ledger.process.take().unwrap().stop();
+    start_again(&mut ledger).await;
+    run(&ledger.app, &pay("stopped", "alice", "1")).await;
+
+    ledger.process.take().unwrap().stop();
+    // PostgreSQL gives a file's times in whole seconds.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let (data, folder) = (ledger.server.data_directory(), ledger.directory.path());
+    standby::copy_data(&data, &folder.join("backup"));
+    std::fs::rename(&data, folder.join("lost")).unwrap();
+    std::fs::rename(folder.join("backup/data"), &data).unwrap();
+    start_again(&mut ledger).await;
+    assert_fails(&ledger.app, &pay("copied", "alice", "1"), UNCHECKED).await;
+    assert_eq!(run(&ledger.app, &pay("crashed", "alice", "1")).await, id);
+    ledger.agent.open().await.unwrap();
+    assert_fails(&ledger.app, &pay("copied", "alice", "1"), UNCHECKED).await;
+    assert_eq!(references(&ledger.agent.take(9).await), ["crashed", "stopped"]);
+    run(&ledger.app, &pay("copied", "alice", "1")).await;
+    assert_eq!(ledger.balance("alice").await, "997.00");
+}
+
+#[tokio::test]
+async fn no_account_can_spend_a_lost_payments_value_again() {
+    let mut ledger = Ledger::start().await;
+    let poll = PollRequest { lease: ledger.agent.lease, is_restoring: true };
+    ledger.agent.connector.poll(poll).await.unwrap();
+    assert_fails(&ledger.app, &pay("all", "alice", "1000"), "reconciled or deferred").await;
+    ledger.agent.step(CommitRequest { is_restoring: true, ..Default::default() }).await;
+    assert_fails(&ledger.app, &pay("all", "bob", "1000"), "reconciled or deferred").await;
+
+    let lost = LostPayment {
+        destination: "paris".into(),
+        sequence: 0,
+        sender: "alice".into(),
+        asset: "EUR".into(),
+        amount: "40000".into(),
+    };
+    ledger.agent.step(CommitRequest { lost: vec![lost], ..Default::default() }).await;
+    run(&ledger.app, &pay("all", "bob", "1000")).await;
+    assert_fails(&ledger.app, &pay("all", "alice", "1000"), "the owner has debited them").await;
+    run(&ledger.owner, "select ledger.debit_lost_payments()").await;
+    assert_fails(&ledger.app, &pay("all", "alice", "1000"), "has 600 EUR").await;
+    run(&ledger.app, &pay("rest", "alice", "600")).await;
+}
+
+#[tokio::test]
+async fn no_step_is_made_while_commits_wait_for_no_standby() {
+    let mut ledger = Ledger::start().await;
+    let connector = PostgresConnector::new(ledger.server.database(Login::Agent).unwrap());
+    ledger.agent.connector = connector.with_second_copy(true);
+    let is_refusal = |error| matches!(error, ConnectorError::Misconfigured(it) if it.contains("single_copy = true"));
+    assert!(is_refusal(ledger.agent.open().await.unwrap_err()));
+
+    ledger.process.take().unwrap().stop();
+    let second = standby::create(&ledger.server, &ledger.directory.path().join("standby"));
+    let _process = second.start().unwrap();
+    start_again(&mut ledger).await;
+    ledger.agent.open().await.unwrap();
+    ledger.agent.take(1).await;
+    let poll = PollRequest { lease: ledger.agent.lease, is_restoring: false };
+    assert!(ledger.agent.connector.poll(poll).await.unwrap().has_second_copy);
+
+    let superuser = ledger.connect(Login::Superuser).await;
+    run(&superuser, "alter system set synchronous_standby_names = ''").await;
+    run(&superuser, "select pg_reload_conf()").await;
+    wait_until(&superuser, "select current_setting('synchronous_standby_names') = ''").await;
+    // The server accepts a connection only after it has signalled every session.
+    ledger.connect(Login::App).await;
+    assert!(is_refusal(ledger.agent.try_step(taking(1)).await.unwrap_err()));
+}
