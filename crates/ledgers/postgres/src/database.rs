@@ -1,19 +1,14 @@
 //! Connections to a database, over TLS unless the server is local or `sslmode` is `disable`.
 
-use std::{fmt, future::poll_fn, net::IpAddr, path::Path, sync::Arc, time::Duration};
+use std::{fmt, future::poll_fn, net::IpAddr, path::Path, time::Duration};
 
-use rustls::{
-    ClientConfig, RootCertStore,
-    pki_types::{CertificateDer, pem::PemObject},
-};
 use tokio::{task::AbortHandle, time::timeout};
 use tokio_postgres::{
     AsyncMessage, Client, Config,
     config::{Host, SslMode, TargetSessionAttrs},
 };
-use tokio_postgres_rustls::MakeRustlsConnect;
 
-use crate::error::Error;
+use crate::{connection_string, error::Error, tls::Tls};
 
 /// The default limit on reaching one host, after which the next host is tried.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -26,19 +21,14 @@ const LOGIN_TIMEOUT: Duration = Duration::from_secs(30);
 #[derive(Clone)]
 pub struct Database {
     config: Config,
-    /// The trusted certificate authorities, or `None` for those of the operating system.
-    authorities: Option<RootCertStore>,
+    tls: Tls,
 }
 
 impl Database {
     /// Parses a connection string in either of libpq's forms. Of several hosts, a connection uses
     /// the first that accepts writes. The password may also come from `PGPASSWORD`.
     pub fn new(url: &str) -> Result<Self, Error> {
-        // TLS always verifies the certificate and the host name, so these modes are the same here.
-        let url = url.trim().replace("sslmode=verify-full", "sslmode=require");
-        let mut config: Config = url.parse().map_err(|error: tokio_postgres::Error| {
-            Error::Misconfigured(Error::from(error).to_string())
-        })?;
+        let (mut config, tls) = connection_string::parse(url.trim())?;
         if config.get_hosts().iter().any(|it| matches!(it, Host::Tcp(name) if name.contains('@'))) {
             // Such a host begins with the end of a password, so the message must not show it.
             return Err(Error::Misconfigured("write an @ in a password as %40".into()));
@@ -61,23 +51,16 @@ impl Database {
         if let (None, Ok(password)) = (config.get_password(), std::env::var("PGPASSWORD")) {
             config.password(password);
         }
-        Ok(Self { config, authorities: None })
+        let tls =
+            if config.get_ssl_mode() == SslMode::Disable { Tls::unused() } else { Tls::new(tls)? };
+        Ok(Self { config, tls })
     }
 
     /// Requires TLS, and trusts only the certificate authorities in a PEM file.
     pub fn with_ca_file(mut self, file: &Path) -> Result<Self, Error> {
-        let invalid = |cause: &dyn fmt::Display| {
-            Error::Misconfigured(format!(
-                "cannot read certificates from {}: {cause}",
-                file.display()
-            ))
-        };
-        let mut authorities = RootCertStore::empty();
-        for certificate in CertificateDer::pem_file_iter(file).map_err(|it| invalid(&it))? {
-            authorities.add(certificate.map_err(|it| invalid(&it))?).map_err(|it| invalid(&it))?;
-        }
+        self.tls.trust(file)?;
         self.config.ssl_mode(SslMode::Require);
-        Ok(Self { authorities: Some(authorities), ..self })
+        Ok(self)
     }
 
     /// Returns the database at each of its hosts, in the order of the connection string.
@@ -110,7 +93,7 @@ impl Database {
             });
             all.get_hostaddrs().get(index).map(|it| config.hostaddr(*it));
             all.get_ports().get(index).or(all.get_ports().first()).map(|it| config.port(*it));
-            Self { config, authorities: self.authorities.clone() }
+            Self { config, tls: self.tls.clone() }
         };
         (0..count).map(at_host).collect()
     }
@@ -122,11 +105,12 @@ impl Database {
 
     /// Also returns a handle that closes the connection even while a statement is running.
     pub(crate) async fn connect_abortable(&self) -> Result<(Client, AbortHandle), Error> {
-        let (client, mut connection) = timeout(LOGIN_TIMEOUT, self.config.connect(self.tls()?))
-            .await
-            .map_err(|_| Error::Unavailable("the server does not answer".into()))
-            .and_then(|connected| Ok(connected?))
-            .map_err(|error| error.context(format_args!("cannot connect to {self}")))?;
+        let (client, mut connection) =
+            timeout(LOGIN_TIMEOUT, self.config.connect(self.tls.connector()?))
+                .await
+                .map_err(|_| Error::Unavailable("the server does not answer".into()))
+                .and_then(|connected| Ok(connected?))
+                .map_err(|error| error.context(format_args!("cannot connect to {self}")))?;
         let task = tokio::spawn(async move {
             while let Some(Ok(message)) = poll_fn(|context| connection.poll_message(context)).await
             {
@@ -141,25 +125,6 @@ impl Database {
             }
         });
         Ok((client, task.abort_handle()))
-    }
-
-    fn tls(&self) -> Result<MakeRustlsConnect, Error> {
-        let authorities = self.authorities.clone().unwrap_or_else(|| {
-            let mut authorities = RootCertStore::empty();
-            if self.config.get_ssl_mode() != SslMode::Disable {
-                let system = rustls_native_certs::load_native_certs();
-                authorities.add_parsable_certificates(system.certs);
-            }
-            authorities
-        });
-        #[allow(deprecated, reason = "the rest of Tidewater uses ring too")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let builder = ClientConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()
-            .map_err(|error| Error::Misconfigured(error.to_string()))?;
-        Ok(MakeRustlsConnect::new(
-            builder.with_root_certificates(authorities).with_no_client_auth(),
-        ))
     }
 }
 

@@ -4,6 +4,7 @@
 //! ([`PostgresConnector`]), and runs a server for local networks and tests ([`LocalServer`]).
 
 mod connection;
+mod connection_string;
 mod connector;
 mod database;
 mod encoding;
@@ -15,6 +16,7 @@ mod return_limit;
 mod schema;
 mod server_programs;
 mod session;
+mod tls;
 mod watcher;
 
 pub use connector::PostgresConnector;

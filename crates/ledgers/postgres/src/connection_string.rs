@@ -1,0 +1,169 @@
+//! Parses libpq's connection strings. `tokio-postgres` does that, but refuses many of libpq's options,
+//! so this module first takes those out or translates them.
+
+use std::path::PathBuf;
+
+use percent_encoding::percent_decode_str;
+use tokio_postgres::Config;
+
+use crate::error::Error;
+
+/// The TLS options that a [`Config`] cannot hold.
+#[derive(Debug, Default, PartialEq)]
+pub(crate) struct TlsOptions {
+    pub root_certificates: Option<PathBuf>,
+    pub certificate: Option<PathBuf>,
+    pub key: Option<PathBuf>,
+    /// Whether `sslmode` is `verify-ca`.
+    pub accepts_any_name: bool,
+}
+
+/// Parses a URL, or a list of `name=value`.
+pub(crate) fn parse(text: &str) -> Result<(Config, TlsOptions), Error> {
+    let is_url = text.starts_with("postgresql://") || text.starts_with("postgres://");
+    let (mut kept, mut tls) = (Vec::new(), TlsOptions::default());
+    let mut add = |written: &str, name: &str, value: &str| {
+        translate(written, name, value, &mut tls).map(|option| kept.extend(option))
+    };
+    let translated = if is_url {
+        // A password may have a `?`, and a value in the query an `@`.
+        let authority = text.split_inclusive('/').take(3).collect::<String>();
+        let host = authority.find('@').unwrap_or(0);
+        let end = text[host..].find('?').map_or(text.len(), |it| host + it);
+        for option in text.get(end + 1..).unwrap_or("").split_terminator('&') {
+            let (name, value) = option.split_once('=').unwrap_or((option, ""));
+            add(option, name, &percent_decode_str(value).decode_utf8_lossy())?;
+        }
+        format!("{}?{}", &text[..end], kept.join("&"))
+    } else {
+        let mut rest = text;
+        while let Some((name, value, after)) = next_option(rest) {
+            add(&rest[..rest.len() - after.len()], name, &value)?;
+            rest = after;
+        }
+        // The library reports whatever is malformed.
+        format!("{} {rest}", kept.join(" "))
+    };
+    let config = translated.parse().map_err(|error: tokio_postgres::Error| {
+        let remedy = "correct or remove it (docs/postgres.md lists the options)";
+        Error::Misconfigured(format!("{}: {remedy}", Error::from(error)))
+    })?;
+    Ok((config, tls))
+}
+
+/// Reads `name = value` or `name = 'value'`, with backslash escapes, and also returns what follows.
+fn next_option(text: &str) -> Option<(&str, String, &str)> {
+    let (name, rest) = text.split_once('=')?;
+    let quoted = rest.trim_start().strip_prefix('\'');
+    let (mut characters, mut value) = (quoted.unwrap_or(rest.trim_start()).chars(), String::new());
+    loop {
+        match (characters.next(), quoted) {
+            (Some('\\'), _) => value.extend(characters.next()),
+            (Some('\''), Some(_)) | (None, None) => break,
+            (Some(it), None) if it.is_whitespace() => break,
+            (it, _) => value.push(it?),
+        }
+    }
+    Some((name.trim(), value, characters.as_str()))
+}
+
+/// Returns an option as `tokio-postgres` takes it, or `None` if that needs none.
+fn translate(
+    written: &str,
+    name: &str,
+    value: &str,
+    tls: &mut TlsOptions,
+) -> Result<Option<String>, Error> {
+    let unsupported = |remedy: &str| {
+        Err(Error::Misconfigured(format!(
+            "the connection option {name} is not supported: {remedy}"
+        )))
+    };
+    let path = (!value.is_empty()).then(|| value.into());
+    match (name, value) {
+        ("sslmode", _) => {
+            tls.accepts_any_name = value == "verify-ca";
+            return Ok(Some(match value {
+                "verify-ca" | "verify-full" => "sslmode=require".into(),
+                "allow" => "sslmode=prefer".into(),
+                _ => written.into(),
+            }));
+        }
+        ("sslrootcert", "system") => return Ok(Some("sslmode=require".into())),
+        ("sslrootcert", _) => tls.root_certificates = path,
+        ("sslcert", _) => tls.certificate = path,
+        ("sslkey", _) => tls.key = path,
+        ("keepalives_count", _) if let Ok(count) = value.parse::<u32>() => {
+            return Ok((count > 0).then(|| format!("keepalives_retries={count}")));
+        }
+        // libpq counts milliseconds, and the library seconds.
+        ("tcp_user_timeout", _) if let Ok(ms) = value.parse::<u32>() => {
+            return Ok(Some(format!("{name}={}", ms.div_ceil(1000))));
+        }
+        // Every connection is to a primary, in UTF-8, and any TLS is 1.2 or later.
+        ("target_session_attrs", "primary")
+        | ("client_encoding" | "fallback_application_name" | "sslcompression", _)
+        | ("gssencmode", "disable" | "prefer")
+        | ("sslsni", "1")
+        | ("sslcertmode", "allow")
+        | ("ssl_min_protocol_version", "TLSv1" | "TLSv1.1" | "TLSv1.2")
+        | ("ssl_max_protocol_version", "TLSv1.3") => {}
+        ("target_session_attrs", "standby" | "prefer-standby") => {
+            return unsupported("Tidewater writes, so give the value read-write");
+        }
+        ("passfile", _) => return unsupported("put the password in the string, or in PGPASSWORD"),
+        ("service", _) => return unsupported("write that service's options in the string"),
+        ("sslpassword", _) => return unsupported("decrypt the key with `openssl pkey`"),
+        ("gssencmode" | "gsslib" | "gssdelegation" | "krbsrvname", _) => {
+            return unsupported("use TLS, with a password or a client certificate");
+        }
+        _ => return Ok(Some(written.into())),
+    }
+    Ok(None)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio_postgres::config::SslMode;
+
+    use super::*;
+
+    #[test]
+    fn both_forms_take_libpqs_options() {
+        for text in [
+            "postgres://relay:a?%20sslmode=verify-full'@db/bank?sslmode=verify-ca\
+             &sslrootcert=my%20ca.pem&sslcert=c&sslkey=k&target_session_attrs=primary\
+             &gssencmode=disable&keepalives_count=3&client_encoding=UTF8&tcp_user_timeout=5000",
+            r"host=db password = 'a? sslmode=verify-full\'' sslmode='verify-ca'
+              sslrootcert=my\ ca.pem sslcert='c'sslkey= k target_session_attrs=primary
+              keepalives_count=3 tcp_user_timeout=5000 dbname=bank",
+        ] {
+            let (config, tls) = parse(text).unwrap();
+            assert_eq!(config.get_password(), Some(&b"a? sslmode=verify-full'"[..]));
+            assert_eq!(config.get_dbname(), Some("bank"));
+            assert_eq!(config.get_ssl_mode(), SslMode::Require);
+            assert_eq!(config.get_keepalives_retries(), Some(3));
+            assert_eq!(config.get_tcp_user_timeout().map(|it| it.as_secs()), Some(5));
+            let [root_certificates, certificate, key] =
+                ["my ca.pem", "c", "k"].map(|it| Some(it.into()));
+            assert_eq!(
+                tls,
+                TlsOptions { root_certificates, certificate, key, accepts_any_name: true }
+            );
+        }
+    }
+
+    #[test]
+    fn an_error_names_the_option_and_a_remedy_but_no_password() {
+        for (option, words) in [
+            ("passfile=f", "passfile is not supported: put the password"),
+            ("gssencmode=require", "gssencmode is not supported: use TLS"),
+            ("sslcrl=f", "`sslcrl`: correct or remove it"),
+            ("sslmode=always", "`sslmode`: correct or remove it"),
+            ("sslkey='open", "unterminated"),
+        ] {
+            let error = parse(&format!("password=Secret {option}")).unwrap_err().to_string();
+            assert!(error.contains(words) && !error.contains("Secret"), "{error}");
+        }
+    }
+}
