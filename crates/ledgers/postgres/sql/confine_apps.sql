@@ -11,10 +11,18 @@ declare
     functions text := (select string_agg(oid::regprocedure::text, ', ') from pg_proc
                        where pronamespace = 'pg_catalog'::regnamespace and proname ~
                            '^(pg_(try_)?advisory.*_lock|lo_creat|lo_from_bytea|pg_logical_emit_message)');
+    replaced oid[] := array(select oid from pg_proc where pronamespace = 'pg_catalog'::regnamespace
+                                                      and proname = 'pg_logical_emit_message' and pronargs = 3);
     is_app text := format($$(pg_has_role(login, %L, 'member') or pg_has_role(login, %L, 'member'))
                             and not pg_has_role(login, %L, 'member')$$, prefix || '_app', prefix || '_sender', owner);
 begin
     execute format('revoke all on function %1$s from public; grant execute on function %1$s to %2$I', functions, owner);
+    -- Version 17 changed this function's arguments, so its privileges would make pg_upgrade fail. A dump
+    -- leaves out privileges that are recorded as initial.
+    if has_table_privilege('pg_init_privs', 'insert') then
+        delete from pg_init_privs where classoid = 'pg_proc'::regclass and objoid = any (replaced);
+        insert into pg_init_privs select oid, tableoid, 0, 'i', proacl from pg_proc where oid = any (replaced);
+    end if;
     -- With this, send_gate.sql recognises a copy of the server's files.
     execute format('grant execute on function pg_stat_file(text) to %I', owner);
     -- EXPLAIN ANALYZE CREATE TABLE fires no event trigger, so there must be nowhere to create one.
