@@ -41,7 +41,7 @@ with Bank() as net:
         return done.returncode == 0
 
     is_adopted = adopt() or time.sleep(10) or adopt()
-    pay(london, "after", "frankfurt")
+    pay(london, "after", "frankfurt", sender="9")
     arrived = lambda: sql(frankfurt.owner, "select from tidewater.received where reference = 'after'")
     is_open = until(arrived, 15)
     print("lost payments:", sql(london.owner, "select amount::text from tidewater_private.lost_payments"), "a new payment arrived:", bool(is_open))

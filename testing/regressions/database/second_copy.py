@@ -1,5 +1,5 @@
 # test: an_agent_needs_a_second_copy_unless_its_owner_waives_it
-"""Without `single_copy`, an agent refuses a lone server, and runs beside `pg_receivewal --synchronous`."""
+"""Without `single_copy`, an agent refuses a lone server, and runs beside `pg_receivewal`."""
 
 import subprocess
 

@@ -43,8 +43,11 @@ def pays(number, amount):
         return False
     before = net.balance(f"1/{number}")
     if IS_SQL:
-        with connect() as link:
-            link.execute("select ledger.pay(%s, %s, 'frankfurt', %s, 'EUR', %s::numeric, '')", [str(it) for it in (number, number, number, amount)])
+        def is_accepted():
+            with contextlib.suppress(psycopg.errors.ObjectNotInPrerequisiteState), connect() as link:
+                return link.execute("select ledger.pay(%s, %s, 'frankfurt', %s, 'EUR', %s::numeric, '')", [str(it) for it in (number, number, number, amount)]).fetchone()
+
+        until(is_accepted, 60)
     else:
         net.run("send", "transfer", "--from", f"0/{number}", "--to", f"1/{number}", "--amount", amount, "--timeout", "60", check=False)
     return until(lambda: net.balance(f"1/{number}") != before, 60)

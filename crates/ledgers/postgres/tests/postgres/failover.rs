@@ -185,6 +185,7 @@ async fn sends_that_wait_in_a_dump_leave_from_a_server_with_lower_transaction_id
     assert!(restore.status().unwrap().success() && dump.wait().unwrap().success());
 
     new.agent.open().await.unwrap();
+    new.agent.step(Default::default()).await;
     run(&new.app, &pay("after", "alice", "1")).await;
     assert_eq!(references(&new.agent.take(9).await), ["before", "after"]);
 }
