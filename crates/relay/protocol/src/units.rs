@@ -169,15 +169,29 @@ impl Register {
     }
 
     /// Parses a decimal amount of `asset`, such as `12.50`, into at most [`MAX_AMOUNT`] minor units.
+    ///
+    /// Countries disagree on which of the point and the comma separates thousands. So even zeros
+    /// beyond the asset's decimals are refused, and a comma or the asset's name is accepted only in
+    /// an amount that is written exactly as [`money`](Self::money) shows it.
     pub fn parse_amount(&self, asset: AssetId, text: &str) -> Result<u128, TextError> {
+        let number = text.split_once(' ').map_or(text, |(number, _)| number);
+        let is_as_shown = |minor| {
+            text == format!("{:#}", self.decimal(asset, minor)) || text == self.money(asset, minor)
+        };
+        match self.parse_plain_amount(asset, &number.replace(',', "")) {
+            Ok(minor) if is_as_shown(minor) => Ok(minor),
+            _ => self.parse_plain_amount(asset, text),
+        }
+    }
+
+    fn parse_plain_amount(&self, asset: AssetId, text: &str) -> Result<u128, TextError> {
         const FORM: &str = "an amount is written with digits and at most one point, like 12.50";
-        let (whole, fraction) = text.split_once('.').unwrap_or((text, "0"));
         let is_digits = |part: &str| !part.is_empty() && part.bytes().all(|it| it.is_ascii_digit());
-        if !is_digits(whole) || !is_digits(fraction) {
+        if !text.splitn(2, '.').all(is_digits) {
             return Err(TextError::Form(FORM));
         }
-        let (fraction, decimals) =
-            (fraction.trim_end_matches('0'), self.decimal(asset, 0).decimals);
+        let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
+        let decimals = self.decimal(asset, 0).decimals;
         if fraction.len() > decimals.into() {
             let (found, asset) = (text.into(), self.asset_name(asset));
             return Err(TextError::Dust { found, asset, decimals });

@@ -48,6 +48,12 @@ def _find(what: str, entries: Sequence[LedgerInfo | AssetInfo], key: int | str) 
     raise ValueError(f"there is no {what} {key}: this network has {known}")
 
 
+def _as_shown(asset: AssetInfo) -> str:
+    """The pattern of what `Units.money` gives, with or without the asset's name."""
+    fraction = rf"\.[0-9]{{{asset.decimals}}}" if asset.decimals else ""
+    return rf"((?:0|[1-9][0-9]{{0,2}}(?:,[0-9]{{3}})*){fraction})(?: {re.escape(asset.name)})?"
+
+
 @dataclass(frozen=True)
 class Units:
     """Converts between names and numbers, and between decimal amounts and minor units."""
@@ -73,11 +79,15 @@ class Units:
             raise ValueError(f"there is no asset {asset}")
         info, text = self.genesis.assets[number], amount
         if isinstance(text, Decimal):
+            # A number's trailing zeros mean nothing, whereas the text 25.000 may mean 25,000.
             text = f"{text:f}"
+            text = text.rstrip("0").removesuffix(".") if "." in text else text
+        elif isinstance(text, str) and (shown := re.fullmatch(_as_shown(info), text)):
+            text = shown[1].replace(",", "")
         if not (isinstance(text, str) and re.fullmatch(r"[0-9]+(\.[0-9]+)?", text)):
             raise ValueError(f'an amount is a string like "12.50" or a Decimal, not {amount!r}')
         whole, _, fraction = text.partition(".")
-        if len(fraction := fraction.rstrip("0")) > info.decimals:
+        if len(fraction) > info.decimals:
             allowed = f"it has {info.decimals} decimals"
             raise ValueError(f"{text} is finer than {info.name} allows: {allowed}")
         minor = int(whole + fraction.ljust(info.decimals, "0"))

@@ -14,7 +14,7 @@ fn register() -> Register {
 fn an_amount_is_exact_or_an_error() {
     let register = register();
     let parse = |text| register.parse_amount(EUR, text).map_err(|error| error.to_string());
-    for (text, minor) in [("12.50", 1250), ("12.5", 1250), ("12", 1200), ("0.010", 1), ("0", 0)] {
+    for (text, minor) in [("12.50", 1250), ("12.5", 1250), ("12", 1200), ("0.01", 1), ("0", 0)] {
         assert_eq!(parse(text), Ok(minor), "{text}");
     }
     assert_eq!(parse("12.505").unwrap_err(), "12.505 is finer than EUR allows: it has 2 decimals");
@@ -28,6 +28,18 @@ fn an_amount_is_exact_or_an_error() {
     assert_eq!(register.parse_payment("eur", "0.00"), Err(TextError::Zero));
     let unknown = register.parse_payment("CHF", "1").unwrap_err().to_string();
     assert_eq!(unknown, "there is no asset CHF: this network has EUR, USD, GBP, JPY");
+}
+
+#[test]
+fn an_amount_that_countries_read_differently_is_refused() {
+    let register = register();
+    for (asset, text) in [(EUR, "25.000"), (JPY, "25.000"), (JPY, "25.0"), (EUR, "0.010")] {
+        let parsed = register.parse_amount(asset, text);
+        assert!(matches!(parsed, Err(TextError::Dust { .. })), "{text}: {parsed:?}");
+    }
+    for text in ["25,000", "25,00", "1.000,00", "12,34.50", "1,234.5", "1,234.50 USD", "1 000"] {
+        assert!(register.parse_amount(EUR, text).is_err(), "{text}");
+    }
 }
 
 #[test]
@@ -73,8 +85,10 @@ proptest! {
     ) {
         let register = Register::new(RegisterEntries { assets: AssetInfo::defaults(1), ledgers: Vec::new() });
         for asset in [EUR, JPY] {
-            let text = register.decimal(asset, minor >> shift).to_string();
-            prop_assert_eq!(register.parse_amount(asset, &text), Ok(minor >> shift));
+            let (minor, decimal) = (minor >> shift, register.decimal(asset, minor >> shift));
+            for text in [format!("{decimal}"), format!("{decimal:#}"), register.money(asset, minor)] {
+                prop_assert_eq!(register.parse_amount(asset, &text), Ok(minor));
+            }
         }
         let address = AccountAddress::new(&bytes).unwrap();
         prop_assert!(address.to_string().bytes().all(|byte| byte.is_ascii_graphic()));
