@@ -34,7 +34,7 @@ from tidewater import (
 from tidewater.client import NONCE_TTL_S
 from tidewater.outcome import BatchWithProof
 from tidewater.receipt import Applied
-from tidewater.transaction import Send
+from tidewater.transaction import Open, Send
 
 
 class Mallory(HTTPServer):
@@ -222,7 +222,7 @@ def test_an_idle_client_reads_its_nonce_again_and_never_lowers_it(
 ) -> None:
     for reported, expected in (5, 5), (30, 30), (0, 31):
         mallory.says({"next_nonce": reported})
-        assert victim.sign(alice, Send(())).nonce == expected
+        assert victim.sign(alice, Open(alice.key.public)).nonce == expected
         time.sleep(NONCE_TTL_S + 0.1)
 
 

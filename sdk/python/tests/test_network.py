@@ -194,7 +194,7 @@ def test_clients_that_share_an_account_each_pay_and_leave_no_gap(
     with ThreadPoolExecutor() as pool:
         assert len({name for names in pool.map(pay_thrice, range(3)) for name in names}) == 9
     with pytest.raises(Invalid) as raised:
-        client.send(shared, 1, 2, Transfer(1024, 1))
+        client.send(Account(0, shared.number, Key.generate()), 1, 2, Transfer(0, 1))
     client.send(shared, 1, 2, Transfer(0, 1), replaces=raised.value.transaction)
     assert raised.value.transaction.nonce == 9
     assert client.sign(shared, Open(shared.key.public)).nonce == 10

@@ -5,6 +5,8 @@ The exit code is 0 for an accepted outcome, 3 for another, and 1 if the file pro
 
 import argparse
 import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from .committee_change import read_anchors
@@ -25,6 +27,17 @@ ACCEPTS = {
 """For each value of `--accept`, how the outcomes begin that it covers."""
 
 
+@contextmanager
+def _blaming(complaint: str) -> Iterator[None]:
+    """Exits with 1 if the input that the block reads is unreadable or wrong."""
+    try:
+        yield
+    except OSError as error:
+        sys.exit(f"error: cannot read {error.filename}: {error.strerror}")
+    except VerifyError as error:
+        sys.exit(f"error: {complaint}: {error}")
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python -m tidewater")
     verify = parser.add_subparsers(required=True).add_parser("verify", description=__doc__)
@@ -43,16 +56,15 @@ def main() -> int:
     accepted = args.accept.split(",")
     if not ACCEPTS.keys() >= set(accepted):
         verify.error(f"--accept takes any of {','.join(ACCEPTS)}")
-    try:
+    with _blaming(f"--genesis {args.genesis} is not a file of encode(genesis)"):
         genesis = decode(Genesis, args.genesis.read_bytes())
-        genesis = genesis.with_earlier_changes(*args.earlier_change)
-        if args.anchor:
+    genesis = genesis.with_earlier_changes(*args.earlier_change)
+    if args.anchor:
+        with _blaming(f"--anchor {args.anchor} is not a trust anchor of this network"):
             genesis = genesis.trusting(*read_anchors(args.anchor.read_bytes(), genesis))
+    with _blaming(f"{args.file} proves nothing on the network of {args.genesis}"):
         proof, genesis = read_proof_file(args.file.read_bytes(), genesis)
         proven = proof.verify(genesis)
-    except (OSError, VerifyError) as error:
-        print(f"error: {args.file} proves nothing: {error}", file=sys.stderr)
-        return 1
     reason = f" ({proven.reason})" if proven.reason else ""
     units = Units(proof.with_added(genesis))
     print(f"Message {units.message_name(proven.message.id)}: {proven.outcome}{reason}.")

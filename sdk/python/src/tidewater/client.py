@@ -14,6 +14,7 @@ from contextlib import closing
 from dataclasses import dataclass
 from decimal import Decimal
 from typing import Any, Self
+from urllib.parse import quote
 from weakref import WeakSet
 
 from .body import Body
@@ -32,6 +33,7 @@ from .status import Status
 from .transaction import Account, Action, Call, Notice, Order, Send, Transaction, Transfer
 from .tree import Consistency, verify_consistency
 from .units import Units, address
+from .validity import check_unsigned
 from .verify_error import VerifyError, require
 
 NONCE_TTL_S = 2.0
@@ -116,8 +118,11 @@ class Client:
         The first is the gateway's word. The signature is randomised, so that an earlier or
         concurrent transaction with the same nonce and action cannot pass for this one.
         A block whose time is after `deadline_ms` can only reject it.
+        Raises `ValueError`, and takes no nonce, if no block could ever take the action.
         """
         key = account.ledger, account.number
+        blank = Transaction(*key, 0, account.key.public, deadline_ms, action, bytes(64))
+        check_unsigned(blank, self.genesis)
         if replaces and (replaces.ledger, replaces.account) != key:
             raise ValueError(f"transaction {replaces.id()} is another account's")
         if replaces:
@@ -326,7 +331,8 @@ class Client:
 
     def reported_balances(self, ledger: int | str, account: int | str) -> dict[str, Decimal]:
         """An account's balances, by the asset's name."""
-        balances = self._gateway.ask(f"/v1/ledgers/{ledger}/accounts/{account}")["balances"]
+        path = f"/v1/ledgers/{ledger}/accounts/{quote(str(account), safe='')}"
+        balances = self._gateway.ask(path)["balances"]
         return {asset: Decimal(amount) for asset, amount in balances.items()}
 
     def reported_status(self, subject: Message | MessageId | Transaction) -> Status:

@@ -7,6 +7,8 @@ import json
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, wait
+from contextlib import suppress
+from email.utils import parsedate_to_datetime
 from threading import Thread
 from typing import Any
 
@@ -39,6 +41,10 @@ class NotYet(TimeoutError):
 class Passing(Exception):
     """A failure that asking again may cure."""
 
+    def __init__(self, cause: object, pause_s: float = PAUSE_S) -> None:
+        super().__init__(cause)
+        self.pause_s = pause_s
+
 
 def hexadecimal(answer: Any, field: str) -> bytes:
     try:
@@ -48,18 +54,27 @@ def hexadecimal(answer: Any, field: str) -> bytes:
 
 
 def _object(text: bytes) -> dict[str, Any]:
-    try:
-        answer = json.loads(text)
-    except (ValueError, RecursionError) as error:
-        raise VerifyError("Malformed", f"the gateway said {text[:80]!r}") from error
-    require(isinstance(answer, dict), "Malformed", f"the gateway said {text[:80]!r}")
-    return dict(answer)
+    """A gateway's every answer is a JSON object, so anything else is a proxy's."""
+    with suppress(ValueError, RecursionError):
+        if isinstance(answer := json.loads(text), dict):
+            return answer
+    raise Passing(f"not a gateway's answer: {text[:200]!r}")
 
 
-def _error(text: bytes) -> Exception:
-    answer = _object(text)
+def _error(answer: dict[str, Any], pause_s: float = PAUSE_S) -> Exception:
     problem = TooOld(answer) if answer.get("type") == "/problems/pruned" else Problem(answer)
-    return Passing(problem) if problem.kind in ("not-yet", "unavailable") else problem
+    return Passing(problem, pause_s) if problem.kind in ("not-yet", "unavailable") else problem
+
+
+def _pause_s(response: httpx.Response) -> float:
+    """What `Retry-After` asks for, in seconds or as a date, and at least `PAUSE_S`."""
+    asked = response.headers.get("Retry-After", "")
+    try:
+        if asked.isdecimal():
+            return max(PAUSE_S, float(asked))
+        return max(PAUSE_S, parsedate_to_datetime(asked).timestamp() - time.time())
+    except (ValueError, OverflowError):
+        return PAUSE_S
 
 
 def _body(response: httpx.Response, deadline: float) -> bytes:
@@ -73,10 +88,14 @@ def _body(response: httpx.Response, deadline: float) -> bytes:
 
 
 def _expect_success(response: httpx.Response, deadline: float) -> None:
-    if response.status_code in (502, 503, 504):
-        raise Passing(_body(response, deadline)[:400].decode(errors="replace"))
-    if not response.is_success:
-        raise _error(_body(response, deadline))
+    if response.is_success:
+        return
+    text, answer = _body(response, deadline), {}
+    with suppress(Passing):
+        answer = _object(text)
+    if str(answer.get("type")).startswith("/problems/"):
+        raise _error(answer, _pause_s(response))
+    raise Passing(f"HTTP {response.status_code} from a proxy: {text[:200]!r}", _pause_s(response))
 
 
 def _lines(response: httpx.Response) -> Iterator[bytes]:
@@ -133,7 +152,8 @@ class Gateway:
                 # A long poll that our own deadline cuts short leaves the last answer standing.
                 is_cut_short = isinstance(error, httpx.ReadTimeout) and time.monotonic() >= deadline
                 cause = cause if is_cut_short and cause else error
-                time.sleep(PAUSE_S)
+                pause_s = error.pause_s if isinstance(error, Passing) else PAUSE_S
+                time.sleep(max(0, min(pause_s, deadline - time.monotonic())))
         problem = cause.args[0] if isinstance(cause, Passing) else None
         if isinstance(problem, Problem) and problem.kind == "not-yet":
             raise NotYet(f"after {self._patience_s} s: {problem}") from cause
@@ -155,6 +175,7 @@ class Gateway:
 
     def events(self, path: str, **query: int) -> Iterator[dict[str, Any]]:
         """The events of one connection. It ends quietly if the caller should make another."""
+        pause_s = PAUSE_S
         try:
             with self._http.stream("GET", path, params=query, timeout=SILENCE_S) as response:
                 _expect_success(response, time.monotonic() + SILENCE_S)
@@ -164,9 +185,11 @@ class Gateway:
                     if field == b"event":
                         event = value.strip()
                     elif field == b"data" and event == b"problem":
-                        raise _error(value)
+                        raise _error(_object(value))
                     elif field == b"data":
                         yield _object(value)
-        except (httpx.TransportError, Passing):
+        except Passing as passing:
+            pause_s = min(passing.pause_s, self._patience_s)
+        except httpx.TransportError:
             pass
-        time.sleep(PAUSE_S)
+        time.sleep(pause_s)
