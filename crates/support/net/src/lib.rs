@@ -16,6 +16,7 @@ mod dialer;
 mod fair_gate;
 mod framing;
 mod gcra;
+mod happy_eyeballs;
 mod idle_timeout;
 pub mod keyfile;
 mod metrics;

@@ -3,31 +3,24 @@
 //! Connection attempts overlap, so a network that heals is used at once, however long its round trip.
 //! A node that refuses connections costs one system call for each dial, and a frozen one one handshake.
 
-use std::{
-    io,
-    net::{IpAddr, SocketAddr},
-    time::Duration,
-};
+use std::{io, net::IpAddr, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
 use rustls::pki_types::ServerName;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    net::{TcpSocket, TcpStream},
-    time::{Instant, MissedTickBehavior, interval, timeout},
+    net::TcpStream,
+    time::{Instant, timeout},
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use crate::{
     Contact, CpuShare, CpuThrottle,
+    happy_eyeballs::{connect_in_turn, overlapping},
     idle_timeout::IdleTimeoutSocket,
     resolver::resolve,
     short_polls::{CheckedSocket, TimeSlice},
 };
 
-/// The time between overlapping connection attempts. TCP would resend a lost SYN only after a
-/// second.
-const ATTEMPT_INTERVAL: Duration = Duration::from_millis(200);
 /// The timeout of each of a dial's two stages, so that the caller can turn to another node.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_PROXY_REPLY: usize = 1024;
@@ -50,44 +43,20 @@ impl Route {
         timeout(DIAL_TIMEOUT, self.tls.connect(self.server_name.clone(), socket)).await?
     }
 
-    /// Makes overlapping attempts, and returns the result of the first that completes, even if it
-    /// failed.
     async fn reach(&self) -> io::Result<IdleTimeoutSocket> {
-        let mut attempts = FuturesUnordered::new();
-        let mut pace = interval(ATTEMPT_INTERVAL);
-        pace.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        pace.reset();
-        loop {
-            attempts.push(self.attempt());
-            tokio::select! {
-                biased;
-                Some(answer) = attempts.next() => return answer,
-                _ = pace.tick() => {}
-            }
-        }
+        overlapping(|turn| self.attempt(turn)).await
     }
 
-    async fn attempt(&self) -> io::Result<IdleTimeoutSocket> {
+    async fn attempt(&self, turn: usize) -> io::Result<IdleTimeoutSocket> {
         let first_hop = self.proxy.as_ref().unwrap_or(&self.contact.address);
         let addresses = resolve(first_hop).await?;
         let began = Instant::now();
-        let mut socket = match self.local {
-            Some(local) => connect_from(local, &addresses).await?,
-            None => TcpStream::connect(&addresses[..]).await?,
-        };
-        socket.set_nodelay(true)?;
+        let mut socket = connect_in_turn(self.local, &addresses, turn).await?;
         if self.proxy.is_some() {
             tunnel(&mut socket, &self.contact).await?;
         }
         Ok(IdleTimeoutSocket::new(socket, began.elapsed()))
     }
-}
-
-async fn connect_from(local: IpAddr, remote: &[SocketAddr]) -> io::Result<TcpStream> {
-    let socket = if local.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.bind((local, 0).into())?;
-    let remote = remote.iter().copied().find(|it| it.is_ipv4() == local.is_ipv4());
-    socket.connect(remote.ok_or(io::ErrorKind::AddrNotAvailable)?).await
 }
 
 /// Opens an HTTP `CONNECT` tunnel. In TLS the client speaks first, so only the proxy's reply can
