@@ -44,7 +44,7 @@ pub fn run(Args { dir_arg }: Args, out: Output) -> Result<ExitCode> {
         );
         let (notes, problems) =
             (committee(&health), [problems(&health), overloads(&health)].concat());
-        let is_healthy = health.margin >= 0 && problems.is_empty();
+        let is_healthy = least_margin(&health) >= 0 && problems.is_empty();
         let verdict =
             is_healthy.then(|| "Every ledger is producing blocks, and no lane is late.".to_owned());
         let replica_margins = replicated.into_iter().filter_map(replica_margin);
@@ -63,9 +63,17 @@ pub fn run(Args { dir_arg }: Args, out: Output) -> Result<ExitCode> {
     })
 }
 
-fn committee(Health { validators, quorum, margin, outgoing, ledgers, .. }: &Health) -> Vec<String> {
-    let voters =
-        |ledger: &LedgerHealth| validators.iter().filter(|it| it.votes_on(ledger.ledger)).count();
+/// How many more validators can be lost before some lane stands still.
+fn least_margin(health: &Health) -> i64 {
+    health.source_margins.iter().copied().fold(health.margin, i64::min)
+}
+
+fn committee(health: &Health) -> Vec<String> {
+    let Health { validators, quorum, source_margins, outgoing, ledgers, .. } = health;
+    let margin = least_margin(health);
+    let voters = |it: &LedgerHealth| {
+        quorum.saturating_add_signed(source_margins[usize::from(it.ledger)] as isize)
+    };
     let (voting, all) = (ledgers.iter().map(voters).min().unwrap_or(0), validators.len());
     let stalled =
         Vec::from_iter(ledgers.iter().filter(|it| voters(it) < *quorum).map(|it| &it.name));

@@ -27,10 +27,11 @@ export async function overview() {
   ];
 }
 
-function troubles({ ledgers, lanes, margin, quorum }) {
+function troubles({ ledgers, lanes, margin, source_margins, quorum }) {
   const [worst] = lanes.filter((lane) => lane.applied != null && lane.backlog && tone(lane) === "bad").sort((a, b) => b.oldest_ms - a.oldest_ms);
   const lines = [
     margin < 0 && `Only ${quorum + margin} validators are voting, and ${quorum} must. Every lane stands still, and nothing is lost.`,
+    ...ledgers.filter((it) => margin >= 0 && source_margins[it.ledger] < 0).map((it) => `No validator keeps up with ledger ${it.name}.`),
     ...ledgers.filter((it) => !it.live).map((it) => `Ledger ${it.name} is unreachable or makes no blocks.`),
     ...new Set(lanes.filter((lane) => lane.frozen).map((lane) => `Lanes are frozen by ${lane.freeze?.cause ?? "evidence"}.`)),
     lanes.some((lane) => lane.paused) && "Some lanes are paused.",

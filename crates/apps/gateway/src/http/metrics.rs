@@ -41,6 +41,11 @@ fn measure(health: &Health) -> Metrics {
         live.get_or_create(&vec![("ledger", ledger.ledger.to_string())]).set(ledger.live.into());
     }
 
+    let margin = count("source_margin", "How many more validators a ledger's lanes can lose");
+    for (source, spare) in health.source_margins.iter().enumerate() {
+        margin.get_or_create(&vec![("source", source.to_string())]).set(*spare);
+    }
+
     let due = seconds("recovery_due_seconds", "How long until a pending recovery takes effect");
     for recovery in &health.pending_recoveries {
         let labels = vec![("ledger", recovery.ledger.to_string())];

@@ -29,8 +29,11 @@ pub struct Health {
     /// How many validators must sign.
     pub quorum: usize,
     /// How many more validators the network can lose, in this committee or an `outgoing` one. Below
-    /// zero, lanes stand still.
+    /// zero, lanes stand still. A ledger with which no validator keeps up is left out, like one that
+    /// is down, since it can cause that by itself.
     pub margin: i64,
+    /// By ledger id: how many more validators the lanes from that ledger can lose.
+    pub source_margins: Vec<i64>,
     /// The earlier committees that have yet to hand a ledger over, and that have a silent member.
     pub outgoing: Vec<OutgoingCommittee>,
     /// The ledgers, indexed by id.
@@ -82,8 +85,8 @@ impl ValidatorHealth {
         let mut lags = Vec::from_iter(lags);
         lags.sort_unstable_by_key(|(_, lags)| std::cmp::Reverse(lags[index]));
         let second = lags.get(1).map_or(0, |(_, lags)| lags[index]);
-        // A captured ledger can show the gateway blocks that it shows to no validator. So the largest
-        // lag counts only if more than f others keep up with that ledger.
+        // A captured ledger can show the gateway blocks that it shows to no validator. So a validator
+        // is blamed for its largest lag only if more than f others keep up with that ledger.
         let stuck = lags.first().filter(|(_, lags)| {
             let current = lags.iter().zip(answering).filter(|it| *it.0 < STALE_MS && *it.1);
             answering[index]
@@ -96,16 +99,30 @@ impl ValidatorHealth {
         Self { name, lag_ms, voting, stuck_on: stuck.map(|(ledger, _)| ledger.0) }
     }
 
-    /// Whether the validator keeps up with `ledger`.
-    pub fn votes_on(&self, ledger: u16) -> bool {
-        self.voting || self.stuck_on.is_some_and(|it| it != ledger)
+    /// Whether the validator keeps up with `ledger`, unless that ledger is at fault.
+    fn votes_on(&self, ledger: LedgerId) -> bool {
+        self.voting || self.stuck_on.is_some_and(|it| it != ledger.0)
     }
 }
 
-/// The fewest validators that keep up with any one ledger.
-fn fewest_voting(validators: &[ValidatorHealth]) -> usize {
-    let count = |ledger| validators.iter().filter(|it| it.votes_on(ledger)).count();
-    validators.iter().filter_map(|it| it.stuck_on).map(count).min().unwrap_or_else(|| count(0))
+/// How many validators keep up with `ledger`, whoever is at fault.
+fn voters(
+    ledger: LedgerId,
+    validators: &[ValidatorHealth],
+    lags: &[(LedgerId, Vec<u64>)],
+) -> usize {
+    let lags = lags.iter().find(|(id, _)| *id == ledger);
+    let keeps_up = |index: usize| lags.is_none_or(|(_, lags)| lags[index] < STALE_MS);
+    validators
+        .iter()
+        .enumerate()
+        .filter(|(index, it)| it.votes_on(ledger) && keeps_up(*index))
+        .count()
+}
+
+/// The fewest `voters` of any ledger that has some.
+fn fewest_voting(voters: &[usize]) -> usize {
+    voters.iter().copied().filter(|count| *count > 0).min().unwrap_or(0)
 }
 
 impl Observer {
@@ -154,13 +171,17 @@ impl Observer {
         };
         let validators = Vec::from_iter(members.iter().enumerate().map(validator));
         let (epoch, quorum) = (committee_history.epoch().0, committee.quorum());
-        let margin = fewest_voting(&validators) as i64 - quorum as i64;
+        let voters =
+            Vec::from_iter(self.network.ledgers().map(|it| voters(it, &validators, &lags)));
+        let margin_of = |voters: usize| voters as i64 - quorum as i64;
+        let margin = margin_of(fewest_voting(&voters));
         let listed = snapshots.iter().flatten().map(|it| it.tip.outbound.len()).max();
         let health = Health {
             time_ms,
             epoch,
             quorum,
             margin: outgoing.iter().map(|it| it.margin).fold(margin, i64::min),
+            source_margins: voters.into_iter().map(margin_of).collect(),
             outgoing,
             unknown_ledgers: listed.unwrap_or(0).saturating_sub(ledgers.len()),
             ledgers,
@@ -237,18 +258,23 @@ async fn lag(chain: &HeaderCache, tip: &Arc<Header>, signed: Height) -> Option<u
 mod tests {
     use super::*;
 
-    /// The fewest votes on any ledger, if only `current` of four validators keep up with ledger 1.
-    fn fewest_with(current: usize) -> usize {
+    /// Each ledger's voters, if only `current` of four validators keep up with ledger 1.
+    fn voters_with(current: usize) -> [usize; 2] {
         let behind = Vec::from_iter((0..4).map(|index| if index < current { 0 } else { STALE_MS }));
         let lags = [(LedgerId(0), vec![0; 4]), (LedgerId(1), behind)];
         let health = |index| ValidatorHealth::of(String::new(), index, &[true; 4], &lags);
-        fewest_voting(&Vec::from_iter((0..4).map(health)))
+        [0, 1].map(|ledger| voters(LedgerId(ledger), &[0, 1, 2, 3].map(health), &lags))
     }
 
     #[test]
-    #[should_panic(expected = "the margin is kept")] // Known issue known-23 (what remains)
     fn the_margin_falls_when_very_few_validators_reach_a_ledger() {
-        assert_eq!(fewest_with(2), 2);
-        assert_eq!(fewest_with(1), 1, "the margin is kept");
+        assert_eq!(fewest_voting(&voters_with(2)), 2);
+        assert_eq!(fewest_voting(&voters_with(1)), 1);
+    }
+
+    #[test]
+    fn a_ledger_that_no_validator_reaches_loses_only_its_own_margin() {
+        assert_eq!(voters_with(0), [4, 0]);
+        assert_eq!(fewest_voting(&voters_with(0)), 4);
     }
 }
