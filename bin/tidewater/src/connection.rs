@@ -1,5 +1,6 @@
 //! Connects a command to a running network, and retries requests until a timeout.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
@@ -13,12 +14,24 @@ use tidewater_net::Network;
 use tidewater_protocol::TextError;
 use tokio::time::{Instant, sleep};
 
-use crate::names;
 use crate::network_dir::NetworkDirArg;
 use crate::undecided::Undecided;
+use crate::{last_words, names};
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub const NETWORK_DOWN_HINT: &str = "Is the network up? `tidewater up` starts a local one";
+
+/// Whether this process has denied a ledger or an asset, and then found that the register has grown.
+static HAS_MISSED_NEWCOMER: AtomicBool = AtomicBool::new(false);
+
+/// Runs `command`, and once more if it did nothing because it learnt too late of a newcomer. Only
+/// the second run waits for every ledger and asks the validators, which are the first to know.
+pub fn repeat_for_newcomer<T>(command: impl Fn() -> Result<T>) -> Result<T> {
+    match command() {
+        Err(_) if HAS_MISSED_NEWCOMER.load(Relaxed) && !last_words::has_signed() => command(),
+        ended => ended,
+    }
+}
 
 /// Runs `work` with a client of the network in `--dir`, including the ledgers that have joined it.
 pub fn with_client<T>(
@@ -27,6 +40,10 @@ pub fn with_client<T>(
 ) -> Result<T> {
     let dir = dir_arg.open()?;
     block_on(async {
+        if HAS_MISSED_NEWCOMER.load(Relaxed) {
+            // If this fails, the newcomer may be missed again, and `confirm_denial` says why.
+            _ = confirm_register(dir.network(), dir.dialer()).await;
+        }
         let client = Client::new(&discover(dir.network(), dir.dialer()).await, dir.dialer());
         let dir = dir.latest();
         names::set_register(dir.network().register());
@@ -47,7 +64,10 @@ async fn confirm_denial(error: anyhow::Error, dir: &NetworkDir) -> anyhow::Error
     };
     let cause = match confirm_register(dir.network(), dir.dialer()).await {
         Ok(_) if dir.network().is_latest() => return error,
-        Ok(_) => "this command learnt too late of a newcomer".to_owned(),
+        Ok(_) => {
+            HAS_MISSED_NEWCOMER.store(true, Relaxed);
+            "this command learnt too late of a newcomer".to_owned()
+        }
         Err(cause) => cause.to_string(),
     };
     anyhow!(Undecided(format!(

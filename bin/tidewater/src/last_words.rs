@@ -18,6 +18,11 @@ fn words() -> Option<(String, bool)> {
     WORDS.lock().unwrap_or_else(PoisonError::into_inner).clone()
 }
 
+/// Whether the command has signed a transaction.
+pub fn has_signed() -> bool {
+    words().is_some()
+}
+
 /// Sets the advice. It must be called before a transaction leaves.
 pub fn set(advice: String, is_final: bool) -> std::io::Result<()> {
     let mut current = WORDS.lock().unwrap_or_else(PoisonError::into_inner);

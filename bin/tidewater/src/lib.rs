@@ -50,7 +50,8 @@ pub fn main() -> ExitCode {
     if let Command::Bench(args) | Command::Load(args) | Command::Audit(args) = &command {
         out.json |= args.has_json_flag();
     }
-    tidewater_cli::run_command(out, || match command.run(out).map_err(last_words::add_to) {
+    let run = || connection::repeat_for_newcomer(|| Cli::parse().command.run(out));
+    tidewater_cli::run_command(out, || match run().map_err(last_words::add_to) {
         Err(error) if error.is::<Undecided>() => {
             out.failure(&error);
             Ok(ExitCode::from(Undecided::EXIT_CODE))
