@@ -6,7 +6,8 @@ use tidewater_deploy::Placement;
 
 /// Places a node at `HOST:PORT`. Its metrics use the next port, on loopback.
 pub fn placement(address: &str) -> Result<Placement, &'static str> {
-    let port = address.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
+    let parts = address.rsplit_once(':').filter(|(host, _)| !host.is_empty());
+    let port = parts.and_then(|(_, port)| port.parse().ok());
     let port = port.filter(|port| (1..u16::MAX).contains(port));
     let port = port.ok_or("expected a host and a port, like north.example.org:7100")?;
     let listen: IpAddr = match address.parse().map(|it: SocketAddr| it.ip()) {

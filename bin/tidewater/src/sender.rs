@@ -34,6 +34,9 @@ use crate::deadline::Deadline;
 use crate::undecided::Undecided;
 use crate::{last_words, names};
 
+/// The longest that a command waits for this machine's other commands of the same account.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
+
 #[derive(clap::Args)]
 pub struct Sender {
     /// The account that signs, as LEDGER/ADDRESS [default for `send` on a local network: account 0
@@ -99,8 +102,7 @@ impl Sender {
             None => faucet_key(dir, from)
                 .map_err(|why| anyhow!("{why}. Name the account's key with --key"))?,
         };
-        let _lock =
-            if self.nonce.is_none() { Some(self.lock_account(from, dir).await?) } else { None };
+        let _lock = if self.nonce.is_none() { self.lock_account(from, dir).await } else { None };
         let wallet = async || client.wallet(ledger, account, key.clone()).await;
         let wallet = retry(self.timeout, is_transient, wallet).await;
         let mut wallet = wallet.map_err(|error| self.unsent(error))?;
@@ -188,22 +190,19 @@ impl Sender {
     }
 
     /// Takes a file lock that serializes this machine's commands for one account. Otherwise they
-    /// would race for each nonce, and every loser would wait for a block.
-    async fn lock_account(&self, from: Address, dir: &NetworkDir) -> Result<File> {
+    /// would race for each nonce, and every loser would wait for a block. That race is safe, and any
+    /// user can occupy the lock's name, so a command that cannot take it goes on without.
+    async fn lock_account(&self, from: Address, dir: &NetworkDir) -> Option<File> {
         let (Address { ledger, account }, network) = (from, dir.network().id());
         let name = format!("tidewater-{network:.16}-{ledger}-{account}.lock");
         let path = std::env::temp_dir().join(name);
         // The folder is shared, and opening another user's FIFO would otherwise block.
         let flags = OFlags::NONBLOCK | OFlags::NOFOLLOW;
         let open = || File::options().read(true).custom_flags(flags.bits() as i32).open(&path);
-        let file = open().or_else(|_| File::create_new(&path)).or_else(|_| open());
-        let file = file.with_context(|| format!("cannot open {}", path.display()))?;
-        let is_file = file.metadata().is_ok_and(|it| it.is_file());
-        ensure!(is_file, "{} is no plain file: nothing was sent", path.display());
+        let file = open().or_else(|_| File::create_new(&path)).or_else(|_| open()).ok()?;
         let is_taken = |error: &_| matches!(error, TryLockError::WouldBlock);
-        let locked = retry(self.timeout, is_taken, async || file.try_lock()).await;
-        locked.context("another command is still sending from this account: nothing was sent")?;
-        Ok(file)
+        retry(self.timeout.min(LOCK_TIMEOUT), is_taken, async || file.try_lock()).await.ok()?;
+        Some(file)
     }
 
     /// Returns the result of an earlier run of this command, whose transaction differs only in the

@@ -268,20 +268,23 @@ fn a_fifo_under_the_name_of_its_lock_does_not_hang_a_payment() {
     let mut send = workspace.command("send transfer --from 0/1 --to 1/2 --amount 0.01");
     let mut send = send.env("TMPDIR", workspace.path("")).stderr(Stdio::piped()).spawn().unwrap();
     eventually(|| send.try_wait().unwrap().is_some());
-    let said = String::from_utf8(send.wait_with_output().unwrap().stderr).unwrap();
-    assert!(said.contains("is no plain file: nothing was sent"), "{said}");
+    let output = send.wait_with_output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }
 
 #[test]
-#[should_panic(expected = "is no plain file")] // Known issue clients-22 (what remains)
 fn another_users_file_in_the_temporary_folder_fails_no_payment() {
     let workspace = Workspace::new();
     let _up = workspace.up(SMALL);
     let network = workspace.network_dir().network().id();
     std::fs::create_dir(workspace.path(format!("tidewater-{network:.16}-0-1.lock"))).unwrap();
-    let pay = format!("send transfer --from 0/1 --to 1/2 --amount 0.01 {LONG_TIMEOUT}");
-    let output = workspace.command(&pay).env("TMPDIR", workspace.path("")).output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let held = std::fs::File::create(workspace.path(format!("tidewater-{network:.16}-0-2.lock")));
+    held.as_ref().unwrap().lock().unwrap();
+    for account in [1, 2] {
+        let pay = format!("send transfer --from 0/{account} --to 1/2 --amount 0.01 {LONG_TIMEOUT}");
+        let output = workspace.command(&pay).env("TMPDIR", workspace.path("")).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    }
 }
 
 #[test]
@@ -289,4 +292,35 @@ fn text_that_an_error_quotes_cannot_control_the_terminal() {
     let output = Workspace::new().command("lanes --dir \x1b[2Jmissing\x07").output().unwrap();
     let said = String::from_utf8(output.stderr).unwrap();
     assert!(said.contains("[2Jmissing") && !said.contains(['\x1b', '\x07']), "{said:?}");
+}
+
+/// What a command prints for people.
+fn text_of(workspace: &Workspace, line: &str) -> String {
+    let output = workspace.command(line).output().expect("it starts");
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).expect("text")
+}
+
+#[test]
+fn init_shows_the_cap_in_the_units_of_each_asset() {
+    let workspace = Workspace::new();
+    let topology = "accounts = 2\nparameters.limits.cap = 50000\n[[host]]\nname = 'a'\n\
+                    address = '127.0.0.1'\nnodes = ['ledger/0/0', 'ledger/1/0', 'validator/0']";
+    std::fs::write(workspace.path("topology.toml"), topology).unwrap();
+    let said = text_of(&workspace, "init topology.toml");
+    assert!(said.contains("500.00 EUR, 500.00 USD, 500.00 GBP, 50,000 JPY"), "{said}");
+    let hostless = workspace.command("committee candidate --address :7100").output().unwrap();
+    let said = String::from_utf8(hostless.stderr).unwrap();
+    assert!(said.contains("expected a host and a port"), "{said}");
+}
+
+#[test]
+fn status_takes_back_the_transaction_id_that_it_prints() {
+    let workspace = Workspace::new();
+    let _up = workspace.up(SMALL);
+    let sent = workspace.send("transfer --from 0/1 --to 1/2 --amount 1,000.00");
+    let said = text_of(&workspace, &format!("status {}", sent["transaction"].as_str().unwrap()));
+    let printed = said.split_whitespace().find(|it| it.starts_with("london/")).unwrap();
+    let status = workspace.run(&format!("status {}", printed.trim_end_matches([':', ','])));
+    assert_eq!(status["receipt"]["id"], sent["transaction"]);
 }

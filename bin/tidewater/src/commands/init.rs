@@ -5,7 +5,6 @@ use std::fmt::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use indicatif::HumanCount;
 use serde_json::json;
 use tidewater_cli::Output;
 use tidewater_deploy::Topology;
@@ -59,10 +58,12 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<ExitCode> {
     )?;
     let parameters = network_dir.network().file().parameters;
     let cap = parameters.limits.cap;
+    let register = network_dir.network().register();
+    let caps = Vec::from_iter(register.asset_ids().map(|asset| register.money(asset, cap.into())));
     writeln!(
         text,
-        "\nThe cap is {}: for each asset, a ledger credits at most that much more from another ledger than it has sent there.",
-        HumanCount(cap)
+        "\nThe caps are {}: a ledger credits at most that much more from another ledger than it has sent there.",
+        caps.join(", ")
     )?;
     if cap > parameters.opening_balance {
         text += "That is more than an account's opening balance: check `[parameters.limits]` in the topology.\n";

@@ -100,10 +100,7 @@ fn for_message(
 
 fn for_transaction(id: TransactionId, status: &TransactionStatus) -> String {
     let TransactionStatus { stage, timeline, waiting, receipt, .. } = status;
-    let mut lines = vec![headline(
-        &format!("transaction {}/{:.16}", names::ledger(id.ledger), id.hash),
-        *stage,
-    )];
+    let mut lines = vec![headline(&format!("transaction {}", names::transaction(id)), *stage)];
     if let Some(receipt) = receipt {
         let ledger = names::ledger(receipt.ledger);
         let range = |&Span { destination, start, end }| {

@@ -178,6 +178,7 @@ fn a_mistake_in_a_topology_is_named() {
         ("name = 'b'", "name = '../b'", "cannot name a host"),
         ("2001:db8::2", "a.example.net", "two nodes are at a.example.net:7100"),
         ("a.example.net", "a.example.net:80", "with no port"),
+        ("a.example.net", "", "`address` must be a name or an IP"),
         ("accounts", "acounts", "unknown field"),
     ] {
         let error = topology(folder.path(), &TWO_HOSTS.replace(right, wrong)).unwrap_err();

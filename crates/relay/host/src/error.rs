@@ -28,7 +28,9 @@ pub enum InvalidSend {
 pub enum SendError {
     #[error("the lane to ledger {destination} is full")]
     LaneFull { destination: LedgerId },
-    #[error("the cap of ledger {destination} leaves room for only {room} of asset {asset}")]
+    #[error(
+        "the cap of ledger {destination} leaves room for only {room} minor units of asset {asset}"
+    )]
     OverCap { destination: LedgerId, asset: AssetId, room: u128 },
 }
 

@@ -97,7 +97,7 @@ impl HostSection {
         let (machine, anywhere): (_, IpAddr) = match self.address.parse() {
             Ok(IpAddr::V6(ip)) => (format!("[{ip}]"), Ipv6Addr::UNSPECIFIED.into()),
             Ok(ip) if ip.is_loopback() => (ip.to_string(), ip),
-            _ if self.address.chars().all(plain) => {
+            _ if !self.address.is_empty() && self.address.chars().all(plain) => {
                 (self.address.clone(), Ipv4Addr::UNSPECIFIED.into())
             }
             _ => return Err(format!("{name}'s `address` must be a name or an IP, with no port")),
