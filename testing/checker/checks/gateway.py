@@ -80,9 +80,10 @@ def a_stream_of_receipts_has_no_gap(history, tally):
     for answer in answers(history, tally, "stream", parse=events):
         source, destination, start, _ = answer.subject
         runs = [run for run in history.genuine[source, destination] if run.entry.end > start]
-        listed, due = [(e["event"], e.get("id")) for e in answer.told], [("receipt", str(r.entry.end)) for r in runs]
+        listed = [(e.get("event"), e.get("id")) for e in answer.told]
+        due = [(None, str(start))] + [("receipt", str(r.entry.end)) for r in runs]
         if tally.expect(listed == due, f"the stream of {source}/{destination} is not the lane's receipts in order"):
-            for event, run in zip(answer.told, runs):
+            for event, run in zip(answer.told[1:], runs):
                 check_message_receipt(history, tally, json.loads(event["data"]), run)
 
 

@@ -83,9 +83,12 @@ impl Response {
         assert_eq!(problem["type"], format!("/problems/{kind}"));
     }
 
+    pub fn lines(self) -> impl Iterator<Item = String> {
+        self.body.lines().map_while(Result::ok)
+    }
+
     /// The data of each server-sent event.
     pub fn events(self) -> impl Iterator<Item = Value> {
-        let lines = self.body.lines().map_while(Result::ok);
-        lines.filter_map(|line| serde_json::from_str(line.strip_prefix("data: ")?).ok())
+        self.lines().filter_map(|line| serde_json::from_str(line.strip_prefix("data: ")?).ok())
     }
 }

@@ -96,6 +96,19 @@ fn a_reader_that_is_behind_gets_many_receipts_in_one_round_trip() {
 }
 
 #[test]
+fn a_stream_tells_its_cursor_before_its_first_receipt_and_forbids_buffering() {
+    let workspace = Workspace::new();
+    let up = workspace.up(SMALL);
+    let gateway = Gateway::of(&up);
+    let stream = gateway.get("/v1/lanes/0/1/receipts");
+    assert!(stream.head.contains("x-accel-buffering: no"), "{}", stream.head);
+    assert_eq!(Vec::from_iter(stream.lines().take(2)), ["id: 0", ""]);
+    workspace.send("notice --from 0/1 --to 1/2 --text missed");
+    let resumed = gateway.send("GET /v1/lanes/0/1/receipts", "Last-Event-ID: 0\r\n", "");
+    assert_eq!(resumed.events().next().unwrap()["start"], 0);
+}
+
+#[test]
 fn pages_and_streams_resume_where_they_left_off() {
     let workspace = Workspace::new();
     let up = workspace.up(SMALL);

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use axum::{Extension, Json};
 use serde::{Deserialize, Serialize};
-use tidewater_ledger_client::NoticeCursor;
+use tidewater_connector::LedgerError;
+use tidewater_ledger_client::{Error, NoticeCursor};
 use tidewater_protocol::{Decimal, Era, MessageId};
 use utoipa::{IntoParams, ToSchema};
 
@@ -12,7 +13,7 @@ use super::{
     Shared,
     extractors::{AccountPath, Path, Query, unhex},
     paging::{Page, Paging},
-    problem::HttpResult,
+    problem::{HttpResult, ProblemKind},
 };
 
 /// An account or a contract.
@@ -85,7 +86,14 @@ pub async fn notices(
         };
         Some(NoticeCursor { era: Era(era.parse().ok()?), height: height.parse().ok()?, message })
     })?;
-    let found = gateway.observer.client.notices(ledger, account, after).await?;
+    let found = gateway.observer.client.notices(ledger, account, after).await;
+    let found = found.map_err(|error| match error {
+        Error::Ledger(LedgerError::Pruned) if after.is_some() => ProblemKind::Pruned.because(
+            "the cursor in `after` is older than the ledger's retention or its last recovery: begin \
+             again without a cursor, and tell new notices by their `message`",
+        ),
+        error => error.into(),
+    })?;
     let era = found.next.era.0;
     if found.notices.is_empty() && found.next.message.is_none() {
         return paging.empty_page(format!("{era}.{}", found.next.height)).map(Json);

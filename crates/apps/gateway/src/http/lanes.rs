@@ -34,6 +34,8 @@ use crate::{Contents, MessageReceipt, observer::applied};
 const PAGE_BYTES: usize = 256 << 10;
 /// The interval at which a stream looks for a recovery.
 const ERA_POLL: Duration = Duration::from_secs(1);
+/// The header without which nginx holds a stream back until its buffer is full.
+const UNBUFFERED: (&str, &str) = ("x-accel-buffering", "no");
 
 /// A lane's messages, in order. This list's cursor is a sequence number, so it can start anywhere.
 #[utoipa::path(
@@ -80,7 +82,7 @@ pub struct Start {
 /// A lane's receipts as server-sent events, in order and without a gap.
 ///
 /// Each `receipt` event holds a `MessageReceipt`, and its id is the cursor to resume from. A `problem`
-/// event ends the stream.
+/// event ends the stream. The stream begins with its cursor alone, as an id without data.
 #[utoipa::path(
     get,
     path = "/v1/lanes/{source}/{destination}/receipts",
@@ -130,7 +132,10 @@ pub async fn receipts(
     let recovered = recovered.map(problem).map(Some).chain(end());
     let events =
         stream::select(events.map(Some).chain(end()), recovered).scan((), |_, it| ready(it));
-    Ok(Sse::new(events.flat_map(stream::iter)).keep_alive(KeepAlive::default()))
+    // An event without data reaches no handler, but sets the id with which a reader reconnects.
+    let cursor = stream::once(ready(Ok(Event::default().id(first.to_string()))));
+    let events = cursor.chain(events.flat_map(stream::iter));
+    Ok(([UNBUFFERED], Sse::new(events).keep_alive(KeepAlive::default())))
 }
 
 impl Gateway {
