@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Tests what other people's programs make of the gateway: Chromium, a fuzzer that reads the OpenAPI
-# description, and Prometheus. Uses TIDEWATER_BIN, or else the binary that `cargo test` built.
+# Tests what other people's programs make of the gateway: Chromium, a validator, a client generator and
+# a fuzzer that read the OpenAPI description, and Prometheus. Uses TIDEWATER_BIN, or else the binary that `cargo test` built.
 set -euo pipefail
 cd "$(dirname "$0")/../../.."
 target=$(realpath -e "${CARGO_TARGET_DIR:-target}")
@@ -14,9 +14,10 @@ if ! command -v chromium >/dev/null || ! python3 -c 'import ensurepip' || [ ! -x
   # Unpacked, since installing it would start a Prometheus.
   mkdir -p "$tools" && (cd "$tools" && apt-get download prometheus && dpkg-deb --extract prometheus_*.deb .)
 fi
-if [ ! -x "$tools/venv/bin/schemathesis" ]; then
+if [ ! -x "$tools/venv/bin/openapi-python-client" ]; then
   python3 -m venv "$tools/venv"
-  "$tools/venv/bin/pip" install --quiet playwright==1.66.1 schemathesis==4.32.5
+  "$tools/venv/bin/pip" install --quiet playwright==1.66.1 schemathesis==4.32.5 \
+    openapi-spec-validator==0.9.0 openapi-python-client==0.29.1
 fi
 
 "$tools/usr/bin/promtool" test rules packaging/prometheus/alerts_test.yml
@@ -29,5 +30,6 @@ read -r ready <&"${up[0]}"
 url=$(python3 -c 'import json, sys; print(json.load(sys.stdin)["http"])' <<<"$ready")
 
 "$tools/venv/bin/python" "$tests/browse.py" "$binary" "$url"
+PATH=$tools/venv/bin:$PATH python "$tests/generated_client.py" "$url"
 "$tools/venv/bin/schemathesis" --config-file "$tests/schemathesis.toml" run "$url/openapi.json" \
   --generation-deterministic --max-examples 50 --request-timeout 60 --max-response-time 60 --suppress-health-check too_slow

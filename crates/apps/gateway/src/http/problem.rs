@@ -17,7 +17,7 @@ use tidewater_ledger_rpc::pb::Declined;
 use tidewater_protocol::TextError;
 use utoipa::{
     ToSchema,
-    openapi::{Content, OpenApi, Ref, ResponseBuilder},
+    openapi::{Content, OpenApi, Ref, RefOr, ResponseBuilder},
 };
 
 use super::denials::DeniesName;
@@ -169,11 +169,17 @@ impl IntoResponse for Problem {
     }
 }
 
-/// Adds the error responses to every operation of the OpenAPI document.
+/// Adds the error responses to every operation of the OpenAPI document, and gives every response
+/// the description that the standard requires.
 pub fn describe(description: &mut OpenApi) {
     let failures = [("4XX", "See `type`"), ("503", "Cannot tell, or no room: ask again")];
     let paths = description.paths.paths.values_mut();
     for operation in paths.flat_map(|path| [&mut path.get, &mut path.post]).flatten() {
+        for response in operation.responses.responses.values_mut() {
+            if let RefOr::T(success) = response {
+                success.description = "Success".into();
+            }
+        }
         for (status, meaning) in failures {
             let content = Content::new(Some(Ref::from_schema_name("Problem")));
             let response = ResponseBuilder::new().description(meaning).content(MEDIA_TYPE, content);
