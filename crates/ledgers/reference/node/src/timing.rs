@@ -73,7 +73,7 @@ pub struct Timers {
     pub joining_status_poll: Duration,
     /// How often each peer is polled for its status while this replica votes.
     pub status_poll: Duration,
-    /// The timeout of a status request.
+    /// The least timeout of a status request, and the longest round trip of one whose clock is used.
     pub status_timeout: Duration,
     /// How much longer a late status is awaited, for its round trip alone. No view could pass with a longer one.
     pub late_status_timeout: Duration,

@@ -18,6 +18,7 @@ use tidewater_server::median_offset_ms;
 use tokio::sync::oneshot;
 
 use crate::p2p::message::{Frame, PeerRequest, PeerResponse, Status};
+use crate::timing::TIMERS;
 use crate::view::ViewEnd;
 
 /// The largest proposal that may share a write with a vote, and so delay it.
@@ -235,8 +236,10 @@ impl Peers {
     /// as `own_ms` ahead. A replica with a wrong clock thus builds and accepts the same blocks as
     /// the others.
     pub fn ahead_ms(&self, own_ms: i64) -> i64 {
-        let ahead =
-            self.state.lock().statuses.values().map(|h| h.ahead_ms).chain([own_ms]).collect();
+        let state = self.state.lock();
+        // A reading of a clock may be wrong by half its round trip.
+        let exact = state.statuses.values().filter(|it| it.round_trip <= TIMERS.status_timeout);
+        let ahead = exact.map(|it| it.ahead_ms).chain([own_ms]).collect();
         let median = median_offset_ms(ahead, self.replicas.into());
         median.filter(|median| median.abs_diff(own_ms) > NOISE_MS).unwrap_or(own_ms)
     }

@@ -31,11 +31,13 @@ use crate::view::{View, voting_era};
 /// Polls one peer for its status until the replica stops. A lost request does not delay the next.
 ///
 /// A status that comes after its timeout gives only its round trip, without which no view on so slow a
-/// link would get enough time. One request in each timeout is kept open for that.
+/// link would get enough time. One request in each timeout is kept open for that. Later requests then
+/// get three such round trips, so a peer behind a slow link counts as responsive.
 pub async fn poll(context: impl Runtime, peers: Peers, progress: Arc<Progress>, peer: u16) {
     let (mut asked, mut late) = (FuturesUnordered::new(), FuturesUnordered::new());
     let (mut next, mut newest_us) = (context.current(), 0);
     let (mut next_kept, mut answered_us) = (context.current(), 0);
+    let mut round_trip = Duration::ZERO;
     loop {
         tokio::select! {
             biased;
@@ -50,8 +52,8 @@ pub async fn poll(context: impl Runtime, peers: Peers, progress: Arc<Progress>, 
                         (asked_us, None)
                     }
                 };
-                if status.is_some() {
-                    answered_us = asked_us.max(answered_us);
+                if let Some(status) = &status && asked_us >= answered_us {
+                    (answered_us, round_trip) = (asked_us, status.round_trip);
                 }
                 if asked_us >= newest_us {
                     newest_us = asked_us;
@@ -60,12 +62,14 @@ pub async fn poll(context: impl Runtime, peers: Peers, progress: Arc<Progress>, 
             }
             Some((asked_us, status)) = late.next() => {
                 if asked_us >= answered_us {
-                    answered_us = asked_us;
-                    peers.record_late_status(peer, Option::map(status, |it: PeerStatus| it.round_trip));
+                    let measured = Option::map(status, |it: PeerStatus| it.round_trip);
+                    (answered_us, round_trip) = (asked_us, measured.unwrap_or_default());
+                    peers.record_late_status(peer, measured);
                 }
             }
             () = context.sleep_until(next) => {
-                asked.push(in_time(&context, ask_status(&context, &peers, &progress, peer)));
+                let timeout = TIMERS.status_timeout.max(3 * round_trip);
+                asked.push(in_time(&context, timeout, ask_status(&context, &peers, &progress, peer)));
                 next = context.current() + if progress.is_voting() { TIMERS.status_poll } else { TIMERS.joining_status_poll };
             }
         }
@@ -75,13 +79,14 @@ pub async fn poll(context: impl Runtime, peers: Peers, progress: Arc<Progress>, 
 /// Returns when `request` was sent, and its result, or the request itself if it is still open at its timeout.
 async fn in_time<F: Future>(
     clock: &impl Clock,
+    timeout: Duration,
     request: F,
 ) -> (u64, Result<F::Output, Pin<Box<F>>>) {
     let (asked_us, mut request) = (unix_us(clock), Box::pin(request));
     tokio::select! {
         biased;
         result = &mut request => (asked_us, Ok(result)),
-        () = clock.sleep(TIMERS.status_timeout) => (asked_us, Err(request)),
+        () = clock.sleep(timeout) => (asked_us, Err(request)),
     }
 }
 
