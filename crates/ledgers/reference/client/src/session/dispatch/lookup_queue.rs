@@ -22,6 +22,10 @@ impl LookupQueue {
         ids.push_back(id);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.accounts.is_empty()
+    }
+
     pub fn pop(&mut self) -> Option<Digest> {
         let account = self.accounts.pop_front()?;
         let mut ids = self.waiting.remove(&account)?;

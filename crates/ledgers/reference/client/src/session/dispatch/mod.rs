@@ -9,12 +9,12 @@
 //! bounds retransmissions. See journal/submitting.md.
 
 mod congestion_window;
+mod deferral_queue;
 mod lookup_queue;
 mod retry_budget;
 
 use std::{
-    cmp::Reverse,
-    collections::{BinaryHeap, VecDeque},
+    collections::VecDeque,
     time::{Duration, Instant},
 };
 
@@ -28,6 +28,7 @@ use tidewater_protocol::{Decode, Digest};
 
 use congestion_window::CongestionWindow;
 pub use congestion_window::INITIAL_WINDOW;
+use deferral_queue::DeferralQueue;
 use lookup_queue::LookupQueue;
 use retry_budget::RetryBudget;
 
@@ -194,7 +195,7 @@ pub struct Dispatch {
     /// The transactions that wait for a rate limit. They use no credit, so they delay no other
     /// sender.
     deferred: HashMap<Digest, PendingTransaction>,
-    deferred_until: BinaryHeap<Reverse<(Instant, Digest)>>,
+    deferrals: DeferralQueue,
     /// The transactions whose nonce is reported as used, though no block has shown which
     /// transaction used it.
     needs_lookup: LookupQueue,
@@ -226,7 +227,7 @@ impl Dispatch {
             in_flight: HashMap::new(),
             in_flight_weight: 0,
             deferred: HashMap::new(),
-            deferred_until: BinaryHeap::new(),
+            deferrals: DeferralQueue::default(),
             needs_lookup: LookupQueue::default(),
             credit: QueueLimit::new(MIN_CREDIT),
             congestion_window: CongestionWindow::new(),
@@ -278,9 +279,10 @@ impl Dispatch {
 
     /// Returns the transactions to send now, indexed by replica.
     pub fn flush(&mut self, now: Instant) -> Vec<Vec<Bytes>> {
+        self.deferrals.advance(now);
         while !self.targets.is_empty()
             && (self.in_flight_weight < self.credit.limit() || !self.unqueued.is_empty())
-            && let Some(mut pending) = self.next_to_send(now)
+            && let Some(mut pending) = self.next_to_send()
         {
             if let Some(known) =
                 self.in_flight.get_mut(&pending.id).or_else(|| self.deferred.get_mut(&pending.id))
@@ -300,11 +302,10 @@ impl Dispatch {
         self.outbox.iter_mut().map(std::mem::take).collect()
     }
 
-    fn next_to_send(&mut self, now: Instant) -> Option<PendingTransaction> {
+    fn next_to_send(&mut self) -> Option<PendingTransaction> {
         while self.unqueued.is_empty()
-            && let Some(&Reverse((_, id))) = self.deferred_until.peek().filter(|it| it.0.0 <= now)
+            && let Some(id) = self.deferrals.pop()
         {
-            self.deferred_until.pop();
             if let Some(mut pending) = self.deferred.remove(&id) {
                 pending.declines.retain(|it| it.reason != Declined::TryLater);
                 self.resent += 1;
@@ -339,6 +340,7 @@ impl Dispatch {
         let latency = now - pending.timer_started_at.unwrap_or(now);
         self.slowest = self.slowest.max(latency);
         self.retries.on_answer(now);
+        pending.transaction().inspect(|it| self.deferrals.on_final(it));
         self.credit.earn(pending.weight(), now - self.started);
         self.congestion_window.on_final(pending.weight(), now - self.started);
         Some(pending)
@@ -352,7 +354,7 @@ impl Dispatch {
     /// Drops the transactions that wait for a rate limit, and returns how many submissions they
     /// had.
     pub fn drop_deferred(&mut self) -> usize {
-        self.deferred_until.clear();
+        self.deferrals = DeferralQueue::default();
         self.deferred.drain().map(|(_, pending)| pending.tags().count()).sum()
     }
 
@@ -401,9 +403,9 @@ impl Dispatch {
         }
         if must_wait && !retry_after.is_zero() {
             let pending = self.remove(id)?;
-            self.deferred.insert(*id, pending);
             let wait = retry_after.clamp(timing.short_timeout, timing.max_timeout);
-            self.deferred_until.push(Reverse((now + wait, *id)));
+            self.deferrals.push(*id, pending.transaction(), now + wait);
+            self.deferred.insert(*id, pending);
             return None;
         } else if must_wait {
             self.retries.on_overload(now + timing.timeout);

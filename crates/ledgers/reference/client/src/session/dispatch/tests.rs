@@ -1,6 +1,6 @@
 //! Tests of [`Dispatch`] with four replicas, some faulty or overloaded, on a simulated clock.
 
-use tidewater_ledger_state::{AccountId, Action};
+use tidewater_ledger_state::{AccountId, Action, Payload, SendRequest};
 use tidewater_protocol::{LedgerId, NetworkId, SigningKey};
 
 use super::*;
@@ -385,4 +385,43 @@ fn clients_that_give_up_send_a_full_mempool_little_that_it_refuses_and_recover_a
         }
         assert!(seconds[14].0 >= 20_000, "{clients} clients: {seconds:?}");
     }
+}
+
+#[test]
+fn a_full_lane_gets_only_probes_delays_no_other_and_drains_once_it_moves() {
+    let (mut dispatch, mut now) = four_replicas();
+    let key = SigningKey::from_seed([1; 32]);
+    let notice = |destination, nonce| {
+        let (to, payload) = (AccountId(1).into(), Payload::Notice { text: Bytes::new() });
+        let send = Action::Send(vec![SendRequest { destination, to, expires_ms: None, payload }]);
+        Transaction::sign(NetworkId::default(), LedgerId(0), AccountId(0), nonce, send, &key)
+            .unwrap()
+    };
+    let ids = |dispatch: &mut Dispatch, now| {
+        Vec::from_iter(dispatch.flush(now)[0].iter().map(|it| Digest::of(it)))
+    };
+    let defer_all = |dispatch: &mut Dispatch, now| {
+        let sent = ids(dispatch, now);
+        for (id, replica) in sent.iter().flat_map(|id| [(id, 0), (id, 1)]) {
+            let refusal = Decline { replica, reason: Declined::TryLater, retry_after: 1000 * MS };
+            dispatch.on_decline(id, refusal, now);
+        }
+        sent
+    };
+    let other = notice(LedgerId(2), 5000);
+    for it in (0..5000).map(|nonce| notice(LedgerId(1), nonce)).chain([other.clone()]) {
+        dispatch.submit(PendingTransaction::of(it, 0));
+    }
+    defer_all(&mut dispatch, now);
+    for _ in 0..3 {
+        assert_eq!(dispatch.deferred.len(), 5001, "the lane is full");
+        now += 1000 * MS;
+        let sent = defer_all(&mut dispatch, now);
+        assert_eq!((sent.len(), sent.contains(&other.id())), (501, true));
+    }
+    now += 1000 * MS;
+    for _ in 0..4 {
+        ids(&mut dispatch, now).iter().for_each(|id| _ = dispatch.on_final(id, now));
+    }
+    assert!(dispatch.deferred.is_empty());
 }
