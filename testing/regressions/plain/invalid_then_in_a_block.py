@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-# test: open::a_transaction_that_was_called_invalid_uses_no_nonce
-#   fails with: BUG: it looked for a transaction that was called invalid
+# test: a_transaction_that_was_called_invalid_uses_no_nonce
 #   bug: promises-27
 """A late transaction to a ledger that has not joined is called invalid. Posted again after the join, it is taken by a block, and uses its nonce.
 

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use tidewater_protocol::{
-    DecodeError, Encode, LedgerId, MAX_ASSETS, Reader, Register, VerifyingKey,
+    DecodeError, Encode, LedgerId, MAX_ASSETS, Reader, Register, VerifyingKey, canonical,
 };
 
 use crate::quotas::max_created;
@@ -39,12 +39,28 @@ pub fn is_funded(register: &Register, ledger: LedgerId, asset: AssetId) -> bool 
         || register.asset(asset).is_some_and(|info| info.home == ledger)
 }
 
+/// An account that was created since genesis.
+#[derive(Clone, Copy, Default)]
+pub(crate) enum Created {
+    #[default]
+    Contract,
+    /// An account from a release that did not record when it was opened.
+    Undated {
+        key: VerifyingKey,
+    },
+    Account {
+        key: VerifyingKey,
+        opened_ms: u64,
+    },
+}
+
+canonical!(enum Created { 0 => Contract, 1 => Undated { key }, 2 => Account { key, opened_ms } });
+
 #[derive(Clone)]
 pub(crate) struct Accounts {
     /// The number of accounts whose keys are in the configuration.
     genesis_accounts: usize,
-    /// The keys of the accounts created since genesis. A contract has none.
-    created: Paged<Option<VerifyingKey>>,
+    created: Paged<Created>,
     nonces: Paged<Nonces>,
     assets: Vec<Holdings>,
     /// For each restore, oldest first: the first slot that was free, and the era.
@@ -65,7 +81,7 @@ impl Accounts {
         let genesis_accounts = config.accounts() as usize;
         Self {
             genesis_accounts,
-            created: Paged::filled(None, 0),
+            created: Paged::filled(Created::Contract, 0),
             nonces: Paged::filled(Nonces::default(), genesis_accounts),
             assets: Vec::new(),
             restores: Vec::new(),
@@ -121,11 +137,10 @@ impl Accounts {
         self.slot(account) < self.len()
     }
 
-    /// Creates an account with `key`, or a contract's account if that is `None`. The quotas bound
-    /// their number.
-    pub fn create(&mut self, key: Option<VerifyingKey>) -> AccountId {
+    /// Creates an account. The quotas bound their number.
+    pub fn create(&mut self, created: Created) -> AccountId {
         let account = self.number(self.len() as u64);
-        self.created.push(key);
+        self.created.push(created);
         self.nonces.push(Nonces::default());
         self.assets.iter_mut().for_each(|holdings| holdings.balances.push(0));
         account
@@ -142,7 +157,22 @@ impl Accounts {
     }
 
     fn created_key(&self, account: AccountId) -> Option<VerifyingKey> {
-        *self.created.get(self.slot(account).checked_sub(self.genesis_accounts)?)?
+        match self.created(account)? {
+            Created::Contract => None,
+            Created::Undated { key } | Created::Account { key, .. } => Some(key),
+        }
+    }
+
+    /// The time of the block that opened the account, or 0 if none is recorded.
+    pub fn opened_ms(&self, account: AccountId) -> u64 {
+        match self.created(account) {
+            Some(Created::Account { opened_ms, .. }) => opened_ms,
+            _ => 0,
+        }
+    }
+
+    fn created(&self, account: AccountId) -> Option<Created> {
+        self.created.get(self.slot(account).checked_sub(self.genesis_accounts)?).copied()
     }
 
     pub fn nonces(&self, account: AccountId) -> Option<&Nonces> {
@@ -216,8 +246,8 @@ impl Accounts {
     pub fn load(config: &LedgerConfig, reader: &mut Reader) -> Result<Self, DecodeError> {
         const INVALID: DecodeError = DecodeError::Invalid("account");
         let mut accounts = Self::new(config);
-        for key in reader.list(max_created(config) as usize)? {
-            accounts.create(key);
+        for created in reader.list(max_created(config) as usize)? {
+            accounts.create(created);
         }
         let mut gap_times_ms = reader.read::<Vec<u64>>()?.into_iter();
         for (account, used) in reader.read::<Vec<(AccountId, Range<u64>)>>()? {

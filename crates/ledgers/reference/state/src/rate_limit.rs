@@ -11,12 +11,15 @@ use crate::{Transaction, sponsors::Sponsors};
 pub struct RateLimiter {
     pub(crate) budgets: Limiter,
     pub(crate) sponsors: Sponsors,
+    /// The newest block's time, which decides whether a transaction is late.
+    pub(crate) time_ms: u64,
 }
 
 impl RateLimiter {
     /// See [`Limiter::begin_block`].
     pub fn begin_block(&mut self, parent_time_ms: u64, time_ms: u64) {
         self.budgets.begin_block(parent_time_ms, time_ms);
+        self.time_ms = parent_time_ms.max(time_ms);
     }
 
     /// Advances the time by `ms`.
@@ -24,9 +27,10 @@ impl RateLimiter {
         self.budgets.advance(ms);
     }
 
-    /// Copies the sponsors, budgets and weights of `from`, and keeps this limiter's record of use.
+    /// Copies the time, sponsors, budgets and weights of `from`, and keeps its own record of use.
     pub fn copy_settings(&mut self, from: &Self) {
         self.sponsors = from.sponsors.clone();
+        self.time_ms = from.time_ms;
         self.budgets.copy_settings(&from.budgets);
     }
 
@@ -43,12 +47,14 @@ impl RateLimiter {
     /// Checks that the transaction is within its sponsor's shares. This is cheap and changes
     /// nothing, so it is safe to call before the signature is verified.
     pub fn check(&self, transaction: &Transaction) -> Result<(), OverLimit> {
-        self.budgets.check(self.sponsors.of(transaction.account()).0, transaction.costs())
+        self.budgets
+            .check(self.sponsors.of(transaction.account()).0, transaction.costs_at(self.time_ms))
     }
 
     /// Charges the transaction if it is within its sponsor's shares. Its signature must have been
     /// verified.
     pub fn admit(&mut self, transaction: &Transaction) -> Result<(), OverLimit> {
-        self.budgets.admit(self.sponsors.of(transaction.account()).0, transaction.costs())
+        self.budgets
+            .admit(self.sponsors.of(transaction.account()).0, transaction.costs_at(self.time_ms))
     }
 }

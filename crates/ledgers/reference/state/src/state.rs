@@ -149,14 +149,17 @@ impl LedgerState {
     /// cheap, so call it before verifying the signature.
     pub fn check_transaction(&self, transaction: &Transaction) -> Result<(), InvalidTransaction> {
         self.application.validate(transaction, self.host.config())?;
-        if !transaction.is_late(self.header().time_ms) {
+        let time_ms = self.header().time_ms;
+        if transaction.is_late(time_ms) {
+            self.application.validate_late(transaction, self.relay_state())?;
+        } else {
             self.host.check_backlogs(transaction.costs())?;
             self.host.check_reconciled(transaction.requests())?;
             self.host.check_room(transaction.requests())?;
         }
-        self.application.check_gaps(transaction, self.header().time_ms)?;
+        self.application.check_gaps(transaction, time_ms)?;
         let sponsor = self.application.sponsors.of(transaction.account());
-        Ok(self.host.limiter().check_in_block_time(sponsor.0, transaction.costs())?)
+        Ok(self.host.limiter().check_in_block_time(sponsor.0, transaction.costs_at(time_ms))?)
     }
 
     /// Whether a later state may accept `transaction`, which this one refuses with `error`: the
@@ -188,6 +191,7 @@ impl LedgerState {
         RateLimiter {
             budgets: self.host.limiter().clone(),
             sponsors: self.application.sponsors.clone(),
+            time_ms: self.header().time_ms,
         }
     }
 

@@ -197,6 +197,15 @@ impl Transaction {
         &self.0.costs
     }
 
+    /// What a block at `time_ms` charges. A late transaction sends nothing, so it costs no lane anything.
+    pub fn costs_at(&self, time_ms: u64) -> &[(LedgerId, Cost)] {
+        if !self.is_late(time_ms) {
+            return self.costs();
+        }
+        let own = self.costs().iter().find(|(ledger, _)| *ledger == self.ledger());
+        own.map_or(&[], std::slice::from_ref)
+    }
+
     /// The transaction's canonical encoding.
     pub fn bytes(&self) -> &Bytes {
         &self.0.bytes

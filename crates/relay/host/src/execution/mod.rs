@@ -17,7 +17,7 @@ mod send;
 use tidewater_protocol::{Encode, MessageBatchBuilder, Submission, VerifyError};
 
 use crate::budget::{Cost, Limiter, MessageCost};
-use crate::{Event, Host, HostConfig, Ledger, LostSends, Verifier};
+use crate::{Event, Host, HostConfig, Ledger, LostSends, RelayState, Verifier};
 pub use block_fuel::BlockFuel;
 pub use header::BlockOutput;
 pub use send::SendPermit;
@@ -85,6 +85,11 @@ impl<T> BlockExecution<'_, T> {
     /// The host's configuration.
     pub fn config(&self) -> &HostConfig {
         &self.host.config
+    }
+
+    /// The relay's state, with what this block has applied so far.
+    pub fn relay_state(&self) -> &RelayState {
+        self.host.relay_state()
     }
 
     /// The fuel that inbound calls have burned so far, including those that failed.

@@ -175,6 +175,16 @@ impl Epochs {
         begun_by.map_or(first, EpochChange::next)
     }
 
+    /// The committee, and so the register, after the last block whose time was at most `time_ms`.
+    pub fn committee_at<'a>(&'a self, time_ms: u64, config: &'a HostConfig) -> &'a Committee {
+        let changes = self.epoch_changes.partition_point(|it| it.header.time_ms <= time_ms);
+        let changed = self.epoch_changes[..changes].last().map(|it| (it.header.height, it.next()));
+        let recovered = self.recoveries.iter().rfind(|it| it.header.time_ms <= time_ms);
+        let recovered = recovered.map(|it| (it.header.height, &it.recovery.committee));
+        let newest = recovered.into_iter().chain(changed).max_by_key(|(height, _)| *height);
+        newest.map_or(config.admission.start(&config.genesis).1, |(_, committee)| committee)
+    }
+
     /// Whether the committee that `checkpoint` names was this ledger's committee in that era and
     /// epoch.
     pub fn has_committee(&self, checkpoint: &Checkpoint, config: &HostConfig) -> bool {

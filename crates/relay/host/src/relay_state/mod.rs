@@ -26,7 +26,7 @@ use tidewater_protocol::{
     Era, Evidence, Genesis, Header, LedgerId, LightClient, Submission, VerifyError,
 };
 
-use crate::{Applied, Event, HostConfig, Verifier};
+use crate::{Applied, Event, HostConfig, Payload, SendRequest, Verifier};
 pub use backups::BackupSummary;
 use backups::Backups;
 use confirmations::Confirmations;
@@ -190,6 +190,17 @@ impl RelayState {
     /// The end of each of this ledger's past epochs, in all eras.
     pub fn epoch_changes(&self) -> &[EpochChange] {
         &self.epochs.epoch_changes
+    }
+
+    /// Whether the register had every ledger and asset that `requests` name by `time_ms`.
+    pub fn was_registered_by(&self, requests: &[SendRequest], time_ms: u64) -> bool {
+        let founding = self.config.genesis.register.genesis_entries();
+        let added = self.epochs.committee_at(time_ms, &self.config).added();
+        let assets = founding.assets.len() + added.assets.len();
+        requests.iter().all(|it| {
+            it.destination.index() < founding.ledgers.len() + added.ledgers.len()
+                && !matches!(it.payload, Payload::Transfer { asset, .. } if asset.index() >= assets)
+        })
     }
 
     /// The evidence log, oldest first.

@@ -14,7 +14,10 @@ use tidewater_protocol::{Bodies, LimitChange, MessageId, VerifyError};
 use self::restore::Restore;
 use crate::contracts::{CallContext, Contracts, Draft, Program};
 use crate::{AccountId, AssetId, Body, Content, LedgerConfig, MessageError, Sponsors};
-use crate::{accounts::Accounts, quotas::Quotas};
+use crate::{
+    accounts::{Accounts, Created},
+    quotas::Quotas,
+};
 
 /// The approximate size of [`PREFETCH_MESSAGES`] transfers.
 const PREFETCH_BYTES: usize = 12 << 10;
@@ -37,7 +40,7 @@ impl Application {
         let (mut accounts, mut contracts) = (Accounts::new(&config), Contracts::default());
         let mut sponsors = Sponsors::new(accounts.len());
         for code in &config.contracts {
-            let account = accounts.create(None);
+            let account = accounts.create(Created::Contract);
             sponsors.push(account);
             let program = Program::compile(code).expect("the genesis contracts are valid");
             contracts.install(account, account, program);

@@ -1,9 +1,8 @@
 //! The actions that add to the ledger's state: nonce gaps, new accounts and contracts. All of it
 //! counts against the sponsor's quota (ledger.md, "Lasting state").
 
-use tidewater_protocol::VerifyingKey;
-
 use super::Application;
+use crate::accounts::Created;
 use crate::budget::{Limit, OverLimit};
 use crate::contracts::Program;
 use crate::quotas::{ACCOUNT_BYTES, FREE_GAPS, GAP_BYTES};
@@ -39,17 +38,16 @@ impl Application {
         self.quotas.resize(sponsor, bytes(before), bytes(self.accounts.gaps(account)));
     }
 
-    /// Allocates the next account number, for an account with `key` or for a contract of
-    /// `code_bytes`.
+    /// Allocates the next account number, for an account or for a contract of `code_bytes`.
     pub(super) fn create(
         &mut self,
         creator: AccountId,
-        key: Option<VerifyingKey>,
+        created: Created,
         code_bytes: u64,
     ) -> Result<AccountId, ExecutionError> {
         let (sponsor, bytes) = (self.sponsors.of(creator), ACCOUNT_BYTES + code_bytes);
         self.quotas.check(sponsor, bytes)?;
-        let account = self.accounts.create(key);
+        let account = self.accounts.create(created);
         self.sponsors.push(creator);
         self.quotas.resize(sponsor, 0, bytes);
         Ok(account)
@@ -61,7 +59,7 @@ impl Application {
         code: &[u8],
     ) -> Result<AccountId, ExecutionError> {
         let program = Program::compile(code).map_err(|_| ExecutionError::InvalidContract)?;
-        let contract = self.create(owner, None, program.memory_bytes)?;
+        let contract = self.create(owner, Created::Contract, program.memory_bytes)?;
         self.contracts.install(contract, owner, program);
         Ok(contract)
     }

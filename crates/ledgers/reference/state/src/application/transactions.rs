@@ -6,9 +6,11 @@
 use tidewater_host::{BlockExecution, HostConfig, SendPermit};
 
 use super::Application;
+use crate::accounts::Created;
 use crate::{
     AccountId, Action, ExecutionError, InvalidTransaction, Item, MAX_CODE, MAX_TRANSACTION_FUEL,
-    Payload, SendRequest, Transaction, TransactionEvent, TransactionResult, TransactionVerifier,
+    Payload, RelayState, SendRequest, Transaction, TransactionEvent, TransactionResult,
+    TransactionVerifier,
 };
 
 type Execution<'a> = BlockExecution<'a, TransactionEvent>;
@@ -57,6 +59,20 @@ impl Application {
         }
     }
 
+    /// Checks that all that a late transaction names existed at its deadline. Otherwise an earlier state
+    /// may have called it invalid for good (ledger.md, "Deadlines").
+    pub fn validate_late(
+        &self,
+        transaction: &Transaction,
+        relay: &RelayState,
+    ) -> Result<(), InvalidTransaction> {
+        let existed = transaction.deadline_ms().is_none_or(|deadline_ms| {
+            self.accounts.opened_ms(transaction.account()) <= deadline_ms
+                && relay.was_registered_by(transaction.requests(), deadline_ms)
+        });
+        existed.then_some(()).ok_or(InvalidTransaction::AddedAfterDeadline)
+    }
+
     /// Reads the senders' accounts. In this tight loop the cache misses overlap, whereas execution
     /// would wait for each in turn.
     pub fn prefetch_senders(&self, items: &[Item]) {
@@ -87,6 +103,7 @@ impl Application {
             (transaction.account(), transaction.nonce(), block.time_ms());
         let is_late = transaction.is_late(time_ms);
         if self.validate(transaction, block.config()).is_err()
+            || (is_late && self.validate_late(transaction, block.relay_state()).is_err())
             || (!is_late && block.check_reconciled(transaction.requests()).is_err())
             || (!is_late && block.check_room(transaction.requests()).is_err())
             || self.check_gaps(transaction, time_ms).is_err()
@@ -95,7 +112,7 @@ impl Application {
             return;
         }
         // A transaction that fails later has still taken space in a block, so it is charged too.
-        let (sponsor, costs) = (self.sponsors.of(account), transaction.costs());
+        let (sponsor, costs) = (self.sponsors.of(account), transaction.costs_at(time_ms));
         let admitted = match is_late {
             true => block.charge(sponsor, costs).map(|()| None),
             false => block.admit(sponsor, costs).map(Some),
@@ -109,7 +126,8 @@ impl Application {
                 self.deploy(account, code).map(TransactionResult::Deployed)
             }
             (_, Action::Open { key }) => {
-                self.create(account, Some(*key), 0).map(TransactionResult::Opened)
+                let opened = Created::Account { key: *key, opened_ms: time_ms };
+                self.create(account, opened, 0).map(TransactionResult::Opened)
             }
             (_, Action::Remove { contract }) => {
                 self.remove(account, *contract).map(TransactionResult::Removed)

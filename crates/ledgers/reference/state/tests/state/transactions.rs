@@ -210,3 +210,72 @@ fn a_transaction_cannot_be_replayed_on_another_network_or_ledger() {
     assert_eq!(net.execute(B, here.clone()).events, []);
     assert!(matches!(result(&net.execute(A, here)), TransactionResult::Accepted(_)));
 }
+
+fn with_deadline(net: &Network, from: AccountId, it: SendRequest, deadline_ms: u64) -> Transaction {
+    let (network, action) = (net.keys.genesis.network, Action::Send(vec![it]));
+    let nonce = net.of(A).account(from).map_or(0, |it| it.next_nonce);
+    Transaction::sign_with_deadline(network, A, from, nonce, Some(deadline_ms), action, &key(from))
+        .expect("not too large")
+}
+
+#[test]
+fn a_late_transaction_that_was_called_invalid_stays_so_when_what_it_names_is_added() {
+    let (opened, joined) = (AccountId(NETTING.0 + 1), LedgerId(3));
+    let francs = Payload::Transfer { asset: AssetId(4), amount: 1, reference: Bytes::new() };
+    for (from, request) in [
+        (opened, transfer(B, BOB, 1)),
+        (BOB, transfer(joined, BOB, 1)),
+        (BOB, request(B, BOB, francs)),
+    ] {
+        let mut net = Network::new();
+        net.execute_block(A, true, Vec::new());
+        let [invalid, undecided] =
+            [1, 0].map(|age_ms| with_deadline(&net, from, request.clone(), net.time_ms - age_ms));
+        let error = net.of(A).check_transaction(&invalid).unwrap_err();
+        assert!(!net.of(A).may_become_valid(&invalid, error));
+
+        net.act(A, Action::Open { key: key(opened).verifying_key() });
+        let founders = net.keys.genesis.committee.clone();
+        let franc = AssetInfo { name: "CHF".into(), home: A, decimals: 2 };
+        let next = testing::adding(&founders, &[testing::ledger_info(joined)], &[franc]);
+        net.execute(A, Submission::CommitteeChange(net.keys.change(Epoch(0), &founders, &next)));
+
+        let mut state =
+            LedgerState::restore(net.of(A).config().clone(), net.of(A).snapshot()).unwrap();
+        assert_eq!(state.check_transaction(&invalid), Err(InvalidTransaction::AddedAfterDeadline));
+        let mut execute = |it: Transaction| {
+            let block =
+                Block { time_ms: net.time_ms + 1, items: vec![it.into()], ..Block::default() };
+            state.execute(&block, &mut net.verifier())
+        };
+        assert_eq!(execute(invalid).events, []);
+        let late = TransactionResult::Failed(ExecutionError::DeadlinePassed);
+        assert_eq!(*result(&execute(undecided)), late);
+    }
+}
+
+#[test]
+fn a_late_transaction_gets_its_receipt_although_its_lane_is_full() {
+    let mut net = Network::with(|config| {
+        let edit = |it: &mut RegisterEntries| it.ledgers[B.index()].kind = LedgerKind::Connector;
+        testing::edit_register(&mut config.genesis, edit);
+    });
+    let notice = request(B, BOB, Payload::Notice { text: vec![0; 1 << 19].into() });
+    while !net.send(A, [notice.clone()]).events.is_empty() {
+        net.time_ms += 1000;
+    }
+    let waiting = with_deadline(&net, ALICE, notice, net.time_ms + 60_000);
+    net.time_ms += 60_000;
+    net.execute_block(A, true, Vec::new());
+    let full = budget::OverLimit::indefinitely(budget::Limit::Backlog { ledger: B });
+    assert_eq!(net.of(A).check_transaction(&waiting), Err(full.into()));
+    let mut forecast = net.of(A).rate_limiter();
+    assert_eq!(forecast.check(&waiting), Err(full));
+
+    net.time_ms += 1;
+    net.execute_block(A, true, Vec::new());
+    forecast.copy_settings(&net.of(A).rate_limiter());
+    assert_eq!((net.of(A).check_transaction(&waiting), forecast.admit(&waiting)), (Ok(()), Ok(())));
+    let late = TransactionResult::Failed(ExecutionError::DeadlinePassed);
+    assert_eq!(*result(&net.execute(A, waiting)), late);
+}
