@@ -25,6 +25,7 @@ fn an_auditor_that_comes_after_the_pruning_says_that_it_could_not_audit() {
     let shape = Shape { ledgers: 2, replicas: 4, validators: 4, relayers: 1, accounts: 100 };
     let mut topology = Topology::local(shape, Ipv4Addr::LOCALHOST.into()).expect("a topology");
     (topology.retention_s, topology.parameters.snapshot_ms) = (Some(1), 1000);
+    topology.keep_bytes = Some(0);
     tidewater_deploy::init(&topology, &workspace.path(".tidewater")).expect("a network");
     let _up = workspace.up("");
     let scenario = "network.ledgers = 2

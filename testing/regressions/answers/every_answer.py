@@ -158,7 +158,7 @@ def pruned():
     oracle = paid()
     oracle.ask("before", must_tell=True)
     oracle.may_be_pruned = True
-    restart_with(lambda: [it.write_text(it.read_text() + "retention_s = 1\n") for it in net.host.glob("ledger-*.toml")])
+    restart_with(lambda: [it.write_text(it.read_text() + "keep_bytes = 0\nretention_s = 1\n") for it in net.host.glob("ledger-*.toml")])
     last = oracle.payments[-1]
     fill(lambda: all(net.get(it)[0] == 410 for it in (f"/v1/transactions/{last['transaction']}", f"/v1/messages/{last['message']}/receipt?any_bytes=true")))
     oracle.ask("after pruning")
@@ -172,12 +172,12 @@ def is_backfilling(ledger):
 
 def backfill():
     # The ledgers first prune their oldest blocks, so that an empty disk needs a state sync.
-    start("retention_s = 1\n[parameters]\nsnapshot_ms = 500\n")
+    start("keep_bytes = 0\nretention_s = 1\n[parameters]\nsnapshot_ms = 500\n")
     fill(lambda: all(net.get(f"/v1/transactions/{ledger}/{'0' * 64}")[0] == 410 for ledger in (0, 1)))
 
     def keep_history():
         for config in net.host.glob("ledger-*.toml"):
-            config.write_text(re.sub(r"(?m)^retention_s.*\n", "", config.read_text()))
+            config.write_text(re.sub(r"(?m)^(keep_bytes|retention_s).*\n", "", config.read_text()))
         return [SlowLink(net, ledger, 0) for ledger in (0, 1)]
 
     links = restart_with(keep_history)

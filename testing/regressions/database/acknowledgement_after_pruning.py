@@ -11,7 +11,7 @@ with Bank("reference,postgres") as net:
     if not CONTROL:
         net.down()
         for replica in range(4):
-            net.configure(f"ledger-0-{replica}.toml", retention_s=2)
+            net.configure(f"ledger-0-{replica}.toml", keep_bytes=0, retention_s=2)
         need(net.up(), "up")
 
     def acknowledged():

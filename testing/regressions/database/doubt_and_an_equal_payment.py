@@ -8,7 +8,7 @@ from bank import *
 with Bank() as net:
     london, frankfurt = net.db
     data = net.host / "data/database-0"
-    net.configure("ledger-1-0.toml", checkpoint_ms=10, retention_s=1), net.restart("ledger/1/0")
+    net.configure("ledger-1-0.toml", checkpoint_ms=10, keep_bytes=0, retention_s=1), net.restart("ledger/1/0")
     total = lambda: balance(london, "0") + balance(frankfurt, "7")
     rent = lambda key: sql(london.app, "select ledger.pay(%s, '0', 'frankfurt', '7', 'EUR', 500, 'rent')", key)
     credited = lambda: sql(london.owner, "select tidewater_private.resolve(id, true) from tidewater.sends where status = 'in_doubt' and key = 'january'")

@@ -10,7 +10,7 @@ from bank import *
 
 with Bank() as net:
     london, frankfurt = net.db
-    net.configure("ledger-0-0.toml", checkpoint_ms=10, retention_s=1)
+    net.configure("ledger-0-0.toml", checkpoint_ms=10, keep_bytes=0, retention_s=1)
     net.restart("ledger/0/0")
     hold = lambda: net.run("limits", "hold", "london/frankfurt", "--from", 0, *net.governors(1))
     backup = Server(net, "backup", frankfurt.port)

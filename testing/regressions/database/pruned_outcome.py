@@ -9,7 +9,7 @@ from bank import *
 
 with Bank() as net:
     london = net.db[0]
-    net.configure("ledger-0-0.toml", checkpoint_ms=2, retention_s=1)
+    net.configure("ledger-0-0.toml", checkpoint_ms=2, keep_bytes=0, retention_s=1)
     net.restart("ledger/0/0")
     ask = lambda: net.run("proof", "london/frankfurt/0", "--from-source", "--out", f"{time.time()}.proof", check=False)
     pay(london, "refused", "frankfurt", "nobody"), pay(london, "delivered", "frankfurt")

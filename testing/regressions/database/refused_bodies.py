@@ -11,7 +11,7 @@ from bank import *
 
 with Bank() as net:
     london, frankfurt = net.db
-    net.configure("ledger-1-0.toml", retention_s=0)
+    net.configure("ledger-1-0.toml", keep_bytes=0, retention_s=0)
     net.restart("ledger/1/0")
     for lane, ledger in (("london/frankfurt", 1), ("london/london", 0)):
         net.run("limits", "budget", lane, "--bytes-per-s", 64_000_000, "--fuel-per-s", 1, *net.governors(ledger))

@@ -10,7 +10,7 @@ from bank import *
 
 with Bank() as net:
     london, frankfurt = net.db
-    net.configure("ledger-1-0.toml", checkpoint_ms=10, retention_s=1)
+    net.configure("ledger-1-0.toml", checkpoint_ms=10, keep_bytes=0, retention_s=1)
     net.restart("ledger/1/0")
     net.run("nodes", "stop", "ledger/0/0")
     ids = [pay(london, key, "frankfurt") for key in ("first", "second")]

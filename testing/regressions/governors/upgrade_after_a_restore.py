@@ -12,7 +12,7 @@ def play(net):
         holds or (bugs.append(words), net.show("health"))
         return holds
     use(OLD)
-    net.start(retention=10)
+    net.start(retention=10, keep="")
     need(pay(net, "london/1", "frankfurt/1", 10, "--wait"), "a payment")
     if not CONTROL:
         net.backup(0, "old")

@@ -34,7 +34,7 @@ def examine():
 
 
 with Net() as net:
-    net.start_from(f"accounts = 80\nretention_s = {RETENTION_S}\n[parameters]\nsnapshot_ms = 1000\nrecovery_delay_ms = 1000\n")
+    net.start_from(f"accounts = 80\nkeep_bytes = 0\nretention_s = {RETENTION_S}\n[parameters]\nsnapshot_ms = 1000\nrecovery_delay_ms = 1000\n")
     money = lambda account: Decimal(net.balance(account))
     lanes = lambda: net.json("lanes")["lanes"]
     # Frankfurt first prunes its oldest blocks, as any ledger in use has, so that an empty disk needs a state sync.

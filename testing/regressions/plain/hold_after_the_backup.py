@@ -28,7 +28,7 @@ def ready(ledger):
 
 
 with Net() as net:
-    net.start_from(f"accounts = 80\nretention_s = {RETENTION_S}\n[parameters]\nsnapshot_ms = 1000\nrecovery_delay_ms = 1000\n")
+    net.start_from(f"accounts = 80\nkeep_bytes = 0\nretention_s = {RETENTION_S}\n[parameters]\nsnapshot_ms = 1000\nrecovery_delay_ms = 1000\n")
     hold = lambda: net.run("limits", "hold", "london/frankfurt", "--from", 0, *net.governors(1), check=False)
     ordered = CONTROL and hold()
     copy_disks("", ".backup"), ready(1)

@@ -12,7 +12,7 @@ from decimal import Decimal
 from lib import *
 from tidewater import Notice
 
-TOPOLOGY = "accounts = 80\nretention_s = 1\n[parameters]\nsnapshot_ms = 1000\nrecovery_delay_ms = 1000\n"
+TOPOLOGY = "accounts = 80\nkeep_bytes = 0\nretention_s = 1\n[parameters]\nsnapshot_ms = 1000\nrecovery_delay_ms = 1000\n"
 
 
 def show(*args):

@@ -37,7 +37,7 @@ with Net() as net:
     net.down()
     for replica, seconds in enumerate(RETENTIONS_S):
         config = net.host / f"ledger-1-{replica}.toml"
-        config.write_text(config.read_text() + f"retention_s = {seconds}\n")
+        config.write_text(config.read_text() + f"keep_bytes = 0\nretention_s = {seconds}\n")
     net.start()
     began = time.time()
     for account in range(4 if EQUAL else 1):

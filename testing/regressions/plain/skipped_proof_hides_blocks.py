@@ -12,7 +12,7 @@ from lib import *
 RETENTION_S = 2
 
 with Net() as net:
-    net.start_from(f"accounts = 80\nretention_s = {RETENTION_S}\n")
+    net.start_from(f"accounts = 80\nkeep_bytes = 0\nretention_s = {RETENTION_S}\n")
     pay = lambda source, destination: net.run("send", "transfer", "--from", f"{source}/5", "--to", f"{destination}/5", "--amount", "1", "--wait")
     not_ready = lambda: net.json("health", check=False).get("ledgers", [{}, {}])[1].get("not_ready")
     pay("london", "frankfurt")

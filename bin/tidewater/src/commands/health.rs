@@ -9,8 +9,13 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use futures::future::join;
+use indicatif::HumanDuration;
+use serde::Serialize;
 use tidewater_cli::Output;
-use tidewater_gateway::{Health, LaneHealth, LedgerHealth, OutgoingCommittee, ReplicaCondition};
+use tidewater_gateway::{
+    Health, LaneHealth, LedgerHealth, OutgoingCommittee, Reach, ReplicaCondition,
+};
 use tidewater_net::NodeName;
 use tidewater_protocol::LedgerId;
 
@@ -29,9 +34,16 @@ pub struct Args {
     dir_arg: NetworkDirArg,
 }
 
+#[derive(Serialize)]
+struct Report<'a> {
+    #[serde(flatten)]
+    health: &'a Health,
+    reach: Vec<Reach>,
+}
+
 pub fn run(Args { dir_arg }: Args, out: Output) -> Result<ExitCode> {
     with_observer(&dir_arg, async |network, observer| {
-        let health = observer.health().await;
+        let (health, reach) = join(observer.health(), observer.reach()).await;
         let is_reference =
             |it: &&LedgerHealth| network.register().is_reference(LedgerId(it.ledger));
         let (replicated, with_agents): (Vec<_>, Vec<_>) =
@@ -56,9 +68,10 @@ pub fn run(Args { dir_arg }: Args, out: Output) -> Result<ExitCode> {
                 .chain(conditions(&health))
                 .chain(verdict)
                 .chain(agents)
-                .chain(replica_margins),
+                .chain(replica_margins)
+                .chain(history(&reach)),
         );
-        out.result(&*health, lines.join("\n"))?;
+        out.result(&Report { health: &health, reach }, lines.join("\n"))?;
         Ok(if is_healthy { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     })
 }
@@ -110,6 +123,14 @@ fn committee(health: &Health) -> Vec<String> {
         )
     });
     [count].into_iter().chain(lists.into_iter().flatten()).chain(outgoing).collect()
+}
+
+fn history(reach: &[Reach]) -> Option<String> {
+    let ages = reach.iter().map(|Reach { ledger, height, age_ms }| {
+        let age = HumanDuration(Duration::from_millis(*age_ms));
+        format!("{} {age} (to block {height})", names::ledger(*ledger))
+    });
+    line("History reaches back", comma_separated(ages))
 }
 
 fn recoveries(health: &Health) -> impl Iterator<Item = String> {

@@ -210,6 +210,7 @@ fn write_host_files(
 
     let settings = ReplicaSettings {
         retention_s: topology.retention_s,
+        keep_bytes: topology.keep_bytes,
         proof_retention_s: topology.proof_retention_s,
         timings: topology.timings,
     };

@@ -19,6 +19,8 @@ pub struct ReplicaSettings {
     pub retention_s: Option<u64>,
     /// How much longer they keep the nodes for consistency proofs.
     pub proof_retention_s: Option<u64>,
+    /// How many bytes of the newest history they keep in any case, if not their share of the disk.
+    pub keep_bytes: Option<u64>,
     /// Whether they record when each block was final and stored.
     pub timings: bool,
 }
@@ -38,6 +40,7 @@ pub fn text(name: NodeName, placement: &Placement, settings: ReplicaSettings) ->
                 quoted("listen", &placement.listen),
             ]);
             lines.extend(settings.retention_s.map(|seconds| format!("retention_s = {seconds}")));
+            lines.extend(settings.keep_bytes.map(|bytes| format!("keep_bytes = {bytes}")));
             lines.extend(settings.proof_retention_s.map(|it| format!("proof_retention_s = {it}")));
             lines.extend(settings.timings.then(|| quoted("timings", &timings_file(name))));
         }
@@ -83,6 +86,7 @@ pub fn agent_text(
     let is_own_server = plan.database.is_none() && plan.socket.is_none();
     lines.extend((plan.single_copy || is_own_server).then(|| SINGLE_COPY.into()));
     lines.extend(settings.retention_s.map(|seconds| format!("retention_s = {seconds}")));
+    lines.extend(settings.keep_bytes.map(|bytes| format!("keep_bytes = {bytes}")));
     lines.extend(settings.timings.then(|| quoted("timings", &timings_file(name))));
     lines.join("\n") + "\n"
 }

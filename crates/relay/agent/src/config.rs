@@ -40,7 +40,10 @@ pub struct Config {
     /// How long acknowledged messages and headers are kept before the owner may prune them. The
     /// default is ten minutes.
     pub retention_s: Option<u64>,
-    /// The same for the Merkle trees, one week by default. A validator that is offline for longer
+    /// How many bytes of the newest blocks and messages are never released, for other ledgers'
+    /// restores. The default is [`tidewater_net::default_keep_bytes`] of the folder of `last_signed`.
+    pub keep_bytes: Option<u64>,
+    /// The retention of the Merkle trees, one week by default. A validator that is offline for longer
     /// may have to abstain on this ledger until the next epoch.
     pub proof_retention_s: Option<u64>,
     /// A file for the last header that this agent signed. It reveals a store that has lost or changed
@@ -77,6 +80,7 @@ impl Config {
             checkpoint_ms: None,
             takeover_ms: None,
             retention_s: None,
+            keep_bytes: None,
             proof_retention_s: None,
             last_signed: None,
             timings: None,

@@ -34,6 +34,7 @@ mod sequencer;
 mod slow_lanes;
 mod state;
 mod step_size;
+mod usage;
 
 pub use config::Config;
 pub use error::AgentError;

@@ -138,6 +138,8 @@ struct Process<'a> {
     last_signed: LastSigned,
     /// The folder of `last_signed`, which two agents on one machine share.
     folder: PathBuf,
+    /// [`Config::keep_bytes`], or its default.
+    keep_bytes: u64,
     timings: Option<File>,
     step_size: StepSize,
     slow_lanes: SlowLanes,
@@ -193,6 +195,10 @@ impl<'a> Process<'a> {
         let beside_key = || config.key.with_extension("last-signed");
         let last_signed = config.last_signed.clone().unwrap_or_else(beside_key);
         let folder = last_signed.parent().unwrap_or(Path::new("")).to_owned();
+        let share = || tidewater_net::default_keep_bytes(&network, &contact.address, &folder);
+        let keep_bytes =
+            config.keep_bytes.map_or_else(share, Ok).map_err(AgentError::file(&folder))?;
+        tracing::info!(keep_bytes, "keeping the newest blocks and messages beyond the retention");
         let last_signed = LastSigned::new(last_signed);
         let append = |path| {
             File::options().create(true).append(true).open(path).map_err(AgentError::file(path))
@@ -213,6 +219,7 @@ impl<'a> Process<'a> {
             contact,
             last_signed,
             folder,
+            keep_bytes,
             timings,
             step_size,
             slow_lanes,
@@ -320,6 +327,7 @@ impl<'a> Process<'a> {
             let (held, turns) = Default::default();
             Sequencer {
                 config,
+                keep_bytes: self.keep_bytes,
                 checkpoint_ms,
                 lease,
                 ledger,

@@ -4,12 +4,13 @@
 //! known, for a retention period. Its leaf is released after a longer one and the end of its epoch, since a validator that was offline needs a consistency proof
 //! from what it last signed.
 //! A message without an outcome is released too, once `lane_limit` later ones are confirmed.
+//! No block or message is released while it is within the newest `keep_bytes`.
 //! Nothing is released during a dispute, when governors may need old messages to repair a lane.
 
 use std::collections::BTreeMap;
 
 use tidewater_connector::api::LogPrefix;
-use tidewater_host::Host;
+use tidewater_host::{Host, StorageUsage};
 use tidewater_protocol::canonical;
 
 use crate::Config;
@@ -48,7 +49,14 @@ impl Retention {
     }
 
     /// Returns the prefixes that have grown since the last call.
-    pub fn release(&mut self, host: &Host, outcomes: &Outcomes, config: &Config) -> Vec<LogPrefix> {
+    pub fn release(
+        &mut self,
+        host: &Host,
+        outcomes: &Outcomes,
+        usage: &StorageUsage,
+        config: &Config,
+        keep_bytes: u64,
+    ) -> Vec<LogPrefix> {
         let (header, relay) = (host.header(), host.relay_state());
         if relay.is_disputed_since(header.time_ms.saturating_sub(DISPUTE_MS)) {
             return Vec::new();
@@ -63,8 +71,10 @@ impl Retention {
         // The trail is never delivered, so all of it counts as acknowledged.
         acknowledged[header.ledger.index()] = header.outbound[header.ledger.index()].size;
         let now = Mark { time_ms: header.time_ms, height: header.height.0, acknowledged };
+        let first_kept = usage.first_kept_messages(keep_bytes);
         let lanes = |mark: &Mark| {
             let counts = mark.acknowledged.iter().zip(&now.acknowledged).map(|(a, b)| *a.min(b));
+            let counts = counts.zip(&first_kept).map(|(count, kept)| count.min(*kept));
             Vec::from_iter(host.register().ledger_ids().zip(counts))
         };
         let expired = |slot: &mut Option<Mark>, seconds: u64| {
@@ -74,7 +84,8 @@ impl Retention {
 
         let mut prefixes = Vec::new();
         if let Some(mark) = expired(&mut self.messages, config.retention_s.unwrap_or(600)) {
-            let height = mark.height.min(relay.first_held_block().0);
+            let height =
+                mark.height.min(relay.first_held_block().0).min(usage.first_kept_block(keep_bytes));
             prefixes.extend([Log::Headers, Log::Deliveries].map(|it| it.before(height)));
             prefixes
                 .extend(lanes(&mark).into_iter().map(|(to, end)| Log::Messages(to).before(end)));
@@ -113,6 +124,7 @@ mod tests {
         let config = Config::new("".into(), own, "".into(), ([127, 0, 0, 1], 0).into());
         let config = Config { retention_s: Some(0), ..config };
         let (mut captured, mut retention) = (keys.source(other), Retention::default());
+        let usage = StorageUsage { lanes: vec![Vec::new(); 2], ..StorageUsage::default() };
         (0..40).for_each(|_| _ = captured.send(own, b"malformed"));
         for sequence in 0..40 {
             captured.send(own, b"malformed");
@@ -125,7 +137,7 @@ mod tests {
             let mut block = host.begin_block(1000);
             effects::execute(&mut block, &submissions, &[], &[], &mut UncachedVerifier);
             block.finish(Digest::default(), true);
-            retention.release(&host, &Outcomes::default(), &config);
+            retention.release(&host, &Outcomes::default(), &usage, &config, 0);
         }
         let released = retention.released.get(&Log::Messages(other).before(0).log);
         let stored = host.header().lane_head(other).size - released.unwrap_or(&0);

@@ -49,6 +49,8 @@ const HOLD_FACTOR: u32 = 4;
 /// The parts of a session that make steps.
 pub struct Sequencer<'a> {
     pub config: &'a Config,
+    /// [`Config::keep_bytes`], or its default.
+    pub keep_bytes: u64,
     pub checkpoint_ms: u64,
     pub lease: u64,
     pub ledger: AgentLedger,
@@ -280,7 +282,7 @@ impl Sequencer<'_> {
     ) -> Result<(), AgentError> {
         let (agent, state) = (&self.ledger.agent, &mut self.state);
         let mut verifier = PoolVerifier { ledger: &self.ledger, proven: HashMap::new() };
-        let request = state.request(&input, &agent.records, self.config);
+        let request = state.request(&input, &agent.records, self.config, self.keep_bytes);
         let mut request = CommitRequest { lease: self.lease, ..request };
         let planned = state.plan(&input, &mut request, &agent.records, &mut verifier).await?;
         if let Some(register) = register {

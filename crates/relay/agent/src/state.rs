@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use prost::Message;
 use tidewater_connector::api::{CommitRequest, StepResult};
-use tidewater_host::{BlockOutput, Event, Host, HostConfig, HostSnapshot, Verifier};
+use tidewater_host::{BlockOutput, Event, Host, HostConfig, HostSnapshot, StorageUsage, Verifier};
 use tidewater_protocol::{
     Decode, DecodeError, Digest, Encode, Frontier, Header, Height, Lane, MessageId, Reader,
     Submission, canonical,
@@ -23,7 +23,7 @@ use crate::recall::Recall;
 use crate::records::{Log, Records};
 use crate::retention::Retention;
 use crate::sends::{SendQueues, Takes};
-use crate::{AgentError, Config};
+use crate::{AgentError, Config, usage};
 
 /// A snapshot is stored after this many steps, or after [`SNAPSHOT_BYTES`] of their records. That
 /// bounds both the time of a replay and the size of an idle ledger's store.
@@ -56,20 +56,25 @@ impl StepInput {
         };
         self.submissions.iter().map(messages).sum::<u64>() as usize
     }
+
+    /// The size of the step's record in [`Log::Deliveries`], if it has one.
+    fn kept_bytes(&self) -> usize {
+        if self.delivered() > 0 { self.to_bytes().len() } else { 0 }
+    }
 }
 
 type Snapshot = (HostSnapshot, SendQueues, Vec<Outbox>, (Outcomes, Retention, Tail));
 
-/// The end of a snapshot. An earlier release left out both fields, and a later one the second.
+/// The end of a snapshot. Earlier releases left out the last fields, or all.
 #[derive(Default)]
-struct Tail(Unreported, Recall);
+struct Tail(Unreported, Recall, StorageUsage);
 
 impl Decode for Tail {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         fn read_or_default<T: Decode + Default>(reader: &mut Reader) -> Result<T, DecodeError> {
             if reader.remaining() == 0 { Ok(T::default()) } else { reader.read() }
         }
-        Ok(Self(read_or_default(reader)?, read_or_default(reader)?))
+        Ok(Self(read_or_default(reader)?, read_or_default(reader)?, read_or_default(reader)?))
     }
 }
 
@@ -83,6 +88,7 @@ pub struct State {
     unreported: Unreported,
     retention: Retention,
     recall: Recall,
+    usage: StorageUsage,
 
     /// The records and reports that the last step left for the next one.
     next: CommitRequest,
@@ -108,7 +114,7 @@ impl State {
         last: StepResult,
         verifier: &mut impl Verifier,
     ) -> Result<(Self, VecDeque<Header>), AgentError> {
-        let (host, queues, outboxes, (outcomes, retention, Tail(unreported, recall))) =
+        let (host, queues, outboxes, (outcomes, retention, Tail(unreported, recall, usage))) =
             match records.load::<Snapshot>(Log::Snapshots, 0, 1).await?.pop() {
                 None => (Host::new(config), SendQueues::default(), Vec::new(), Default::default()),
                 Some((step, (host, queues, outboxes, rest))) => {
@@ -125,6 +131,7 @@ impl State {
             unreported,
             retention,
             recall,
+            usage,
             next,
             result,
             since_snapshot,
@@ -245,6 +252,7 @@ impl State {
         input: &StepInput,
         records: &Records,
         config: &Config,
+        keep_bytes: u64,
     ) -> CommitRequest {
         let (step, takes) = (self.step() + 1, input.takes.to_request());
         let mut request = CommitRequest { step, takes, ..std::mem::take(&mut self.next) };
@@ -253,12 +261,13 @@ impl State {
         request.is_restoring = (input.is_first && !input.submissions.is_empty())
             || self.recall.awaits_lost_payments(&self.host);
         if self.since_snapshot.0 >= SNAPSHOT_STEPS || self.since_snapshot.1 >= SNAPSHOT_BYTES {
-            request.releases = self.retention.release(&self.host, &self.outcomes, config);
+            request.releases =
+                self.retention.release(&self.host, &self.outcomes, &self.usage, config, keep_bytes);
             let snapshot = (
                 self.host.snapshot(),
                 &self.queues,
                 &self.outboxes,
-                (&self.outcomes, &self.retention, &self.unreported, &self.recall),
+                (&self.outcomes, &self.retention, &self.unreported, &self.recall, &self.usage),
             );
             request.records.push(records.encode(Log::Snapshots, step - 1, &snapshot));
             request.deletions.extend([Log::Snapshots.before(step - 1), Log::Steps.before(step)]);
@@ -327,12 +336,25 @@ impl State {
 
         self.update_outboxes();
         for batch in &sent {
-            let outbox = &mut self.outboxes[batch.lane().destination.index()];
-            self.next.records.extend(outbox.append(batch, records));
+            let to = batch.lane().destination;
+            let released = self.retention.released(Log::Messages(to));
+            for record in self.outboxes[to.index()].append(batch, records) {
+                let lane = &mut self.usage.lanes[to.index()];
+                usage::count(lane, record.position, record.data.len(), released);
+                self.next.records.push(record);
+            }
         }
         // The headers of an idle ledger's heartbeats are not stored.
         if !events.is_empty() || !sent.is_empty() {
-            self.next.records.push(records.encode(Log::Headers, step, &(&header, &events)));
+            let record = records.encode(Log::Headers, step, &(&header, &events));
+            let bytes = record.data.len() + input.kept_bytes();
+            usage::count(
+                &mut self.usage.blocks,
+                step,
+                bytes,
+                self.retention.released(Log::Headers),
+            );
+            self.next.records.push(record);
         }
         self.store_hold(held_before, input.is_first, records);
         let sizes = input.submissions.iter().map(|submission| match submission {
@@ -382,6 +404,7 @@ impl State {
         let new = self.host.register().ledger_ids().skip(self.outboxes.len());
         let lanes = new.map(|destination| Lane { source, destination });
         self.outboxes.extend(lanes.map(|lane| Outbox::new(lane, Frontier::new())));
+        self.usage.lanes.resize(self.outboxes.len(), Vec::new());
         for outbox in &mut self.outboxes {
             outbox.set_released(|log| self.retention.released(log));
         }

@@ -28,6 +28,7 @@ pub mod limits;
 mod loss;
 mod relay_state;
 mod send_request;
+mod size_retention;
 mod snapshot;
 mod source_receipt;
 mod trail;
@@ -50,6 +51,7 @@ pub use relay_state::{
     LostTransfersPage, OutcomeLog, RelayState, ScheduledRecovery, settlement_position,
 };
 pub use send_request::{Costs, MAX_HOPS, Payload, SendRequest, send_costs};
+pub use size_retention::{Extent, StorageUsage};
 pub use snapshot::HostSnapshot;
 pub use source_receipt::{SourceReceipt, SourceReceiptError, VerifiedSourceReceipt};
 pub use tidewater_protocol::{AccountAddress, AssetId};

@@ -38,6 +38,7 @@ fn messages_under_a_forged_acknowledgement_outlive_the_retention_and_arrive_afte
     let shape = Shape { ledgers: 3, replicas: 4, validators: 4, relayers: 1, accounts: 300 };
     let mut topology = Topology::local(shape, Ipv4Addr::LOCALHOST.into()).unwrap();
     (topology.retention_s, topology.parameters.snapshot_ms) = (Some(1), 500);
+    topology.keep_bytes = Some(0);
     (topology.parameters.recovery_delay_ms, topology.parameters.limits.bytes_per_s) = (0, 64 << 20);
     tidewater_deploy::init(&topology, &workspace.path(".tidewater")).unwrap();
     let _up = workspace.up("");

@@ -31,6 +31,7 @@ fn await_snapshots(network: &Network) {
 fn pruning_drops_no_unacknowledged_message_and_no_proof_that_a_validator_needs() {
     let network = Network::start(3, |topology| {
         topology.retention_s = Some(0);
+        topology.keep_bytes = Some(0);
         topology.parameters.checkpoint_ms = 3.try_into().unwrap();
     });
     let [away, other] = ["validator/0", "validator/1"].map(|name| name.parse().unwrap());

@@ -180,6 +180,7 @@ fn after_the_retention_a_payment_is_too_old_to_know_and_neither_failed_nor_pendi
     let mut topology = Topology::local(shape, Ipv4Addr::LOCALHOST.into()).unwrap();
     topology.parameters.snapshot_ms = 500;
     topology.retention_s = Some(1);
+    topology.keep_bytes = Some(0);
     tidewater_deploy::init(&topology, &workspace.path(".tidewater")).unwrap();
     let dir = workspace.network_dir();
     let up = workspace.up("");

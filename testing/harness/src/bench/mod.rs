@@ -175,6 +175,7 @@ fn found(
     topology.listed.push(auditor.verifying_key());
     topology.retention_s = Some(scenario.retention_s());
     topology.proof_retention_s = scenario.proof_retention_s;
+    topology.keep_bytes = scenario.keep_bytes();
     topology.parameters.limits.bytes_per_s = budget.bytes_per_s;
     topology.parameters.limits.fuel_per_s = budget.fuel_per_s;
     Ok(tidewater_deploy::init(&topology, folder)?)

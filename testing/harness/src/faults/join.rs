@@ -59,6 +59,7 @@ impl Join {
             settings: ReplicaSettings {
                 retention_s: Some(scenario.retention_s()),
                 proof_retention_s: scenario.proof_retention_s,
+                keep_bytes: scenario.keep_bytes(),
                 timings: true,
             },
         };

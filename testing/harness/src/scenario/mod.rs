@@ -94,6 +94,12 @@ impl Scenario {
         self.retention_s.unwrap_or((self.length() + self.drain_timeout + AUDIT_TIME).as_secs())
     }
 
+    /// The nodes' `keep_bytes`. A scenario that sets a retention measures the steady state, in which they
+    /// prune as fast as they write, so it keeps nothing by size.
+    pub fn keep_bytes(&self) -> Option<u64> {
+        self.retention_s.map(|_| 0)
+    }
+
     /// How many ledgers there are once all have joined.
     pub fn ledgers(&self) -> u16 {
         let joins = self.faults.iter().filter(|it| matches!(it.action, Action::Join(_)));

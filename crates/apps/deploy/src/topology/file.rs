@@ -21,6 +21,7 @@ struct TopologyFile {
     accounts: Option<u64>,
     retention_s: Option<u64>,
     proof_retention_s: Option<u64>,
+    keep_bytes: Option<u64>,
     // Has each replica and agent log its blocks' times, from which an audit tells the stages of a
     // delivery apart. Its cost was not measured. It is off because only a measurement reads those
     // files. Turn it on to measure a network on several machines. See journal/separate-machines.md.
@@ -77,6 +78,7 @@ impl Topology {
             parameters: keys.parameters,
             retention_s: keys.retention_s,
             proof_retention_s: keys.proof_retention_s,
+            keep_bytes: keys.keep_bytes,
             listed: Vec::new(),
             timings: keys.timings,
         };

@@ -76,6 +76,8 @@ pub struct Topology {
     /// How much longer replicas keep the tree nodes for consistency proofs. `None` selects their
     /// default.
     pub proof_retention_s: Option<u64>,
+    /// How many bytes of the newest history they keep in any case, if not their share of the disk.
+    pub keep_bytes: Option<u64>,
     /// Identity keys to list with the relayers' keys, so that nodes serve their holders separately
     /// from unauthenticated clients.
     pub listed: Vec<VerifyingKey>,
@@ -184,6 +186,7 @@ impl Topology {
             parameters,
             retention_s: None,
             proof_retention_s: None,
+            keep_bytes: None,
             listed: Vec::new(),
             timings: false,
         };

@@ -13,6 +13,7 @@ pub mod health;
 pub mod lanes;
 pub mod limits;
 pub mod outcome;
+pub mod reach;
 pub mod recovery;
 pub mod replica_problems;
 pub mod status;

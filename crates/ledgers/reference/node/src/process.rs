@@ -53,6 +53,9 @@ pub struct Config {
     /// The retention period for receipts, notices and acknowledged messages, in seconds.
     #[serde(default = "Config::default_retention_s")]
     pub retention_s: u64,
+    /// How many bytes of the newest blocks and messages outlast the retention period, for other
+    /// ledgers' restores. The default is [`tidewater_net::default_keep_bytes`] of `data`.
+    pub keep_bytes: Option<u64>,
     /// The additional retention of the Merkle nodes for consistency proofs, one week by default. A
     /// validator that is offline for longer abstains on this ledger until the next epoch.
     pub proof_retention_s: Option<u64>,
@@ -243,7 +246,13 @@ impl<'a> Process<'a> {
         let (listener, metrics_listener) =
             (listen(config.listen)?, config.metrics.map(listen).transpose()?);
 
-        let options = config.store_options(network, ledger_config);
+        let address = &contacts[usize::from(me)].address;
+        let share = || tidewater_net::default_keep_bytes(network, address, &config.data);
+        let keep_bytes = config.keep_bytes.map_or_else(share, Ok);
+        let keep_bytes =
+            keep_bytes.map_err(|error| FatalError::File(config.data.clone(), error))?;
+        tracing::info!(keep_bytes, "keeping the newest blocks and messages beyond the retention");
+        let options = Options { keep_bytes, ..config.store_options(network, ledger_config) };
         // Both versions are checked before either directory is changed.
         Store::check_versions(disk.clone(), options)?;
         let votes = config.votes_folder();

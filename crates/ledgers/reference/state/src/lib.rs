@@ -47,11 +47,11 @@ pub use sponsors::Sponsors;
 pub use state::{Account, ExecutedBlock, LedgerState};
 pub use tidewater_host::{
     AccountAddress, AccountId, Applied, AssetId, BackupSummary, BlockFuel, Body, Content,
-    EpochChange, EraLog, EraStart, InvalidSend, LeafRun, Loss, LostTransfersPage, MAX_DATA,
+    EpochChange, EraLog, EraStart, Extent, InvalidSend, LeafRun, Loss, LostTransfersPage, MAX_DATA,
     MAX_FUEL, MAX_HOPS, MAX_SUBMISSIONS, MessageError, MessageFailure, Outcome, OutcomeLog,
     Payload, RelayState, ScheduledRecovery, SendRequest, SequenceRange, Settled, SourceReceipt,
-    UncachedVerifier, VerifiedSourceReceipt, Verifier, budget, event_leaves, events_head, limits,
-    settlement_position,
+    StorageUsage, UncachedVerifier, VerifiedSourceReceipt, Verifier, budget, event_leaves,
+    events_head, limits, settlement_position,
 };
 pub use transaction::{
     AccountKey, Action, MAX_SEND_REQUESTS, MAX_TRANSACTION, MAX_TRANSACTION_FUEL, Transaction,

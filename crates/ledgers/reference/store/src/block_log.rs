@@ -13,6 +13,7 @@ use tidewater_ledger_state::Block;
 use tidewater_protocol::{Digest, Encode, Height, canonical};
 
 use crate::log::Log;
+use crate::usage::SegmentFiles;
 use crate::volume::{Kind, Volume};
 use crate::{Error, Result};
 
@@ -184,6 +185,14 @@ impl BlockLog {
 
     pub fn forget_old(&self, committed: Height) {
         self.recent.write().retain(|_, (height, _)| committed.0.saturating_sub(height.0) < RECENT);
+    }
+
+    /// The segments that begin at `oldest` or later. An earlier one may have no block that is still kept.
+    pub fn segment_files(&self, oldest: Height) -> Vec<SegmentFiles> {
+        let files = |(&number, &before): (&u64, &u64)| {
+            (before + 1, vec![self.volume.name(Kind::Blocks, &[number, before])])
+        };
+        self.segments.read().iter().map(files).filter(|(first, _)| *first >= oldest.0).collect()
     }
 
     /// Removes the segments that hold only blocks below `oldest`.

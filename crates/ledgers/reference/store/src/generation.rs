@@ -154,15 +154,15 @@ impl Generation {
 
     /// Prunes the history that is older than both `horizon_ms` and the older snapshot. A message is
     /// pruned once the history of its acknowledgement has been, unless its lane is `kept_from` it on.
-    /// The blocks from `held` on stay, but keep no message.
+    /// The blocks from `first_block` on stay, but keep no message.
     pub fn prune(
         &self,
         horizon_ms: u64,
-        held: Height,
+        first_block: Height,
         kept_from: impl Fn(LedgerId) -> u64,
     ) -> Result<()> {
         let Some(older) = self.snapshots.kept().into_iter().next() else { return Ok(()) };
-        let retained = self.history.prune(older.manifest.height, horizon_ms, held)?;
+        let retained = self.history.prune(older.manifest.height, horizon_ms, first_block)?;
         let view = self.history.view();
         match view.stored(retained.max(view.oldest()))?.map(|stored| stored.commit) {
             Lookup::Found(oldest) if oldest.header.time_ms <= horizon_ms => self

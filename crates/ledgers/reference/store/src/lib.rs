@@ -36,6 +36,7 @@ mod scrub;
 mod snapshots;
 pub mod state_sync;
 mod store;
+mod usage;
 mod volume;
 
 pub use disk::{Directory, Disk, Fault, File, MemoryDisk};

@@ -15,6 +15,8 @@ pub struct Options {
     pub ledgers: u16,
     /// History and acknowledged messages are kept at least this long.
     pub retention_ms: u64,
+    /// The newest so many bytes of blocks and messages are kept, however old they are.
+    pub keep_bytes: u64,
     /// The nodes for consistency proofs are kept this much longer than their messages.
     pub proof_retention_ms: u64,
     /// The size of a segment of blocks or messages. A history segment is a quarter of this. Pruning
@@ -23,8 +25,8 @@ pub struct Options {
 }
 
 impl Options {
-    /// The defaults: one day's retention, one week's for consistency proofs, and segments of 32
-    /// MiB.
+    /// The defaults: one day's retention, one week's for consistency proofs, nothing kept by size,
+    /// and segments of 32 MiB.
     pub fn new(network: NetworkId, ledger: LedgerId, ledgers: u16) -> Self {
         let (retention_ms, proof_retention_ms) = (86_400_000, 7 * 86_400_000);
         Self {
@@ -33,6 +35,7 @@ impl Options {
             ledger,
             ledgers,
             retention_ms,
+            keep_bytes: 0,
             proof_retention_ms,
             segment_bytes: 32 << 20,
         }

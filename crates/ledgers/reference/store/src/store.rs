@@ -15,6 +15,7 @@ use crate::generation::Generation;
 use crate::identity::Identity;
 use crate::outbox::Boundaries;
 use crate::snapshots::SnapshotCertificate;
+use crate::usage::SegmentSizes;
 use crate::volume::{PERMANENT, Volume};
 use crate::{Error, Lookup, Options, Result};
 
@@ -37,6 +38,7 @@ pub struct Store {
     held_from: Mutex<Vec<u64>>,
     /// See [`Self::hold_blocks_from`].
     first_held_block: Mutex<Height>,
+    pub(crate) segment_sizes: Mutex<SegmentSizes>,
     pub(crate) restoring: futures::lock::Mutex<()>,
     /// The damaged stores that this one is to replace, newest first.
     pub(crate) quarantined: RwLock<Vec<Arc<Quarantined>>>,
@@ -69,6 +71,7 @@ impl Store {
             extra_retention_ms: Mutex::default(),
             held_from: Mutex::default(),
             first_held_block: Mutex::new(Height(u64::MAX)),
+            segment_sizes: Mutex::default(),
             restoring: futures::lock::Mutex::default(),
             quarantined: RwLock::default(),
         }
@@ -178,7 +181,8 @@ impl Store {
         self.current().snapshots.certify(height, certificate)
     }
 
-    /// Removes data beyond the retention period, unless a snapshot needs it or it is unacknowledged.
+    /// Removes data beyond both the retention period and [`Options::keep_bytes`], unless a snapshot
+    /// needs it or it is unacknowledged.
     /// It also syncs the outbox and writes finished indexes, so call it about once a second from a
     /// background thread to avoid bursts of I/O.
     /// The lanes to the ledgers in `keep` lose no messages, because their acknowledgements are in doubt.
@@ -187,8 +191,14 @@ impl Store {
         let (current, now_ms) = (self.current(), now_ms.saturating_sub(self.extra_retention_ms()));
         current.sync_lanes()?;
         current.history.write_indexes()?;
-        let kept_from = |to| if keep.contains(&to) { 0 } else { self.held_from(to) };
-        current.prune(self.horizon_ms(now_ms), self.first_held_block(), kept_from)?;
+        let (usage, keep_bytes) = (self.usage()?, self.options.keep_bytes);
+        let first_block = Height(usage.first_kept_block(keep_bytes)).min(self.first_held_block());
+        let first_messages = usage.first_kept_messages(keep_bytes);
+        let kept_from = |to: LedgerId| match first_messages.get(to.index()) {
+            Some(&first) if !keep.contains(&to) => first.min(self.held_from(to)),
+            _ => 0,
+        };
+        current.prune(self.horizon_ms(now_ms), first_block, kept_from)?;
         let expired_ms = self.horizon_ms(now_ms).saturating_sub(self.options.proof_retention_ms);
         for (destination, lane) in current.lanes().iter().enumerate() {
             lane.expire_archive(expired_ms, self.first_needed_page(destination))?;

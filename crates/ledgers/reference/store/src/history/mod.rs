@@ -29,6 +29,8 @@ pub use key::Key;
 /// Indexes are normally written in the background. If this many are still in memory, a commit
 /// writes them.
 const MAX_INDEXES_IN_MEMORY: usize = 4;
+/// A segment ends by age only once so many of its size would fill [`Options::keep_bytes`].
+const KEPT_SEGMENTS: u64 = 64;
 
 pub struct History {
     volume: Volume,
@@ -113,10 +115,12 @@ impl History {
     }
 
     /// Whether the active segment has room. Segments also end by age, or a quiet ledger could never
-    /// prune.
+    /// prune. But a lookup may search every segment, so those that are kept by size must not be tiny.
     fn has_room(&self, active: &Active, time_ms: u64) -> bool {
-        active.log.end() < self.options.segment_bytes / 4
-            && time_ms.saturating_sub(active.began_ms) <= (self.options.retention_ms / 4).max(1000)
+        let Options { segment_bytes, retention_ms, keep_bytes, .. } = self.options;
+        let is_young = time_ms.saturating_sub(active.began_ms) <= (retention_ms / 4).max(1000);
+        let bytes = active.log.end();
+        bytes < segment_bytes / 4 && (is_young || bytes < keep_bytes / KEPT_SEGMENTS)
     }
 
     pub fn seal(&self, finality: &SignedHeader) -> Result<()> {
@@ -227,21 +231,21 @@ impl History {
     }
 
     /// Removes the segments that are entirely below `needed` and no newer than `horizon_ms`, except
-    /// those with a height from `held` on. Returns the height below which it would else have removed all.
-    pub fn prune(&self, needed: Height, horizon_ms: u64, held: Height) -> Result<Height> {
-        let (_maintenance, mut retained) = (self.maintenance.lock(), Height(0));
-        for pair in self.view().segments.windows(2) {
-            let (old, next) = (&pair[0], &pair[1]);
-            if next.first > needed || next.stored(next.first)?.commit.header.time_ms > horizon_ms {
-                break;
-            }
-            retained = next.first;
-            if next.first <= held {
-                Arc::make_mut(&mut self.view.write().segments).remove(0);
-                old.remove(next.first)?;
-                self.advance_first_unsealed()?;
-            }
+    /// those with a height from `kept` on. Returns the height below which it would else have removed all.
+    pub fn prune(&self, needed: Height, horizon_ms: u64, kept: Height) -> Result<Height> {
+        let _maintenance = self.maintenance.lock();
+        let segments = self.view().segments;
+        let is_expired = |index: u64| {
+            let next = &segments[index as usize + 1];
+            Ok(next.first <= needed && next.stored(next.first)?.commit.header.time_ms <= horizon_ms)
+        };
+        let finished = segments.len().saturating_sub(1) as u64;
+        let expired = index::partition_point(0..finished, is_expired)? as usize;
+        for pair in segments.windows(2).take(expired).take_while(|pair| pair[1].first <= kept) {
+            Arc::make_mut(&mut self.view.write().segments).remove(0);
+            pair[0].remove(pair[1].first)?;
+            self.advance_first_unsealed()?;
         }
-        Ok(retained)
+        Ok(if expired == 0 { Height(0) } else { segments[expired].first })
     }
 }

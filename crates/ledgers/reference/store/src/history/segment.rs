@@ -184,6 +184,14 @@ impl Segment {
         matches!(*self.index.read(), Index::File(_))
     }
 
+    /// The names of the segment's file, and of its index if that has been written.
+    pub fn files(&self) -> Vec<String> {
+        match &*self.index.read() {
+            Index::Memory(_) => vec![self.name.clone()],
+            Index::File(index) => vec![self.name.clone(), index.clone()],
+        }
+    }
+
     /// Writes the index of a finished segment, whose heights end before `end`, to its file.
     pub fn write_index(&self, end: Height) -> Result<()> {
         let name = self.volume.name(Kind::Index, &[self.first.0, end.0]);

@@ -11,6 +11,7 @@ use tidewater_protocol::{Digest, Header, Height, LedgerId, Sequence};
 use super::index::partition_point;
 use super::key::Key;
 use super::segment::{Segment, Signatures, StoredCommit};
+use crate::usage::SegmentFiles;
 use crate::{Lookup, Notice, Notices, Result};
 
 #[derive(Clone)]
@@ -39,6 +40,10 @@ impl Default for HistoryView {
 impl HistoryView {
     pub fn oldest(&self) -> Height {
         self.segments.first().map_or(Height(1), |segment| segment.first)
+    }
+
+    pub fn segment_files(&self) -> Vec<SegmentFiles> {
+        self.segments.iter().map(|it| (it.first.0, it.files())).collect()
     }
 
     /// The segment that holds a height, and all later ones.

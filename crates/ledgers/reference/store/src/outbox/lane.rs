@@ -17,6 +17,7 @@ use super::page::{MESSAGES, Page};
 use crate::Result;
 use crate::frame::FrameFile;
 use crate::log::Log;
+use crate::usage::SegmentFiles;
 use crate::volume::{Kind, Volume};
 
 /// The bytes at the end of a lane that are cached in memory: at least a second of the busiest lane.
@@ -99,6 +100,11 @@ impl LaneLog {
     pub(super) fn names(&self, first: u64) -> [String; 2] {
         let numbers = [self.lane.destination.0.into(), first];
         [Kind::Pages, Kind::Offsets].map(|kind| self.volume.name(kind, &numbers))
+    }
+
+    pub fn segment_files(&self) -> Vec<SegmentFiles> {
+        let firsts = self.tail.read().segments.clone();
+        firsts.into_iter().map(|first| (first * MESSAGES, self.names(first).into())).collect()
     }
 
     pub fn size(&self) -> u64 {

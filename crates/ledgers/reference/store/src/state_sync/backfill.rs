@@ -23,8 +23,8 @@ impl Store {
     }
 }
 
-/// Extends the history backwards until it covers the retention period, any extra one and the held
-/// blocks, or no peer of replica `me` supplies more.
+/// Extends the history backwards until it covers the retention period, any extra one and the blocks'
+/// share of [`crate::Options::keep_bytes`], or no peer of replica `me` supplies more.
 /// Returns the oldest stored height. An interruption keeps what was fetched, and no
 /// request is sent if nothing is missing.
 pub async fn backfill(
@@ -38,17 +38,18 @@ pub async fn backfill(
     let horizon_ms = store.horizon_ms(now_ms);
     let wanted_ms = horizon_ms.saturating_sub(store.extra_retention_ms());
     let held = store.first_held_block();
-    let is_enough = |oldest: &Header| {
-        oldest.height.0 <= 1 || (oldest.time_ms <= wanted_ms && oldest.height <= held)
+    let is_enough = |oldest: &Header, has_room: bool| {
+        oldest.height.0 <= 1 || (oldest.time_ms <= wanted_ms && oldest.height <= held && !has_room)
     };
     let (sources, current) = (PeerSet::new(store, peers, genesis, me), store.current());
     let outcome = loop {
         let Lookup::Found(mut oldest) = store.header(store.oldest())? else {
             break Backfill::Unfinished;
         };
+        let room = store.usage()?.room_for_blocks(store.options.keep_bytes);
         let (mut segment, mut bytes) = (Vec::new(), 0);
         let end = loop {
-            if is_enough(&oldest) {
+            if is_enough(&oldest, bytes < room) {
                 break Some(Backfill::Complete);
             } else if bytes >= store.options.segment_bytes {
                 break None;

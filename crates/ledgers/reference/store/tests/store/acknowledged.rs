@@ -12,7 +12,7 @@ use crate::chain::*;
 use crate::peers::Behaviour::*;
 use crate::peers::ThreePeers;
 
-fn recover(store: &Store, peers: &ThreePeers, now_ms: u64) -> Result<Backfill> {
+pub fn recover(store: &Store, peers: &ThreePeers, now_ms: u64) -> Result<Backfill> {
     block_on(async {
         restore(store, peers, &GENESIS, &Default::default(), 0).await?;
         backfill(store, peers, &GENESIS, &Default::default(), 0, now_ms).await?;
@@ -23,7 +23,7 @@ fn recover(store: &Store, peers: &ThreePeers, now_ms: u64) -> Result<Backfill> {
     })
 }
 
-fn oldest_message(store: &Store) -> u64 {
+pub fn oldest_message(store: &Store) -> u64 {
     let size = head(store.committed().0, PARTNER).size;
     let read = |it| store.read_messages(PARTNER, Sequence(it)..Sequence(size), size, 1).unwrap();
     (0..size).find(|it| read(*it).found().is_some()).unwrap()

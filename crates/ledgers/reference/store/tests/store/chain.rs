@@ -55,7 +55,11 @@ pub fn options() -> Options {
 
 /// Opens a store and replays, as a replica does.
 pub fn start(disk: &(impl Disk + Clone + 'static)) -> Result<Store> {
-    let store = Store::open(Arc::new(disk.clone()), options())?;
+    start_with(disk, options())
+}
+
+pub fn start_with(disk: &(impl Disk + Clone + 'static), options: Options) -> Result<Store> {
+    let store = Store::open(Arc::new(disk.clone()), options)?;
     let snapshot = store.latest_snapshot()?;
     for height in snapshot.map_or(0, |(height, _)| height.0) + 1..=store.committed().0 {
         assert_eq!(store.block_at(Height(height))?.found().unwrap(), step(height).block);

@@ -8,6 +8,7 @@ mod audit;
 mod chain;
 mod corruption;
 mod crashes;
+mod keep_bytes;
 mod peers;
 mod persistence;
 mod pinned;

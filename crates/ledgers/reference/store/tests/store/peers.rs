@@ -17,6 +17,8 @@ pub enum Behaviour {
     FlipsBits(usize),
     /// Serves valid messages, but only one at a time.
     SendsOneAtATime,
+    /// Sends the history one block at a time. The whole test chain fits in one response.
+    SendsOneBlock,
     /// Changes the bodies in deliveries, which a block's digest does not cover.
     AltersBodies,
     /// Omits the events of applied messages.
@@ -55,6 +57,7 @@ impl Peers for ThreePeers<'_> {
                 manifests.push(manifests[0].clone());
             }
             (Behaviour::InflatesClaims, ..) => response = Response::History(Vec::new()),
+            (Behaviour::SendsOneBlock, Response::History(blocks), _) => blocks.truncate(1),
             (
                 Behaviour::SendsOneAtATime,
                 Response::Messages(proven),

@@ -1,0 +1,46 @@
+//! Measures the segments of blocks and messages, for [`crate::Options::keep_bytes`].
+
+use std::collections::BTreeMap;
+
+use tidewater_ledger_state::{Extent, StorageUsage};
+
+use crate::{Result, Store};
+
+/// A segment's first height or sequence number, and the names of its files.
+pub type SegmentFiles = (u64, Vec<String>);
+
+/// A cache of the sizes of finished segments, by their files.
+pub type SegmentSizes = BTreeMap<Vec<String>, u64>;
+
+impl Store {
+    /// What the current generation stores.
+    pub(crate) fn usage(&self) -> Result<StorageUsage> {
+        self.root.read(|| self.measure())
+    }
+
+    fn measure(&self) -> Result<StorageUsage> {
+        let (current, mut cache) = (self.current(), self.segment_sizes.lock());
+        let known = std::mem::take(&mut *cache);
+        let mut measure = |segments: Vec<SegmentFiles>| {
+            let count = segments.len();
+            let extent = |(index, (first, files)): (usize, SegmentFiles)| {
+                let bytes = match known.get(&files) {
+                    Some(bytes) => *bytes,
+                    None => {
+                        files.iter().map(|it| self.root.open(it)?.size()).sum::<Result<u64>>()?
+                    }
+                };
+                // The last segment still grows.
+                cache.extend((index + 1 < count).then_some((files, bytes)));
+                Ok(Extent { first, bytes })
+            };
+            segments.into_iter().enumerate().map(extent).collect::<Result<Vec<_>>>()
+        };
+        let history = current.history.view();
+        let mut blocks = measure(history.segment_files())?;
+        blocks.extend(measure(self.blocks.segment_files(history.oldest()))?);
+        blocks.sort_unstable();
+        let lanes = current.lanes().into_iter().map(|lane| measure(lane.segment_files()));
+        Ok(StorageUsage { blocks, lanes: lanes.collect::<Result<_>>()? })
+    }
+}
