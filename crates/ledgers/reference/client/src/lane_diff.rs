@@ -170,6 +170,13 @@ impl Client {
         }
 
         let oldest = self.oldest_block(destination, gap, tip.height).await?;
+        let start = self.reading_start(oldest, tip, |it| were_all_sent(&ends, sources, it)).await?;
+        if let Some(start) = &start {
+            diffs.iter_mut().for_each(|it| {
+                it.add(Finding::of(Sequence(0)..Sequence(start.cursor(it.lane.source))))
+            });
+        }
+        let oldest = start.map_or(oldest, |it| it.height);
         let mut last = Height(0);
         let blocks = until(self.blocks(destination, Some(oldest))?, tip.height);
         let findings = blocks.flat_map(|FinalBlock { finality, entries }| {
@@ -327,6 +334,26 @@ async fn first_restore(
         }
     }
     Ok(None)
+}
+
+/// Whether all that the destination had applied from `sources` at this `header` is on their lanes. One
+/// consistency proof shows that for a whole lane.
+async fn were_all_sent(
+    ends: &[LaneEnds],
+    sources: &[LedgerId],
+    header: Header,
+) -> Result<bool, Error> {
+    for (LaneEnds { source, source_head, .. }, id) in ends.iter().zip(sources) {
+        let Some(applied) = header.applied.get(id.index()).filter(|it| it.size > 0) else {
+            continue;
+        };
+        if applied.size > source_head.size
+            || source.consistency(header.ledger, *applied, *source_head).await.is_err()
+        {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// Ends a stream after its first block at or above `end`, without waiting for another.

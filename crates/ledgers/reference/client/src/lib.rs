@@ -26,6 +26,7 @@ mod lost_transfers;
 mod nonces;
 mod origin;
 mod outcome;
+mod reading_start;
 mod reads;
 mod salt;
 mod sent_anew;

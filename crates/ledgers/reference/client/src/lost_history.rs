@@ -68,6 +68,12 @@ impl Client {
     ) -> Result<Reading<LostHistory>, Error> {
         let (restored, replicas) = (lane.destination, &**self.ledger(lane.source)?);
         let oldest = self.oldest_block(lane.source, gap, tip.height).await?;
+        let is_in_backup = |it: Header| {
+            let position = (adopted(&it, restored), it.cursor(restored));
+            std::future::ready(Ok(position <= (loss.backup_era, loss.sent.0)))
+        };
+        let start = self.reading_start(oldest, tip, is_in_backup).await?;
+        let oldest = start.map_or(oldest, |it| it.height);
         let outcomes = self.outcome_log(lane).await?;
         let eras = self.era_log(lane.reverse()).await?;
         if eras.newest < loss.new_era {

@@ -49,10 +49,21 @@ impl Chain {
     }
 
     pub fn finalize(&self, items: Vec<Item>) {
+        self.finalize_at(0, items);
+    }
+
+    pub fn finalize_at(&self, time_ms: u64, items: Vec<Item>) {
         let mut state = self.state.lock();
         let last = state.header().clone();
         let (parent, height) = (last.block, last.height.next());
-        let block = Block { parent, height, checkpoint_requested: true, items, ..Block::default() };
+        let block = Block {
+            parent,
+            height,
+            time_ms,
+            checkpoint_requested: true,
+            items,
+            ..Block::default()
+        };
         self.delivered.lock().extend(block.deliveries().map(|it| it.batch.clone()));
         let executed = state.execute(&block, &mut UncachedVerifier);
         let runs = executed.sent.iter().filter(|run| run.lane().destination != last.ledger);

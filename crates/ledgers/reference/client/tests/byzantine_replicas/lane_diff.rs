@@ -60,3 +60,18 @@ async fn a_forgery_is_found_in_a_block_that_only_a_distant_replica_has() {
     let lane = &client.diff_lanes(LedgerId(1), &[LedgerId(0)]).await.expect("an answer")[0];
     assert_eq!(Vec::from_iter(lane.differences.keys()), [&Sequence(0)]);
 }
+
+#[tokio::test]
+async fn old_blocks_are_read_only_from_the_first_forgery_on() {
+    let network = TestNetwork::start(Behaviour::Honest);
+    network.chains[0].finalize(vec![Item::Transaction(network.transfer(1, 0, 2, 5))]);
+    (0..20).for_each(|_| network.chains[1].finalize(Vec::new()));
+    network.deliver_from(&network.other_history(vec![network.transfer(1, 0, 2, 9)]));
+    (1..20).for_each(|hour| network.chains[1].finalize_at(hour * 3_600_000, Vec::new()));
+    // No replica can prove this block, so a reading that needed it would never end.
+    network.chains[1].history.send_modify(|history| history[2].0.signatures.clear());
+
+    let client = Client::new(&network.file, &Dialer::anonymous());
+    let lane = &client.diff_lanes(LedgerId(1), &[LedgerId(0)]).await.expect("an answer")[0];
+    assert_eq!((Vec::from_iter(lane.differences.keys()), lane.compared), (vec![&Sequence(0)], 1));
+}
