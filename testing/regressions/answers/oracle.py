@@ -28,7 +28,7 @@ NEVER = 999_999_999  # No message, account or nonce gets this number.
 # The commands that tell nothing of a payment, a lane or a ledger's state.
 NOT_READING = """up, explorer, send transfer, send notice, send call, deploy, undeploy, init, upgrade, replica, agent, validator, relayer, database,
 bench, load, audit, completions, limits set, limits budget, limits share, limits pause, limits resume, limits pay-out, limits dismiss,
-limits hold, limits hold-limit, limits skip, limits debit, limits credit, limits approve, keys new, keys show, keys open, keys export, keys host, nodes stop, nodes start,
+limits skip, limits debit, limits credit, limits approve, keys new, keys show, keys open, keys export, keys host, nodes stop, nodes start,
 committee candidate, committee propose, committee approve, ledger candidate, evidence make, evidence verify, recovery propose,
 recovery show, recovery order, recovery adopt, recovery reconcile, recovery trust, postgres install, postgres agent, postgres prune,
 connector check"""
@@ -256,7 +256,7 @@ class Oracle:
         yield lambda: self.command("limits show"), limits, denied
         yield lambda: self.command("positions"), positions, denied
         yield lambda: self.command("limits claims", "1/0"), lambda it: {"claims": it["claims"]}, denied
-        yield lambda: self.command("limits held", "0/1"), lambda it: {((0, 1), "sent"): it["sent"], "skipped": it["skipped"]}, denied
+        yield lambda: self.command("health", "--lane", "0/1"), lambda it: {((0, 1), "sent"): it["sent"], "skipped": it["skipped"]}, denied
         yield notices, lambda it: {"notices": [notice["message"] for notice in it["notices"]]}, denied
         yield lambda: self.command("notices", "1/2"), retained, denied
         yield lambda: self.route(account + "/storage", 1, 40, query="?key=00"), lambda it: {"stored": it["value"] or "nothing"}, denied

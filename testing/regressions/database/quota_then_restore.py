@@ -1,17 +1,16 @@
 """A destination whose quota has deleted refused messages must still adopt their source's restore.
 
-`--control` leaves the default quota, and `--hold` has london order a hold before its backup.
+`--control` leaves the default quota, and `--keep` leaves frankfurt room for all of it.
 """
 
 from bank import *
 
 with Bank() as net:
     london, frankfurt = net.db
-    net.configure("ledger-1-0.toml", keep_bytes=0, retention_s=0)
+    net.configure("ledger-1-0.toml", keep_bytes=2**30 if "--keep" in sys.argv else 0, retention_s=0)
     net.restart("ledger/1/0")
     for lane, ledger in (("london/frankfurt", 1), ("london/london", 0)):
         net.run("limits", "budget", lane, "--bytes-per-s", 64_000_000, "--fuel-per-s", 1, *net.governors(ledger))
-    "--hold" in sys.argv and net.run("limits", "hold", "frankfurt/london", "--from", 0, *net.governors(0))
     CONTROL or sql(frankfurt.owner, "insert into tidewater_private.quotas values ('london', 1000000)")
     pay(london, "first", "frankfurt"), need(ended(london, 60), "the first payment")
     backup = Server(net, "backup", london.port)

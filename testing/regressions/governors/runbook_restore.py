@@ -78,7 +78,7 @@ def start(net):
     first = next(it for it in random.sample(range(2000, 7000, 125), 40) if all(map(is_free, range(it, it + 125))))
     london = "'ledger/0/0', 'database/0'" if IS_DATABASE else "'ledger/0/0..3'"
     (net.root / "topology.toml").write_text(
-        f"accounts = 200\nkeep_bytes = 0\nretention_s = {RETENTION_S}\n[parameters]\ncheckpoint_ms = 100\nsnapshot_ms = 1000\n[parameters.limits]\ncap = {10**12}\nbytes_per_s = {64 << 20}\n"
+        f"accounts = 200\nretention_s = {RETENTION_S}\n[parameters]\ncheckpoint_ms = 100\nsnapshot_ms = 1000\n[parameters.limits]\ncap = {10**12}\nbytes_per_s = {64 << 20}\n"
         + "[ledger.0]\nkind = 'postgres'\n" * IS_DATABASE
         + f"[[host]]\nname = 'local'\naddress = '127.0.0.1'\nfirst_port = {first}\nnodes = [{london}, 'ledger/1/0..3', 'validator/0..3', 'relayer/0']\n")
     net.run("init", "topology.toml")
@@ -124,19 +124,15 @@ def copy(source, target):
 def play(net):
     start(net)
     load, bugs = Bank(net), []
-    hold = lambda source, first: net.run("limits", "hold", f"{source}/london", "--from", first, *net.governors(0))
     database = net.host / "data/database-0"
 
     # limits.md, "Backups". A database's backup has sends that wait.
-    hold("frankfurt", 0)
-    applied = lane(net, 1, 0)["applied"]
     if IS_DATABASE:
         net.run("nodes", "stop", "ledger/0/0")
         need(until(lambda: load.count("waiting") >= 40, 30), "no send waits")
         net.run("nodes", "stop", "database/0"), copy(database, net.root / "backup"), net.run("nodes", "start", "database/0", "ledger/0/0")
     else:
         net.backup(0, "backup")
-    hold("frankfurt", applied)
     say("the backup is made")
 
     # One change replaces a validator, whose key is erased, and admits madrid.
@@ -146,7 +142,6 @@ def play(net):
     net.run("nodes", "stop", "validator/0")
     orders = [threading.Thread(target=lambda to=to: [open_lane(net, it, to) for it in {0: [2], 1: [2], 2: [0, 1]}[to]]) for to in range(3)]
     [it.start() for it in orders], [it.join() for it in orders]
-    hold("madrid", 0)
     need(until(lambda: net.run("send", "transfer", "--from", "frankfurt/99", "--to", "madrid/99", "--amount", 9, "--wait", check=False).returncode == 0, 30), "a lane to madrid")
     time.sleep(2)
     load.add(2, opening=0)
@@ -171,7 +166,7 @@ def play(net):
     if not until(lambda: "backup" in net.run("health", check=False).stdout, 60):
         return ["`health` did not report the restore"]
     net.run("recovery", "propose", "plan.toml"), net.order("plan.toml", 0)
-    hold("frankfurt", applied), open_lane(net, 2, 0), hold("madrid", 0)
+    open_lane(net, 2, 0)
     said = [net.json("recovery", "reconcile", "plan.toml", "--key", net.key(0, it)) for it in (0, 1)][-1]
     if not said["in_effect"]:
         return [f"the reconciliation did not take effect: {said}"]

@@ -32,7 +32,7 @@ def fill():
 
 
 def held():
-    return net.json("limits", "held", "london/frankfurt")
+    return net.json("health", "--lane", "london/frankfurt")
 
 
 def copy_disks(source, target):
@@ -128,6 +128,6 @@ with Net() as net:
     delay_s = 0
     net.run("nodes", "start", "relayer/0")
     time.sleep(6)
-    show("limits", "held", "london/frankfurt"), show("status", message)
+    show("health", "--lane", "london/frankfurt"), show("status", message)
     verdict(until(credited, 10) == 500, f"london/3 is ready and has the messages from {held()['oldest']} on, `limits skip` exits with {skip.returncode}, "
             f"and the payment of 500 EUR has credited {credited()}")

@@ -19,6 +19,7 @@ use tidewater_gateway::{
 use tidewater_net::NodeName;
 use tidewater_protocol::LedgerId;
 
+use super::lane_history;
 use crate::connection::{NETWORK_DOWN_HINT, with_observer};
 use crate::names;
 use crate::network_dir::NetworkDirArg;
@@ -30,6 +31,10 @@ const READINESS_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
+    /// Show only how far back one lane's messages reach, and which were skipped
+    #[arg(long, value_name = "SOURCE/DESTINATION")]
+    lane: Option<String>,
+
     #[command(flatten)]
     dir_arg: NetworkDirArg,
 }
@@ -41,7 +46,10 @@ struct Report<'a> {
     reach: Vec<Reach>,
 }
 
-pub fn run(Args { dir_arg }: Args, out: Output) -> Result<ExitCode> {
+pub fn run(Args { lane, dir_arg }: Args, out: Output) -> Result<ExitCode> {
+    if let Some(lane) = lane {
+        return lane_history::show(&lane, &dir_arg, out).map(|()| ExitCode::SUCCESS);
+    }
     with_observer(&dir_arg, async |network, observer| {
         let (health, reach) = join(observer.health(), observer.reach()).await;
         let is_reference =

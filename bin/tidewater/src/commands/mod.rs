@@ -14,6 +14,7 @@ mod harness;
 mod health;
 mod init;
 mod keys;
+mod lane_history;
 mod lanes;
 mod ledger;
 mod limits;

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -64,8 +64,6 @@ pub struct Shared {
     pub clock_correction_ms: AtomicI64,
     /// The host and the outbound lanes after the last step.
     executed: RwLock<Arc<(Host, Vec<Outbox>)>>,
-    /// The step that tells the store of the last hold that keeps earlier blocks.
-    hold_stored_at: AtomicU64,
     /// The newest headers, at consecutive heights.
     headers: Mutex<VecDeque<Header>>,
     pool: Mutex<SubmissionPool>,
@@ -96,7 +94,6 @@ impl AgentLedger {
             lease_awaited: Notify::new(),
             clock_correction_ms: AtomicI64::new(0),
             executed: RwLock::new((state.host.clone(), state.outboxes.clone()).into()),
-            hold_stored_at: AtomicU64::new(0),
             headers: headers.into(),
             pool: pool.into(),
             refused_order: Mutex::default(),
@@ -144,10 +141,6 @@ impl AgentLedger {
         {
             let digest = order.digest(self.genesis().network);
             *self.refused_order.lock() = Some((digest, Instant::now()));
-        }
-        let first_held = |host: &Host| host.relay_state().first_held_block();
-        if first_held(host) < self.with_host(first_held) {
-            self.hold_stored_at.store(state.step() + 1, Ordering::SeqCst);
         }
         let executed = Arc::new((host.clone(), state.outboxes.clone()));
         let _previous = std::mem::replace(&mut *self.executed.write(), executed);
@@ -320,10 +313,6 @@ impl FinalChain for AgentLedger {
 
     fn released(&self, destination: LedgerId) -> u64 {
         self.executed().1.get(destination.index()).map_or(0, Outbox::released)
-    }
-
-    fn hold_stored_at(&self) -> Height {
-        Height(self.hold_stored_at.load(Ordering::SeqCst))
     }
 
     fn header_at(&self, height: Height) -> Result<SignedHeader, LedgerError> {

@@ -45,9 +45,8 @@ pub enum Log {
     /// The inputs of the steps that delivered a message, which [`Self::Steps`] leaves out. Receipts
     /// need them for as long as the headers.
     Deliveries,
-    /// An empty record at the first block that is held for another ledger's backup, if any is. A release
-    /// is never taken back, so only this tells a store to keep the released blocks that it still has.
-    Hold,
+    /// An earlier release's mark of a hold. It is only ever deleted, since a store may keep blocks for it.
+    EarlierHold,
     /// The pages of messages to a destination, each at its last sequence number.
     Messages(LedgerId),
     /// The leaves of the same pages, at the same positions.
@@ -61,7 +60,7 @@ impl Log {
             Self::Snapshots => 1,
             Self::Headers => 2,
             Self::Deliveries => 3,
-            Self::Hold => 4,
+            Self::EarlierHold => 4,
             Self::Messages(destination) => 16 + 2 * u32::from(destination.0),
             Self::Leaves(destination) => 17 + 2 * u32::from(destination.0),
         }

@@ -84,8 +84,7 @@ impl Retention {
 
         let mut prefixes = Vec::new();
         if let Some(mark) = expired(&mut self.messages, config.retention_s.unwrap_or(600)) {
-            let height =
-                mark.height.min(relay.first_held_block().0).min(usage.first_kept_block(keep_bytes));
+            let height = mark.height.min(usage.first_kept_block(keep_bytes));
             prefixes.extend([Log::Headers, Log::Deliveries].map(|it| it.before(height)));
             prefixes
                 .extend(lanes(&mark).into_iter().map(|(to, end)| Log::Messages(to).before(end)));

@@ -12,8 +12,8 @@ use prost::Message;
 use tidewater_connector::api::{CommitRequest, StepResult};
 use tidewater_host::{BlockOutput, Event, Host, HostConfig, HostSnapshot, StorageUsage, Verifier};
 use tidewater_protocol::{
-    Decode, DecodeError, Digest, Encode, Frontier, Header, Height, Lane, MessageId, Reader,
-    Submission, canonical,
+    Decode, DecodeError, Digest, Encode, Frontier, Header, Lane, MessageId, Reader, Submission,
+    canonical,
 };
 
 use crate::effects::{self, NoEvent};
@@ -323,7 +323,6 @@ impl State {
         self.recall.on_taken(&self.host, &input.takes.destinations, &result.sends, &mut self.next);
         self.queues.enqueue(&self.host, result.sends, &mut self.next);
         let register = self.host.register().clone();
-        let held_before = self.host.relay_state().first_held_block();
         let mut block = self.host.begin_block(input.time_ms);
         effects::execute(&mut block, &input.submissions, planned, &result.refusals, verifier);
         block.take_lost_sends().into_iter().for_each(|lost| self.recall.begin(lost));
@@ -356,7 +355,9 @@ impl State {
             );
             self.next.records.push(record);
         }
-        self.store_hold(held_before, input.is_first, records);
+        self.next
+            .deletions
+            .extend(input.is_first.then(|| Log::EarlierHold.before(i64::MAX as u64)));
         let sizes = input.submissions.iter().map(|submission| match submission {
             Submission::Delivery(delivery) => delivery.batch.messages.packed().len(),
             other => other.to_bytes().len(),
@@ -364,18 +365,6 @@ impl State {
         self.since_snapshot.0 += 1;
         self.since_snapshot.1 += self.result.len() + sizes.sum::<usize>();
         Ok(events)
-    }
-
-    /// Has the next step store the first held block, if it is no longer `held_before`. A session's first step
-    /// repeats it, for a store that an earlier release has written.
-    fn store_hold(&mut self, held_before: Height, is_first: bool, records: &Records) {
-        let Height(held) = self.host.relay_state().first_held_block();
-        if held != u64::MAX && (held != held_before.0 || is_first) {
-            self.next.records.push(records.encode(Log::Hold, held, &Bytes::new()));
-        }
-        if held > held_before.0 {
-            self.next.deletions.push(Log::Hold.before(held.min(i64::MAX as u64)));
-        }
     }
 
     /// Checks a result against its request. The error completes a sentence.

@@ -162,6 +162,8 @@ pub enum VerifyError {
     NotLost,
     #[error("it is an earlier release's pay-out, which names no claim")]
     UnnamedClaim,
+    #[error("it is an earlier release's hold: each node now keeps its newest `keep_bytes` unasked")]
+    ObsoleteHold,
     #[error(
         "the order pays out {amount} minor units, and this ledger, the asset's home, has locked {locked}"
     )]

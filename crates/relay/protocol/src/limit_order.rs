@@ -145,10 +145,10 @@ pub enum LimitChange {
         /// The new shares: at most [`MAX_SHARES`].
         shares: Vec<Share>,
     },
-    /// Asks the source to keep the lane's messages from the cursor of this ledger's last backup on, or
-    /// with `None` to keep them no longer.
+    /// An earlier release's request that the source keep the lane's messages from this one on. A ledger
+    /// announces it so that old blocks replay, but admits no new one.
     HoldFrom(Option<Sequence>),
-    /// Limits the confirmed messages of the reverse lane that this ledger keeps for a hold.
+    /// An earlier release's limit on such a hold. It has no effect, and a ledger admits no new one.
     SetHoldLimit {
         /// Their most bytes, as the cost function counts them.
         bytes: u64,
@@ -211,7 +211,7 @@ pub enum Announcement {
     },
     /// The lane's new budget.
     Budget(Budget),
-    /// The first message that the source is asked to keep, if any.
+    /// An earlier release's [`LimitChange::HoldFrom`]. It has no effect.
     HoldFrom(Option<Sequence>),
     /// The announcer was restored from a backup, and has debited its lost messages again. Every later
     /// message is a new one, even if it equals the lost one with its number.

@@ -88,11 +88,6 @@ pub trait FinalChain: LiveState {
         0
     }
 
-    /// The height from which the ledger's store honours every hold that the host has shown.
-    fn hold_stored_at(&self) -> Height {
-        Height(0)
-    }
-
     /// Reads the signed header at `height`.
     fn header_at(&self, height: Height) -> Result<SignedHeader, LedgerError>;
 

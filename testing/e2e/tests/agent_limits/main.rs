@@ -42,8 +42,8 @@ pub fn await_snapshots(network: &Network, from: usize, to: usize) {
 
 /// Waits until `to` has confirmed to `from` all that it has applied.
 pub fn await_confirmation(network: &Network, from: usize, to: usize) {
-    let held = || network.workspace.run(&format!("limits held {from}/{to}"));
-    driver::eventually(|| Some(held()).is_some_and(|it| it["confirmed"] == it["sent"]));
+    let lane = || network.workspace.run(&format!("health --lane {from}/{to}"));
+    driver::eventually(|| Some(lane()).is_some_and(|it| it["confirmed"] == it["sent"]));
 }
 
 /// Both governors of `ledger` order and reconcile its recovery, and those of the `others` adopt it.

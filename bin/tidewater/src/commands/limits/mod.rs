@@ -13,7 +13,7 @@ use anyhow::{Result, ensure};
 use tidewater_cli::Output;
 use tidewater_ledger_client::Client;
 use tidewater_net::Network;
-use tidewater_protocol::{AccountAddress, Budget, Lane, LimitChange, Sequence, Share};
+use tidewater_protocol::{AccountAddress, Budget, Lane, LimitChange, Share};
 
 use self::order::SigningArgs;
 use crate::address::Address;
@@ -30,7 +30,7 @@ pub struct Args {
 }
 
 const HELP: &str = "A lane is written SOURCE/DESTINATION, and only its destination's governors give \
-orders about it, except for `hold-limit` and `debit`. Give --key once for each governor who is present. If that is too few, add \
+orders about it, except for `debit`. Give --key once for each governor who is present. If that is too few, add \
 --order FILE, and pass the file on to the next, who reads it with `tidewater limits show FILE` \
 and signs it with `tidewater limits approve FILE --key KEY`.";
 
@@ -117,31 +117,6 @@ enum Subcommand {
         /// Also dismiss every later claim up to and including this one
         #[arg(long, value_name = "NUMBER")]
         through: Option<u64>,
-    },
-    /// Show what a lane's source holds for its destination's backups, and what was skipped
-    Held {
-        /// The lane, as SOURCE/DESTINATION
-        lane: String,
-    },
-    /// As governors, ask a lane's source to keep what your last backup lacks
-    Hold {
-        #[command(flatten)]
-        target: Target,
-        /// How many of the lane's messages were applied before that backup began, as `tidewater lanes`
-        /// showed
-        #[arg(long, value_name = "NUMBER", required_unless_present = "release")]
-        from: Option<u64>,
-        /// End the hold
-        #[arg(long, conflicts_with = "from")]
-        release: bool,
-    },
-    /// As the governors of a lane's source, limit what it holds for its destination's backups
-    HoldLimit {
-        #[command(flatten)]
-        target: Target,
-        /// The most bytes of messages. Above that, the oldest are pruned
-        #[arg(long)]
-        bytes: u64,
     },
     /// As a restored ledger's governors, go on without the messages of a lane that are gone. They are
     /// neither applied nor refunded, and this cannot be undone
@@ -244,22 +219,6 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
                 Ok(LimitChange::Dismiss { claims: claim..last.saturating_add(1) })
             };
             order::create(target, change, &dir_arg, out)
-        }
-        Subcommand::Held { lane } => backups::show(&lane, &dir_arg, out),
-        Subcommand::Hold { target, from, .. } => {
-            let (timeout, from) = (target.signing.wait.timeout, from.map(Sequence));
-            let change = async |_: &Network, client: &Client, lane| {
-                if let Some(first) = from {
-                    backups::ensure_kept(client, lane, first, timeout).await?;
-                }
-                Ok(LimitChange::HoldFrom(from))
-            };
-            order::create(target, change, &dir_arg, out)
-        }
-        Subcommand::HoldLimit { target, bytes } => {
-            // A ledger's orders about another are numbered on the lane from it.
-            let lane = Vec::from_iter(target.lane.rsplit('/')).join("/");
-            create(Target { lane, ..target }, &|_| Ok(LimitChange::SetHoldLimit { bytes }))
         }
         Subcommand::Skip { target, without_unready_replicas } => {
             let change = async |_: &Network, client: &Client, lane| {

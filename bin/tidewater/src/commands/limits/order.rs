@@ -19,7 +19,7 @@ use tidewater_protocol::{
     Decode, Encode, Genesis, Lane, LimitChange, LimitOrder, Sequence, Share, Signature, Submission,
 };
 
-use super::{Target, backups};
+use super::Target;
 use crate::commands::recovery::owed::describe_transfers;
 use crate::connection::{retry, with_client};
 use crate::consent::ask_to_sign;
@@ -164,16 +164,6 @@ async fn sign(
         };
         let submitted = governance.submit_until_executed(ledger, submission, signing.wait).await;
         submitted.map_err(|error| error.advising(advice))?;
-        if let LimitChange::HoldFrom(Some(first)) = order.change {
-            backups::await_hold(client, lane, first, signing.wait.timeout).await.with_context(
-                || {
-                    let ledger = names::ledger(ledger);
-                    format!(
-                        "ledger {ledger} has executed it, but do not rely on it for a backup yet"
-                    )
-                },
-            )?;
-        }
         // Others may have given this order and more while it was on its way.
         if !settles_claims {
             let next = next_order(lane, client, signing).await.with_context(|| {

@@ -4,13 +4,11 @@
 -- Call it, each time in a transaction of its own, until it returns 0.
 --
 -- It keeps a hash of each key, sends that have no outcome, the records that prove the sends that it
--- keeps, returns that the owner's function has not credited, and the blocks that are held for a backup.
+-- keeps, and returns that the owner's function has not credited.
 create or replace function tidewater_private.prune(cutoff timestamptz, max_rows integer default 10000) returns bigint
 language plpgsql set search_path = pg_catalog, pg_temp set enable_seqscan = off set jit = off as $$
 declare
     shown bigint := (select max(step) from tidewater_private.watermark);
-    -- The agent's logs 2 and 3 have its blocks, and log 4 begins at the first held one (agent.md, "Records").
-    first_held bigint := (select min(position) from tidewater_private.records where log = 4);
     ids bigint[];
     total bigint;
     deleted bigint;
@@ -45,7 +43,7 @@ begin
         delete from tidewater_private.records where ctid = any (array(
             select ctid from (select ctid, stored_at from tidewater_private.records
                               where log = released.key::integer
-                                and position < least(released.value::bigint, case when released.key in ('2', '3') then first_held end)
+                                and position < released.value::bigint
                               order by position limit max_rows) oldest
             where stored_at < cutoff));
         get diagnostics deleted = row_count;

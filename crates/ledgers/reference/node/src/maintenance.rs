@@ -35,8 +35,6 @@ const DISPUTE_MS: u64 = 24 * 60 * 60 * 1000;
 pub fn set_retention(store: &Store, relay: &RelayState, now_ms: u64) -> Vec<LedgerId> {
     let ledgers = || relay.genesis().ledger_ids();
     store.keep_proofs_from(ledgers().map(|to| relay.proofs_needed_from(to)).collect());
-    store.hold_messages_from(ledgers().map(|to| relay.held_from(to)).collect());
-    store.hold_blocks_from(relay.first_held_block());
     store.extend_retention(if is_disputed(relay, now_ms) { DISPUTE_MS } else { 0 });
     relay.lanes_to_keep()
 }

@@ -102,7 +102,6 @@ impl LedgerState {
             for item in items {
                 match item {
                     Item::Transaction(it) => {
-                        execution.count_stored(it.bytes().len());
                         application.execute(it, &mut execution, verifier);
                     }
                     Item::Submission(_) if abandoning(item) => {}

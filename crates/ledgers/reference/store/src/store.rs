@@ -34,10 +34,6 @@ pub struct Store {
     proofs_needed_from: Mutex<Vec<u64>>,
     /// See [`Self::extend_retention`].
     extra_retention_ms: Mutex<u64>,
-    /// See [`Self::hold_messages_from`].
-    held_from: Mutex<Vec<u64>>,
-    /// See [`Self::hold_blocks_from`].
-    first_held_block: Mutex<Height>,
     pub(crate) segment_sizes: Mutex<SegmentSizes>,
     pub(crate) restoring: futures::lock::Mutex<()>,
     /// The damaged stores that this one is to replace, newest first.
@@ -69,8 +65,6 @@ impl Store {
             background: Mutex::default(),
             proofs_needed_from: Mutex::default(),
             extra_retention_ms: Mutex::default(),
-            held_from: Mutex::default(),
-            first_held_block: Mutex::new(Height(u64::MAX)),
             segment_sizes: Mutex::default(),
             restoring: futures::lock::Mutex::default(),
             quarantined: RwLock::default(),
@@ -192,10 +186,10 @@ impl Store {
         current.sync_lanes()?;
         current.history.write_indexes()?;
         let (usage, keep_bytes) = (self.usage()?, self.options.keep_bytes);
-        let first_block = Height(usage.first_kept_block(keep_bytes)).min(self.first_held_block());
+        let first_block = Height(usage.first_kept_block(keep_bytes));
         let first_messages = usage.first_kept_messages(keep_bytes);
         let kept_from = |to: LedgerId| match first_messages.get(to.index()) {
-            Some(&first) if !keep.contains(&to) => first.min(self.held_from(to)),
+            Some(&first) if !keep.contains(&to) => first,
             _ => 0,
         };
         current.prune(self.horizon_ms(now_ms), first_block, kept_from)?;
@@ -211,27 +205,6 @@ impl Store {
     /// they are. The sizes are by destination, and hold until the next call.
     pub fn keep_proofs_from(&self, sizes: Vec<u64>) {
         *self.proofs_needed_from.lock() = sizes;
-    }
-
-    /// Keeps, and backfills, each lane's messages from these numbers on, however old they are. The
-    /// numbers are by destination, and hold until the next call.
-    pub fn hold_messages_from(&self, numbers: Vec<u64>) {
-        *self.held_from.lock() = numbers;
-    }
-
-    /// Keeps, and backfills, the blocks from this height on, however old they are, until the next
-    /// call. It keeps none of their messages.
-    pub fn hold_blocks_from(&self, height: Height) {
-        *self.first_held_block.lock() = height;
-    }
-
-    pub(crate) fn first_held_block(&self) -> Height {
-        *self.first_held_block.lock()
-    }
-
-    /// The first message of a lane that is held.
-    pub(crate) fn held_from(&self, destination: LedgerId) -> u64 {
-        self.held_from.lock().get(destination.index()).copied().unwrap_or(u64::MAX)
     }
 
     /// The first page of a lane whose Merkle nodes must not expire.

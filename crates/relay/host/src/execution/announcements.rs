@@ -19,12 +19,12 @@ impl<T> BlockExecution<'_, T> {
         }
     }
 
-    /// Repeats the limits and the hold, since `source` may have passed over their announcements.
+    /// Repeats the limits and any earlier hold, since `source` may have passed over their announcements.
     pub(super) fn announce_after_disclaimer(&mut self, source: LedgerId) {
         if self.host.limits.inbound(source).is_some_and(|it| it.executed_orders() > 0) {
             self.announce_limits(source);
         }
-        if let from @ Some(_) = *self.host.relay_state.ordered_hold(source) {
+        if let from @ Some(_) = self.host.relay_state.earlier_holds().get(&source).copied() {
             self.append(source, &Body::announcing(Announcement::HoldFrom(from)));
         }
     }

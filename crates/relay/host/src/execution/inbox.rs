@@ -177,8 +177,7 @@ impl<T> BlockExecution<'_, T> {
     /// Sends `source` a disclaimer of the messages before the cursor, of which there must be some.
     pub(super) fn disclaim(&mut self, source: LedgerId) {
         let cursor = self.host.relay_state.light_clients()[source.index()].cursor();
-        let id = self.append(source, &Body::disclaiming(Sequence(cursor.0 - 1)));
-        self.host.relay_state.on_disclaimed(id);
+        self.append(source, &Body::disclaiming(Sequence(cursor.0 - 1)));
     }
 
     /// Makes each lane stay paused or running for the rest of this block. A ledger that learns of
@@ -289,9 +288,8 @@ impl<T> BlockExecution<'_, T> {
             }
             // Only a forged refund can name an unknown account or asset, or so large an amount.
             (Content::Refusal { .. }, _) => return Err(MessageError::Malformed),
-            (Content::Announcement(Announcement::HoldFrom(sequence)), _) => {
-                self.host.relay_state.on_hold_announced(id, sequence);
-            }
+            // limits.md, "Orders": an earlier release's hold is applied, and has no effect.
+            (Content::Announcement(Announcement::HoldFrom(_)), _) => {}
             (Content::Announcement(Announcement::Restored { era }), _) => {
                 self.host.relay_state.on_source_restored(id, era);
             }

@@ -37,7 +37,6 @@ impl<T> BlockExecution<'_, T> {
             LimitChange::SetBudget(budget) if source == self.host.config.ledger => {
                 self.host.limiter.set_budget(source, budget).expect("the budget was checked");
             }
-            LimitChange::SetHoldLimit { bytes } => self.host.relay_state.hold(source).limit = bytes,
             LimitChange::Skip { ref to, .. } => {
                 self.host.relay_state.skip(source, to.head);
                 self.disclaim(source);
@@ -45,7 +44,11 @@ impl<T> BlockExecution<'_, T> {
             LimitChange::DebitLost(ref transfers) => self.debit_unlisted(source, transfers),
             LimitChange::ClaimLost(ref transfers) => self.claim_lost(source, transfers),
             LimitChange::HoldFrom(from) => {
-                *self.host.relay_state.ordered_hold(source) = from;
+                let holds = self.host.relay_state.earlier_holds();
+                match from {
+                    Some(first) => holds.insert(source, first),
+                    None => holds.remove(&source),
+                };
                 self.append(source, &Body::announcing(Announcement::HoldFrom(from)));
             }
             // The source must learn of a new cap or budget in order to keep to it.

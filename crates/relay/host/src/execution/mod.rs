@@ -14,7 +14,7 @@ mod prefix_roots;
 mod restore;
 mod send;
 
-use tidewater_protocol::{Encode, MessageBatchBuilder, Submission, VerifyError};
+use tidewater_protocol::{MessageBatchBuilder, Submission, VerifyError};
 
 use crate::budget::{Cost, Limiter, MessageCost};
 use crate::{Event, Host, HostConfig, Ledger, LostSends, RelayState, Verifier};
@@ -24,9 +24,6 @@ pub use send::SendPermit;
 
 /// The most submissions that a block executes. Each may cost a signature check.
 pub const MAX_SUBMISSIONS: usize = 256;
-
-/// The bytes that a hold counts for a header or a submission, with its signatures and proofs.
-const RECORD_BYTES: u64 = 2048;
 
 /// A block that is being executed. `T` is the ledger's own [`Event::Transaction`].
 ///
@@ -43,8 +40,6 @@ pub struct BlockExecution<'a, T> {
     /// By source, whether the lane is paused, after [`Self::defer_pauses`].
     fixed_pauses: Option<Vec<bool>>,
     lost_sends: Vec<LostSends>,
-    /// An estimate of the block's size on disk, which counts against each hold.
-    stored_bytes: u64,
 }
 
 impl Host {
@@ -69,7 +64,6 @@ impl Host {
             events,
             fixed_pauses,
             lost_sends: Vec::new(),
-            stored_bytes: RECORD_BYTES,
         };
         block.announce_after_recovery();
         block
@@ -102,11 +96,6 @@ impl<T> BlockExecution<'_, T> {
         self.events.push(Event::Transaction(event));
     }
 
-    /// Counts so many `bytes` that the ledger stores with the block, besides its submissions.
-    pub fn count_stored(&mut self, bytes: usize) {
-        self.stored_bytes = self.stored_bytes.saturating_add(bytes as u64);
-    }
-
     /// Verifies and applies a submission, and returns whether it changed anything.
     ///
     /// It changes nothing if it is invalid, stale, for a paused lane, or past [`MAX_SUBMISSIONS`].
@@ -117,10 +106,6 @@ impl<T> BlockExecution<'_, T> {
         verifier: &mut impl Verifier,
     ) -> Result<bool, VerifyError> {
         self.submissions += 1;
-        self.count_stored(match submission {
-            Submission::Delivery(it) => RECORD_BYTES as usize + it.batch.messages.packed().len(),
-            other => other.to_bytes().len(),
-        });
         if self.submissions > MAX_SUBMISSIONS {
             return Ok(false);
         }

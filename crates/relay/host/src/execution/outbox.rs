@@ -41,15 +41,12 @@ impl<T> BlockExecution<'_, T> {
     /// replies that they paid for are added to the budget of the reverse lane.
     pub(super) fn close_outbox(&mut self) -> Vec<MessageBatch> {
         let (host, mut sent) = (&mut *self.host, Vec::new());
-        let height = host.header.height.next();
         for (ledger, (batch, cost)) in host.config.genesis.ledger_ids().zip(self.outbox.drain(..)) {
             let acknowledged = host.relay_state.confirmed(ledger);
             let (size, budget) = (batch.end().0, host.backlog_budget(ledger));
             let (window, backlog) =
                 (host.window(ledger), &mut host.limits.backlogs[ledger.index()]);
             backlog.update(cost.total, size, acknowledged, budget, window);
-            host.relay_state.hold(ledger).update(cost.total.bytes, size, acknowledged);
-            host.relay_state.hold(ledger).record_block(height, self.stored_bytes, size);
             host.limits.inbound_mut(ledger).meter.refill(0, cost.response, budget);
             host.limits.inbound_mut(ledger).record_settled(host.relay_state.settled(ledger));
             sent.extend((!batch.is_empty()).then(|| batch.finish()));

@@ -65,7 +65,7 @@ impl RelayState {
         let eras = client.check_active().ok().map(|()| (self.era(), client.era()));
         let lanes =
             self.confirmations.get(&destination).filter(|it| eras.is_some() && it.eras == eras);
-        lanes.map_or(0, |lanes| lanes.sent.min(self.held_from(destination)))
+        lanes.map_or(0, |lanes| lanes.sent)
     }
 
     /// The destinations none of whose messages are [prunable](Self::prunable).
@@ -143,12 +143,6 @@ impl RelayState {
         confirmation.verify(self.genesis())?;
         self.clients[other.index()].forget_reopened(Sequence(lanes.applied));
         self.confirmations.insert(other, lanes);
-        if let Some(backups) = self.backups.get_mut(&other) {
-            match confirmation.is_for_source() {
-                true => backups.on_sent_confirmed(count, header.lane_head(own).size),
-                false => backups.on_applied_confirmed(count),
-            }
-        }
         Ok(true)
     }
 
@@ -208,7 +202,6 @@ impl RelayState {
         lanes.applied = self.clients[source.index()].cursor().0;
         lanes.unconfirmed = Unconfirmed::default();
         lanes.disclaimers += u64::from(has_passed_over);
-        self.backups.entry(source).or_default().on_resumed();
     }
 }
 

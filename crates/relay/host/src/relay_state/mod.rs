@@ -10,7 +10,6 @@ mod epochs;
 mod era_log;
 mod evidence_log;
 mod history;
-mod hold;
 mod lost_transfers;
 mod outcome_log;
 mod outcomes;
@@ -55,7 +54,7 @@ pub struct RelayState {
     evidence_log: Arc<EvidenceLog>,
     outcomes: BTreeMap<LedgerId, LaneOutcomes>,
     confirmations: BTreeMap<LedgerId, Confirmations>,
-    backups: BTreeMap<LedgerId, Backups>,
+    backups: Backups,
     /// The time of the last block that held evidence for which old messages must be retained.
     disputed_ms: Option<u64>,
     /// Whether the current block holds such evidence.
@@ -71,7 +70,7 @@ impl RelayState {
             evidence_log: Arc::default(),
             outcomes: BTreeMap::new(),
             confirmations: BTreeMap::new(),
-            backups: BTreeMap::new(),
+            backups: Backups::default(),
             disputed_ms: None,
             extends_retention: false,
             config,

@@ -253,12 +253,6 @@ impl RelayState {
         !self.epochs.restores.waiting.is_empty()
     }
 
-    /// Whether the lost history may have applied messages of `source` at or after `cursor`.
-    pub(super) fn lacks_lost_messages(&self, source: LedgerId, cursor: Sequence) -> bool {
-        let mut records = self.epochs.restores.records(source);
-        self.loss(source).is_some() || records.any(|it| cursor < it.decided.max(it.answers_end))
-    }
-
     /// The lost history's decision on message `sequence` from `source`, if the source has learnt it.
     pub(crate) fn lost_outcome(&self, source: LedgerId, sequence: Sequence) -> Option<LostOutcome> {
         let records = self.epochs.restores.records(source).filter(|it| sequence < it.decided);

@@ -1,45 +1,24 @@
-//! A source holds messages for its destination's backup, and only an order skips those that are gone.
+//! Only an order skips the messages that are gone, and an earlier release's holds still replay.
 
-use tidewater_host::*;
 use tidewater_protocol::testing::{adoption, finalize, governor_key};
 use tidewater_protocol::*;
 
 use crate::network::*;
-use crate::{acknowledge, notices, order};
+use crate::{notices, order};
 
 const LANE: Lane = Lane { source: A, destination: B };
 
-/// Sends, delivers and confirms one notice of about 100 KB. Returns how many A may then prune.
-fn deliver_one(net: &mut Network) -> u64 {
-    net.time_ms += 1000;
-    net.send(A, [request(B, BOB, Payload::Notice { text: vec![0; 100_000].into() })]);
+#[test]
+fn an_earlier_releases_hold_is_announced_and_applied_but_keeps_nothing() {
+    let mut net = Network::new();
+    order(&mut net, LANE.reverse(), LimitChange::SetHoldLimit { bytes: 550_000 });
+    order(&mut net, LANE, LimitChange::HoldFrom(Some(Sequence(0))));
+    net.deliver_all(B, A);
+    assert_eq!((net.cursor(B, A), net.sent(A, B)), (1, 0));
+    net.send(A, notices(B, BOB, 3));
     net.deliver_all(A, B);
     net.confirm(A, B);
-    net.of(A).relay_state().prunable(B)
-}
-
-fn hold_from(net: &mut Network, first: Option<u64>) {
-    order(net, LANE, LimitChange::HoldFrom(first.map(Sequence)));
-    net.deliver_all(B, A);
-    net.confirm(B, A);
-}
-
-#[test]
-fn a_hold_keeps_messages_up_to_the_sources_limit_and_outside_the_backlog() {
-    let mut net = Network::with(|config| config.lane_limit = 2);
-    order(&mut net, LANE.reverse(), LimitChange::SetHoldLimit { bytes: 550_000 });
-    hold_from(&mut net, Some(1));
-    let mut prunable = Vec::new();
-    for _ in 0..9 {
-        prunable.push(deliver_one(&mut net));
-        acknowledge(&mut net, B, A);
-    }
-    assert_eq!(prunable, [1, 1, 1, 1, 1, 1, 2, 3, 4]);
-    assert_eq!(net.of(A).relay_state().confirmed(B), 9);
-    for (first, prunable) in [(Some(7), 7), (None, 9), (Some(0), 4)] {
-        hold_from(&mut net, first);
-        assert_eq!(net.of(A).relay_state().prunable(B), prunable);
-    }
+    assert_eq!(net.of(A).relay_state().prunable(B), 3);
 }
 
 #[test]
@@ -75,19 +54,8 @@ fn only_a_recovered_ledger_skips_and_only_along_the_true_lane_and_nothing_skippe
 }
 
 #[test]
-fn only_the_holders_own_header_ends_a_hold() {
-    let mut net = Network::new();
-    order(&mut net, LANE.reverse(), LimitChange::HoldFrom(Some(Sequence(0))));
-    net.deliver_all(A, B);
-    let release = Body::announcing(Announcement::HoldFrom(None)).to_bytes();
-    let hold = Body::announcing(Announcement::HoldFrom(Some(Sequence(0)))).to_bytes();
-    net.execute(B, Submission::Delivery(net.forge(&[hold, release])));
-    assert_eq!((net.cursor(A, B), net.of(B).relay_state().held_from(A)), (2, 0));
-}
-
-#[test]
-fn a_skipped_hold_is_repeated_and_nothing_is_pruned_meanwhile() {
-    for ordered in [Some(Sequence(0)), None] {
+fn an_earlier_releases_hold_is_repeated_after_a_skip() {
+    let sent_after = |ordered| {
         let mut net = Network::new();
         order(&mut net, LANE.reverse(), LimitChange::HoldFrom(ordered));
         let gone = net.send(A, notices(B, BOB, 3)).header;
@@ -97,11 +65,7 @@ fn a_skipped_hold_is_repeated_and_nothing_is_pruned_meanwhile() {
         net.execute(A, Submission::Adoption(adoption(A, &proof, Resumption::default())));
         order(&mut net, LANE, LimitChange::Skip { from: Sequence(0), to });
         net.deliver_all(B, A);
-        net.confirm(B, A);
-        assert_eq!(net.of(B).relay_state().prunable(A), 0);
-        net.deliver_all(A, B);
-        let state = net.of(B).relay_state();
-        assert_eq!(state.backup_summary(A).hold_from, ordered);
-        assert_eq!(state.prunable(A), ordered.map_or(net.sent(B, A), |it| it.0));
-    }
+        net.sent(A, B)
+    };
+    assert_eq!(sent_after(Some(Sequence(0))), sent_after(None) + 1);
 }

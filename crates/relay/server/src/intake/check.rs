@@ -121,10 +121,14 @@ fn check(ledger: &impl LiveState, submission: Submission) -> Result<Checked, Ver
 /// Verifies a submission other than a delivery, and returns whether it would change the state.
 fn has_effect(ledger: &impl LiveState, submission: &Submission) -> Result<bool, VerifyError> {
     if let Submission::LimitOrder(order) = submission {
-        // limits.md, "Orders": a pay-out without a claim is executed only in the blocks that hold one.
-        let is_new = ledger.check_limit_order(order)?;
-        let is_unnamed = matches!(order.change, LimitChange::PayOutWithoutClaim { .. });
-        return if is_new && is_unnamed { Err(VerifyError::UnnamedClaim) } else { Ok(is_new) };
+        // limits.md, "Orders": an earlier release's order is executed only in the blocks that have one.
+        return match (ledger.check_limit_order(order)?, &order.change) {
+            (true, LimitChange::PayOutWithoutClaim { .. }) => Err(VerifyError::UnnamedClaim),
+            (true, LimitChange::HoldFrom(_) | LimitChange::SetHoldLimit { .. }) => {
+                Err(VerifyError::ObsoleteHold)
+            }
+            (is_new, _) => Ok(is_new),
+        };
     }
     let state = ledger.with_host(|host| host.relay_state().clone());
     state.would_apply(submission, &mut ledger.certificates())

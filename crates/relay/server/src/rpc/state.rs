@@ -54,7 +54,6 @@ impl<L: FinalChain> Frontend<L> {
             } else if let Some(source) = eras {
                 host.relay_state().era_log(source).to_bytes()
             } else if let Some(other) = backups {
-                // This is read after the host, so it counts all that was released before a hold there.
                 let released = chain.released(other);
                 BackupSummary { released, ..host.relay_state().backup_summary(other) }.to_bytes()
             } else if let Some(other) = lost {
@@ -66,10 +65,6 @@ impl<L: FinalChain> Frontend<L> {
             })
         });
         let (height, answer) = read.await?;
-        // limits.md, "Backups": a hold is shown only once it keeps the blocks that are still there.
-        if backups.is_some() {
-            self.wait_until_final(self.ledger.hold_stored_at()).await?;
-        }
         Ok(pb::LimitsReply { height: height.0, answer: answer.ok_or_else(catching_up)? })
     }
 

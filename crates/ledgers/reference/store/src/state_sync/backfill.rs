@@ -37,9 +37,8 @@ pub async fn backfill(
 ) -> Result<Height> {
     let horizon_ms = store.horizon_ms(now_ms);
     let wanted_ms = horizon_ms.saturating_sub(store.extra_retention_ms());
-    let held = store.first_held_block();
     let is_enough = |oldest: &Header, has_room: bool| {
-        oldest.height.0 <= 1 || (oldest.time_ms <= wanted_ms && oldest.height <= held && !has_room)
+        oldest.height.0 <= 1 || (oldest.time_ms <= wanted_ms && !has_room)
     };
     let (sources, current) = (PeerSet::new(store, peers, genesis, me), store.current());
     let outcome = loop {

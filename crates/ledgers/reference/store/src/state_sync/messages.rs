@@ -3,9 +3,9 @@
 //!
 //! Each range is proved under the tree at which the lane's stored messages begin, so one honest peer
 //! is enough. The messages that were *sent* within the retention are required. Older ones may have
-//! been acknowledged within it, which no header shows, so they are fetched while f + 1 peers hold
-//! them or may: a silent peer has not said that it lacks them. A hold, which may begin at a message that was
-//! pruned before it, and a lane that may not be pruned take whatever any peer holds.
+//! been acknowledged within it, which no header shows, or be kept by size, so they are fetched while f + 1 peers hold
+//! them or may: a silent peer has not said that it lacks them. A lane that may not be pruned
+//! takes whatever any peer holds.
 
 use std::ops::Range;
 
@@ -40,9 +40,8 @@ pub async fn backfill_messages(
         if log.oldest() > 0 && !log.has_archive() {
             let lane = Lane { source: store.options.ledger, destination };
             let required = first_required(store, destination, store.horizon_ms(now_ms))?;
-            let held = if keep.contains(&destination) { 0 } else { store.held_from(destination) };
             let backfill = LaneBackfill { store, sources: &sources, lane, log: &log };
-            let end = backfill.run(required, held / PAGE_MESSAGES * PAGE_MESSAGES).await?;
+            let end = backfill.run(required, keep.contains(&destination)).await?;
             if log.oldest() > required || end == Backfill::Unfinished {
                 outcome = outcome.min(end);
             }
@@ -90,13 +89,13 @@ struct LaneBackfill<'a, P> {
 
 impl<P: Peers> LaneBackfill<'_, P> {
     /// Fetches segments until not even one more page can be had, and returns why. Messages before
-    /// `required` are fetched only if f + 1 peers may have them, or from `held` on if any may.
-    async fn run(&self, required: u64, held: u64) -> Result<Backfill> {
+    /// `required` are fetched only if f + 1 peers may have them, or if any may and the lane `is_kept`.
+    async fn run(&self, required: u64, is_kept: bool) -> Result<Backfill> {
         let (mut span, mut may_grow) = (FIRST_SPAN, true);
         while let end @ 1.. = self.log.oldest() {
-            let floor = [required, held].into_iter().filter(|it| *it < end).max().unwrap_or(0);
+            let floor = if required < end { required } else { 0 };
             let first = end.saturating_sub(span.saturating_mul(PAGE_MESSAGES)).max(floor);
-            let holders = if first >= held { 1 } else { self.sources.faults + 1 };
+            let holders = if is_kept { 1 } else { self.sources.faults + 1 };
             let probe = self.request(first..first + 1);
             let (holding, silent) = match first >= required {
                 true => (holders, 0),

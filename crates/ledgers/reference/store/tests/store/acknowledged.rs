@@ -58,18 +58,6 @@ fn a_restored_store_gets_every_message_that_its_pruned_peers_have_kept() {
 }
 
 #[test]
-fn a_restored_store_gets_the_held_messages_that_only_one_peer_serves() {
-    let ((_, holder), (_, store)) = (played(55), played(0));
-    [&holder, &store].iter().for_each(|it| it.hold_messages_from(vec![0; PARTNER.index() + 1]));
-    holder.prune(u64::MAX, &[]).unwrap();
-    let peers = ThreePeers::new(&holder, [Silent, Silent, Honest]);
-    let all = ThreePeers::new(&holder, [Honest; 3]);
-    block_on(restore(&store, &all, &GENESIS, &Default::default(), 0)).unwrap();
-    recover(&store, &peers, u64::MAX).unwrap();
-    assert_eq!(oldest_message(&store), 0);
-}
-
-#[test]
 fn a_crash_at_any_step_of_the_backfill_leaves_a_sound_store_that_completes_it() {
     let (_, holder) = played(55);
     let peers = ThreePeers::new(&holder, [Honest; 3]);
@@ -98,22 +86,5 @@ fn messages_that_silent_peers_may_hold_are_awaited() {
         assert!(end == Backfill::Unfinished || oldest_message(&store) == 0, "{reachable:?}");
         assert_eq!(recover(&store, &all, now_ms).unwrap(), Backfill::Complete);
         assert_eq!(oldest_message(&store), 0, "{reachable:?}");
-    }
-}
-
-#[test]
-fn held_blocks_outlast_the_retention_and_a_new_disk_but_keep_no_message() {
-    let ((_, holder), (_, plain), (_, store)) = (played(55), played(55), played(0));
-    let held = tidewater_protocol::Height(3);
-    [&holder, &store].iter().for_each(|it| it.hold_blocks_from(held));
-    [&holder, &plain].iter().for_each(|it| it.prune(u64::MAX, &[]).unwrap());
-    assert!(holder.oldest() <= held && plain.oldest() > held);
-    assert_eq!(oldest_message(&holder), oldest_message(&plain));
-    let peers = ThreePeers::new(&holder, [Honest; 3]);
-    assert_eq!(recover(&store, &peers, u64::MAX).unwrap(), Backfill::Complete);
-    for store in [&holder, &store] {
-        store.prune(u64::MAX, &[]).unwrap();
-        assert!(store.header(held).unwrap().found().is_some());
-        Scrubber::default().step(store, 1 << 30).unwrap();
     }
 }

@@ -58,14 +58,3 @@ fn a_lane_whose_acknowledgements_are_in_doubt_keeps_its_messages_and_pins_no_his
     store.prune(u64::MAX, &[]).unwrap();
     assert!(!holds_first_message(&store, PARTNER));
 }
-
-#[test]
-fn held_messages_outlast_the_retention_and_pin_no_history() {
-    let (_, store) = played(HEIGHTS);
-    store.hold_messages_from(vec![0; PARTNER.index() + 1]);
-    store.prune(u64::MAX, &[]).unwrap();
-    assert!(holds_first_message(&store, PARTNER) && store.oldest() >= Height(45));
-    store.hold_messages_from(Vec::new());
-    store.prune(u64::MAX, &[]).unwrap();
-    assert!(!holds_first_message(&store, PARTNER));
-}
