@@ -97,7 +97,7 @@ def open_lane(net, source, destination):
     net.run("limits", "resume", name, *net.governors(destination))
 
 
-def outlive_the_retention(net, source, destination, insists=True):
+def outlive_the_retention(net, source, destination, insists=True, first_nonce=0):
     """A replica prunes only below its last two snapshots, and makes one for each 100,000 messages. Returns whether the source has pruned the present.
     If it `insists`, a source that has not done so soon gets the work for one more snapshot, and more time."""
     gateway = Gateway(net)
@@ -106,10 +106,10 @@ def outlive_the_retention(net, source, destination, insists=True):
 
     def prunes_after(nonces, seconds):
         for nonce in nonces:
-            body = u(2, source) + u(8, 98) + u(8, nonce) + bytes(key.verify_key) + b"\0\0" + u(4, 2000) + (u(2, destination) + b"\x0298\0\1" + u(4, 0)) * 2000
+            body = u(2, source) + u(8, 98) + u(8, first_nonce + nonce) + bytes(key.verify_key) + b"\0\0" + u(4, 2000) + (u(2, destination) + b"\x0298\0\1" + u(4, 0)) * 2000
             body += key.sign(b"\0" + tagged("tidewater/transaction/2", network + body)).signature
             need(until(lambda: gateway.ask("/v1/transactions", {"transaction": body.hex()})[0] == 200, 40), "the notices were not sent")
-        return until(lambda: gateway.ask(f"/v1/ledgers/{source}/accounts/98/transactions/0")[0] == 410, seconds)
+        return until(lambda: gateway.ask(f"/v1/ledgers/{source}/accounts/98/transactions/{first_nonce}")[0] == 410, seconds)
 
     if prunes_after(range(110), 20):
         return True

@@ -12,10 +12,10 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, future::ready, stream};
 use tidewater_connector::{GrpcLedger, LedgerError, Source, replicas::Replicas};
-use tidewater_ledger_state::{Applied, Body, Content, LedgerEvent, MessageFailure};
+use tidewater_ledger_state::{Applied, LedgerEvent, MessageFailure};
 use tidewater_protocol::{
-    Announcement, BatchWithProof, ConsistencyProof, Delivery, Era, Header, Height, Lane, LedgerId,
-    MemoryTree, Resumption, Sequence, TreeHead,
+    BatchWithProof, ConsistencyProof, Delivery, Era, Header, Height, Lane, LedgerId, MemoryTree,
+    Resumption, Sequence, TreeHead,
 };
 use tokio::sync::OnceCell;
 
@@ -235,10 +235,16 @@ impl Client {
             if have_diverged { first = probe } else { shared = probe.next() }
         }
         // The trees were not compared before `held_from`, and a skipped era may have sent others there.
+        let mut skipped_start = None;
         if first <= *held_from && began.era > adopted.next() {
-            first = first_restore(&source, *lane, first, sent, *adopted).await?.unwrap_or(first);
+            let page = self.lost_transfers(lane.source, lane.destination, u64::MAX).await?;
+            let start = page.era_starts.into_iter().find(|(era, _)| era > adopted);
+            skipped_start = start.map(|(_, head)| head).filter(|head| head.size < first.0);
         }
-        let prefix = if first.0 == sent.size {
+        let prefix = if let Some(start) = skipped_start {
+            // The source may have pruned the messages there, but keeps their consistency proofs longer.
+            Some((start, source.consistency(lane.destination, start, sent).await?))
+        } else if first.0 == sent.size {
             Some((sent, ConsistencyProof::default()))
         } else {
             read(first).await?.prefix(&sent)
@@ -294,46 +300,6 @@ impl Client {
         }
         Ok(Height(held))
     }
-}
-
-/// Returns the number of the first message before `end` that announces a restore after era `adopted`.
-/// The source has not pruned one that its destination has never seen.
-async fn first_restore(
-    source: &GrpcLedger,
-    lane: Lane,
-    end: Sequence,
-    sent: TreeHead,
-    adopted: Era,
-) -> Result<Option<Sequence>, LedgerError> {
-    let is_restore = |(_, body): &(Sequence, &[u8])| {
-        let content = Body::parse(body).map(|it| it.content);
-        matches!(content, Some(Content::Announcement(Announcement::Restored { era })) if era > adopted)
-    };
-    let mut next = Sequence(0);
-    while next < end {
-        match source.read(lane.destination, next..end, sent, READ_BYTES).await {
-            Err(LedgerError::Pruned) => {
-                // This is a binary search for the oldest message that is kept.
-                let mut kept = end;
-                next = next.next();
-                while next < kept {
-                    let probe = Sequence(next.0.midpoint(kept.0));
-                    match source.read(lane.destination, probe..probe.next(), sent, 0).await {
-                        Err(LedgerError::Pruned) => next = probe.next(),
-                        read => kept = read.map(|_| probe)?,
-                    }
-                }
-            }
-            read => {
-                let run = read?.messages;
-                if let Some((sequence, _)) = run.iter().find(is_restore) {
-                    return Ok(Some(sequence));
-                }
-                next = run.end();
-            }
-        }
-    }
-    Ok(None)
 }
 
 /// Whether all that the destination had applied from `sources` at this `header` is on their lanes. One

@@ -7,10 +7,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use tidewater_protocol::{Era, LostTransfer, Sequence, canonical};
-
-/// The most debited transfers that are kept for one lane.
-const KEPT: usize = 65_536;
+use tidewater_protocol::{Era, LostTransfer, Sequence, TreeHead, canonical};
 
 type Position = (Era, Sequence);
 
@@ -22,7 +19,7 @@ pub(crate) struct LostTransfers {
     pub sent: Position,
     /// The outbound transfers that were debited again, in the order of their debits.
     debited: Arc<VecDeque<LostTransfer>>,
-    /// How many earlier ones have been dropped from that list, and the latest position among them.
+    /// How many an earlier release has dropped from that list, and the latest position among them.
     dropped: (u64, Option<Position>),
     /// The inbound transfers that have been made claims.
     claimed: Arc<BTreeSet<Position>>,
@@ -43,28 +40,33 @@ pub struct LostTransfersPage {
     pub debited: Vec<LostTransfer>,
     /// Where the next page begins.
     pub next: u64,
+    /// The head of the lane to the other at the start of each era of this ledger's present history.
+    pub era_starts: Vec<(Era, TreeHead)>,
 }
 
 canonical!(struct LostTransfersPage {
-    applied, sent, forgotten, debited <= LostTransfer::PER_ORDER, next
+    applied, sent, forgotten, debited <= LostTransfer::PER_ORDER, next, era_starts
 });
 
 impl LostTransfers {
-    pub fn page(&self, first: u64) -> LostTransfersPage {
+    pub fn page(&self, first: u64, era_starts: Vec<(Era, TreeHead)>) -> LostTransfersPage {
         let (first, Self { applied, sent, dropped, .. }) = (first.max(self.dropped.0), self);
         let rest = self.debited.iter().skip((first - dropped.0) as usize);
         let debited = Vec::from_iter(rest.take(LostTransfer::PER_ORDER).cloned());
         let next = first + debited.len() as u64;
-        LostTransfersPage { applied: *applied, sent: *sent, forgotten: dropped.1, debited, next }
+        LostTransfersPage {
+            applied: *applied,
+            sent: *sent,
+            forgotten: dropped.1,
+            debited,
+            next,
+            era_starts,
+        }
     }
 
     /// Records transfers whose senders are being debited again.
     pub fn on_debited(&mut self, transfers: impl Iterator<Item = LostTransfer>) {
-        let debited = Arc::make_mut(&mut self.debited);
-        debited.extend(transfers);
-        for old in debited.drain(..debited.len().saturating_sub(KEPT)) {
-            self.dropped = (self.dropped.0 + 1, self.dropped.1.max(Some(old.position())));
-        }
+        Arc::make_mut(&mut self.debited).extend(transfers);
     }
 
     /// Those of the last restore's `transfers` that have not been debited again, each once.
@@ -96,7 +98,7 @@ mod tests {
             amount: 1,
         };
         record.on_debited((0..count as u64).map(transfer));
-        record.page(0)
+        record.page(0, Vec::new())
     }
 
     /// Whether number 5 of `era` is debited for `amount`, once 1 has been for that number of era 1.
@@ -121,19 +123,7 @@ mod tests {
     }
 
     #[test]
-    fn a_full_list_says_up_to_where_it_has_forgotten() {
-        assert_eq!(page_after(KEPT).forgotten, None);
-        let page = page_after(KEPT + 2);
-        assert_eq!(page.forgotten, Some((Era(0), Sequence(1))));
-        assert_eq!(
-            (page.debited[0].sequence.0, page.next),
-            (2, 2 + LostTransfer::PER_ORDER as u64)
-        );
-    }
-
-    #[test]
-    #[should_panic(expected = "a payee is forgotten")] // Known issue governors-50 (what remains)
     fn every_transfer_that_was_debited_again_stays_listed() {
-        assert_eq!(page_after(KEPT + 1).debited[0].sequence.0, 0, "a payee is forgotten");
+        assert_eq!(page_after(100_000).debited[0].sequence.0, 0, "a payee is forgotten");
     }
 }

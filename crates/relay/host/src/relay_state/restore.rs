@@ -203,7 +203,14 @@ impl RelayState {
 
     /// The record of the lost transfers between this ledger and `other`, from the `first` debited one on.
     pub fn lost_transfers_page(&self, other: LedgerId, first: u64) -> LostTransfersPage {
-        self.epochs.restores.transfers.get(&other).cloned().unwrap_or_default().page(first)
+        let starts = self.recoveries().iter().map(|it| (it.header.era, it.header.lane_head(other)));
+        self.epochs
+            .restores
+            .transfers
+            .get(&other)
+            .cloned()
+            .unwrap_or_default()
+            .page(first, starts.collect())
     }
 
     pub(crate) fn lost_transfers(&mut self, other: LedgerId) -> &mut LostTransfers {
