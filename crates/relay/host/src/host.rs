@@ -160,7 +160,10 @@ impl Host {
         order: &LimitOrder,
         ledger: &impl Ledger,
     ) -> Result<bool, VerifyError> {
-        let is_new = self.limits.check_order(order, &self.config.genesis)?;
+        let payment = order.change.payment();
+        let is_payee_lost =
+            payment.is_some_and(|(asset, to, _)| ledger.lost_account_owes(&to, asset).is_some());
+        let is_new = self.limits.check_order_for(order, &self.config.genesis, is_payee_lost)?;
         if is_new {
             // limits.md, "Orders": a pay-out at an asset's home releases what is locked.
             if let Some((asset, _, amount)) = order.change.payment()

@@ -26,6 +26,12 @@ pub trait Ledger {
     /// that account takes what the account owes from it.
     fn on_pay_out(&mut self, _claimant: &[u8], _to: &[u8], _asset: AssetId, _amount: u128) {}
 
+    /// If a restore has lost the account `to`, lowers its debt by a checked pay-out of `amount`, and
+    /// returns true. Nobody is then credited.
+    fn repay_lost_debt(&mut self, _to: &[u8], _asset: AssetId, _amount: u128) -> bool {
+        false
+    }
+
     /// If a restore may have lost the account with this `address`: whether it owes any `asset` for the
     /// payments that it made meanwhile.
     fn lost_account_owes(&self, _address: &[u8], _asset: AssetId) -> Option<bool> {

@@ -165,6 +165,15 @@ pub enum VerifyError {
     #[error("it is an earlier release's hold: each node now keeps its newest `keep_bytes` unasked")]
     ObsoleteHold,
     #[error(
+        "the lost history may have paid out this claim, which cannot be told before the reconciliation with ledger {ledger}"
+    )]
+    ClaimUnreconciled { ledger: LedgerId },
+    #[error(
+        "the lost history may have paid out this claim to the lost account {account}, which owes {amount} minor units \
+         beyond its own claims. If it still does when every lane has caught up, pay that much to it first, from the claim that it was paid"
+    )]
+    LostAccountOwes { account: u64, amount: u128 },
+    #[error(
         "the order pays out {amount} minor units, and this ledger, the asset's home, has locked {locked}"
     )]
     LockedTooLow { amount: u128, locked: u128 },

@@ -5,9 +5,11 @@ use std::{collections::BTreeSet, time::Duration};
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tidewater_cli::Output;
-use tidewater_ledger_client::Client;
+use tidewater_ledger_client::{Client, Error};
+use tidewater_ledger_state::AccountId;
 use tidewater_ledger_state::limits::{Cause, Claim, ClaimsPage};
-use tidewater_protocol::{Lane, MessageId};
+use tidewater_net::Network;
+use tidewater_protocol::{AssetId, Lane, LedgerId, MessageId};
 
 use crate::connection::{retry, with_client};
 use crate::names;
@@ -110,4 +112,24 @@ async fn read(client: &Client, lane: Lane, first: u64, timeout: Duration) -> Res
     ensure!(lane.source != lane.destination, "a ledger's lane to itself has no claims");
     let page = retry(timeout, is_transient, async || client.claims(lane, first).await).await;
     page.context("cannot read the lane's claims")
+}
+
+/// What the account with this `address` owes in `asset`, if a restore has lost it and it owes any.
+pub async fn lost_debt(
+    network: &Network,
+    client: &Client,
+    ledger: LedgerId,
+    address: &[u8],
+    asset: AssetId,
+    timeout: Duration,
+) -> Result<Option<u128>> {
+    let account =
+        AccountId::from_address(address).filter(|_| network.register().is_reference(ledger));
+    let Some(account) = account else { return Ok(None) };
+    let debts = retry(timeout, is_transient, async || client.debts(ledger, account).await).await?;
+    let Some(&debt) = debts.get(asset.index()).filter(|it| **it > 0) else { return Ok(None) };
+    match retry(timeout, is_transient, async || client.account(ledger, account).await).await {
+        Err(Error::UnknownAccount(..)) => Ok(Some(debt)),
+        found => Ok(found.map(|_| None)?),
+    }
 }

@@ -100,7 +100,8 @@ enum Subcommand {
         /// The claim's number, which `tidewater limits claims` lists
         #[arg(long, value_name = "NUMBER")]
         claim: u64,
-        /// The account to pay, on the lane's destination [default: the claim's own]
+        /// The account to pay, on the lane's destination. One that a restore has lost is paid only its
+        /// debt, and the rest becomes a new claim [default: the claim's own]
         #[arg(long, value_name = "ADDRESS")]
         to: Option<AccountAddress>,
         /// For the sum that an earlier release left: the part to pay. The rest becomes a new claim
@@ -205,8 +206,16 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
                 let to = to.unwrap_or(found.account);
                 ensure!(!to.is_empty(), "claim {claim} has no account: name one with --to");
                 let part = amount.map(|it| network.register().parse_amount(found.asset, &it));
-                let amount = part.transpose()?.unwrap_or(found.amount);
-                ensure!(found.is_settled_by(amount), "that amount cannot settle claim {claim}");
+                let debt =
+                    claims::lost_debt(network, client, lane.destination, &to, found.asset, timeout)
+                        .await?;
+                let repayment = debt.map(|it| it.min(found.amount));
+                let amount = part.transpose()?.or(repayment).unwrap_or(found.amount);
+                let is_repayment = repayment.is_some_and(|it| (1..=it).contains(&amount));
+                ensure!(
+                    is_repayment || found.is_settled_by(amount),
+                    "that amount cannot settle claim {claim}"
+                );
                 Ok(LimitChange::PayOut { claim, asset: found.asset, to, amount })
             };
             order::create(target, change, &dir_arg, out)

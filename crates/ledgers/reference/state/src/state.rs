@@ -219,9 +219,13 @@ impl LedgerState {
         self.host.limits()
     }
 
-    /// See [`Host::check_limit_order`].
+    /// Whether `order` may be admitted: see [`Host::check_limit_order`].
     pub fn check_limit_order(&self, order: &LimitOrder) -> Result<bool, VerifyError> {
-        self.host.check_limit_order(order, &self.application)
+        let is_new = self.host.check_limit_order(order, &self.application)?;
+        if is_new {
+            self.application.check_restored_claim(order, &self.host)?;
+        }
+        Ok(is_new)
     }
 
     /// See [`Host::pause`].

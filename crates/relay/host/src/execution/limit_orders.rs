@@ -25,8 +25,10 @@ impl<T> BlockExecution<'_, T> {
         match change {
             LimitChange::PayOut { asset, to, amount, .. }
             | LimitChange::PayOutWithoutClaim { asset, to, amount } => {
-                ledger.credit(&to, asset, amount).expect("the payee was checked");
-                claimant.inspect(|it| ledger.on_pay_out(it, &to, asset, amount));
+                if !ledger.repay_lost_debt(&to, asset, amount) {
+                    ledger.credit(&to, asset, amount).expect("the payee was checked");
+                    claimant.inspect(|it| ledger.on_pay_out(it, &to, asset, amount));
+                }
             }
             LimitChange::SetShares { ref shares } => {
                 for share in shares {

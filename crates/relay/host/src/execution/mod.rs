@@ -119,8 +119,12 @@ impl<T> BlockExecution<'_, T> {
                 self.reconcile(order, *index, page)
             }
             Submission::Recovery { .. } => {
+                let restored = self.restored_era();
                 let is_new = self.host.relay_state.apply(submission, verifier, &mut self.events);
                 self.host.limits.skip_lost_orders(self.host.relay_state.restored_era());
+                if self.restored_era() > restored {
+                    self.host.relay_state.set_restored_claims(self.host.limits.claim_counts());
+                }
                 is_new
             }
             other => self.host.relay_state.apply(other, verifier, &mut self.events),

@@ -91,6 +91,10 @@ impl Claims {
         ClaimsPage { claims, next: self.next }
     }
 
+    pub(super) fn open(&self) -> impl Iterator<Item = (u64, &Claim)> {
+        self.open.iter().map(|(number, claim)| (*number, claim))
+    }
+
     pub(super) fn is_full(&self) -> bool {
         self.open.len() >= MAX_CLAIMS
     }

@@ -189,8 +189,31 @@ impl Limits {
         self.inbound.iter_mut().for_each(|lane| lane.skip_lost_orders(era));
     }
 
+    /// How many claims each inbound lane has made.
+    pub(crate) fn claim_counts(&self) -> Vec<u64> {
+        self.inbound.iter().map(|lane| lane.claims().page(u64::MAX).next).collect()
+    }
+
+    /// The open claims of all lanes, each with its lane's source and its number.
+    pub fn open_claims(&self) -> impl Iterator<Item = (LedgerId, u64, &Claim)> {
+        let lanes = (0..).map(LedgerId).zip(&self.inbound);
+        lanes.flat_map(|(source, it)| {
+            it.claims().open().map(move |(number, it)| (source, number, it))
+        })
+    }
+
     /// Verifies `order` (limits.md, "Orders"). Returns false if it has been executed.
     pub fn check_order(&self, order: &LimitOrder, genesis: &Genesis) -> Result<bool, VerifyError> {
+        self.check_order_for(order, genesis, false)
+    }
+
+    /// Like [`Self::check_order`], but any part of a claim may be paid out if `is_payee_lost`.
+    pub(crate) fn check_order_for(
+        &self,
+        order: &LimitOrder,
+        genesis: &Genesis,
+        is_payee_lost: bool,
+    ) -> Result<bool, VerifyError> {
         let Lane { source, destination } = order.lane;
         // Shares apply only to the ledger's own users, and caps and pauses only to other ledgers.
         let suits_lane = match order.change {
@@ -216,7 +239,9 @@ impl Limits {
             // A pay-out settles one open claim.
             LimitChange::PayOut { claim, asset, amount, .. } => {
                 let claim = lane.claims().get(claim)?;
-                if claim.asset != asset || !claim.is_settled_by(amount) {
+                let is_repayment =
+                    is_payee_lost && (1..=claim.amount.min(MAX_AMOUNT)).contains(&amount);
+                if claim.asset != asset || !(claim.is_settled_by(amount) || is_repayment) {
                     return Err(VerifyError::WrongClaim);
                 }
             }

@@ -30,9 +30,11 @@ pub(super) struct Backups {
     /// The holds that were ordered under an earlier release. They keep nothing, but old blocks replay
     /// only if each is announced again after a disclaimer.
     earlier_holds: BTreeMap<LedgerId, Sequence>,
+    /// How many claims had been made in the last restore's backup.
+    claims: Vec<u64>,
 }
 
-canonical!(struct Backups { skipped, earlier_holds });
+canonical!(struct Backups { skipped, earlier_holds, claims });
 
 impl Backups {
     /// Reads the layout of the releases that had holds.
@@ -59,6 +61,16 @@ impl RelayState {
     /// The holds that this ledger's governors ordered under an earlier release, by source.
     pub(crate) fn earlier_holds(&mut self) -> &mut BTreeMap<LedgerId, Sequence> {
         &mut self.backups.earlier_holds
+    }
+
+    /// Records how many claims each inbound lane had made in the backup that has just been restored.
+    pub(crate) fn set_restored_claims(&mut self, counts: Vec<u64>) {
+        self.backups.claims = counts;
+    }
+
+    /// Whether the last restore's backup had this claim, which the lost history may then have paid out.
+    pub fn is_restored_claim(&self, source: LedgerId, claim: u64) -> bool {
+        self.backups.claims.get(source.index()).is_some_and(|count| claim < *count)
     }
 
     /// Checks the governors' order to move the cursor of an inbound `lane`.

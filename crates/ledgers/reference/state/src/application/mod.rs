@@ -76,6 +76,15 @@ impl Ledger for Application {
         self.pass_on_debt(self.number(claimant), self.number(to), asset, amount);
     }
 
+    fn repay_lost_debt(&mut self, to: &[u8], asset: AssetId, amount: u128) -> bool {
+        let account = self.number(to);
+        let is_lost = self.accounts.may_be_lost(account);
+        if is_lost {
+            self.lower_debt(account, asset, amount);
+        }
+        is_lost
+    }
+
     fn lost_account_owes(&self, address: &[u8], asset: AssetId) -> Option<bool> {
         let (restore, account) = (self.restore.as_ref()?, self.number(address));
         self.accounts.may_be_lost(account).then(|| restore.debt(account, asset) > 0)
@@ -135,6 +144,13 @@ impl Ledger for Application {
                     0 => Ok(()),
                     excess => Err(VerifyError::QuotasTooLarge { excess }),
                 }
+            }
+            // limits.md, "Lost transfers": a lost account is paid no more than it owes.
+            LimitChange::PayOut { asset, to, amount, .. }
+                if self.accounts.may_be_lost(self.number(&to)) =>
+            {
+                let debt = self.restore.as_ref().map_or(0, |it| it.debt(self.number(&to), asset));
+                (amount <= debt).then_some(()).ok_or(VerifyError::InvalidPayee)
             }
             // limits.md, "Orders": the payee is an account whose balance can take the amount.
             LimitChange::PayOut { asset, to, amount, .. }

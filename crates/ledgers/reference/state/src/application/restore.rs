@@ -5,8 +5,8 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-use tidewater_host::LostSends;
-use tidewater_protocol::{Era, canonical};
+use tidewater_host::{Host, LostSends};
+use tidewater_protocol::{Era, LimitChange, LimitOrder, VerifyError, canonical};
 
 use super::Application;
 use crate::{AccountId, AssetId};
@@ -71,10 +71,51 @@ impl Application {
         asset: AssetId,
         amount: u128,
     ) {
-        let Some(Restore { debts, .. }) = &mut self.restore else { return };
-        let Some(debt) = Arc::make_mut(debts).remove(&(claimant, asset)) else { return };
-        self.add_debt(claimant, asset, debt.saturating_sub(amount));
-        self.add_debt(payee, asset, debt.min(amount));
+        let taken = self.lower_debt(claimant, asset, amount);
+        self.add_debt(payee, asset, taken);
+    }
+
+    /// Lowers a debt by up to `amount`, and returns by how much.
+    pub(super) fn lower_debt(&mut self, account: AccountId, asset: AssetId, amount: u128) -> u128 {
+        let Some(Restore { debts, .. }) = &mut self.restore else { return 0 };
+        let debt = Arc::make_mut(debts).remove(&(account, asset)).unwrap_or(0);
+        self.add_debt(account, asset, debt.saturating_sub(amount));
+        debt.min(amount)
+    }
+
+    /// Fails if `order` pays a claim that the lost history may have paid to a lost account. It is a rule
+    /// of admission only, so that the pay-outs in an earlier release's blocks replay.
+    pub fn check_restored_claim(&self, order: &LimitOrder, host: &Host) -> Result<(), VerifyError> {
+        let (source, relay) = (order.lane.source, host.relay_state());
+        let LimitChange::PayOut { claim, asset, to, .. } = order.change else { return Ok(()) };
+        let restore = self.restore.as_ref().filter(|_| relay.is_restored_claim(source, claim));
+        let Some(restore) = restore else { return Ok(()) };
+        // limits.md, "Lost transfers": the debts come with the reconciliations.
+        if let Some(ledger) = relay.awaited_reconciliation() {
+            return Err(VerifyError::ClaimUnreconciled { ledger });
+        }
+        let debts = restore
+            .debts
+            .iter()
+            .filter(|((account, of), _)| *of == asset && self.accounts.may_be_lost(*account));
+        let mut uncovered =
+            BTreeMap::from_iter(debts.map(|((account, _), debt)| (*account, *debt)));
+        for (lane, number, open) in host.limits().open_claims().filter(|it| it.2.asset == asset) {
+            let Some(debt) = uncovered.get_mut(&self.number(&open.account)) else { continue };
+            // The pay-out of a debtor's own claim takes its debt.
+            if (lane, number) == (source, claim) {
+                return Ok(());
+            }
+            *debt = debt.saturating_sub(open.amount);
+        }
+        uncovered.retain(|_, debt| *debt > 0);
+        // limits.md, "Lost transfers": what a lost account has spent beyond its claims came from a pay-out.
+        match uncovered.first_key_value().filter(|_| !uncovered.contains_key(&self.number(&to))) {
+            Some((account, &amount)) => {
+                Err(VerifyError::LostAccountOwes { account: account.0, amount })
+            }
+            None => Ok(()),
+        }
     }
 
     fn add_debt(&mut self, account: AccountId, asset: AssetId, amount: u128) {

@@ -274,9 +274,8 @@ fn a_new_message_of_a_skipped_era_does_not_get_a_lost_ones_outcome() {
     assert_eq!((refused, net.balance(B, BOB)), (vec![], OPENING + 500));
 }
 
-/// Bob's claim was paid out to an account that the backup lacks, which has paid the value on to A.
+/// Bob's claim was paid out to an account that the backup lacks, which has paid most of it on to A.
 #[test]
-#[should_panic(expected = "the claim is paid twice")] // Known issue governors-72 (what remains)
 fn a_claim_that_was_paid_out_to_a_lost_account_repays_its_debt() {
     let mut net = Network::new();
     let backup = net.back_up(B);
@@ -285,19 +284,40 @@ fn a_claim_that_was_paid_out_to_a_lost_account_repays_its_debt() {
     net.execute(B, order);
     assert_eq!(order_next(&mut net, LimitChange::ClaimLost(vec![lost_transfer(0, 20)])), Ok(true));
     let backup = net.back_up(B);
-    let pay_out = |net: &mut Network| {
-        let (asset, payee) = (AssetId(0), open(net));
-        let order = LimitChange::PayOut { claim: 0, asset, to: payee.address(), amount: 20 };
-        assert_eq!(order_next(net, order), Ok(true));
-        payee
+    let pay_out = |claim, payee: AccountId, amount| LimitChange::PayOut {
+        claim,
+        asset: AssetId(0),
+        to: payee.address(),
+        amount,
     };
-    let lost = pay_out(&mut net);
+    let check = |net: &Network, change| {
+        net.of(B).check_limit_order(&limit_order(
+            net,
+            net.of(B).limit_summaries()[0].next_order,
+            change,
+        ))
+    };
+    let lost = open(&mut net);
+    assert_eq!(order_next(&mut net, pay_out(0, lost, 20)), Ok(true));
     let (_, order) = restore(&mut net, backup);
     net.execute(B, order);
-    net.execute(B, reconciliation(&net, 2, &[paid(lost, 20)]));
-    assert_eq!(net.of(B).debts(lost)[0], 20);
-    let successor = pay_out(&mut net);
-    assert_eq!(net.balance(B, successor), 0, "the claim is paid twice");
+    assert_eq!(check(&net, pay_out(0, BOB, 20)), Err(VerifyError::ClaimUnreconciled { ledger: A }));
+    net.execute(B, reconciliation(&net, 2, &[paid(lost, 15)]));
+    reconcile_c(&mut net);
+    let reloaded = LedgerState::restore(net.of(B).config().clone(), net.of(B).snapshot());
+    net.state[B.index()] = reloaded.expect("its own snapshot");
+    let successor = open(&mut net);
+    let owes = VerifyError::LostAccountOwes { account: lost.0, amount: 15 };
+    assert_eq!(check(&net, pay_out(0, successor, 20)), Err(owes), "the claim is paid twice");
+
+    assert_eq!(order_next(&mut net, LimitChange::ClaimLost(vec![lost_transfer(1, 7)])), Ok(true));
+    assert_eq!(order_next(&mut net, pay_out(1, BOB, 7)), Ok(true), "a later claim does not wait");
+    assert_eq!(check(&net, pay_out(0, lost, 16)), Err(VerifyError::InvalidPayee));
+    assert_eq!(check(&net, pay_out(0, successor, 15)), Err(VerifyError::WrongClaim));
+    assert_eq!(order_next(&mut net, pay_out(0, lost, 15)), Ok(true));
+    assert_eq!(order_next(&mut net, pay_out(2, successor, 5)), Ok(true));
+    assert_eq!((net.of(B).debts(lost)[0], net.balance(B, successor)), (0, 5));
+    assert_eq!(net.of(B).limit_summaries()[0].assets[0].suspense, 0);
 }
 
 /// B's governors go on without C, to which Alice has paid all that she had.
