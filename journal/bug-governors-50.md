@@ -18,3 +18,5 @@ a relayer that still had those messages could deliver them too. A ledger makes a
 
 **What remains.** Beyond that number, the command says that the list is incomplete, and only the output of the first reconciliation names the payees. If the source is then restored from its old backup once more,
 it does not find those payments in the destination's blocks. `positions` shows their sum, and `limits debit` takes it. A lost notice is not brought back.
+
+**The bound, later.** It is gone. Only the ledger's own governors can lengthen the list, so it needed none.

@@ -24,3 +24,9 @@ No command showed the debt, because a replica said nothing of an account that do
 
 The ledger cannot take the debt by itself. The first pay-out was only in the lost blocks, so every ledger is in the same state whichever claim had paid the lost account. A pay-out would have to name the account whose debt it takes,
 which is a change of the signed order. `a_claim_that_was_paid_out_to_a_lost_account_repays_its_debt` is expected to fail.
+
+## The rest, later
+
+The order did not have to change: its `to` may name the lost account, whose debt it then repays. A debt beyond that account's own claims shows that such a pay-out was lost, and until it is repaid no other claim of the backup in that asset is paid.
+That refusal is a rule of admission. It guards governors against a mistake, so consensus need not enforce it, and old blocks replay. Passing the debt to the next payee was rejected, since it may be another claim's.
+The cost is that innocent claims of the backup wait too, and do so for good if the lost account's own claim was dismissed and no skipped transfer can be credited to it.
