@@ -2,9 +2,9 @@
 //! the restored ledger lacks (protocol.md, section 6, "After a restore"). No lane brings them again, so
 //! `recovery reconcile` makes them claims.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, ensure};
 use tidewater_ledger_client::Client;
 use tidewater_protocol::{
     Era, Lane, LimitChange, LimitOrder, LostTransfer, MessageId, Sequence, Submission,
@@ -14,9 +14,6 @@ use crate::connection::retry;
 use crate::governance::{GovernanceClient, TimeoutArg};
 use crate::names;
 use crate::sender::is_transient;
-
-/// More pages than an honest ledger has.
-const MAX_PAGES: usize = 128;
 
 pub struct Owed {
     lane: Lane,
@@ -88,7 +85,9 @@ pub async fn debited_from(
     timeout: Duration,
 ) -> Result<(Vec<LostTransfer>, bool)> {
     let (mut transfers, mut is_incomplete, mut next) = (Vec::new(), false, 0);
-    for _ in 0..MAX_PAGES {
+    // A captured ledger could show pages for ever.
+    let began = Instant::now();
+    loop {
         let read = async || client.lost_transfers(lane.source, lane.destination, next).await;
         let page = retry(timeout, is_transient, read).await?;
         is_incomplete |= page.forgotten >= Some(first);
@@ -97,8 +96,11 @@ pub async fn debited_from(
         }
         transfers.extend(page.debited.into_iter().filter(|it| it.position() >= first));
         next = page.next;
+        ensure!(
+            began.elapsed() < timeout,
+            "its list of lost payments has not ended after {next}: give a longer --timeout"
+        );
     }
-    bail!("its list of lost payments has no end")
 }
 
 /// One line for each of the `transfers` of `lane`.
