@@ -291,8 +291,9 @@ class Reader:
 
     def body(self):
         """Any but a reply's. A call's amount is its fuel, and its hops are skipped."""
+        self.data = unstamped(self.data)
         if self.u8() != 1:
-            raise ValueError("not a body of version 1")
+            raise ValueError("not a body of a known version")
         *start, kind = self.address(), self.address(), self.maybe(self.u64), self.u8()
         of, value = None, self.value() if kind == TRANSFER else (None, None)
         if kind == REFUND:  # a refusal, which has a value only if it is a refund
@@ -311,6 +312,9 @@ class Reader:
     def block(self):
         """Its submissions, and an outline of the whole. Transactions are too many to keep, but for their ids."""
         parent, height, _view, time_ms, cut = self.hash(), self.u64(), self.u64(), self.u64(), self.u8()
+        if cut & ~1 != 2:
+            raise ValueError("a block without a seed")
+        cut, _seed = cut & 1, self.hash()
         greetings, fields = self.many(self.u64), self.data[: self.at]
         ids, submissions, transaction_bytes = [], [], 0
         for _ in range(self.number(4)):
@@ -370,7 +374,7 @@ class Reader:
 def read(kind, data):
     reader = Reader(data)
     value = getattr(reader, kind)()
-    if reader.at != len(data):
+    if reader.at != len(reader.data):
         raise ValueError(f"bytes trail a {kind}")
     return value
 
@@ -461,8 +465,21 @@ def value_bytes(asset, amount):
     return pack(">I", asset) + amount.to_bytes(16)
 
 
+def unstamped(data):
+    """A body of version 2 in the layout of version 1, which has no era and no salt. Other bytes stay as they are."""
+    if not data or data[0] != 2 or len(data) < 37:
+        return data
+    data = bytes(data)
+    end = len(data) - data[34] - data[35]
+    content, sender, to = data[36:end], data[end : end + data[34]], data[end + data[34] :]
+    if content[:1] == b"\7":  # a disclaimer
+        content = b"\3" + content[1:] + bytes(32) + bytes([12, 0])
+    return b"\1" + data[34:35] + sender + data[35:36] + to + (data[25:34] if data[25] else b"\0") + content
+
+
 def refuses(data, sender, sequence, reason, refused):
     """Whether `data` is the refusal of `refused`, which is an order or a body. It may name any root."""
+    data = unstamped(data)
     start = b"\1" + address_bytes(refused.to) + address_bytes(sender) + pack(">BBQ", 0, REFUND, sequence)
     value = optional(value_bytes(refused.asset, refused.amount) if refused.kind == TRANSFER else None)
     return bool(data) and data.startswith(start) and data[len(start) + 32 :] == bytes([reason]) + value

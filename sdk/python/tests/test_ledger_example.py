@@ -20,13 +20,15 @@ def test_we_sign_the_very_bytes_of_the_example() -> None:
     rent = Send((Order(1, b"9", None, Transfer(0, 250, b"rent")),))
     transaction = Account(0, 1, Key(b"\1" * 32)).sign(NETWORK, 7, rent)
     assert encode(transaction) == TRANSACTION
+    assert transaction.message(rent.orders[0], 0, 0) == Message(MessageId(0, 1, 0), BODY)
     accepted = Accepted((LaneSpan(1, Span(0, 1)),))
     assert Reader(SENT).read(Entry) == Executed(1, 7, transaction.hash(), accepted)
 
 
 def test_the_example_is_refused_and_refunded() -> None:
     rent = body.Transfer(0, 250, b"rent")
-    assert decode(body.Body, BODY) == body.Body(1, b"1", b"9", None, rent)
+    salt = body.salt(TRANSACTION[-32:], 1, 0)
+    assert decode(body.Body, BODY) == body.Body(2, b"1", b"9", None, rent, 0, salt)
     applied = Reader(APPLIED).read(Entry)
     assert applied.head.root == Message(MessageId(0, 1, 0), BODY).leaf()
     assert [(REASONS[r.reason], r.refund) for r in applied.refusals] == [("UnknownRecipient", 0)]

@@ -20,6 +20,7 @@ from ..formats import (
     body_bytes,
     read,
     refuses,
+    unstamped,
     tagged,
 )
 
@@ -77,7 +78,7 @@ def messages_arrive_as_sent_and_refusals_are_refunded(history, tally):
     refunds = 0
     for (source, sender, sequence, order), run, body, due in fates(history):
         name = f"{source}/{order.destination}/{sequence}"
-        if not tally.expect(body == body_bytes(sender, order), name, "did not arrive as it was sent"):
+        if not tally.expect(unstamped(body) == body_bytes(sender, order), name, "did not arrive as it was sent"):
             continue
         _, reason, refund = history.refusal(run, sequence) or (None, None, None)
         tally.expect(reason == due, name, "met the refusal", reason, "and not", due)
@@ -138,7 +139,7 @@ def accounts_and_contracts_hold_what_they_were_sent(history, tally):
     listed = defaultdict(list)
     for _, _, ledger, request, reply in history.at_rest("Notices"):
         listed[ledger, request.account] += [
-            (n.place.height, n.place.source, n.place.sequence, n.body) for n in reply.notices
+            (n.place.height, n.place.source, n.place.sequence, unstamped(n.body)) for n in reply.notices
         ]
     for account in history.accounts:
         tally.expect(

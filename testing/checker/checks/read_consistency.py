@@ -4,7 +4,7 @@ import json
 from collections import Counter
 
 from .. import verification
-from ..formats import bodies, body_bytes, read
+from ..formats import bodies, body_bytes, read, unstamped
 from .fault_model import absences, count
 from .gateway import check_message_receipt, check_transaction_receipt, origins
 
@@ -42,7 +42,8 @@ def a_receipt_is_of_the_senders_own_bytes(history, tally):
         elif code == FOUND and tally.expect(run := history.arrival(*name)[0], name, "was never applied"):
             check_message_receipt(history, tally, told := json.loads(body), run)
             excerpt = read("excerpt", bytes.fromhex(told["excerpt"]))
-            tally.expect((excerpt[:3], [*bodies(excerpt)]) == (name, [sent[name]]), name, "has another's excerpt")
+            said = [*map(unstamped, bodies(excerpt))]
+            tally.expect((excerpt[:3], said) == (name, [sent[name]]), name, "has another's excerpt")
             leaves = verification.leaves_of(excerpt)
             tally.verify(
                 f"the excerpt of {name}", verification.check_range, leaves, name[2], run.entry.head, *excerpt[-2:]

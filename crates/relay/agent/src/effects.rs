@@ -59,7 +59,7 @@ pub fn plan(
         plan.messages.resize(plan.effects.len(), None);
     } else if !submissions.is_empty() {
         let mut copy = host.clone();
-        let mut block = copy.begin_block(time_ms);
+        let mut block = copy.begin_block(time_ms, Some(Digest::default()));
         apply(&mut block, submissions, verifier, |id, body| {
             plan.effects.push(effect(register, id, body));
             plan.messages.push(Some(id));

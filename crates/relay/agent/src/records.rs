@@ -18,8 +18,9 @@ use tokio::runtime::Handle;
 
 use crate::AgentError;
 
-const VERSION: u8 = 2;
-/// The same layout, from a release with other rules of execution.
+/// Up to version 2, a step's input had no seed.
+const VERSION: u8 = 3;
+/// The version of a release whose steps had other effects on the connector.
 const EARLIER_VERSION: u8 = 1;
 const TAG_BYTES: usize = 32;
 /// The bytes that one `Load` asks for.
@@ -115,7 +116,7 @@ impl Records {
         let tag = data.split_off(data.len().saturating_sub(TAG_BYTES));
         let problem = if Digest::of(&tag) != Digest::of(&self.tag(log, position, &data).0) {
             "is damaged, or was written with another key or network file".to_owned()
-        } else if ![VERSION, EARLIER_VERSION].contains(&data[0]) {
+        } else if !(EARLIER_VERSION..=VERSION).contains(&data[0]) {
             format!("has version {}, and this release reads version {VERSION}", data[0])
         } else {
             match T::from_bytes(data.slice(1..)) {

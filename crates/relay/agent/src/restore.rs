@@ -78,7 +78,7 @@ impl RestoreGate {
     /// The era that a step with these submissions would be in.
     fn era_after(&self, submissions: &[Submission]) -> Era {
         let mut host = self.ledger.with_host(Clone::clone);
-        let mut block = host.begin_block(self.ledger.next_block_time_ms());
+        let mut block = host.begin_block(self.ledger.next_block_time_ms(), Some(Digest::default()));
         effects::execute(&mut block, submissions, &[], &[], &mut self.ledger.certificates());
         block.finish(Digest::default(), false).header.era
     }

@@ -133,7 +133,7 @@ mod tests {
             let confirmation = testing::confirmation(&header, own);
             let submissions = [Submission::Delivery(delivery), confirmation];
             assert_eq!(effects::plan(&host, 1000, &submissions, &mut UncachedVerifier).settled, []);
-            let mut block = host.begin_block(1000);
+            let mut block = host.begin_block(1000, Some(Default::default()));
             effects::execute(&mut block, &submissions, &[], &[], &mut UncachedVerifier);
             block.finish(Digest::default(), true);
             retention.release(&host, &Outcomes::default(), &usage, &config, 0);

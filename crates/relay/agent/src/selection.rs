@@ -132,7 +132,7 @@ mod tests {
                 let reason = RefusalReason::UnknownRecipient.into();
                 let refusals =
                     Vec::from_iter(refused.map(|(index, _)| EffectRefusal { index, reason }));
-                let mut block = host.begin_block(1000);
+                let mut block = host.begin_block(1000, Some(Default::default()));
                 execute(&mut block, &submissions, &planned, &refusals, &mut UncachedVerifier);
                 for event in block.finish(Digest::default(), true).events {
                     if let Event::Applied(it) = event {

@@ -223,6 +223,7 @@ impl Sequencer<'_> {
             checkpoint_requested: is_checkpoint,
             submissions,
             takes: Takes { destinations: destinations.collect(), max_sends, max_bytes },
+            seed: Some(Digest(rand::random())),
         }
     }
 

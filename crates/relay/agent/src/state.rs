@@ -13,7 +13,6 @@ use tidewater_connector::api::{CommitRequest, StepResult};
 use tidewater_host::{BlockOutput, Event, Host, HostConfig, HostSnapshot, StorageUsage, Verifier};
 use tidewater_protocol::{
     Decode, DecodeError, Digest, Encode, Frontier, Header, Lane, MessageId, Reader, Submission,
-    canonical,
 };
 
 use crate::effects::{self, NoEvent};
@@ -43,9 +42,27 @@ pub struct StepInput {
     pub checkpoint_requested: bool,
     pub submissions: Vec<Submission>,
     pub takes: Takes,
+    /// Random bytes that salt the step's messages. An earlier release's step has none.
+    pub seed: Option<Digest>,
 }
 
-canonical!(struct StepInput { parent, time_ms, is_first, checkpoint_requested, submissions, takes });
+impl Encode for StepInput {
+    fn encode(&self, out: &mut Vec<u8>) {
+        (self.parent, self.time_ms, self.is_first, self.checkpoint_requested).encode(out);
+        (&self.submissions, &self.takes).encode(out);
+        self.seed.inspect(|seed| seed.encode(out));
+    }
+}
+
+/// An input is the last part of its record.
+impl Decode for StepInput {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let (parent, time_ms, is_first, checkpoint_requested, submissions, takes) =
+            reader.read()?;
+        let seed = (reader.remaining() > 0).then(|| reader.read()).transpose()?;
+        Ok(Self { parent, time_ms, is_first, checkpoint_requested, submissions, takes, seed })
+    }
+}
 
 impl StepInput {
     /// The number of messages that the step delivers.
@@ -163,7 +180,7 @@ impl State {
                     headers.push_back(state.replay(unexecuted, previous, records, verifier).await?);
                 }
                 if input.parent != state.host.header().digest() {
-                    return Err(match is_earlier {
+                    return Err(match input.seed.is_none() {
                         true => AgentError::EarlierStep(step),
                         false => Log::Steps.error(step, "belongs to another history"),
                     });
@@ -318,12 +335,16 @@ impl State {
         (self.next, self.result) = (CommitRequest::default(), result.encode_to_vec().into());
         let ids = Vec::from_iter(input.submissions.iter().map(Submission::id));
         let contents = (input.parent, input.time_ms, ids, Digest::of(&self.result));
-        let digest = Digest::tagged("tidewater/agent-block/1", &contents.to_bytes());
+        // The digest is public, and without the seed it would confirm a guess of the step's sends.
+        let digest = match input.seed {
+            Some(seed) => Digest::tagged("tidewater/agent-block/2", &(contents, seed).to_bytes()),
+            None => Digest::tagged("tidewater/agent-block/1", &contents.to_bytes()),
+        };
 
         self.recall.on_taken(&self.host, &input.takes.destinations, &result.sends, &mut self.next);
         self.queues.enqueue(&self.host, result.sends, &mut self.next);
         let register = self.host.register().clone();
-        let mut block = self.host.begin_block(input.time_ms);
+        let mut block = self.host.begin_block(input.time_ms, input.seed);
         effects::execute(&mut block, &input.submissions, planned, &result.refusals, verifier);
         block.take_lost_sends().into_iter().for_each(|lost| self.recall.begin(lost));
         self.queues.send(&mut block, &register, &mut self.recall, &mut self.next);

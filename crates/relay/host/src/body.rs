@@ -2,16 +2,22 @@
 //!
 //! A body is parsed in place. The parser must accept or reject any bytes at
 //! all, because a compromised committee can certify anything.
+//!
+//! A lane's bodies are of version 2, which has a [`Stamp`]. Version 1 has none. Earlier releases sent it,
+//! and it is still the encoding of a [`Body`] alone, by which two messages are found to say the same.
 
 use tidewater_protocol::{
     Announcement, AssetId, Budget, Decode, Digest, Encode, Era, MAX_ADDRESS, MAX_BODY, Sequence,
 };
 
-use crate::MessageError;
 use crate::budget::{MessageCost, Response};
+use crate::{MessageError, Stamp};
 
-/// The first byte of a body.
-const VERSION: u8 = 1;
+/// The first byte of a body without a stamp, and of one with a stamp.
+const UNSTAMPED: u8 = 1;
+const STAMPED: u8 = 2;
+/// The tag of a disclaimer. Without a stamp, it is written as a refusal.
+const DISCLAIMER: u8 = 7;
 
 /// The longest reference, notice or call input: 1 MiB. With its other fields, such a body fits in
 /// [`MAX_BODY`].
@@ -72,9 +78,7 @@ impl<'a> Body<'a> {
     /// A disclaimer: the lane has passed the messages up to and including `last`, and may not have
     /// applied them all. It is a refusal whose root no lane has.
     pub fn disclaiming(last: Sequence) -> Self {
-        let (root, reason) = (Digest::default(), MessageError::AppliedEarlier);
-        let content = Content::Refusal { of: last, root, reason, refund: None, refunded: None };
-        Self { from: &[], to: &[], expires_ms: None, content }
+        Self { from: &[], to: &[], expires_ms: None, content: Content::disclaimer(last) }
     }
 
     /// The refusal of message `of`, whose body is `refused` unless it is malformed. An answer has
@@ -105,31 +109,61 @@ impl<'a> Body<'a> {
         self
     }
 
-    /// Parses a body. `None` if the bytes are malformed.
+    /// Parses a body of either version. `None` if the bytes are malformed.
     #[inline]
     pub fn parse(bytes: &'a [u8]) -> Option<Self> {
-        let mut fields = Fields(bytes.strip_prefix(&[VERSION])?);
-        let (from, to) = (fields.address()?, fields.address()?);
-        let expires_ms = match fields.u8()? {
-            0 => None,
-            1 => Some(fields.u64()?),
-            _ => return None,
-        };
-        Some(Self { from, to, expires_ms, content: fields.content()? })
+        let mut fields = Fields(bytes);
+        match fields.u8()? {
+            STAMPED => fields.stamp().and_then(|_| fields.stamped_body()),
+            UNSTAMPED => fields.unstamped_body(),
+            _ => None,
+        }
+    }
+
+    /// The stamp with which `bytes` begin, if any. The rest of them may be malformed.
+    pub fn stamp(bytes: &[u8]) -> Option<Stamp> {
+        Fields(bytes.strip_prefix(&[STAMPED])?).stamp()
+    }
+
+    /// Appends the bytes that a lane carries. The addresses come last, so that every number has a fixed
+    /// offset.
+    #[inline]
+    pub fn encode_stamped(&self, stamp: Stamp, out: &mut Vec<u8>) {
+        assert!(
+            self.from.len().max(self.to.len()) <= MAX_ADDRESS,
+            "an address was checked or parsed"
+        );
+        (STAMPED, stamp.era).encode(out);
+        out.extend_from_slice(&stamp.salt);
+        (self.expires_ms.is_some(), self.expires_ms.unwrap_or(0)).encode(out);
+        (self.from.len() as u8, self.to.len() as u8).encode(out);
+        match self.content.disclaimed() {
+            Some(last) => (DISCLAIMER, last).encode(out),
+            None => self.content.encode(out),
+        }
+        out.extend_from_slice(self.from);
+        out.extend_from_slice(self.to);
     }
 }
 
+/// The body without a stamp.
 impl Encode for Body<'_> {
     #[inline]
     fn encode(&self, out: &mut Vec<u8>) {
-        out.push(VERSION);
+        out.push(UNSTAMPED);
         for address in [self.from, self.to] {
             assert!(address.len() <= MAX_ADDRESS, "an address was checked or parsed");
             out.push(address.len() as u8);
             out.extend_from_slice(address);
         }
-        self.expires_ms.encode(out);
-        match self.content {
+        (self.expires_ms, self.content).encode(out);
+    }
+}
+
+impl Encode for Content<'_> {
+    #[inline]
+    fn encode(&self, out: &mut Vec<u8>) {
+        match *self {
             Content::Transfer { asset, amount, .. } => (0u8, asset, amount).encode(out),
             Content::Notice { .. } => 1u8.encode(out),
             Content::Call { fuel, hops, .. } => (2u8, fuel, hops).encode(out),
@@ -142,11 +176,23 @@ impl Encode for Body<'_> {
             Content::Reply { of, fuel, hops, .. } => (4u8, of, fuel, hops).encode(out),
             Content::Announcement(announcement) => (5u8, announcement).encode(out),
         }
-        out.extend_from_slice(self.content.data());
+        out.extend_from_slice(self.data());
     }
 }
 
 impl<'a> Content<'a> {
+    fn disclaimer(last: Sequence) -> Self {
+        let (root, reason) = (Digest::default(), MessageError::AppliedEarlier);
+        Self::Refusal { of: last, root, reason, refund: None, refunded: None }
+    }
+
+    /// The last message that this disclaims, if it is a disclaimer.
+    #[inline]
+    fn disclaimed(&self) -> Option<Sequence> {
+        let Self::Refusal { of, .. } = *self else { return None };
+        (*self == Self::disclaimer(of)).then_some(of)
+    }
+
     /// Whether this is a refusal or an announcement. Those cause no answer and wait for no budget.
     pub fn is_answer(&self) -> bool {
         matches!(self, Self::Refusal { .. } | Self::Announcement(_))
@@ -201,6 +247,42 @@ impl<'a> Content<'a> {
 struct Fields<'a>(&'a [u8]);
 
 impl<'a> Fields<'a> {
+    #[inline]
+    fn stamp(&mut self) -> Option<Stamp> {
+        Some(Stamp { era: Era(self.u64()?), salt: self.take()? })
+    }
+
+    /// Reads what follows the stamp.
+    #[inline]
+    fn stamped_body(mut self) -> Option<Body<'a>> {
+        let expires_ms = match (self.u8()?, self.u64()?) {
+            (0, 0) => None,
+            (1, last) => Some(last),
+            _ => return None,
+        };
+        let [from_len, to_len] = self.take()?.map(usize::from);
+        (from_len.max(to_len) <= MAX_ADDRESS).then_some(())?;
+        let (content, addresses) = self.0.split_at(self.0.len().checked_sub(from_len + to_len)?);
+        let (from, to) = addresses.split_at(from_len);
+        let content = match content {
+            [DISCLAIMER, last @ ..] => {
+                Content::disclaimer(Sequence(u64::from_be_bytes(last.try_into().ok()?)))
+            }
+            _ => Fields(content).content().filter(|it| it.disclaimed().is_none())?,
+        };
+        Some(Body { from, to, expires_ms, content })
+    }
+
+    fn unstamped_body(mut self) -> Option<Body<'a>> {
+        let (from, to) = (self.address()?, self.address()?);
+        let expires_ms = match self.u8()? {
+            0 => None,
+            1 => Some(self.u64()?),
+            _ => return None,
+        };
+        Some(Body { from, to, expires_ms, content: self.content()? })
+    }
+
     #[inline]
     fn content(mut self) -> Option<Content<'a>> {
         Some(match self.u8()? {

@@ -3,12 +3,16 @@
 Its reference, text or input comes from the sender, so do not trust it.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from typing import Self
 
-from .encoding import U8, U32, U64, U128, Address, Digest, Rest
+from .encoding import U8, U16, U32, U64, U128, Address, Digest, Reader, Rest, encode, tagged
 from .verify_error import require
 
-VERSION = 1
+VERSION = 2
+UNSTAMPED = 1
+"""The version that earlier releases sent. It has no era and no salt."""
+_SALT_BYTES, _LONGEST_ADDRESS, _APPLIED_EARLIER = 16, 64, 12
 
 
 @dataclass(frozen=True)
@@ -94,12 +98,66 @@ class Announcement:
 
 
 @dataclass(frozen=True)
+class Disclaimer:
+    """The reverse lane has passed the messages up to `last`, and may not have applied them all."""
+
+    last: U64
+
+
+Content = Transfer | Notice | Call | Refusal | Reply | Announcement | RepeatedRefusal | Disclaimer
+
+
+def salt(seed: bytes, destination: int, sequence: int) -> bytes:
+    """The salt of one message, from the seed of its transaction or block."""
+    return tagged("tw/salt/1", seed, encode(destination, U16), encode(sequence, U64))[:_SALT_BYTES]
+
+
+@dataclass(frozen=True)
 class Body:
-    version: U8
-    sender: Address
-    to: Address
-    expires_ms: U64 | None
-    content: Transfer | Notice | Call | Refusal | Reply | Announcement | RepeatedRefusal
+    version: int
+    sender: bytes
+    to: bytes
+    expires_ms: int | None
+    content: Content
+    era: int = 0
+    """That of its source's last restore."""
+    salt: bytes = b""
 
     def __post_init__(self) -> None:
-        require(self.version == VERSION, "Malformed", f"a body of version {self.version}")
+        is_known = self.version in (UNSTAMPED, VERSION)
+        require(is_known, "Malformed", f"a body of version {self.version}")
+        # Each version has one way to write a disclaimer.
+        content = self.content
+        if self.version == UNSTAMPED:
+            require(not isinstance(content, Disclaimer), "Malformed", "a disclaimer's tag")
+        elif isinstance(content, Refusal):
+            untagged = Refusal(content.of, bytes(32), _APPLIED_EARLIER, None)
+            require(content != untagged, "Malformed", "a disclaimer without its tag")
+
+    def unstamped(self) -> Self:
+        """What it says, without the era and the salt."""
+        return replace(self, version=UNSTAMPED, era=0, salt=b"")
+
+    @classmethod
+    def read_from(cls, reader: Reader) -> Self:
+        if (version := reader.read(U8)) != VERSION:
+            return cls(version, *map(reader.read, (Address, Address, U64 | None, Content)))
+        era, salted = reader.read(U64), reader.take(_SALT_BYTES)
+        expires, last_ms = reader.read(bool), reader.read(U64)
+        require(expires or last_ms == 0, "Malformed", "a time, but no expiry")
+        lengths = reader.tag(_LONGEST_ADDRESS + 1), reader.tag(_LONGEST_ADDRESS + 1)
+        inner = Reader(reader.take(max(0, reader.remaining - sum(lengths))))
+        content = inner.read(Content)
+        require(inner.remaining == 0, "Malformed", f"{inner.remaining} bytes after the content")
+        sender, to = map(reader.take, lengths)
+        return cls(version, sender, to, last_ms if expires else None, content, era, salted)
+
+    def __bytes__(self) -> bytes:
+        sender, to = encode(self.sender, Address), encode(self.to, Address)
+        content = encode(self.content, Content)
+        if self.version == UNSTAMPED:
+            return bytes([UNSTAMPED]) + sender + to + encode(self.expires_ms, U64 | None) + content
+        require(len(self.salt) == _SALT_BYTES, "Malformed", f"a salt of {len(self.salt)} bytes")
+        expiry = encode(self.expires_ms is not None) + encode(self.expires_ms or 0, U64)
+        head = bytes([VERSION]) + encode(self.era, U64) + self.salt + expiry
+        return head + sender[:1] + to[:1] + content + sender[1:] + to[1:]

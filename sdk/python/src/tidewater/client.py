@@ -64,6 +64,19 @@ def _name(message: Message | MessageId) -> MessageId:
     return message.id if isinstance(message, Message) else message
 
 
+def _says_the_same(sent: Message, meant: Message) -> bool:
+    """Whether they differ only in that one has no stamp, and no restore lies between them.
+
+    `Order.body` has none, nor has a message that was sent just before an upgrade.
+    """
+    try:
+        ours, theirs = decode(Body, meant.body), decode(Body, sent.body)
+        is_equal = ours == theirs.unstamped() or (ours.unstamped(), ours.era) == (theirs, 0)
+    except VerifyError:
+        return False
+    return is_equal and sent.id == meant.id
+
+
 def reported_genesis(url: str) -> Genesis:
     """Ask only a gateway that you run yourself: every later check rests on this answer."""
     with closing(Gateway(url, patience_s=10)) as gateway:
@@ -203,10 +216,16 @@ class Client:
 
         A replacement never moves to another nonce: what took it may be what it replaces.
         """
+        return self._execute(account, action, replaces)[2].verdict
+
+    def _execute(
+        self, account: Account, action: Action, replaces: Transaction | None
+    ) -> tuple[Transaction, Receipt, Executed]:
         key = account.ledger, account.number
         while True:
             try:
-                return self.submit(self.sign(account, action, self._deadline_ms(), replaces))
+                signed = self.sign(account, action, self._deadline_ms(), replaces)
+                return signed, *self._settle(signed)
             except NonceTaken:
                 if replaces:
                     raise
@@ -240,11 +259,11 @@ class Client:
         """Returns once the message is final on its source. Raises `NotSent`, or as `submit`."""
         destination = self.units.ledger(destination)
         order = Order(destination, address(to), expires_ms, payload)
-        verdict = self.execute(account, Send((order,)), replaces)
-        if not isinstance(verdict, Accepted):
-            raise NotSent(verdict)
-        name = MessageId(account.ledger, destination, verdict.spans[0].sequences.start)
-        return Message(name, order.body(account.number))
+        signed, receipt, entry = self._execute(account, Send((order,)), replaces)
+        if not isinstance(entry.verdict, Accepted):
+            raise NotSent(entry.verdict)
+        sequence = entry.verdict.spans[0].sequences.start
+        return signed.message(order, sequence, receipt.signed_header.header.era)
 
     def wait(self, message: Message | MessageId) -> Outcome:
         """The proved outcome of these very bytes. Raises `Displaced`, `NotYet` or `TooOld`.
@@ -263,6 +282,8 @@ class Client:
             if applied != message:
                 # Only the source can tell whether it has a recovery that reopens the number.
                 applied, outcome = self._applied(message.id, confirmed="true")
+                if _says_the_same(applied, message):
+                    return outcome
         except Problem as problem:
             if problem.kind != "displaced":
                 raise
@@ -311,7 +332,8 @@ class Client:
         answer = self._gateway.ask(f"/v1/messages/{_name(message)}/proof")
         proof, genesis = read_proof_file(hexadecimal(answer, "proof"), self.genesis)
         proved = proof.verify(genesis).message
-        require(message in (proved, proved.id), "WrongMessage", proved.id)
+        is_meant = isinstance(message, Message) and _says_the_same(proved, message)
+        require(is_meant or message in (proved, proved.id), "WrongMessage", proved.id)
         return proof
 
     def read(self, message: Message | MessageId) -> Body:

@@ -2,6 +2,7 @@
 
 A type's annotations are its layout, so declarations read like the specification. A dataclass is
 a structure, `T | None` an option, and any other union a choice whose tags count from 0.
+A class with another layout has the methods `read_from` and `__bytes__`.
 Assumes that the caller has bounded the size of the input.
 """
 
@@ -97,6 +98,8 @@ class Reader:
                 return self.read(bytes).decode()
             except UnicodeDecodeError as error:
                 raise VerifyError("Malformed", error) from error
+        if hasattr(layout, "read_from"):
+            return layout.read_from(self)
         if isinstance(layout, type) and is_dataclass(layout):
             return layout(*(self.read(field.type) for field in fields(layout)))
         choices = get_args(layout)
@@ -135,6 +138,8 @@ def encode(value: Any, layout: Any = None) -> bytes:
         return encode(len(value), U32) + bytes(value)
     if layout is str:
         return encode(value.encode(), bytes)
+    if hasattr(layout, "read_from"):
+        return bytes(value)
     if is_dataclass(layout):
         return b"".join(encode(getattr(value, f.name), f.type) for f in fields(layout))
     choices = get_args(layout)

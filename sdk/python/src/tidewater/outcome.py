@@ -7,7 +7,7 @@ applied, and an inclusion proof under that head binds it to the bytes.
 from dataclasses import dataclass
 from typing import Literal
 
-from .body import Announcement, Body, Refund, Refusal, RepeatedRefusal, Transfer
+from .body import UNSTAMPED, Announcement, Body, Disclaimer, Refund, Refusal, RepeatedRefusal, Transfer
 from .checkpoint import Certificate
 from .committee_change import Admission, verify_admission
 from .delivery import Message, MessageBatch, MessageId, MessageProof
@@ -166,7 +166,7 @@ class FromSource:
             reason = REASONS[learnt.refusal]
         lane = self.signed_header.header.ledger, learnt.destination
         covers = lane == (name.source, name.destination) and name.sequence in learnt.sequences
-        is_answer = isinstance(content, Refusal | RepeatedRefusal | Announcement)
+        is_answer = isinstance(content, Refusal | RepeatedRefusal | Disclaimer | Announcement)
         is_known = reason != "AppliedEarlier" and not is_answer
         require(covers and is_known, "WrongEntry", f"an entry without the outcome of {name}")
 
@@ -199,7 +199,8 @@ def _is_refund_of(returned: Message, message: Message, refused: Refused) -> bool
     body = decode(Body, message.body)
     due = Refusal(name.sequence, answer.root, refused.reason, Refund(sent.asset, sent.amount))
     back = MessageId(name.destination, name.source, refused.refund)
-    return returned == Message(back, encode(Body(body.version, body.to, body.sender, None, due)))
+    said = decode(Body, returned.body).unstamped()
+    return (returned.id, said) == (back, Body(UNSTAMPED, body.to, body.sender, None, due))
 
 
 @dataclass(frozen=True)

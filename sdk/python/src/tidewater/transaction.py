@@ -8,12 +8,14 @@ from dataclasses import dataclass, replace
 from typing import Annotated
 
 from . import body as bodies
+from .delivery import Message, MessageId
 from .ed25519 import EdKey, EdSignature
-from .encoding import U16, U32, U64, U128, Address, AtMost, Digest, encode, sha256, tagged
+from .encoding import U16, U32, U64, U128, Address, AtMost, Digest, decode, encode, sha256, tagged
 from .keys import Key
 
 HOPS = 4
 """How many messages may follow from an account's call."""
+_FIRST_RESTORED_NONCE, _NONCES_PER_ERA = 1 << 52, 1 << 40
 
 
 @dataclass(frozen=True)
@@ -44,7 +46,7 @@ class Order:
     payload: Transfer | Notice | Call
 
     def body(self, sender: int) -> bytes:
-        """The bytes of the message that this order becomes."""
+        """The bytes of what this order says, without the era and the salt of its message."""
         content: bodies.Transfer | bodies.Notice | bodies.Call
         match self.payload:
             case Transfer(asset, amount, reference):
@@ -54,7 +56,7 @@ class Order:
             case Call(fuel, data):
                 content = bodies.Call(fuel, HOPS, data)
         return encode(
-            bodies.Body(bodies.VERSION, b"%d" % sender, self.to, self.expires_ms, content)
+            bodies.Body(bodies.UNSTAMPED, b"%d" % sender, self.to, self.expires_ms, content)
         )
 
 
@@ -97,6 +99,16 @@ class Transaction:
     def id(self) -> str:
         """It names the ledger, since only that ledger can answer for it."""
         return f"{self.ledger}/{self.hash().hex()}"
+
+    def message(self, order: Order, sequence: int, block_era: int) -> Message:
+        """The message that one of its orders became, in a block of `block_era`."""
+        # The nonce shows the era of the ledger's last restore: docs/ledger.md, "After a restore".
+        era = (self.nonce - _FIRST_RESTORED_NONCE) // _NONCES_PER_ERA
+        era = era if 0 < era <= block_era else 0
+        salt = bodies.salt(self.signature[32:], order.destination, sequence)
+        said = decode(bodies.Body, order.body(self.account))
+        body = replace(said, version=bodies.VERSION, era=era, salt=salt)
+        return Message(MessageId(self.ledger, order.destination, sequence), encode(body))
 
 
 @dataclass(frozen=True)

@@ -70,7 +70,11 @@ fn every_outcome_can_be_checked_without_trusting_the_gateway() {
     decode::<Receipt>(&receipt["receipt"]).verify(network.genesis()).unwrap();
     let proof = decode::<OutcomeProof>(&gateway.get("/v1/messages/0/1/0/proof").ok()["proof"]);
     let proven = proof.verify(network.genesis()).unwrap();
-    assert!(proven.message.body.ends_with(b"hello") && proven.outcome == ProvenOutcome::Delivered);
+    assert!(
+        tidewater_ledger_state::Body::parse(&proven.message.body).unwrap().content.data()
+            == b"hello"
+            && proven.outcome == ProvenOutcome::Delivered
+    );
     let aggregate = gateway.get("/v1/messages/0/1/0/proof?aggregate=true").ok();
     let aggregate = decode::<OutcomeProof>(&aggregate["proof"]);
     assert_eq!(aggregate.verify(network.genesis()).unwrap().message, proven.message);

@@ -10,8 +10,8 @@ use tidewater_ledger_state::{
 };
 use tidewater_net::NodeName;
 use tidewater_protocol::{
-    Checkpoint, Digest, Evidence, Header, Height, Lane, LedgerId, LimitChange, MessageId, Sequence,
-    TreeHead,
+    Checkpoint, Digest, Encode, Evidence, Header, Height, Lane, LedgerId, LimitChange, MessageId,
+    Sequence, TreeHead,
 };
 
 use super::{Findings, Tables};
@@ -176,7 +176,8 @@ impl MessageSummary {
             _ => (None, 0),
         };
         Self {
-            body: Fingerprint::of(bytes),
+            // What a sender asked for has no stamp.
+            body: body.map_or_else(|| Fingerprint::of(bytes), |it| Fingerprint::of(&it.to_bytes())),
             kind,
             from,
             to,

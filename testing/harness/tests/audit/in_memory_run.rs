@@ -123,9 +123,14 @@ impl InMemoryRun {
                 Some((TransactionResult::Failed(reason), _)) => {
                     Event::Failed { tag, ledger, height, reason }
                 }
-                Some((verdict, messages)) => {
-                    Event::Accepted { tag, ledger, height, messages, verdict }
-                }
+                Some((verdict, messages)) => Event::Accepted {
+                    tag,
+                    ledger,
+                    height,
+                    messages,
+                    era: Default::default(),
+                    verdict,
+                },
                 None => Event::Declined {
                     tag,
                     ledger,
@@ -177,6 +182,7 @@ impl InMemoryRun {
                 height: books.header().height.next(),
                 checkpoint_requested: true,
                 items: items.iter().filter(|(to, _)| *to == id).map(|it| it.1.clone()).collect(),
+                seed: Some(Default::default()),
                 ..Block::default()
             };
             let executed = books.execute(&block, &mut UncachedVerifier);

@@ -13,10 +13,10 @@ use tidewater_cli::Output;
 use tidewater_gateway::Contents;
 use tidewater_governance::{Statement, add_statement};
 use tidewater_ledger_client::{Client, LostHistory};
-use tidewater_ledger_state::Loss;
+use tidewater_ledger_state::{Body, Loss};
 use tidewater_protocol::{
-    Bytes, Committee, Decimal, Digest, Epoch, Era, Lane, LedgerId, LedgerKind, LostSend, MessageId,
-    Reconciliation, ReconciliationPage, RecoveryProof, Sequence, Submission,
+    Bytes, Committee, Decimal, Digest, Encode, Epoch, Era, Lane, LedgerId, LedgerKind, LostSend,
+    MessageId, Reconciliation, ReconciliationPage, RecoveryProof, Sequence, Submission,
 };
 
 use super::owed::Owed;
@@ -326,7 +326,8 @@ impl Report {
         cursor: Sequence,
     ) -> Self {
         let (register, mut worth) = (names::register(), BTreeMap::<_, u128>::new());
-        let bodies = BTreeMap::from_iter(bodies.iter().map(|it| (Digest::of(it), it)));
+        let digest = |bytes: &[u8]| Some(Digest::of(&Body::parse(bytes)?.to_bytes()));
+        let bodies = BTreeMap::from_iter(bodies.iter().filter_map(|it| Some((digest(it)?, it))));
         let sends = || pages.iter().flat_map(|page| &page.sends);
         for (asset, amount) in sends().filter_map(|it| it.paid()) {
             let sum = worth.entry(asset).or_default();

@@ -14,9 +14,7 @@ use tidewater_ledger_state::{
     AccountId, LedgerEvent, Receipt, Transaction, TransactionEvent, TransactionResult,
 };
 use tidewater_net::{Dialer, Network};
-use tidewater_protocol::{
-    Encode, Era, Height, LedgerId, MAX_LEDGERS, Message, SigningKey, VerifiedHeader,
-};
+use tidewater_protocol::{Era, Height, LedgerId, MAX_LEDGERS, Message, SigningKey, VerifiedHeader};
 use tokio::sync::mpsc::Receiver;
 
 use crate::{
@@ -145,12 +143,8 @@ impl Client {
             }
         }
         match outcome {
-            Some(Event::Accepted { height, messages, verdict, .. }) => {
-                let from = transaction.account().address();
-                let bodies = transaction.requests().iter().map(|it| it.body(&from));
-                let named = messages.into_iter().zip(bodies);
-                let messages = named.map(|(id, body)| Message { id, body: body.to_bytes() });
-                Ok(Accepted { height, messages: messages.collect(), verdict })
+            Some(Event::Accepted { height, messages, era, verdict, .. }) => {
+                Ok(Accepted { height, messages: transaction.messages(&messages, era), verdict })
             }
             Some(Event::TooOld { .. }) => Err(Error::TooOld(transaction.nonce())),
             Some(Event::Failed { reason, .. }) => Err(Error::Failed(reason)),

@@ -208,7 +208,8 @@ fn lost_sends(
                 era: delivery.certificate.checkpoint.era,
                 to: AccountAddress::new(body.to).ok()?,
                 sequence,
-                body: Digest::of(bytes),
+                // Without the stamp, which a send that waits in the backup does not have yet.
+                body: Digest::of(&body.to_bytes()),
                 from: AccountAddress::new(body.from).ok()?,
                 value: body.content.value(),
                 refusal: refused.map(|it| tag(it.reason)),

@@ -8,12 +8,12 @@ use tidewater_connector::{
     replicas::{ReplicaError, Route, Stub},
 };
 use tidewater_ledger_state::{
-    BoundReceipt, Outcome, OutcomeProof, Receipt, SourceReceipt, VerifiedSourceReceipt,
+    Body, BoundReceipt, Outcome, OutcomeProof, Receipt, SourceReceipt, VerifiedSourceReceipt,
     settlement_position,
 };
 use tidewater_protocol::{
-    BatchWithProof, Certificate, Chain, Decode, Delivery, EpochState, Era, Handover, Header, Lane,
-    Message, MessageBatch, MessageId, MessageProof, TreeHead, VerifiedHeader,
+    BatchWithProof, Certificate, Chain, Decode, Delivery, Encode, EpochState, Era, Handover,
+    Header, Lane, Message, MessageBatch, MessageId, MessageProof, TreeHead, VerifiedHeader,
 };
 
 use crate::{
@@ -93,7 +93,8 @@ impl Client {
             };
             match async { self.unless_sent_anew(id, status?).await }.await {
                 Ok(MessageStatus::Applied(bound)) => {
-                    return is_ours(&bound.batch.messages)
+                    let applied = &bound.batch.messages;
+                    return (is_ours(applied) || self.was_sent_unstamped(message, applied).await?)
                         .then_some(*bound)
                         .ok_or(Error::Displaced(id));
                 }
@@ -101,6 +102,21 @@ impl Client {
                 Ok(MessageStatus::Pending) | Err(_) => tokio::time::sleep(RETRY).await,
             }
         }
+    }
+
+    /// Whether `applied` is `message` as an earlier release sent it. A transaction's receipt does not
+    /// show which release executed it, so the source is asked.
+    async fn was_sent_unstamped(
+        &self,
+        message: &Message,
+        applied: &MessageBatch,
+    ) -> Result<bool, Error> {
+        let (id, unstamped) = (message.id, Body::parse(&message.body).map(|it| it.to_bytes()));
+        if !unstamped.is_some_and(|body| applied.iter().eq([(id.sequence, &body[..])])) {
+            return Ok(false);
+        }
+        let head = self.newest(id.lane.source).await?.header().lane_head(id.lane.destination);
+        Ok(id.sequence.0 < head.size && self.sent(id, head).await?.messages == *applied)
     }
 
     /// Returns a message's outcome from its source alone, which may be any kind of ledger. Fails

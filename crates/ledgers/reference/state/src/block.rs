@@ -4,7 +4,10 @@
 //! only through their range proof, so a replica must verify every delivery's proof before it
 //! accepts a block as matching a digest.
 
-use tidewater_protocol::{Delivery, Digest, Encode, Height, MAX_MEMBERS, Submission, canonical};
+use tidewater_protocol::{
+    Decode, DecodeError, Delivery, Digest, Encode, Height, MAX_MEMBERS, Reader, Submission,
+    canonical,
+};
 
 use crate::Transaction;
 
@@ -67,6 +70,9 @@ pub struct Block {
     pub time_ms: u64,
     /// Whether to make a checkpoint, if a lane has moved since the last one.
     pub checkpoint_requested: bool,
+    /// The leader's random bytes, which salt the messages that no transaction sends. Only an earlier
+    /// release's block has none, and no replica votes for such a block.
+    pub seed: Option<Digest>,
     /// Random nonces from replicas that have just started. A replica that finds its own knows that
     /// the block is recent.
     pub recovery_nonces: Vec<u64>,
@@ -74,21 +80,50 @@ pub struct Block {
     pub items: Vec<Item>,
 }
 
-canonical!(struct Block { parent, height, view, time_ms, checkpoint_requested, recovery_nonces <= MAX_MEMBERS, items });
+/// The bits of a block's flags.
+const CHECKPOINT_REQUESTED: u8 = 1;
+const HAS_SEED: u8 = 2;
+
+impl Encode for Block {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.encode_head(out);
+        self.items.encode(out);
+    }
+}
+
+impl Decode for Block {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let (parent, height, view, time_ms, flags): (_, _, _, _, u8) = reader.read()?;
+        if flags > CHECKPOINT_REQUESTED | HAS_SEED {
+            return Err(DecodeError::UnknownTag(flags));
+        }
+        Ok(Self {
+            parent,
+            height,
+            view,
+            time_ms,
+            checkpoint_requested: flags & CHECKPOINT_REQUESTED != 0,
+            seed: (flags & HAS_SEED != 0).then(|| reader.read()).transpose()?,
+            recovery_nonces: reader.list(MAX_MEMBERS)?,
+            items: reader.read()?,
+        })
+    }
+}
 
 impl Block {
+    /// Encodes the fields before the items.
+    fn encode_head(&self, out: &mut Vec<u8>) {
+        let flags = u8::from(self.checkpoint_requested) * CHECKPOINT_REQUESTED
+            + u8::from(self.seed.is_some()) * HAS_SEED;
+        (self.parent, self.height, self.view, self.time_ms, flags).encode(out);
+        self.seed.inspect(|seed| seed.encode(out));
+        self.recovery_nonces.encode(out);
+    }
+
     /// The block's digest, which covers its fields and each item's kind and id.
     pub fn digest(&self) -> Digest {
         let mut bytes = Vec::with_capacity(128 + 33 * self.items.len());
-        (
-            self.parent,
-            self.height,
-            self.view,
-            self.time_ms,
-            self.checkpoint_requested,
-            &self.recovery_nonces,
-        )
-            .encode(&mut bytes);
+        self.encode_head(&mut bytes);
         for item in &self.items {
             (matches!(item, Item::Submission(_)), item.id()).encode(&mut bytes);
         }

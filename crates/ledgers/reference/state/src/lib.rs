@@ -30,6 +30,7 @@ mod verifier;
 
 pub use account_names::AccountNames;
 pub use accounts::{Totals, is_funded};
+pub use application::restore::restored_era_of;
 pub use block::{Block, Item};
 pub use config::{LedgerConfig, SnapshotInterval};
 pub use contracts::{Contract, InvalidContract, MAX_CODE, assemble, deploy_fuel};
@@ -50,7 +51,7 @@ pub use tidewater_host::{
     EpochChange, EraLog, EraStart, Extent, InvalidSend, LeafRun, Loss, LostTransfersPage, MAX_DATA,
     MAX_FUEL, MAX_HOPS, MAX_SUBMISSIONS, MessageError, MessageFailure, Outcome, OutcomeLog,
     Payload, RelayState, ScheduledRecovery, SendRequest, SequenceRange, Settled, SourceReceipt,
-    StorageUsage, UncachedVerifier, VerifiedSourceReceipt, Verifier, budget, event_leaves,
+    Stamp, StorageUsage, UncachedVerifier, VerifiedSourceReceipt, Verifier, budget, event_leaves,
     events_head, limits, settlement_position,
 };
 pub use transaction::{

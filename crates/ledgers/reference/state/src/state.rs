@@ -85,7 +85,7 @@ impl LedgerState {
         verifier: &mut impl TransactionVerifier,
     ) -> ExecutedBlock {
         let (application, parent) = (&mut self.application, self.host.header().clone());
-        let mut execution = self.host.begin_block(block.time_ms);
+        let mut execution = self.host.begin_block(block.time_ms, block.seed);
         // protocol.md, section 6, "After a restore": no item may come before the order, or a leader
         // could have the lost history's transactions and deliveries executed again.
         let abandoning = |item: &Item| match item {

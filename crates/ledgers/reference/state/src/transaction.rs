@@ -6,10 +6,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_host::{Costs, send_costs};
+use tidewater_host::{Costs, Stamp, send_costs};
 use tidewater_protocol::{
-    Decode, DecodeError, Digest, Encode, LedgerId, NetworkId, Reader, Signature, VerifyError,
-    VerifyingKey,
+    Decode, DecodeError, Digest, Encode, Era, LedgerId, Message, MessageId, NetworkId, Reader,
+    Signature, VerifyError, VerifyingKey,
 };
 
 use crate::{AccountId, SendRequest, budget::Cost, deploy_fuel};
@@ -190,6 +190,23 @@ impl Transaction {
             Action::Send(requests) => requests,
             Action::Deploy { .. } | Action::Open { .. } | Action::Remove { .. } => &[],
         }
+    }
+
+    /// The seed of its messages' salts: the second half of its signature. Nobody can compute that from
+    /// the other fields or from the id.
+    pub(crate) fn seed(&self) -> Digest {
+        Digest(*self.0.bytes.last_chunk().expect("it was decoded"))
+    }
+
+    /// The messages that the requests became under these `ids`, after the restore that began `era`.
+    pub fn messages(&self, ids: &[MessageId], era: Era) -> Vec<Message> {
+        let from = self.account().address();
+        let messages = ids.iter().zip(self.requests()).map(|(&id, request)| {
+            let mut body = Vec::new();
+            request.body(&from).encode_stamped(Stamp::new(era, &self.seed(), id), &mut body);
+            Message { id, body: body.into() }
+        });
+        messages.collect()
     }
 
     /// The transaction's cost against each destination's budget, and against its own ledger's.

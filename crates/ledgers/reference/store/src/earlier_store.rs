@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use crate::disk::ReadOnly;
-use crate::identity::{EARLIER_VERSION, Identity};
+use crate::identity::{EARLIER_VERSIONS, Identity};
 use crate::volume::{self, Volume};
 use crate::{Disk, Error, Options, Result, Store, quarantine};
 
@@ -25,12 +25,9 @@ impl EarlierStore {
             return Ok(None);
         }
         match Identity::read(&root)? {
-            (EARLIER_VERSION, _) if !quarantine::numbers(&names).is_empty() => {
-                Err(Error::UnfinishedRepair)
-            }
-            (version, identity) => {
-                Ok((version == EARLIER_VERSION).then_some(Self { disk, identity }))
-            }
+            (version, _) if !EARLIER_VERSIONS.contains(&version) => Ok(None),
+            _ if !quarantine::numbers(&names).is_empty() => Err(Error::UnfinishedRepair),
+            (_, identity) => Ok(Some(Self { disk, identity })),
         }
     }
 

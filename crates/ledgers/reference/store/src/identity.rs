@@ -5,6 +5,8 @@
 //! in the directory, because their checksums depend on its salt. Nothing can be read without the
 //! salt, so the file holds two copies.
 
+use std::ops::Range;
+
 use tidewater_protocol::{Digest, LedgerId, NetworkId, canonical};
 
 use crate::log::{Log, TEMP_SUFFIX};
@@ -12,9 +14,9 @@ use crate::volume::{self, Kind, PERMANENT, Volume};
 use crate::{Error, Options, Result};
 
 /// Each frame of the file begins with the version, in every release.
-const VERSION: u16 = 7;
+const VERSION: u16 = 8;
 /// The same layout, in a store whose blocks have not been checked under this release's rules.
-pub const EARLIER_VERSION: u16 = 6;
+pub const EARLIER_VERSIONS: Range<u16> = 6..VERSION;
 const COPIES: usize = 2;
 
 #[derive(Clone, Copy)]
@@ -51,7 +53,7 @@ impl Identity {
     /// Reads any intact copy of the identity, and changes nothing.
     pub fn salvage(root: &Volume, options: &Options) -> Result<Self> {
         match Self::read(root)? {
-            (EARLIER_VERSION, _) => Err(Error::NotUpgraded),
+            (version, _) if EARLIER_VERSIONS.contains(&version) => Err(Error::NotUpgraded),
             (_, found) => found.checked(options),
         }
     }
@@ -62,7 +64,9 @@ impl Identity {
         Log::salvage(&file, |_, payload| _ = intact.get_or_insert(payload))?;
         let payload = intact.ok_or_else(|| file.damaged(0))?;
         match file.decode(payload.slice(..payload.len().min(2)))? {
-            known @ (VERSION | EARLIER_VERSION) => Ok((known, file.decode(payload.slice(2..))?)),
+            known if known == VERSION || EARLIER_VERSIONS.contains(&known) => {
+                Ok((known, file.decode(payload.slice(2..))?))
+            }
             found => Err(Error::UnknownVersion { what: "the store", found, known: VERSION }),
         }
     }

@@ -74,7 +74,8 @@ impl MemoryLedger {
         // The block's digest covers its parent's digest and its inputs.
         let mut contents = Vec::new();
         (self.host.header().block, time_ms).encode(&mut contents);
-        let mut block = self.host.begin_block(time_ms);
+        // This example keeps nothing secret. A real ledger draws a seed at random for each block.
+        let mut block = self.host.begin_block(time_ms, Some(Digest::default()));
         for input in inputs {
             match input {
                 Input::Send(from, requests) => {

@@ -14,7 +14,7 @@ mod prefix_roots;
 mod restore;
 mod send;
 
-use tidewater_protocol::{MessageBatchBuilder, Submission, VerifyError};
+use tidewater_protocol::{Digest, MessageBatchBuilder, Submission, VerifyError};
 
 use crate::budget::{Cost, Limiter, MessageCost};
 use crate::{Event, Host, HostConfig, Ledger, LostSends, RelayState, Verifier};
@@ -32,6 +32,7 @@ pub const MAX_SUBMISSIONS: usize = 256;
 pub struct BlockExecution<'a, T> {
     host: &'a mut Host,
     time_ms: u64,
+    seed: Option<Digest>,
     submissions: usize,
     /// The block's new messages and their cost, by destination.
     outbox: Vec<(MessageBatchBuilder, MessageCost)>,
@@ -44,7 +45,11 @@ pub struct BlockExecution<'a, T> {
 
 impl Host {
     /// Begins the next block. Its time is `time_ms`, or the last block's if that is later.
-    pub fn begin_block<T>(&mut self, time_ms: u64) -> BlockExecution<'_, T> {
+    ///
+    /// The `seed` salts the block's messages. It must be random, be kept from other ledgers, and be
+    /// stored with the block, whose digest covers it. It is `None` only in the replay of a block that an
+    /// earlier release made, whose messages had no [`Stamp`](crate::Stamp).
+    pub fn begin_block<T>(&mut self, time_ms: u64, seed: Option<Digest>) -> BlockExecution<'_, T> {
         let time_ms = time_ms.max(self.header.time_ms);
         let elapsed_ms = Limiter::block_duration_ms(self.header.time_ms, time_ms);
         self.update_congestion();
@@ -58,6 +63,7 @@ impl Host {
         let mut block = BlockExecution {
             host: self,
             time_ms,
+            seed,
             submissions: 0,
             outbox,
             burned,

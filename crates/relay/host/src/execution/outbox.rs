@@ -3,11 +3,11 @@
 //! ledger stores the bodies.
 
 use tidewater_protocol::{
-    Encode, Lane, LedgerId, MessageBatch, MessageBatchBuilder, MessageId, Sequence,
+    Digest, Encode, Lane, LedgerId, MessageBatch, MessageBatchBuilder, MessageId, Sequence,
 };
 
 use super::BlockExecution;
-use crate::{Body, Host, budget::MessageCost};
+use crate::{Body, Host, Stamp, budget::MessageCost};
 
 /// An empty batch for each destination.
 pub(super) fn open(host: &Host) -> Vec<(MessageBatchBuilder, MessageCost)> {
@@ -28,10 +28,24 @@ impl<T> BlockExecution<'_, T> {
 
     /// Appends a message unconditionally. The lane must exist, and the body must be short enough.
     pub(super) fn append(&mut self, destination: LedgerId, body: &Body) -> MessageId {
+        self.append_salted(destination, body, self.seed)
+    }
+
+    /// Like [`append`](Self::append), with another `seed` than the block's.
+    pub(super) fn append_salted(
+        &mut self,
+        destination: LedgerId,
+        body: &Body,
+        seed: Option<Digest>,
+    ) -> MessageId {
         let (batch, cost) = &mut self.outbox[destination.index()];
-        let (sequence, bytes) = batch.push_with(|out| body.encode(out));
         let lane = Lane { source: self.host.config.ledger, destination };
-        let id = MessageId { lane, sequence };
+        let (id, era) =
+            (MessageId { lane, sequence: batch.end() }, self.host.relay_state.restored_era());
+        let (_, bytes) = batch.push_with(|out| match seed {
+            Some(seed) => body.encode_stamped(Stamp::new(era, &seed, id), out),
+            None => body.encode(out),
+        });
         self.host.frontiers[destination.index()].append(id.leaf_hash(bytes));
         *cost += body.content.cost();
         id

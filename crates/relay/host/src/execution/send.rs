@@ -1,7 +1,7 @@
 //! Messages from the ledger's own users, checked against the budgets, the lane limit and the
 //! destinations' caps. The messages of one transaction are sent together or not at all.
 
-use tidewater_protocol::{LedgerId, Sequence};
+use tidewater_protocol::{Digest, LedgerId, Sequence};
 
 use super::BlockExecution;
 use crate::budget::{Cost, Limit, OverLimit};
@@ -10,7 +10,18 @@ use crate::{
 };
 
 /// Proof that a transaction was charged to the budgets. Only [`BlockExecution::admit`] makes one.
-pub struct SendPermit(());
+pub struct SendPermit {
+    seed: Option<Digest>,
+}
+
+impl SendPermit {
+    /// Salts the transaction's messages with a secret of its sender, in place of the block's seed. The
+    /// sender can then compute their bytes.
+    #[must_use]
+    pub fn with_seed(self, seed: Digest) -> Self {
+        Self { seed: Some(seed) }
+    }
+}
 
 impl Host {
     /// Fails if `requests` exceed a destination's room only by what transfers in flight hold. Those may
@@ -67,7 +78,7 @@ impl<T> BlockExecution<'_, T> {
             let in_block = self.outbox.get(ledger.index()).map_or(0, |(_, it)| it.total.bytes);
             self.host.check_window(ledger, in_block)?;
         }
-        self.host.limiter.admit(sponsor.0, costs).map(|()| SendPermit(()))
+        self.host.limiter.admit(sponsor.0, costs).map(|()| SendPermit { seed: None })
     }
 
     /// Like [`admit`](Self::admit), for a transaction that will send nothing, and so needs no room
@@ -87,7 +98,7 @@ impl<T> BlockExecution<'_, T> {
     /// must debit those totals from the sender in the same block.
     pub fn send<E: From<SendError>>(
         &mut self,
-        _: SendPermit,
+        permit: SendPermit,
         from: &AccountAddress,
         requests: &[SendRequest],
         mut check_funds: impl FnMut(AssetId, u128) -> Result<(), E>,
@@ -104,8 +115,9 @@ impl<T> BlockExecution<'_, T> {
                 return Err(SendError::OverCap { destination, asset, room }.into());
             }
         }
+        let seed = self.seed.map(|of_block| permit.seed.unwrap_or(of_block));
         for request in requests {
-            self.append(request.destination, &request.body(from));
+            self.append_salted(request.destination, &request.body(from), seed);
         }
         for (asset, destination, total) in totals {
             let end = self.host.frontiers[destination.index()].size();

@@ -78,8 +78,9 @@ fn a_recovery_applies_the_displaced_messages_and_no_true_one_twice() {
     let requests = [1, 10, 100, 1].map(|amount| transfer(B, BOB, amount));
     net.send(A, requests.clone());
     // The forger copies the first and third messages, and runs ahead of the source.
-    let mut bodies =
-        Vec::from_iter(requests.iter().map(|order| order.body(&ALICE.address()).to_bytes()));
+    let mut bodies = Vec::from_iter(
+        (0..).zip(&requests).map(|(at, order)| as_sent(at, order.body(&ALICE.address()))),
+    );
     let lie = transfer(B, ALICE, 500).body(&ALICE.address()).to_bytes();
     (bodies[1], bodies[3]) = (lie.clone(), lie.clone());
     bodies.push(lie);

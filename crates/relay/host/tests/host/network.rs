@@ -18,6 +18,14 @@ pub const BOB: AccountId = AccountId(1);
 pub const NOBODY: AccountId = AccountId(u64::MAX);
 pub const OPENING: u128 = 1000;
 
+/// The bytes that `body` has as message `sequence` from A to B, for a forger that knows A's seed.
+pub fn as_sent(sequence: u64, body: Body) -> Bytes {
+    let id = MessageId { lane: Lane { source: A, destination: B }, sequence: Sequence(sequence) };
+    let mut bytes = Vec::new();
+    body.encode_stamped(Stamp::new(Era(0), &Digest::default(), id), &mut bytes);
+    bytes.into()
+}
+
 pub fn request(destination: LedgerId, to: AccountId, payload: Payload) -> SendRequest {
     SendRequest { destination, to: to.into(), expires_ms: None, payload }
 }

@@ -268,7 +268,7 @@ fn a_message_sent_after_the_recovery_and_applied_before_its_adoption_is_not_appl
     let mut net = Network::new();
     let proof = recover(&mut net, A, &committee(4..8));
     let mut forger = net.keys.source(A);
-    forger.send(B, &transfer(B, BOB, 500).body(&ALICE.address()).to_bytes());
+    forger.send(B, &as_sent(0, transfer(B, BOB, 500).body(&ALICE.address())));
     let checkpoint = forger.cut().checkpoint();
     let adoption = adoption(B, &proof, net.resumption(0, forger.tree(B)));
     net.send(A, [transfer(B, BOB, 500)]);

@@ -19,8 +19,8 @@ fn unconfirmed(net: &Network) -> (u64, MemoryTree) {
     (start, tree)
 }
 
-fn body(request: &SendRequest) -> Bytes {
-    request.body(&ALICE.address()).to_bytes()
+fn bodies<const N: usize>(requests: [&SendRequest; N]) -> [Bytes; N] {
+    std::array::from_fn(|at| as_sent(at as u64, requests[at].body(&ALICE.address())))
 }
 
 /// A adopts B's recovery, at the start of their lane.
@@ -124,7 +124,7 @@ fn an_adoption_finds_the_forged_leaves_in_the_state_and_must_list_them() {
     net.send(A, [payments[0].clone()]);
     net.deliver_all(A, B);
     net.confirm(A, B);
-    let forged = [&payments[0], &notices(B, BOB, 1)[0], &payments[2]].map(body);
+    let forged = bodies([&payments[0], &notices(B, BOB, 1)[0], &payments[2]]);
     net.execute(B, Submission::Delivery(net.forge(&forged)));
     let sent = net.send(A, [payments[1].clone()]).header.outbound[B.index()];
     net.confirm(A, B);

@@ -7,7 +7,7 @@ use std::{
 
 use tidewater_ledger_rpc::pb::Declined;
 use tidewater_ledger_state::{ExecutionError, MessageError, TransactionResult};
-use tidewater_protocol::{Height, Lane, LedgerId, MessageId, Sequence};
+use tidewater_protocol::{Era, Height, Lane, LedgerId, MessageId, Sequence};
 
 /// A batch of events.
 #[derive(Clone, Debug)]
@@ -31,6 +31,8 @@ pub enum Event {
         height: Height,
         /// The message that each of the transaction's requests became.
         messages: Vec<MessageId>,
+        /// The era in those messages' bodies: that of the ledger's last restore, or 0.
+        era: Era,
         /// The transaction's result.
         verdict: TransactionResult,
     },

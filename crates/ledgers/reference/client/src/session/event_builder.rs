@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 
 use tidewater_connector::replicas::Replicas;
 use tidewater_ledger_rpc::pb::{self, Declined};
-use tidewater_ledger_state::{Applied, LedgerEvent, Receipt, TransactionEvent, TransactionResult};
+use tidewater_ledger_state::{
+    Applied, LedgerEvent, Receipt, TransactionEvent, TransactionResult, restored_era_of,
+};
 use tidewater_protocol::{Digest, Header, Lane};
 
 use super::{
@@ -145,7 +147,9 @@ impl<'a> EventBuilder<'a> {
             verdict => {
                 let messages = pending.transaction().map(|sent| verdict.messages(sent));
                 let messages = messages.unwrap_or_default();
-                Event::Accepted { tag, ledger, height, messages, verdict }
+                let nonce = pending.transaction().map_or(0, |sent| sent.nonce());
+                let era = restored_era_of(nonce, header.era);
+                Event::Accepted { tag, ledger, height, messages, era, verdict }
             }
         }));
     }

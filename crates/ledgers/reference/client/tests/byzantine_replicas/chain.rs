@@ -62,6 +62,7 @@ impl Chain {
             time_ms,
             checkpoint_requested: true,
             items,
+            seed: Some(Default::default()),
             ..Block::default()
         };
         self.delivered.lock().extend(block.deliveries().map(|it| it.batch.clone()));

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewater_ledger_state::{Block, Item};
-use tidewater_protocol::LedgerId;
+use tidewater_protocol::{Digest, LedgerId};
 use tidewater_server::pool::limits::is_large;
 
 use super::block_tree::Branch;
@@ -52,6 +52,7 @@ pub struct BlockBuilder<'a> {
     pub pacemaker: &'a Mutex<Pacemaker>,
     pub clock: &'a LedgerClock,
     pub timing: &'a Timing,
+    pub seed: Digest,
 }
 
 impl BlockBuilder<'_> {
@@ -114,6 +115,7 @@ impl BlockBuilder<'_> {
             view,
             time_ms,
             checkpoint_requested,
+            seed: Some(self.seed),
             recovery_nonces: nonces,
             items,
         };

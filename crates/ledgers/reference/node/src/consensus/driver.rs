@@ -439,7 +439,9 @@ impl<R: Runtime> ConsensusDriver<R> {
         }
         let branch = self.parent_branch(view, parent)?;
         let Dependencies { ledger, mempool, pacemaker, clock, timing, .. } = &self.deps;
-        let builder = BlockBuilder { ledger: ledger.id(), mempool, pacemaker, clock, timing };
+        let mut seed = Digest::default();
+        self.context.fill_bytes(&mut seed.0);
+        let builder = BlockBuilder { ledger: ledger.id(), mempool, pacemaker, clock, timing, seed };
         let nonces = self.deps.progress.pending_nonces(self.deps.peers.others().count());
         let mut block = match builder.build(&branch, nonces, self.slot, now_ms) {
             BuildResult::Ready(block) => block,
@@ -478,6 +480,10 @@ impl<R: Runtime> ConsensusDriver<R> {
             && block.recovery_nonces.len() <= self.deps.peers.others().count();
         let is_admitted = self.deps.waste.lock().admits(view, self.deps.clock.now());
         if !(fits && is_admitted && block.view == view) {
+            return Some(false);
+        }
+        // ledger.md, "Blocks": without a seed, its messages would have no era and no salt.
+        if block.seed.is_none() {
             return Some(false);
         }
         if !block.items.is_empty() && self.is_tree_full() {

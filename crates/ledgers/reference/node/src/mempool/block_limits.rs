@@ -37,7 +37,7 @@ pub fn fits(block: &Block) -> bool {
 /// The length of a block's encoding.
 pub fn size(block: &Block) -> usize {
     let Block { recovery_nonces: nonces, items, .. } = block;
-    let head = Block { recovery_nonces: nonces.clone(), ..Block::default() };
+    let head = Block { recovery_nonces: nonces.clone(), seed: block.seed, ..Block::default() };
     head.to_bytes().len() + items.iter().map(item_size).sum::<usize>()
 }
 

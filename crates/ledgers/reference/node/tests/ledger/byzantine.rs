@@ -119,6 +119,20 @@ fn a_leader_that_omits_recovery_nonces_cannot_keep_a_replica_from_rejoining() {
 }
 
 #[test]
+fn a_block_without_a_seed_gets_no_vote() {
+    run_test(async |cluster| {
+        cluster.edit(BYZANTINE, |block, _| block.seed = None);
+        cluster.pay_through(0).await;
+        let (mut sealed, mut seeds) = (cluster.replica(0).sealed(), Vec::new());
+        for _ in 0..8 {
+            let seed = sealed.recv().await.unwrap().block.seed;
+            assert!(seed.is_some() && !seeds.contains(&seed));
+            seeds.push(seed);
+        }
+    });
+}
+
+#[test]
 fn a_block_whose_whole_encoding_is_too_large_gets_no_vote() {
     run_test(async |cluster| {
         cluster.pay_through(0).await;

@@ -138,7 +138,14 @@ fn a_replica_that_lost_its_disk_approves_no_second_block_where_leaders_tried_to_
         let mut block = Block::clone(&cluster.replica(3).tip().borrow().as_ref().unwrap().block);
         for _ in 0..40 {
             let (parent, height, view) = (block.digest(), block.height.next(), block.view + 1);
-            block = Block { parent, height, view, time_ms: block.time_ms, ..Block::default() };
+            block = Block {
+                parent,
+                height,
+                view,
+                time_ms: block.time_ms,
+                seed: block.seed,
+                ..Block::default()
+            };
             let leader = leader_of(view, 4);
             let signer = SigningScheme::new(&cluster.config, &replica_key(HERE, leader)).unwrap();
             let round = Round::new(Epoch::zero(), View::new(view));

@@ -2,7 +2,7 @@
 //!
 //! This module applies inbound messages for the host, and its submodules execute transactions.
 
-mod restore;
+pub(crate) mod restore;
 mod state_growth;
 mod transactions;
 

@@ -18,6 +18,12 @@ const NONCES_PER_ERA: u64 = 1 << 40;
 /// Later eras share this one's nonces, so that all stay below 2^62.
 const LAST_ERA: u64 = 1 << 21;
 
+/// The era of the last restore before a block of `block_era` that used `nonce`, or 0 if there was none.
+pub fn restored_era_of(nonce: u64, block_era: Era) -> Era {
+    let era = Era(nonce.saturating_sub(FIRST_NONCE) / NONCES_PER_ERA);
+    if era <= block_era { era } else { Era(0) }
+}
+
 /// What the last restore has left.
 #[derive(Clone)]
 pub(crate) struct Restore {

@@ -121,7 +121,9 @@ impl Application {
         self.use_nonce(account, nonce, time_ms);
         let result = match (permit, transaction.action()) {
             (None, _) => Err(ExecutionError::DeadlinePassed),
-            (Some(permit), Action::Send(requests)) => self.send(permit, account, requests, block),
+            (Some(permit), Action::Send(requests)) => {
+                self.send(permit.with_seed(transaction.seed()), account, requests, block)
+            }
             (_, Action::Deploy { code }) => {
                 self.deploy(account, code).map(TransactionResult::Deployed)
             }

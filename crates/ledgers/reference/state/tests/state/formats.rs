@@ -21,7 +21,7 @@ fn the_bytes_are_those_that_the_specification_shows() {
     let examples = [
         net.keys.genesis.network.to_bytes(),
         transaction.to_bytes(),
-        transaction.requests()[0].body(&BOB.address()).to_bytes(),
+        Bytes::copy_from_slice(sent.sent[0].iter().next().unwrap().1),
         sent.events[0].to_bytes(),
         net.deliver_all(A, B).events[0].to_bytes(),
     ];
@@ -40,12 +40,13 @@ fn a_block_survives_its_encoding_and_its_digest_covers_every_field() {
         ..Block::default()
     };
     assert_eq!(Block::from_bytes(block.to_bytes()).unwrap(), block);
-    let changes: [fn(&mut Block); 7] = [
+    let changes: [fn(&mut Block); 8] = [
         |block| block.parent.0[0] = 1,
         |block| block.height.0 = 1,
         |block| block.view = 1,
         |block| block.time_ms = 1,
         |block| block.checkpoint_requested = true,
+        |block| block.seed = Some(Digest::default()),
         |block| block.recovery_nonces.push(0),
         |block| block.items.reverse(),
     ];
@@ -53,6 +54,7 @@ fn a_block_survives_its_encoding_and_its_digest_covers_every_field() {
         let mut changed = block.clone();
         change(&mut changed);
         assert_ne!(changed.digest(), block.digest());
+        assert_eq!(Block::from_bytes(changed.to_bytes()).unwrap(), changed);
     }
 }
 
@@ -62,6 +64,12 @@ proptest! {
         let bytes = Bytes::from(bytes);
         let body = [&[1], &bytes[..]].concat();
         prop_assert!(Body::parse(&body).is_none_or(|it| it.to_bytes() == body));
+        let body = [&[2; 25][..], &[0; 8], &bytes[..]].concat();
+        if let Some((parsed, stamp)) = Body::parse(&body).zip(Body::stamp(&body)) {
+            let mut again = Vec::new();
+            parsed.encode_stamped(stamp, &mut again);
+            prop_assert_eq!(again, body);
+        }
         prop_assert!(is_canonical::<SendRequest>(&bytes) && is_canonical::<LedgerEvent>(&bytes));
         prop_assert!(is_canonical::<Block>(&bytes) && is_canonical::<Receipt>(&bytes));
     }

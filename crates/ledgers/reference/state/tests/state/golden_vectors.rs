@@ -68,6 +68,8 @@ fn case(about: &str, bytes: Bytes) -> (Value, String) {
 #[test]
 fn outcome_proofs_keep_their_bytes_and_results() {
     let mut net = Network::under(fuzz::network(), |_| {});
+    // Blocks without a seed must give the very proofs that an earlier release made.
+    net.seed = None;
     let notice = request(B, NOBODY, Payload::Notice { text: "lost".into() });
     let payments = [(BOB, 5), (NOBODY, 6), (NOBODY, 7), (BOB, 200)];
     let requests = payments.map(|(to, amount)| transfer(B, to, amount));

@@ -2,6 +2,7 @@
 //! proofs between them. The relay's own rules are tested in `tidewater-host`.
 
 mod allocation_failure;
+mod bodies;
 mod budgets;
 mod contracts;
 mod fair_shares;

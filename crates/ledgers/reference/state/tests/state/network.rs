@@ -77,6 +77,8 @@ pub struct Network {
     pub keys: Testnet,
     pub state: Vec<LedgerState>,
     pub time_ms: u64,
+    /// The seed of every block. Without one, they are an earlier release's.
+    pub seed: Option<Digest>,
     /// What each ledger has sent.
     outboxes: Vec<TestSource>,
 }
@@ -99,7 +101,7 @@ impl Network {
             LedgerState::new(config)
         });
         let outboxes = [A, B, C].map(|ledger| keys.source(ledger)).into();
-        Self { keys, state: state.into(), time_ms: 1000, outboxes }
+        Self { keys, state: state.into(), seed: Some(Digest([7; 32])), time_ms: 1000, outboxes }
     }
 
     pub fn of(&self, ledger: LedgerId) -> &LedgerState {
@@ -144,6 +146,7 @@ impl Network {
             height,
             time_ms: self.time_ms,
             checkpoint_requested: checkpoint,
+            seed: self.seed,
             items,
             ..Block::default()
         };

@@ -1,0 +1,26 @@
+"""The bodies of vectors/bodies.json."""
+
+import json
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from tidewater import MessageId, VerifyError, body, decode, encode
+
+VECTORS = json.loads((Path(__file__).parents[3] / "vectors/bodies.json").read_text())
+
+
+@pytest.mark.parametrize("case", VECTORS["cases"], ids=lambda case: case["about"])
+def test_a_body_is_read_as_the_reference_reads_it(case: dict[str, Any]) -> None:
+    data = bytes.fromhex(case["bytes"])
+    if "refused" in case:
+        with pytest.raises(VerifyError):
+            decode(body.Body, data)
+        return
+    read, name = decode(body.Body, data), MessageId.parse(VECTORS["id"])
+    salt = body.salt(bytes.fromhex(VECTORS["seed"]), name.destination, name.sequence)
+    assert (encode(read), read.era, read.salt) == (data, VECTORS["era"], salt)
+    unstamped = bytes.fromhex(case["valid"]["unstamped"])
+    assert encode(read.unstamped()) == unstamped
+    assert decode(body.Body, unstamped) == read.unstamped()
