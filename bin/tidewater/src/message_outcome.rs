@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::Serialize;
 use tidewater_gateway::{MessageReceipt, Stage};
-use tidewater_protocol::MessageId;
+use tidewater_protocol::{MessageId, MessageName};
 
 use crate::names;
 
@@ -21,9 +21,9 @@ pub struct MessageOutcome {
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     held: bool,
     /// The message that refunds a refused transfer.
-    refund: Option<MessageId>,
+    refund: Option<MessageName>,
     /// The message that the contract sent in reply.
-    reply: Option<MessageId>,
+    reply: Option<MessageName>,
     /// The fuel that a successful call burned.
     fuel_burned: Option<u32>,
 }

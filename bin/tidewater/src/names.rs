@@ -7,7 +7,7 @@
 use std::sync::{PoisonError, RwLock};
 
 use tidewater_ledger_client::TransactionId;
-use tidewater_protocol::{Lane, LedgerId, MessageId, Register};
+use tidewater_protocol::{Lane, LedgerId, MessageName, Register};
 
 static REGISTER: RwLock<Option<Register>> = RwLock::new(None);
 
@@ -28,7 +28,7 @@ pub fn lane(source: impl Into<LedgerId>, destination: impl Into<LedgerId>) -> St
     register().lane_name(Lane { source: source.into(), destination: destination.into() })
 }
 
-pub fn message(id: MessageId) -> String {
+pub fn message(id: impl Into<MessageName>) -> String {
     register().message_name(id)
 }
 

@@ -2,11 +2,11 @@
 
 use anyhow::{Context, Result};
 use tidewater_ledger_client::TransactionId;
-use tidewater_protocol::{MessageId, Register};
+use tidewater_protocol::{MessageName, Register};
 
 #[derive(Clone, Copy)]
 pub enum QueryTarget {
-    Message(MessageId),
+    Message(MessageName),
     Transaction(TransactionId),
 }
 

@@ -22,7 +22,7 @@ use tidewater_ledger_client::{Accepted, Client, Error, Salt, TransactionId};
 use tidewater_ledger_rpc::pb::Declined;
 use tidewater_ledger_state::{
     Action, Body, LedgerEvent, Receipt, SendRequest, Transaction, TransactionEvent,
-    TransactionResult,
+    TransactionResult, restored_era_of,
 };
 use tidewater_net::keyfile;
 use tidewater_protocol::SigningKey;
@@ -232,7 +232,7 @@ impl Sender {
         {
             let head = header.lane_head(name.lane.destination);
             let sent = retry(self.timeout, is_transient, async || client.sent(*name, head).await);
-            let name = names::message(*name);
+            let name = names::message(name.in_era(restored_era_of(nonce, header.era)));
             let unknown = |cause| {
                 Undecided(format!(
                     "nonce {nonce} sent message {name}, which cannot be read: {cause}"

@@ -51,14 +51,15 @@ def check_transaction_receipt(history, tally, told, outcome, header):
         id=f"{header.ledger}/{outcome.id.hex()}", ledger=header.ledger, account=outcome.account, nonce=outcome.nonce
     )
     true |= dict(outcome=OUTCOMES[outcome.verdict], created=outcome.detail if outcome.verdict == OPENED else None)
-    true |= dict(spans=[dict(destination=to, start=start, end=end) for to, start, end in spans])
+    true |= dict(era=0, spans=[dict(destination=to, start=start, end=end) for to, start, end in spans])
     check_receipt(history, tally, f"transaction {outcome.id.hex()[:8]}", told, true, outcome, header)
 
 
 def check_message_receipt(history, tally, told, run):
     entry, header = run.entry, run.block.finality.header
     name, back = f"{entry.source}/{header.ledger}/{entry.start}..{entry.end}", f"{header.ledger}/{entry.source}"
-    refusals = [(number, None if refund is None else f"{back}/{refund}") for number, _, refund in entry.refusals]
+    era = f"@{header.era}" if header.era else ""
+    refusals = [(number, None if refund is None else f"{back}/{refund}{era}") for number, _, refund in entry.refusals]
     told = told and told | dict(refusals=[(refusal["sequence"], refusal["refund"]) for refusal in told["refusals"]])
     true = dict(source=entry.source, destination=header.ledger, start=entry.start, end=entry.end, refusals=refusals)
     check_receipt(history, tally, name, told, true, entry, header)

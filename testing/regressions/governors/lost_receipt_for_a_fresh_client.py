@@ -1,5 +1,4 @@
-# test: open::a_client_that_has_not_heard_of_a_restore_gives_no_lost_receipt
-#   fails with: BUG: a payment that was not credited was called applied
+# test: a_client_that_has_not_heard_of_a_restore_gives_no_lost_receipt
 #   bug: clients-81
 """What remains of governors-91. As receipt_of_a_lost_payment.py, but london is silent when `status` asks, so the command has not heard of the restore.
 It calls the new payment applied, with the receipt of the lost one.

@@ -65,8 +65,8 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<ExitCode> {
 fn show(notice: &Notice) -> (Value, String) {
     let Notice { id, height, text: data, .. } = notice;
     let from = format!("{}/{}", id.lane.source, notice.from);
-    let value = json!({ "message": id, "height": height, "from": from, "text": text(data), "data": hex::encode(data) });
-    let (source, id) = (names::ledger(id.lane.source), names::message(*id));
+    let value = json!({ "message": id.in_era(notice.era), "height": height, "from": from, "text": text(data), "data": hex::encode(data) });
+    let (source, id) = (names::ledger(id.lane.source), names::message(id.in_era(notice.era)));
     let from = notice.from;
     (value, format!("{id} from {source}/{from}, at height {height}: {}", quoted(data)))
 }

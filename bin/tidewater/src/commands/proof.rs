@@ -13,9 +13,9 @@ use tidewater_cli::Output;
 use tidewater_connector::LedgerError;
 use tidewater_deploy::NetworkDir;
 use tidewater_gateway::Observer;
-use tidewater_ledger_client::{Client, Error, TransactionId};
+use tidewater_ledger_client::{Client, Error, TransactionId, check_proof_is_of};
 use tidewater_ledger_state::{OutcomeProof, ProvenOutcome};
-use tidewater_protocol::{Decode, Encode, MessageId, WithAdmission};
+use tidewater_protocol::{Decode, Encode, MessageName, WithAdmission};
 
 use super::verify::transaction_outcome;
 use crate::commands::verify::{is_anchored, roots_of_trust};
@@ -26,7 +26,7 @@ use crate::query_target::QueryTarget;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A message, as SOURCE/DESTINATION/SEQUENCE, or a transaction, as LEDGER/HASH
+    /// A message, as SOURCE/DESTINATION/SEQUENCE (with @ERA after a restore), or a transaction, as LEDGER/HASH
     #[arg(value_name = "MESSAGE|TRANSACTION")]
     target: String,
 
@@ -87,7 +87,7 @@ async fn for_transaction(
 }
 
 async fn for_message(
-    message: MessageId,
+    message: MessageName,
     args: &Args,
     dir: &NetworkDir,
     client: &Client,
@@ -125,7 +125,7 @@ async fn for_message(
             path.display()
         );
     }
-    let newest = message.lane.source.max(message.lane.destination);
+    let newest = message.id.lane.source.max(message.id.lane.destination);
     let proof = dir.network().with_admission(proof, newest);
     let verifier = proof.genesis_for(&anchored_genesis(dir.network()), &proof.proof.ledgers())?;
     proof.proof.verify(&verifier).context("cannot read the decisions that admitted its ledgers")?;
@@ -141,11 +141,12 @@ async fn for_message(
 }
 
 /// What the file at `path` proves of `message`, if anything.
-fn saved_outcome(path: &Path, message: MessageId, dir: &NetworkDir) -> Option<ProvenOutcome> {
+fn saved_outcome(path: &Path, message: MessageName, dir: &NetworkDir) -> Option<ProvenOutcome> {
     let bytes = path.is_file().then(|| std::fs::read(path).ok())??;
     let saved = WithAdmission::<OutcomeProof>::from_bytes(bytes.into()).ok()?;
     let proven = saved.proof.verify(&anchored_genesis(dir.network())).ok()?;
-    (proven.message.id == message).then_some(proven.outcome)
+    (proven.message.id == message.id && check_proof_is_of(message, &saved.proof).is_ok())
+        .then_some(proven.outcome)
 }
 
 /// How much of a message's fate an outcome shows.

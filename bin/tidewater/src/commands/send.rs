@@ -13,7 +13,7 @@ use serde_json::json;
 use tidewater_cli::Output;
 use tidewater_deploy::NetworkDir;
 use tidewater_gateway::{MessageReceipt, Stage};
-use tidewater_ledger_state::{Action, MAX_DATA, Payload, SendRequest};
+use tidewater_ledger_state::{Action, Body, MAX_DATA, Payload, SendRequest};
 use tidewater_protocol::{Bytes, LedgerId, LedgerKind};
 
 use crate::connection::{seconds, with_client};
@@ -169,7 +169,8 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         let sent = sender.send(dir, client, Action::Send(vec![order])).await?;
         let (height, message) = (sent.accepted.height, sent.accepted.messages.first());
         let bytes = message.context("the ledger sent no message")?;
-        let (id, message) = (bytes.id, names::message(bytes.id));
+        let id = bytes.id.in_era(Body::era(&bytes.body));
+        let message = names::message(id);
         let next = |command| args.dir_arg.suggest(&format!("{command} {message}"));
         let mut text =
             format!("Message {message} is final on ledger {source}, at height {height}.\n");
@@ -187,7 +188,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
             let receipt = receipt.map_err(late)?.map_err(|it| unproved(it.explain(register)))?;
             let receipt = MessageReceipt::bound(&receipt);
             let outcome = outcome.insert(MessageOutcome::of(
-                id,
+                bytes.id,
                 &receipt.context("the receipt is for something else")?,
             ));
             let took = began.elapsed().as_millis();

@@ -8,7 +8,7 @@ use tidewater_cli::Output;
 use tidewater_connector::LedgerError;
 use tidewater_gateway::{Clock, Span, Stage, Status, Step, TransactionStatus, Waiting};
 use tidewater_ledger_client::{Error, TransactionId};
-use tidewater_protocol::LedgerId;
+use tidewater_protocol::{Era, Lane, LedgerId, MessageId, Sequence};
 
 use crate::connection::with_observer;
 use crate::message_outcome::MessageOutcome;
@@ -20,7 +20,7 @@ use crate::table::{Table, comma_separated};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A message, as SOURCE/DESTINATION/SEQUENCE, or a transaction, as LEDGER/HASH
+    /// A message, as SOURCE/DESTINATION/SEQUENCE (with @ERA after a restore), or a transaction, as LEDGER/HASH
     #[arg(value_name = "MESSAGE|TRANSACTION")]
     target: String,
 
@@ -68,23 +68,23 @@ fn for_message(
         Stage::Displaced => Some(format!(
             "Ledger {} applied another message under its sequence number, so it has had no effect so far. \
              A recovery of the lane will still apply it, so do not send it again.",
-            names::ledger(message.lane.destination)
+            names::ledger(message.id.lane.destination)
         )),
         Stage::Skipped => Some(format!(
             "Ledger {} lost it in a restore, and its governors went on without it. It has no effect there, \
              whatever an earlier receipt says, and it is not refunded.",
-            names::ledger(message.lane.destination)
+            names::ledger(message.id.lane.destination)
         )),
         Stage::Resolved => Some(format!(
             "Its value was suspended, and the governors of ledger {} have since paid or dismissed the claim.",
-            names::ledger(timeline.last().map_or(message.lane.source, |step| LedgerId(step.ledger)))
+            names::ledger(timeline.last().map_or(message.id.lane.source, |step| LedgerId(step.ledger)))
         )),
         Stage::Pruned => Some("Too old to know: the record of its outcome has been pruned.".into()),
         _ => None,
     });
-    lines.extend(receipt.iter().map(|receipt| MessageOutcome::of(*message, receipt).to_string()));
+    lines.extend(receipt.iter().map(|receipt| MessageOutcome::of(message.id, receipt).to_string()));
     lines.extend(
-        body.iter().map(|body| format!("It is {}", describe_message(*message, Some(body)))),
+        body.iter().map(|body| format!("It is {}", describe_message(message.id, Some(body)))),
     );
     lines.push(match source_outcome {
         Some(it) => {
@@ -104,10 +104,13 @@ fn for_transaction(id: TransactionId, status: &TransactionStatus) -> String {
     if let Some(receipt) = receipt {
         let ledger = names::ledger(receipt.ledger);
         let range = |&Span { destination, start, end }| {
-            let lane = names::lane(receipt.ledger, destination);
+            let lane = Lane { source: receipt.ledger.into(), destination: LedgerId(destination) };
+            let name = |it| {
+                names::message(MessageId { lane, sequence: Sequence(it) }.in_era(Era(receipt.era)))
+            };
             match end.saturating_sub(start) {
-                1 => format!("{lane}/{start}"),
-                _ => format!("{lane}/{start} to {lane}/{}", end.saturating_sub(1)),
+                1 => name(start),
+                _ => format!("{} to {}", name(start), name(end.saturating_sub(1))),
             }
         };
         lines.push(match (&receipt.reason, receipt.created) {

@@ -146,7 +146,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let verb = if from_source { "Applied" } else { "Sent" };
     let mut text = format!(
         "Message {}: {outcome}{}.\nIt is {}\n{verb} by ledger {} at or before height {}. {attestation}, on network {:.16}.",
-        names::message(message.id),
+        names::message(contents.message),
         reason.map(|reason| format!(" ({reason})")).unwrap_or_default(),
         describe_message(message.id, contents.body.as_ref()),
         names::ledger(checkpoint.source),

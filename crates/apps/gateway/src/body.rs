@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use tidewater_ledger_state::{Body, Content};
-use tidewater_protocol::{Decimal, Lane, MessageId, Register, display_address};
+use tidewater_protocol::{Decimal, Lane, MessageId, MessageName, Register, display_address};
 use utoipa::ToSchema;
 
 /// The kind of a message.
@@ -51,9 +51,9 @@ pub struct MessageBody {
 /// A message's id and body.
 #[derive(Serialize, ToSchema)]
 pub struct Contents {
-    /// The message's id, as `SOURCE/DESTINATION/SEQUENCE`.
+    /// The message's id, as `SOURCE/DESTINATION/SEQUENCE`, with `@ERA` after a restore.
     #[schema(value_type = String)]
-    pub message: MessageId,
+    pub message: MessageName,
     /// The body, or null if the bytes are not a valid body.
     pub body: Option<MessageBody>,
 }
@@ -61,7 +61,10 @@ pub struct Contents {
 impl Contents {
     /// Reads a message's bytes.
     pub fn of(message: MessageId, bytes: &[u8], register: &Register) -> Self {
-        Self { message, body: MessageBody::parse(message.lane, bytes, register) }
+        Self {
+            message: message.in_era(Body::era(bytes)),
+            body: MessageBody::parse(message.lane, bytes, register),
+        }
     }
 }
 

@@ -5,9 +5,9 @@ use serde::Serialize;
 use tidewater_ledger_client::TransactionId;
 use tidewater_ledger_state::{
     BoundReceipt, LedgerEvent, MessageError, MessageFailure, Receipt, TransactionEvent,
-    TransactionResult,
+    TransactionResult, restored_era_of,
 };
-use tidewater_protocol::{Encode, Lane, MessageId, Register, Sequence};
+use tidewater_protocol::{Encode, Era, Lane, MessageId, MessageName, Register, Sequence};
 use utoipa::ToSchema;
 
 /// The receipt for consecutive messages that one block applied. Every message that is not listed as
@@ -48,7 +48,7 @@ pub struct RefusedMessage {
     pub reason: String,
     /// For a transfer, the message that returns its value.
     #[schema(value_type = Option<String>)]
-    pub refund: Option<MessageId>,
+    pub refund: Option<MessageName>,
 }
 
 impl RefusedMessage {
@@ -57,11 +57,13 @@ impl RefusedMessage {
         self.reason == MessageError::Suspended.to_string()
     }
 
-    fn of(refused: &MessageFailure, reverse: Lane) -> Self {
+    fn of(refused: &MessageFailure, reverse: Lane, era: Era) -> Self {
         Self {
             sequence: refused.sequence.0,
             reason: refused.reason.to_string(),
-            refund: refused.refund().map(|sequence| MessageId { lane: reverse, sequence }),
+            refund: refused
+                .refund()
+                .map(|sequence| MessageId { lane: reverse, sequence }.in_era(era)),
         }
     }
 }
@@ -73,7 +75,7 @@ pub struct Reply {
     pub sequence: u64,
     /// The id of the message that the contract sent.
     #[schema(value_type = String)]
-    pub reply: MessageId,
+    pub reply: MessageName,
 }
 
 /// The fuel that one call used.
@@ -94,8 +96,11 @@ impl MessageReceipt {
             return None;
         };
         let lane = Lane { source: header.ledger, destination: applied.source };
-        let refusal = |refused| RefusedMessage::of(refused, lane);
-        let reply = |&(call, reply): &(Sequence, MessageId)| Reply { sequence: call.0, reply };
+        let refusal = |refused| RefusedMessage::of(refused, lane, header.era);
+        let reply = |&(call, reply): &(Sequence, MessageId)| Reply {
+            sequence: call.0,
+            reply: reply.in_era(header.era),
+        };
         let burned = |&(call, fuel): &(Sequence, u32)| BurnedFuel { sequence: call.0, fuel };
         Some(Self {
             source: applied.source.0,
@@ -137,6 +142,8 @@ pub struct TransactionReceipt {
     outcome: Outcome,
     /// The sequence numbers that the transaction's messages were given.
     pub spans: Vec<Span>,
+    /// The era of the ledger's last restore. Unless it is 0, those messages' ids end in `@ERA`.
+    pub era: u64,
     /// The number of the contract or account that the transaction created.
     pub created: Option<u64>,
     /// Why the transaction failed, if it did.
@@ -201,6 +208,7 @@ impl TransactionReceipt {
             time_ms: header.time_ms,
             outcome,
             spans: spans.collect(),
+            era: restored_era_of(*nonce, header.era).0,
             created,
             reason,
             receipt: hex::encode(receipt.to_bytes()),

@@ -12,7 +12,7 @@ import { send } from "./send.js";
 const REFRESH_MS = 1000;
 const PAGES = [
   [/^$/, overview],
-  [/^message\/([\w-]+)\/([\w-]+)\/(\d+)$/, message],
+  [/^message\/([\w-]+)\/([\w-]+)\/(\d+(?:@\d+)?)$/, message],
   [/^lane\/([\w-]+)\/([\w-]+)$/, lane],
   [/^account\/([\w-]+)\/([^/]+)(?:\/([\d-]+))?$/, account],
   [/^transaction\/([\w-]+\/[\da-f]{64})$/i, transaction],

@@ -10,8 +10,9 @@ const TONES = { applied: "good", refused: "bad", displaced: "bad", skipped: "bad
 
 export const untrusted = (hex, longest) => html("bdi", { class: "data" }, data(hex, longest));
 
-export async function message(_, source, destination, sequence) {
-  const status = await ask(`messages/${source}/${destination}/${sequence}`);
+export async function message(_, source, destination, number) {
+  const status = await ask(`messages/${source}/${destination}/${number}`);
+  const [sequence] = number.split("@");
   const { stage, receipt, body } = status;
   const refusal = receipt?.refusals.find((it) => it.sequence == sequence);
   const reason = refusal?.reason ?? status.source_outcome?.reason;

@@ -13,6 +13,9 @@ export const ledgerId = (text) => (/^\d+$/.test(text) ? Number(text) : ledgers.f
 
 export const laneName = (source, destination) => `${ledgerName(source)} → ${ledgerName(destination)}`;
 
+// After a restore, an id ends in the era that its transaction's receipt gives.
+export const messageId = ({ ledger, era }, destination, sequence) => `${ledger}/${destination}/${sequence}${era ? `@${era}` : ""}`;
+
 export function messageName(id) {
   const [source, destination, sequence] = id.split("/");
   return `${ledgerName(source)}/${ledgerName(destination)}/${sequence}`;

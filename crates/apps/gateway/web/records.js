@@ -5,7 +5,7 @@ import { accountLink, badge, card, download, facts, heading, html, link, message
 import { count, duration, money } from "./format.js";
 import { laneLimits, pauseBanner } from "./limits.js";
 import { untrusted } from "./message.js";
-import { laneName, ledgerId, ledgerName } from "./names.js";
+import { laneName, ledgerId, ledgerName, messageId } from "./names.js";
 import { timeline, whyItWaits } from "./timeline.js";
 
 const ROWS = 20;
@@ -65,7 +65,7 @@ export async function transaction(_, id) {
 
 function outcome(it) {
   const span = ({ destination, start, end }) => {
-    const name = (sequence) => messageLink(`${it.ledger}/${destination}/${sequence}`);
+    const name = (sequence) => messageLink(messageId(it, destination, sequence));
     return html("div", {}, name(start), end - start > 1 && [" to ", name(end - 1)]);
   };
   const rows = facts({

@@ -2,6 +2,7 @@
 
 import { post } from "./api.js";
 import { banner, card, heading, html } from "./dom.js";
+import { messageId } from "./names.js";
 
 export function send({ ledgers, assets }) {
   const first = ledgers.find((it) => it.kind === "reference");
@@ -41,6 +42,6 @@ const names = (entries) => entries.map((it) => it.name).join(", ");
 async function transfer(fields) {
   const [[source, from], [destination, to]] = [fields.from, fields.to].map((account) => account.match(/(.*?)\/(.*)/).slice(1));
   const body = JSON.stringify({ ...fields, source, from, destination, to });
-  const { id, ledger, spans: [span] } = await post("faucet/transfers", body);
-  return span ? `#/message/${ledger}/${span.destination}/${span.start}` : `#/transaction/${id}`;
+  const { id, ledger, era, spans: [span] } = await post("faucet/transfers", body);
+  return span ? `#/message/${messageId({ ledger, era }, span.destination, span.start)}` : `#/transaction/${id}`;
 }

@@ -133,7 +133,7 @@ impl Columns {
         };
         let id = &row[self.message];
         let (message, earliest_era) = id.split_once('@').unwrap_or((id, "0"));
-        let message = register.parse_message(message)?;
+        let message = register.parse_message(message)?.id;
         let name = register.ledger_name(source);
         ensure!(message.lane.source == source, "that is not a message of ledger {name}");
         let is_of_lost_account = match given(self.lost_account).map(str::to_lowercase).as_deref() {

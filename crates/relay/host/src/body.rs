@@ -125,6 +125,11 @@ impl<'a> Body<'a> {
         Fields(bytes.strip_prefix(&[STAMPED])?).stamp()
     }
 
+    /// The era of the source's last restore before it sent `bytes`. Without a stamp it counts as 0.
+    pub fn era(bytes: &[u8]) -> Era {
+        Self::stamp(bytes).map_or(Era(0), |it| it.era)
+    }
+
     /// Appends the bytes that a lane carries. The addresses come last, so that every number has a fixed
     /// offset.
     #[inline]

@@ -167,3 +167,59 @@ impl FromStr for MessageId {
         id.ok_or(ParseError("source/destination/sequence, such as 0/5/17"))
     }
 }
+
+/// A message's id as people and programs are given it: `SOURCE/DESTINATION/SEQUENCE@ERA`, with no `@0`.
+///
+/// A restored source uses its lost numbers again, so a [`MessageId`] is only a place in a lane. This names
+/// the one message that the source had in that place in `era` (ledger.md, "Ids").
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct MessageName {
+    /// The message's place.
+    pub id: MessageId,
+    /// An era of the source, from that of its last restore to that in which it sent the message.
+    pub era: Era,
+}
+
+serde_as_text!(MessageName);
+
+impl MessageId {
+    /// The name of the message that had this place in `era`.
+    pub fn in_era(self, era: Era) -> MessageName {
+        MessageName { id: self, era }
+    }
+}
+
+impl MessageName {
+    /// Parses the part after the lane: `SEQUENCE` or `SEQUENCE@ERA`.
+    pub fn on(lane: Lane, text: &str) -> Option<Self> {
+        let (sequence, era) = text.split_once('@').unwrap_or((text, "0"));
+        Some(MessageId { lane, sequence: sequence.parse().ok()? }.in_era(era.parse().ok()?))
+    }
+}
+
+/// A bare id names a message from before any restore.
+impl From<MessageId> for MessageName {
+    fn from(id: MessageId) -> Self {
+        id.in_era(Era(0))
+    }
+}
+
+impl fmt::Display for MessageName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.era {
+            Era(0) => self.id.fmt(f),
+            era => write!(f, "{}@{era}", self.id),
+        }
+    }
+}
+
+impl FromStr for MessageName {
+    type Err = ParseError;
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        let name =
+            text.rsplit_once('/').and_then(|(lane, rest)| Self::on(lane.parse().ok()?, rest));
+        name.ok_or(ParseError(
+            "source/destination/sequence, such as 0/5/17, or 0/5/17@1 after a restore",
+        ))
+    }
+}

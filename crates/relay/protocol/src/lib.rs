@@ -80,7 +80,8 @@ pub use genesis::Genesis;
 pub use handover::{Chain, Handover};
 pub use header::{Header, SignedHeader, VerifiedHeader};
 pub use ids::{
-    AssetId, Epoch, Era, Height, Lane, LedgerId, MessageId, NetworkId, Sequence, ValidatorIndex,
+    AssetId, Epoch, Era, Height, Lane, LedgerId, MessageId, MessageName, NetworkId, Sequence,
+    ValidatorIndex,
 };
 pub use inclusion_prover::InclusionProver;
 pub use light_client::{CertifiedPrefix, LightClient, RECENT_CERTIFICATES, RangeStatus};

@@ -10,7 +10,7 @@ use alloc::string::{String, ToString};
 use core::fmt;
 
 use crate::{
-    AccountAddress, AddressTooLong, AssetId, Lane, LedgerId, MAX_AMOUNT, MessageId, Register,
+    AccountAddress, AddressTooLong, AssetId, Lane, LedgerId, MAX_AMOUNT, MessageName, Register,
 };
 
 /// Why text is not a name, an address or an amount.
@@ -82,9 +82,10 @@ impl Register {
         format!("{}/{}", self.ledger_name(lane.source), self.ledger_name(lane.destination))
     }
 
-    /// A message's id with names, such as `london/frankfurt/17`.
-    pub fn message_name(&self, id: MessageId) -> String {
-        format!("{}/{}", self.lane_name(id.lane), id.sequence)
+    /// A message's id with names, such as `london/frankfurt/17`, or `london/frankfurt/17@1` after a restore.
+    pub fn message_name(&self, name: impl Into<MessageName>) -> String {
+        let name = name.into();
+        name.to_string().replacen(&name.id.lane.to_string(), &self.lane_name(name.id.lane), 1)
     }
 
     /// An asset's name, such as `EUR`.
@@ -146,18 +147,18 @@ impl Register {
         })
     }
 
-    /// Parses `SOURCE/DESTINATION/SEQUENCE`.
-    pub fn parse_message(&self, text: &str) -> Result<MessageId, TextError> {
-        const FORM: &str =
-            "a message is written SOURCE/DESTINATION/SEQUENCE, like london/frankfurt/17";
+    /// Parses `SOURCE/DESTINATION/SEQUENCE`, which may end in `@ERA`.
+    pub fn parse_message(&self, text: &str) -> Result<MessageName, TextError> {
+        const FORM: &str = "a message is written SOURCE/DESTINATION/SEQUENCE, like london/frankfurt/17, \
+                            and ends in @ERA after a restore";
         let parts = text.rsplit_once('/').filter(|(lane, _)| lane.contains('/'));
-        let (lane, sequence) = parts.ok_or(TextError::Form(FORM))?;
-        let (sequence, lane) =
-            (sequence.parse().or(Err(TextError::Form(FORM)))?, self.parse_lane(lane)?);
+        let (lane, rest) = parts.ok_or(TextError::Form(FORM))?;
+        let lane = self.parse_lane(lane)?;
+        let name = MessageName::on(lane, rest).ok_or(TextError::Form(FORM))?;
         if lane.source == lane.destination {
             return Err(TextError::NoLane(self.ledger_name(lane.source)));
         }
-        Ok(MessageId { lane, sequence })
+        Ok(name)
     }
 
     /// Parses `LEDGER/ADDRESS`. The address may itself contain slashes.

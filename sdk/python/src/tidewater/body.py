@@ -107,6 +107,11 @@ class Disclaimer:
 Content = Transfer | Notice | Call | Refusal | Reply | Announcement | RepeatedRefusal | Disclaimer
 
 
+def era_of(data: bytes) -> int:
+    """The era in a body's stamp, or 0 if it has none. The rest of the body may be malformed."""
+    return int.from_bytes(data[1:9]) if data[:1] == bytes([VERSION]) and len(data) >= 25 else 0
+
+
 def salt(seed: bytes, destination: int, sequence: int) -> bytes:
     """The salt of one message, from the seed of its transaction or block."""
     return tagged("tw/salt/1", seed, encode(destination, U16), encode(sequence, U64))[:_SALT_BYTES]

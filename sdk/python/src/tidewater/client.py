@@ -7,11 +7,12 @@ current era, and a retry takes the nonce of the transaction that it names. Whate
 signature is an error that holds the signed bytes. So no lie can make it pay twice.
 """
 
+import re
 import threading
 import time
 from collections.abc import Iterator
 from contextlib import closing
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from decimal import Decimal
 from typing import Any, Self
 from urllib.parse import quote
@@ -58,10 +59,6 @@ class Outcome:
     def held(self) -> bool:
         """Whether the value became a claim of the recipient. Do not send it again."""
         return self.refused == "Suspended"
-
-
-def _name(message: Message | MessageId) -> MessageId:
-    return message.id if isinstance(message, Message) else message
 
 
 def _says_the_same(sent: Message, meant: Message) -> bool:
@@ -265,14 +262,17 @@ class Client:
         sequence = entry.verdict.spans[0].sequences.start
         return signed.message(order, sequence, receipt.signed_header.header.era)
 
-    def wait(self, message: Message | MessageId) -> Outcome:
+    def wait(self, message: Message | MessageId | str) -> Outcome:
         """The proved outcome of these very bytes. Raises `Displaced`, `NotYet` or `TooOld`.
 
         Given only a name, the gateway's word is taken for which bytes the source sent under it.
         `Displaced` needs the source's answer. Without one, other bytes end in `TimeoutError`.
         """
         if not isinstance(message, Message):
-            return self._applied(message)[1]
+            name = self._name(message)
+            applied, outcome = self._applied(name)
+            require(applied.id.era <= name.era, "WrongMessage", applied.id)
+            return outcome
         applied, outcome = self._applied(message.id, any_bytes="true")
         if applied == message:
             return outcome
@@ -285,7 +285,7 @@ class Client:
                 if _says_the_same(applied, message):
                     return outcome
         except Problem as problem:
-            if problem.kind != "displaced":
+            if problem.kind not in ("displaced", "number-reused"):
                 raise
         if applied != message:
             raise Displaced(message.id)
@@ -302,7 +302,10 @@ class Client:
         BoundReceipt(batch_with_proof, receipt).verify(self.genesis)
         applied = batch_with_proof.message()
         require(applied.id == name, "WrongMessage", applied.id)
-        return applied, outcome
+        # A receipt from before the adoption of the id's era is of a message that a restore lost.
+        adopted = receipt.signed_header.header.adopted[name.source]
+        require(adopted >= name.era, "OtherEra", f"a receipt from before era {name.era}")
+        return applied, replace(outcome, message=applied.id)
 
     def follow(
         self, source: int | str, destination: int | str, start: int = 0
@@ -324,19 +327,23 @@ class Client:
                     start += 1
                     yield outcome
 
-    def proof(self, message: Message | MessageId) -> OutcomeProof:
+    def proof(self, message: Message | MessageId | str) -> OutcomeProof:
         """Verified, with the outcome so far.
 
         Between ledgers of genesis, its `encode` is the file for `tidewater verify`.
         """
-        answer = self._gateway.ask(f"/v1/messages/{_name(message)}/proof")
+        name = self._name(message)
+        answer = self._gateway.ask(f"/v1/messages/{name}/proof")
         proof, genesis = read_proof_file(hexadecimal(answer, "proof"), self.genesis)
         proved = proof.verify(genesis).message
-        is_meant = isinstance(message, Message) and _says_the_same(proved, message)
-        require(is_meant or message in (proved, proved.id), "WrongMessage", proved.id)
+        if isinstance(message, Message):
+            is_meant = proved == message or _says_the_same(proved, message)
+        else:
+            is_meant = proved.id == name and proved.id.era <= name.era <= proof.source_era()
+        require(is_meant, "WrongMessage", proved.id)
         return proof
 
-    def read(self, message: Message | MessageId) -> Body:
+    def read(self, message: Message | MessageId | str) -> Body:
         """What the message says, from its proof."""
         return decode(Body, self.proof(message).shown.message().body)
 
@@ -357,11 +364,20 @@ class Client:
         balances = self._gateway.ask(path)["balances"]
         return {asset: Decimal(amount) for asset, amount in balances.items()}
 
-    def reported_status(self, subject: Message | MessageId | Transaction) -> Status:
+    def reported_status(self, subject: Message | MessageId | str | Transaction) -> Status:
         """How far it has come, when it reached each stage, and what it waits for."""
         if isinstance(subject, Transaction):
             return Status.of(self._gateway.ask(f"/v1/transactions/{subject.id()}/status"))
-        return Status.of(self._gateway.ask(f"/v1/messages/{_name(subject)}"))
+        return Status.of(self._gateway.ask(f"/v1/messages/{self._name(subject)}"))
+
+    def _name(self, message: Message | MessageId | str) -> MessageId:
+        """Text is an id as the commands print it, such as `london/frankfurt/17@1`."""
+        if not isinstance(message, str):
+            return message.id if isinstance(message, Message) else message
+        if not (parts := re.fullmatch(r"([^/]+)/([^/]+)/([0-9]+(?:@[0-9]+)?)", message)):
+            raise ValueError(f"a message is written like london/frankfurt/17, not {message!r}")
+        source, destination = map(self.units.ledger, parts.group(1, 2))
+        return MessageId.parse(f"{source}/{destination}/{parts[3]}")
 
     def _deadline_ms(self) -> int | None:
         return None if self._deadline_s is None else int((time.time() + self._deadline_s) * 1000)
@@ -438,14 +454,14 @@ class Client:
         require(covers, "WrongEntry", f"a receipt without {first}")
 
         refusals = {refusal.sequence: refusal for refusal in entry.refusals}
-        replies = {reply.call: reply.sent for reply in entry.replies}
+        replies = {it.call: replace(it.sent, era=header.era) for it in entry.replies}
         burned = {it.call: it.fuel for it in entry.burned}
         for sequence in range(first.sequence, entry.sequences.end):
             refused = refund = None
             if refusal := refusals.get(sequence):
                 refused = REASONS[refusal.reason]
                 if refusal.refund is not None:
-                    refund = MessageId(first.destination, first.source, refusal.refund)
-            message = MessageId(first.source, first.destination, sequence)
+                    refund = MessageId(first.destination, first.source, refusal.refund, header.era)
+            message = replace(first, sequence=sequence, era=header.adopted[first.source])
             reply, fuel = replies.get(sequence), burned.get(sequence)
             yield Outcome(message, header.height, header.time_ms, refused, refund, reply, fuel)

@@ -4,9 +4,10 @@ A message proof needs only genesis. It trusts each committee of its chain, and k
 freezes.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 
+from .body import era_of
 from .checkpoint import Certificate
 from .encoding import U16, U64, U64_MAX, Reader, Rest, encode
 from .genesis import Genesis
@@ -19,22 +20,42 @@ LONGEST_BODY = (1 << 20) + 256
 
 @dataclass(frozen=True)
 class MessageId:
-    source: U16
-    destination: U16
-    sequence: U64
+    """`SOURCE/DESTINATION/SEQUENCE`, with `@ERA` after a restore: docs/ledger.md, "Ids".
+
+    Its encoding and `==` cover only the place in the lane, which is all that a receipt shows.
+    """
+
+    source: int
+    destination: int
+    sequence: int
+    era: int = field(default=0, compare=False)
 
     @staticmethod
     def parse(text: str) -> "MessageId":
-        return MessageId(*map(int, text.split("/")))
+        place, has_era, era = text.partition("@")
+        source, destination, sequence = map(int, place.split("/"))
+        return MessageId(source, destination, sequence, int(era) if has_era else 0)
 
     def __str__(self) -> str:
-        return f"{self.source}/{self.destination}/{self.sequence}"
+        place = f"{self.source}/{self.destination}/{self.sequence}"
+        return f"{place}@{self.era}" if self.era else place
+
+    @staticmethod
+    def read_from(reader: Reader) -> "MessageId":
+        return MessageId(reader.read(U16), reader.read(U16), reader.read(U64))
+
+    def __bytes__(self) -> bytes:
+        return encode(self.source, U16) + encode(self.destination, U16) + encode(self.sequence, U64)
 
 
 @dataclass(frozen=True)
 class Message:
     id: MessageId
+    """Its era is always the body's."""
     body: Rest
+
+    def __post_init__(self) -> None:
+        object.__setattr__(self, "id", replace(self.id, era=era_of(self.body)))
 
     def leaf(self) -> bytes:
         return leaf(encode(self))

@@ -216,6 +216,12 @@ class OutcomeProof:
     def verify(self, genesis: Genesis) -> Verified:
         return self.shown.verify(genesis)
 
+    def source_era(self) -> int:
+        """The era of the source in which the proof shows its message."""
+        if isinstance(self.shown, Sent | FromSource):
+            return self.shown.signed_header.header.era
+        return self.shown.certified.delivery.certificate.checkpoint.era
+
     def with_added(self, genesis: Genesis) -> Genesis:
         """`genesis` with the ledgers and assets of a verified proof's committee, to name them.
 

@@ -139,7 +139,7 @@ impl fmt::Display for Report {
 impl fmt::Display for Row {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { height, forged, refused, refund, displaced } = self;
-        let words = |it: &Contents| describe_message(it.message, it.body.as_ref());
+        let words = |it: &Contents| describe_message(it.message.id, it.body.as_ref());
         writeln!(f, "\n{}, applied at height {height}", names::message(forged.message))?;
         writeln!(f, "  forged:    {}", words(forged))?;
         match (refused, refund) {

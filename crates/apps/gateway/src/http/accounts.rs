@@ -101,6 +101,7 @@ pub async fn notices(
     let items = found.notices.into_iter().map(|it| {
         let (message, height, data) = (it.id.to_string(), it.height.0, hex::encode(it.text));
         let cursor = format!("{era}.{height}-{}", message.replace('/', "-"));
+        let message = it.id.in_era(it.era).to_string();
         (cursor, Notice { message, height, from: it.from.to_string(), data })
     });
     paging.page(items).map(Json)

@@ -9,7 +9,7 @@ use serde::{Deserialize, de::DeserializeOwned};
 use tidewater_ledger_client::Error;
 use tidewater_ledger_state::AccountId;
 use tidewater_net::Network;
-use tidewater_protocol::{Lane, LedgerId, MessageId, Sequence, TextError};
+use tidewater_protocol::{Lane, LedgerId, MessageName, TextError};
 use utoipa::IntoParams;
 
 use super::problem::{HttpResult, Problem, ProblemKind};
@@ -123,13 +123,17 @@ pub struct MessagePath {
     /// The destination's name or number.
     #[param(example = "frankfurt")]
     destination: String,
-    #[param(example = 0)]
-    sequence: u64,
+    /// The sequence number, with `@ERA` if the id has that.
+    #[param(example = "0", pattern = "^[0-9]{1,19}(@[0-9]{1,19})?$")]
+    sequence: String,
 }
 
 impl MessagePath {
-    pub fn on(&self, network: &Network) -> HttpResult<MessageId> {
+    pub fn on(&self, network: &Network) -> HttpResult<MessageName> {
         let lane = find_lane(network, &self.source, &self.destination)?;
-        Ok(MessageId { lane, sequence: Sequence(self.sequence) })
+        MessageName::on(lane, &self.sequence).ok_or_else(|| {
+            ProblemKind::Malformed
+                .because("`sequence` is a number, such as 17, or 17@1 after a restore")
+        })
     }
 }

@@ -15,7 +15,7 @@ use tidewater_deploy::Faucet;
 use tidewater_ledger_client::{Error, TransactionId, Wallet};
 use tidewater_ledger_state::{AccountId, Action, AssetId, Payload, SendRequest, Transaction};
 use tidewater_protocol::{
-    AccountAddress, Lane, LedgerId, MessageId, Sequence, TextError, VerifyingKey,
+    AccountAddress, Era, Lane, LedgerId, MessageId, Sequence, TextError, VerifyingKey,
 };
 use tokio::{sync::Mutex, time::timeout_at};
 use utoipa::ToSchema;
@@ -270,7 +270,7 @@ pub async fn open_account(
     let applied = async {
         let _permit =
             gateway.bulkheads.take(Bulkhead::Waiting(lane.destination), Caller::LOCAL, 1)?;
-        let receipt = || gateway.receipt(id, SourceCheck::IfItAnswers);
+        let receipt = || gateway.receipt(id.in_era(Era(paid.era)), SourceCheck::IfItAnswers);
         HttpResult::Ok(
             gateway.once_applied(Caller::LOCAL, id, Bulkhead::Wakeups, None, receipt).await?,
         )

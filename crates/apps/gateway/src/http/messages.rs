@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_connector::LedgerError;
 use tidewater_ledger_client::{Error, MessageStatus};
 use tidewater_ledger_state::OutcomeProof;
-use tidewater_protocol::{Encode, Lane, MessageId, WithAdmission};
+use tidewater_protocol::{Encode, Lane, MessageId, MessageName, WithAdmission};
 use tokio::time::{Instant, sleep};
 use utoipa::{IntoParams, ToSchema};
 
@@ -86,7 +86,7 @@ pub async fn receipt(
     Path(path): Path<MessagePath>,
     Query(Wait { wait_ms, any_bytes, confirmed }): Query<Wait>,
 ) -> HttpResult<Json<MessageReceipt>> {
-    let id = path.on(&gateway.observer.network)?;
+    let name @ MessageName { id, .. } = path.on(&gateway.observer.network)?;
     let wait = match wait_ms.unwrap_or_default() {
         wait_ms @ ..=LONGEST_WAIT_MS => Duration::from_millis(wait_ms),
         _ => {
@@ -100,7 +100,7 @@ pub async fn receipt(
         (_, Some(true)) => SourceCheck::Skipped,
         _ => SourceCheck::IfItAnswers,
     };
-    let look = || gateway.receipt(id, check);
+    let look = || gateway.receipt(name, check);
     if wait.is_zero() {
         let _permit = gateway.bulkheads.take(Bulkhead::Lane(id.lane), caller, 1)?;
         return Ok(Json(Box::pin(look()).await?));
@@ -112,28 +112,25 @@ pub async fn receipt(
 impl Gateway {
     pub async fn receipt(
         &self,
-        id: MessageId,
+        name: MessageName,
         check: SourceCheck,
     ) -> Result<MessageReceipt, Error> {
         let status = match check {
-            SourceCheck::Skipped => {
-                let client = &self.observer.client;
-                client.unless_sent_anew(id, client.status(id).await?).await?
-            }
-            _ => match self.observer.resolve(id, check == SourceCheck::Required).await? {
+            SourceCheck::Skipped => self.observer.applied_since(name).await?,
+            _ => match self.observer.resolve(name, check == SourceCheck::Required).await? {
                 Resolution::Applied(bound) => MessageStatus::Applied(bound),
-                Resolution::Displaced => return Err(Error::Displaced(id)),
+                Resolution::Displaced => return Err(Error::Displaced(name.id)),
                 Resolution::Pending => MessageStatus::Pending,
                 Resolution::Pruned => MessageStatus::Pruned,
             },
         };
-        shown(id, status, MessageReceipt::bound)
+        shown(name, status, MessageReceipt::bound)
     }
 
     /// The receipts from the one that covers a number on, for a reader of the whole lane.
     pub async fn lane_receipts(&self, id: MessageId) -> Result<Vec<MessageReceipt>, Error> {
         let found = self.observer.client.lane_receipts(id).await?;
-        shown(id, found, |receipts| receipts.iter().map(MessageReceipt::of).collect())
+        shown(id.into(), found, |receipts| receipts.iter().map(MessageReceipt::of).collect())
     }
 
     /// Calls `look` until it gives a final answer, through any outage, for `wait` or without limit.
@@ -168,7 +165,7 @@ impl Gateway {
 }
 
 fn shown<R, T>(
-    id: MessageId,
+    id: MessageName,
     status: MessageStatus<R>,
     show: fn(&R) -> Option<T>,
 ) -> Result<T, Error> {
@@ -203,13 +200,13 @@ impl ProofQuery {
     async fn prove(
         &self,
         gateway: &Gateway,
-        id: MessageId,
+        name: MessageName,
     ) -> Result<WithAdmission<OutcomeProof>, Error> {
         let proof = match self.aggregate {
-            true => gateway.observer.prove_with_aggregate(id).await?,
-            false => gateway.observer.client.prove(id).await?,
+            true => gateway.observer.prove_with_aggregate(name).await?,
+            false => gateway.observer.client.prove(name).await?,
         };
-        gateway.observer.proof_file(proof, id.lane)
+        gateway.observer.proof_file(proof, name.id.lane)
     }
 }
 

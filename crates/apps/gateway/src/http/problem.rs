@@ -35,6 +35,7 @@ pub enum ProblemKind {
     Method,
     NonceUsed,
     Displaced,
+    NumberReused,
     Recovered,
     Pruned,
     Invalid,
@@ -51,6 +52,7 @@ impl ProblemKind {
             Self::Method => (405, "/problems/method", "Method not allowed"),
             Self::NonceUsed => (409, "/problems/nonce-used", "Nonce used"),
             Self::Displaced => (409, "/problems/displaced", "Displaced"),
+            Self::NumberReused => (409, "/problems/number-reused", "Number reused"),
             Self::Recovered => (409, "/problems/recovered", "Recovered"),
             Self::Pruned => (410, "/problems/pruned", "Too old to know"),
             Self::Invalid => (422, "/problems/invalid", "Invalid transaction"),
@@ -130,6 +132,7 @@ impl From<Error> for Problem {
             }
             Error::NotApplied(_) | Error::Ledger(LedgerError::NotYet) => ProblemKind::NotYet,
             Error::Ledger(LedgerError::Pruned) | Error::TooOld(_) => ProblemKind::Pruned,
+            Error::NumberReused { .. } => ProblemKind::NumberReused,
             Error::Displaced(_) => ProblemKind::Displaced,
             Error::Ledger(LedgerError::Unavailable(_)) => ProblemKind::Unavailable,
             Error::Invalid(Declined::NonceUsed, _) => ProblemKind::NonceUsed,

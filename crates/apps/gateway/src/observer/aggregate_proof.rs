@@ -3,16 +3,17 @@
 
 use tidewater_aggregator::{anchored_genesis, request_aggregate};
 use tidewater_connector::LedgerError;
-use tidewater_ledger_client::Error;
+use tidewater_ledger_client::{Error, check_proof_is_of};
 use tidewater_ledger_state::OutcomeProof;
-use tidewater_protocol::{Chain, Delivery, Header, MessageId, MessageProof};
+use tidewater_protocol::{Chain, Delivery, Header, MessageName, MessageProof};
 
 use crate::{Observer, observer::sent};
 
 impl Observer {
     /// Asks the validators for BLS votes, and returns a verified proof that the source sent message
     /// `id`. This works until the source prunes the message.
-    pub async fn prove_with_aggregate(&self, id: MessageId) -> Result<OutcomeProof, Error> {
+    pub async fn prove_with_aggregate(&self, name: MessageName) -> Result<OutcomeProof, Error> {
+        let id = name.id;
         let (genesis, to) = (self.network.genesis(), id.lane.destination);
         let tip = self.client.tip_including(id).await?;
         // Fails at once if the message has been pruned.
@@ -33,8 +34,8 @@ impl Observer {
         let admission = self.network.admission(id.lane.source).unwrap_or_default();
         let proof = MessageProof::new(delivery, &Chain { admission, ..committee_history.chain() });
         let proof = proof.filter(|it| it.verify(&anchored_genesis(&self.network)).is_ok());
-        proof
-            .map(OutcomeProof::Certified)
-            .ok_or_else(|| unusable("a handover is not certified yet"))
+        let proof = proof.ok_or_else(|| unusable("a handover is not certified yet"))?;
+        let proof = OutcomeProof::Certified(proof);
+        check_proof_is_of(name, &proof).map(|()| proof)
     }
 }

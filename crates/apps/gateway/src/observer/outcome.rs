@@ -4,9 +4,9 @@
 use std::time::Duration;
 
 use tidewater_connector::LedgerError;
-use tidewater_ledger_client::{Error, MessageStatus};
+use tidewater_ledger_client::{Error, MessageStatus, check_not_reused, predates};
 use tidewater_ledger_state::BoundReceipt;
-use tidewater_protocol::{BatchWithProof, MessageId};
+use tidewater_protocol::{BatchWithProof, MessageName};
 use tokio::time::timeout;
 
 use crate::{Observer, observer::sent};
@@ -24,37 +24,65 @@ pub enum Resolution {
 }
 
 impl Observer {
-    /// Finds what became of message `id`. If the source does not answer, the result is about the
+    /// Finds what became of message `name`. If the source does not answer, the result is about the
     /// bytes that the destination applied, which the receipt shows. On a frozen lane those bytes
     /// may be forged, so there is then no result.
-    pub(crate) async fn resolution(&self, id: MessageId) -> Result<Resolution, Error> {
-        self.resolve(id, false).await
+    pub(crate) async fn resolution(&self, name: MessageName) -> Result<Resolution, Error> {
+        self.resolve(name, false).await
     }
 
     /// Like [`Self::resolution`]. With `needs_source`, an applied number has no result until the
     /// source answers.
     pub(crate) async fn resolve(
         &self,
-        id: MessageId,
+        name: MessageName,
         needs_source: bool,
     ) -> Result<Resolution, Error> {
-        let applied = match self.client.status(id).await? {
+        match self.compare_with_source(name, needs_source).await? {
+            Resolution::Applied(it) if predates(&it, name) => Ok(Resolution::Pending),
+            Resolution::Applied(it) => {
+                check_not_reused(name, &it.batch.messages).map(|()| Resolution::Applied(it))
+            }
+            other => Ok(other),
+        }
+    }
+
+    /// What the destination has applied under the number of `name`, since it adopted that era.
+    pub(crate) async fn applied_since(&self, name: MessageName) -> Result<MessageStatus, Error> {
+        let is_earlier =
+            |it: &MessageStatus| matches!(it, MessageStatus::Applied(it) if predates(it, name));
+        let mut status = self.client.status(name.id).await?;
+        // One replica may be stale, so "not applied" needs a quorum.
+        if is_earlier(&status) {
+            status = self.client.agreed_status(name.id).await?;
+        }
+        Ok(if is_earlier(&status) { MessageStatus::Pending } else { status })
+    }
+
+    async fn compare_with_source(
+        &self,
+        name: MessageName,
+        needs_source: bool,
+    ) -> Result<Resolution, Error> {
+        let id = name.id;
+        let applied = match self.applied_since(name).await? {
             MessageStatus::Applied(applied) => applied,
             MessageStatus::Pending => return Ok(Resolution::Pending),
             MessageStatus::Pruned => return Ok(Resolution::Pruned),
         };
         let silent = |_| Err(LedgerError::Unavailable("the source does not answer".into()).into());
-        match timeout(SOURCE_TIMEOUT, self.as_sent(id, needs_source)).await.unwrap_or_else(silent) {
+        match timeout(SOURCE_TIMEOUT, self.as_sent(name, needs_source)).await.unwrap_or_else(silent)
+        {
             // Other bytes may be a stale replica's, from a history that the source has lost.
             Ok(sent) if sent.messages != applied.batch.messages && !needs_source => {
-                Box::pin(self.resolve(id, true)).await
+                Box::pin(self.compare_with_source(name, true)).await
             }
             Ok(sent) => {
                 let status = match sent.messages == applied.batch.messages {
                     true => MessageStatus::Applied(applied),
                     false => self.client.current_status(id, |it| *it == sent.messages).await?,
                 };
-                match self.client.unless_sent_anew(id, status).await? {
+                match status {
                     MessageStatus::Applied(it) if it.batch.messages == sent.messages => {
                         Ok(Resolution::Applied(it))
                     }
@@ -64,6 +92,7 @@ impl Observer {
                 }
             }
             Err(Error::Ledger(LedgerError::NotYet)) => Ok(Resolution::Displaced),
+            Err(error @ Error::NumberReused { .. }) => Err(error),
             Err(error) if needs_source => {
                 Err(LedgerError::Unavailable(format!("cannot ask the source: {error}")).into())
             }
@@ -75,7 +104,7 @@ impl Observer {
                 }
                 // The first receipt may be a stale replica's, from before an adoption.
                 let status = self.client.agreed_status(id).await?;
-                Ok(match self.client.unless_sent_anew(id, status).await? {
+                Ok(match status {
                     MessageStatus::Applied(it) => Resolution::Applied(it),
                     MessageStatus::Pending => Resolution::Pending,
                     MessageStatus::Pruned => Resolution::Pruned,
@@ -86,7 +115,12 @@ impl Observer {
 
     /// Reads a message from its source. Fails with "not yet" only if the source has sent none under
     /// this sequence number. Only `needs_quorum` rules out a history that the source has lost.
-    async fn as_sent(&self, id: MessageId, needs_quorum: bool) -> Result<BatchWithProof, Error> {
+    async fn as_sent(
+        &self,
+        name: MessageName,
+        needs_quorum: bool,
+    ) -> Result<BatchWithProof, Error> {
+        let id = name.id;
         let (source, to) = (id.lane.source, id.lane.destination);
         let mut tip = match needs_quorum {
             true => self.client.newest(source).await?.header().clone().into(),
@@ -95,6 +129,10 @@ impl Observer {
         if sent(&tip, to) <= id.sequence.0 {
             tip = self.client.tip_including(id).await?.header().clone().into();
         }
-        self.client.sent(id, tip.lane_head(to)).await
+        if tip.era < name.era {
+            return Err(Error::era_not_seen(name));
+        }
+        let sent = self.client.sent(id, tip.lane_head(to)).await?;
+        check_not_reused(name, &sent.messages).map(|()| sent)
     }
 }

@@ -10,10 +10,13 @@ use std::{sync::Arc, time::Duration};
 use futures::future::{join, join3};
 use serde::Serialize;
 use tidewater_connector::LedgerError;
-use tidewater_ledger_client::Error;
+use tidewater_ledger_client::{Error, check_not_reused};
 use tidewater_ledger_state::limits::{Cause as ClaimCause, ClaimsPage};
 use tidewater_ledger_state::{BoundReceipt, LedgerEvent, MessageError, Outcome, OutcomeProof};
-use tidewater_protocol::{Encode, Era, Header, Lane, MessageId, Register, Sequence, WithAdmission};
+use tidewater_protocol::{
+    Encode, Era, Header, Lane, MessageBatch, MessageId, MessageName, Register, Sequence,
+    WithAdmission,
+};
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
@@ -31,9 +34,9 @@ const SEARCH: Duration = Duration::from_secs(10);
 /// All that is known of a message.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct Status {
-    /// The message's id, as `SOURCE/DESTINATION/SEQUENCE`.
+    /// The message's id, as `SOURCE/DESTINATION/SEQUENCE`, with `@ERA` after a restore.
     #[schema(value_type = String)]
-    pub message: MessageId,
+    pub message: MessageName,
     /// The transaction that sent the message, unless that is pruned or its ledger does not answer.
     /// A refund or a reply has none.
     pub transaction: Option<String>,
@@ -88,9 +91,20 @@ impl Status {
         (self.stage, self.waiting) = (Stage::Unknown, Some(why));
     }
 
+    /// Drops what was learnt of the message's number, which another message may have taken.
+    fn without_identity(self, is_pruned: bool) -> Self {
+        let reason = "cannot tell whether it was sent: its source has had a recovery, and does not show whether it has used this number again".into();
+        let (stage, waiting) = match is_pruned {
+            true => (Stage::Pruned, None),
+            false => (Stage::Unknown, Some(Waiting { cause: Cause::Source, reason })),
+        };
+        Self { stage, waiting, transaction: None, acknowledged: None, timeline: Vec::new(), ..self }
+    }
+
     fn settle(&mut self, bound: &BoundReceipt, certified_ms: Option<u64>, register: &Register) {
         let receipt = &bound.receipt;
-        let (MessageId { lane, sequence }, header) = (self.message, &receipt.signed_header.header);
+        let (MessageId { lane, sequence }, header) =
+            (self.message.id, &receipt.signed_header.header);
         let LedgerEvent::Applied(applied) = &receipt.event else { return };
         let certified = Step::by(Stage::Certified, lane.source, header.time_ms);
         let certified = certified.refined(Clock::Votes, certified_ms);
@@ -129,11 +143,23 @@ fn clock_lead_ms(source_block_ms: u64, destination_block_ms: u64, now_ms: u64) -
 
 impl Observer {
     /// Returns a message's status. Fails with "not yet" if the source has not sent such a message.
-    pub async fn status(&self, message: MessageId) -> Result<Status, Error> {
-        let MessageId { lane, sequence } = message;
+    pub async fn status(&self, name: impl Into<MessageName>) -> Result<Status, Error> {
+        let name = name.into();
+        let message @ MessageId { lane, sequence } = name.id;
         self.ends(lane)?;
         let (from, to) = (self.snapshot(lane.source), self.snapshot(lane.destination));
-        let (from, to, found) = join3(from, to, self.resolution(message)).await;
+        let (from, to, found) = join3(from, to, self.resolution(name)).await;
+        if let Err(error @ Error::NumberReused { .. }) = found {
+            return Err(error);
+        }
+        // ledger.md, "Ids": what the source held in an earlier era may have been lost since.
+        let is_behind = from.as_ref().is_some_and(|it| it.tip.era < name.era);
+        if is_behind
+            && self.client.newest(lane.source).await.is_ok_and(|it| it.header().era < name.era)
+        {
+            return Err(LedgerError::NotYet.into());
+        }
+        let from = from.filter(|_| !is_behind);
         // A message that was skipped has no receipt either.
         let (found, is_skipped) = match found {
             Ok(Resolution::Pruned) if to.as_ref().is_none_or(|it| it.tip.era > Era(0)) => {
@@ -158,13 +184,16 @@ impl Observer {
             from => from.as_ref().map(|it| it.tip.clone()),
         };
         let inbound = to.as_ref().and_then(|it| it.inbound(lane.source));
-        let (block, body) = match &tip {
+        let (block, as_sent) = match &tip {
             Some(tip) => self.origin(message, tip).await,
             None if found.is_err() && inbound.is_none() => {
                 return Err(LedgerError::Unavailable("neither ledger answers".into()).into());
             }
             None => (None, None),
         };
+        as_sent.iter().try_for_each(|it| check_not_reused(name, it))?;
+        let mut bodies = as_sent.iter().flat_map(MessageBatch::iter);
+        let body = bodies.find_map(|(_, it)| MessageBody::parse(lane, it, self.network.register()));
         let block = block.as_deref();
         let submission = async {
             let (block, id) = (block?, self.client.sender(message).await.ok()?);
@@ -183,7 +212,7 @@ impl Observer {
         };
         let reverse = from.as_ref().and_then(|it| it.inbound(lane.destination));
         let is_known = !is_skipped && reverse.is_some_and(|it| it.settled > sequence.0);
-        let source_outcome = async { is_known.then(|| self.source_outcome(message))?.await };
+        let source_outcome = async { is_known.then(|| self.source_outcome(name))?.await };
         let (submission, certified_ms, observations, source_outcome) =
             futures::join!(submission, voting, observations, source_outcome);
 
@@ -192,7 +221,7 @@ impl Observer {
             .as_ref()
             .map(|observations| observations.explain(message, self.network.register()));
         let mut status = Status {
-            message,
+            message: name,
             transaction,
             stage: Stage::Unknown,
             // If the message still waits, any acknowledgement of its sequence number was for a
@@ -205,6 +234,16 @@ impl Observer {
             receipt: None,
             source_outcome: source_outcome.clone(),
         };
+        // Without its bytes, all that is known of this number may be about a later message.
+        let has_bytes = as_sent.is_some()
+            || source_outcome.is_some()
+            || matches!(found, Ok(Resolution::Applied(_)));
+        if !has_bytes
+            && tip.as_ref().is_some_and(|it| it.era > name.era)
+            && self.client.was_restored(lane.source).await != Ok(false)
+        {
+            return Ok(status.without_identity(matches!(found, Ok(Resolution::Pruned))));
+        }
         let by_now = |stage, ledger| Step::by(stage, ledger, now_ms());
         if tip.is_some() || is_settled || is_displaced {
             let step = block.map(|it| Step::at(Stage::Final, it));
@@ -213,7 +252,9 @@ impl Observer {
         let adopted = to.as_ref().and_then(|it| it.tip.adopted.get(lane.source.index()));
         let is_unadopted = tip.as_ref().zip(adopted).is_some_and(|(tip, era)| tip.era > *era);
         let repeated = match &found {
-            Ok(Resolution::Applied(bound)) => bound.repeated_refusal(),
+            Ok(Resolution::Applied(bound)) => {
+                bound.repeated_refusal().map(|it| it.in_era(bound.receipt.signed_header.header.era))
+            }
             _ => None,
         };
         match found {
@@ -323,11 +364,11 @@ impl Observer {
     }
 
     /// Asks the source alone for a message's outcome. `None` if it cannot tell, or does not answer.
-    async fn source_outcome(&self, message: MessageId) -> Option<SourceOutcome> {
+    async fn source_outcome(&self, message: MessageName) -> Option<SourceOutcome> {
         let asked = timeout(REPLY_TIMEOUT, self.client.source_receipt(message));
         let (receipt, verified) = asked.await.ok()?.ok()?;
         let Header { height, time_ms, .. } = receipt.signed_header.header;
-        let proof = self.proof_file(OutcomeProof::FromSource(receipt), message.lane).ok()?;
+        let proof = self.proof_file(OutcomeProof::FromSource(receipt), message.id.lane).ok()?;
         Some(SourceOutcome {
             delivered: verified.refusal.is_none(),
             reason: verified.refusal.map(|reason| reason.to_string()),
@@ -339,7 +380,7 @@ impl Observer {
 
     /// Adds what has come back to the source: the acknowledgement, and a refund.
     async fn follow_back(&self, status: &mut Status, tip: Option<&Arc<Header>>) {
-        let (message, receipt) = (status.message, status.receipt.as_ref());
+        let (message, receipt) = (status.message.id, status.receipt.as_ref());
         let refund = receipt.and_then(|it| it.refusal(message.sequence)?.refund);
         if status.acknowledged == Some(true) {
             let step = async { self.acknowledged(message, receipt?, tip?).await }.await;
@@ -364,7 +405,7 @@ impl Observer {
                 };
                 status.reach(Step::at(stage, &bound.receipt.signed_header.header));
                 if stage == Stage::Suspended {
-                    self.follow_claim(status, refund).await;
+                    self.follow_claim(status, refund.id).await;
                 }
             }
             Ok(Resolution::Pruned) => status.stage = Stage::Pruned,
@@ -383,13 +424,13 @@ impl Observer {
 
     /// Adds the refund that a lost history of the destination has sent, and whose receipt nothing names
     /// any more. The `refusal` that repeats it arrives later, and shows whether the source has it.
-    async fn follow_repeated_refusal(&self, status: &mut Status, refusal: MessageId) {
-        let source = status.message.lane.source;
+    async fn follow_repeated_refusal(&self, status: &mut Status, name: MessageName) {
+        let (source, refusal) = (status.message.id.lane.source, name.id);
         let arrival = timeout(SEARCH, async {
-            let Resolution::Applied(bound) = self.resolution(refusal).await? else {
+            let Resolution::Applied(bound) = self.resolution(name).await? else {
                 return Ok(None);
             };
-            let is_open = self.is_claim_open(refusal, Some(status.message.sequence)).await?;
+            let is_open = self.is_claim_open(refusal, Some(status.message.id.sequence)).await?;
             // Read last, so that it counts a claim that was closed during that search.
             let page = self.client.claims(refusal.lane, 0).await?;
             let are_all_open = page.next == page.claims.len() as u64;
@@ -421,12 +462,12 @@ impl Observer {
     /// itself or its refund.
     async fn follow_claim(&self, status: &mut Status, held: MessageId) {
         let answered = match &status.body {
-            _ if held != status.message => Some(status.message.sequence),
+            _ if held != status.message.id => Some(status.message.id.sequence),
             Some(body) => body.of.map(|it| it.sequence),
             None => None,
         };
         let holder = held.lane.destination;
-        let cause = if held == status.message { Cause::Destination } else { Cause::Source };
+        let cause = if held == status.message.id { Cause::Destination } else { Cause::Source };
         match timeout(SEARCH, self.is_claim_open(held, answered)).await {
             Ok(Ok(true)) => {}
             Ok(Ok(false)) => status.reach(Step::by(Stage::Resolved, holder, now_ms())),
@@ -471,16 +512,13 @@ impl Observer {
         &self,
         MessageId { lane, sequence }: MessageId,
         tip: &Arc<Header>,
-    ) -> (Option<Arc<Header>>, Option<MessageBody>) {
+    ) -> (Option<Arc<Header>>, Option<MessageBatch>) {
         let (chain, to) = (&self.ledgers[lane.source.index()].chain, lane.destination);
         let block = chain.exactly_first(tip, |it| sent(it, to) > sequence.0);
         let body = async {
             let head = *tip.outbound.get(to.index()).filter(|head| head.size > sequence.0)?;
             let batch = chain.source.read(to, sequence..sequence.next(), head, 0).await.ok()?;
-            batch
-                .messages
-                .iter()
-                .find_map(|(_, bytes)| MessageBody::parse(lane, bytes, self.network.register()))
+            Some(batch.messages)
         };
         join(block, body).await
     }

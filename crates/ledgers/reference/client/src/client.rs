@@ -184,7 +184,7 @@ impl Client {
     }
 
     /// Whether any recovery of `ledger` was a restore. No other recovery abandons blocks.
-    async fn was_restored(&self, ledger: LedgerId) -> Result<bool, Error> {
+    pub async fn was_restored(&self, ledger: LedgerId) -> Result<bool, Error> {
         Ok(self.ledger(ledger)?.era().await? > Era(0)
             && self.limits(ledger).await?.iter().any(|it| it.follows_a_restore()))
     }

@@ -3,7 +3,7 @@
 use tidewater_connector::LedgerError;
 use tidewater_ledger_rpc::pb::Declined;
 use tidewater_ledger_state::{AccountId, ExecutionError};
-use tidewater_protocol::{DecodeError, LedgerId, MessageId, Register};
+use tidewater_protocol::{DecodeError, LedgerId, MessageId, MessageName, Register};
 
 /// The reason why a call of the SDK failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -35,13 +35,25 @@ pub enum Error {
     Invalid(Declined, String),
     /// The message has not been applied.
     #[error("message {0} has not been applied yet: wait for its receipt")]
-    NotApplied(MessageId),
+    NotApplied(MessageName),
     /// The destination applied other bytes under the message's sequence number.
     #[error(
         "message {0} was displaced: its destination applied another message under that number. \
          The lane was forged, or its source lost history"
     )]
     Displaced(MessageId),
+    /// The source was restored from a backup, and has since given the message's number to another.
+    #[error(
+        "message {asked} is not in its source's history: that ledger was restored from a backup, and has \
+         since used the number for {by}. If {asked} was sent, the restore has lost it, which does not mean \
+         that it had no effect"
+    )]
+    NumberReused {
+        /// The id that was asked about.
+        asked: MessageName,
+        /// The message that has the number now.
+        by: MessageName,
+    },
     /// The transaction's nonce is used, and the record of what used it has been pruned.
     #[error(
         "too old to know: nonce {0} is used, perhaps by this very transaction, and its record has \
@@ -54,6 +66,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// The error for an answer from before the era of `name`, which may be a stale replica's.
+    pub fn era_not_seen(name: MessageName) -> Self {
+        LedgerError::Unavailable(format!("the source was not seen in era {}", name.era)).into()
+    }
+
     /// The error's message, with names and decimal amounts in place of numbers and minor units.
     pub fn explain(&self, register: &Register) -> String {
         let text = self.to_string();
@@ -65,8 +82,11 @@ impl Error {
                 let name = format!("ledger {}", register.ledger_name(*ledger));
                 text.replacen(&format!("ledger {ledger}"), &name, 1)
             }
-            Self::NotApplied(id) | Self::Displaced(id) => {
+            Self::NotApplied(MessageName { id, .. }) | Self::Displaced(id) => {
                 text.replacen(&id.to_string(), &register.message_name(*id), 1)
+            }
+            Self::NumberReused { asked, .. } => {
+                text.replace(&asked.id.to_string(), &register.message_name(asked.id))
             }
             _ => text,
         }

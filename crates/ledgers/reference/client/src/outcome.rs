@@ -13,7 +13,8 @@ use tidewater_ledger_state::{
 };
 use tidewater_protocol::{
     BatchWithProof, Certificate, Chain, Decode, Delivery, Encode, EpochState, Era, Handover,
-    Header, Lane, Message, MessageBatch, MessageId, MessageProof, TreeHead, VerifiedHeader,
+    Header, Lane, Message, MessageBatch, MessageId, MessageName, MessageProof, TreeHead,
+    VerifiedHeader,
 };
 
 use crate::{
@@ -21,7 +22,7 @@ use crate::{
     client::RETRY,
     displacement::{agreed_status, current_status},
     lookup::Lookups,
-    sent_anew::unless_sent_anew,
+    naming::{check_not_reused, check_proof_is_of, predates},
 };
 
 impl Client {
@@ -51,19 +52,6 @@ impl Client {
         Ok(current_status(source, destination, id, is_ours).await?)
     }
 
-    /// Returns `status`, unless its receipt is of a message that the source has lost in a restore, and
-    /// has sent anew with the same number and bytes. It then returns the status of the new one. This
-    /// client must have heard from the source since that restore.
-    pub async fn unless_sent_anew(
-        &self,
-        id: MessageId,
-        status: MessageStatus,
-    ) -> Result<MessageStatus, Error> {
-        let (source, destination) =
-            (self.ledger(id.lane.source)?, self.ledger(id.lane.destination)?);
-        Ok(Box::pin(unless_sent_anew(source, destination, id, status)).await?)
-    }
-
     /// Returns the receipt that covers a sequence number and some that follow, for reading a whole
     /// lane. They do not show the messages' bytes.
     pub async fn lane_receipts(&self, id: MessageId) -> Result<MessageStatus<Vec<Receipt>>, Error> {
@@ -91,7 +79,7 @@ impl Client {
                 }
                 status => status,
             };
-            match async { self.unless_sent_anew(id, status?).await }.await {
+            match status {
                 Ok(MessageStatus::Applied(bound)) => {
                     let applied = &bound.batch.messages;
                     return (is_ours(applied) || self.was_sent_unstamped(message, applied).await?)
@@ -123,13 +111,15 @@ impl Client {
     /// with "not yet" while the source cannot tell.
     pub async fn source_receipt(
         &self,
-        id: MessageId,
+        name: impl Into<MessageName>,
     ) -> Result<(SourceReceipt, VerifiedSourceReceipt), Error> {
+        let name @ MessageName { id, .. } = name.into();
         let source = self.ledger(id.lane.source)?;
         let destination = id.lane.destination.0.into();
         let request = pb::OutcomeRequest { destination, sequence: id.sequence.0 };
         // A receipt from before a recovery still verifies, so one replica must not be able to replay it.
         let tip = self.newest(id.lane.source).await?;
+        (tip.header().era >= name.era).then_some(()).ok_or(LedgerError::NotYet)?;
         let eras = |header: &Header| settlement_position(header, id.lane.destination).0;
         let current = eras(tip.header());
         let request_fn = |stub: Stub| async move {
@@ -146,6 +136,7 @@ impl Client {
             Ok((receipt, verified))
         };
         let found = source.ask(Route::RoundRobin, request_fn).await?;
+        check_not_reused(name, &found.0.batch.messages)?;
         // Nor may one replica answer while the others know that the reverse lane is frozen.
         let lanes = self.inbound(id.lane.source).await?;
         let is_settled =
@@ -218,7 +209,15 @@ impl Client {
 
     /// Returns a proof of the message that the source sent, and of as much of its outcome as can be
     /// shown now. Anyone can verify it offline from the genesis.
-    pub async fn prove(&self, id: MessageId) -> Result<OutcomeProof, Error> {
+    pub async fn prove(&self, name: impl Into<MessageName>) -> Result<OutcomeProof, Error> {
+        let name = name.into();
+        let proof = self.strongest_proof(name).await?;
+        check_proof_is_of(name, &proof).map(|()| proof)
+    }
+
+    /// The proof that shows most of the message that the source has under the number of `name`.
+    async fn strongest_proof(&self, name: MessageName) -> Result<OutcomeProof, Error> {
+        let id = name.id;
         self.ledger(id.lane.destination)?;
         let tip = self.tip_including(id).await?;
         let head = tip.header().lane_head(id.lane.destination);
@@ -227,12 +226,8 @@ impl Client {
             Ok(sent) => sent.messages == applied.messages,
             Err(error) => *error == LedgerError::Pruned.into(),
         };
-        let is_current = async |bound: &BoundReceipt| {
-            let status = MessageStatus::Applied(bound.clone().into());
-            self.unless_sent_anew(id, status.clone()).await == Ok(status)
-        };
         match settled {
-            Ok((certified, bound)) if is_the_same(&bound.batch) && is_current(&bound).await => {
+            Ok((certified, bound)) if is_the_same(&bound.batch) && !predates(&bound, name) => {
                 let refund = self.refund(&bound).await;
                 let receipt = bound.receipt;
 

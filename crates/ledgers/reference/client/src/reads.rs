@@ -35,6 +35,8 @@ pub struct Notice {
     pub height: Height,
     /// The message that carried the notice.
     pub id: MessageId,
+    /// The era in that message's id.
+    pub era: Era,
     /// The sender's address on the source.
     pub from: AccountAddress,
     /// The notice's content.
@@ -48,6 +50,7 @@ impl Notice {
         Some(Self {
             height: Height(place.height),
             id: MessageId { lane, sequence: Sequence(place.sequence) },
+            era: Body::era(&notice.body),
             from: AccountAddress::new(body.from).ok()?,
             text: notice.body.slice_ref(body.content.data()),
         })

@@ -67,7 +67,19 @@ fn a_number_is_valid_wherever_a_name_is() {
         (id.to_string(), register.message_name(id)),
         ("0/1/17".into(), "london/frankfurt/17".into())
     );
-    for text in ["london/17", "london/london/1", "london/paris/1", "0/2/1", "0/1/x"] {
+    let restored = register.parse_message("london/1/17@2").unwrap();
+    assert_eq!(register.message_name(restored), "london/frankfurt/17@2");
+    assert_eq!((restored.id, "0/1/17@2".parse().ok()), (id.id, Some(restored)));
+    for text in [
+        "0/1/17@",
+        "0/1/@2",
+        "0/1/17@2@3",
+        "london/17",
+        "london/london/1",
+        "london/paris/1",
+        "0/2/1",
+        "0/1/x",
+    ] {
         assert!(register.parse_message(text).is_err(), "{text}");
     }
     let (ledger, address) = register.parse_account("frankfurt/a/b").unwrap();

@@ -10,9 +10,7 @@ use tidewater_ledger_state::{LedgerEvent, Receipt};
 use tidewater_protocol::{Message, MessageBatch, MessageId, Sequence};
 
 use super::receipts::SentRange;
-use crate::{
-    MessageStatus, displacement::current_status, lookup::Lookups, sent_anew::unless_sent_anew,
-};
+use crate::{MessageStatus, displacement::current_status, lookup::Lookups};
 
 /// The most messages, and the most bytes, that one lookup compares individually.
 const COMPARED: u64 = 16;
@@ -87,7 +85,7 @@ async fn compare(
         }
         status => status,
     };
-    match unless_sent_anew(source, destination, sent.id, status).await.ok()? {
+    match status {
         MessageStatus::Applied(bound) if is_ours(&bound.batch.messages) => {
             Some(Finding::Proven(bound.receipt, sequence..sequence.next()))
         }
