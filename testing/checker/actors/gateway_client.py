@@ -52,7 +52,7 @@ async def enquire(network, customers):
         status = json.loads(await ask("message status", name, "messages/{}/{}/{}".format(*name)))
         for refusal in (status.get("receipt") or {}).get("refusals", ()):
             if refusal["sequence"] == name[2] and refusal["refund"]:
-                await about_message(tuple(map(int, refusal["refund"].split("/"))))
+                await about_message(tuple(map(int, refusal["refund"].partition("@")[0].split("/"))))
 
     async def about_transaction(ledger, outcome):
         await ask("transaction status", outcome.id, f"transactions/{ledger}/{outcome.id.hex()}/status")

@@ -6,7 +6,6 @@ No question about the old id gets the announcement's outcome, and each new id is
 """
 
 from ops import http, main, need, until
-
 from tidewater import Client, Key, reported_genesis
 
 

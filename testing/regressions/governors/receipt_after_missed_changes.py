@@ -23,7 +23,7 @@ def play(net):
     net.adopt("plan.toml", 1, "london"), net.adopt("plan.toml", 2, "london")
     net.run("limits", "resume", "london/madrid", *net.governors(2)), net.run("limits", "resume", "madrid/london", *net.governors(0))
     sent = net.run("send", "notice", "--from", "london/1", "--to", "madrid/7", "--text", "hello", "--wait").stdout
-    message = re.search(r"london/madrid/\d+", sent)[0]
+    message = re.search(r"london/madrid/\d+@1", sent)[0]
     proves = lambda: net.run("proof", message, "--from-source", "--out", "receipt", check=False).returncode == 0
     if not until(proves, 20):
         return ["london cannot prove the outcome of its message to madrid"]

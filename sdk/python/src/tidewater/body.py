@@ -103,6 +103,10 @@ class Disclaimer:
 
     last: U64
 
+    def refusal(self) -> Refusal:
+        """How a body without a stamp writes it."""
+        return Refusal(self.last, bytes(32), _APPLIED_EARLIER, None)
+
 
 Content = Transfer | Notice | Call | Refusal | Reply | Announcement | RepeatedRefusal | Disclaimer
 
@@ -136,12 +140,13 @@ class Body:
         if self.version == UNSTAMPED:
             require(not isinstance(content, Disclaimer), "Malformed", "a disclaimer's tag")
         elif isinstance(content, Refusal):
-            untagged = Refusal(content.of, bytes(32), _APPLIED_EARLIER, None)
+            untagged = Disclaimer(content.of).refusal()
             require(content != untagged, "Malformed", "a disclaimer without its tag")
 
     def unstamped(self) -> Self:
         """What it says, without the era and the salt."""
-        return replace(self, version=UNSTAMPED, era=0, salt=b"")
+        content = self.content.refusal() if isinstance(self.content, Disclaimer) else self.content
+        return replace(self, version=UNSTAMPED, content=content, era=0, salt=b"")
 
     @classmethod
     def read_from(cls, reader: Reader) -> Self:

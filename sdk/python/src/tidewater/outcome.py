@@ -7,11 +7,20 @@ applied, and an inclusion proof under that head binds it to the bytes.
 from dataclasses import dataclass
 from typing import Literal
 
-from .body import UNSTAMPED, Announcement, Body, Disclaimer, Refund, Refusal, RepeatedRefusal, Transfer
+from .body import (
+    UNSTAMPED,
+    Announcement,
+    Body,
+    Disclaimer,
+    Refund,
+    Refusal,
+    RepeatedRefusal,
+    Transfer,
+)
 from .checkpoint import Certificate
 from .committee_change import Admission, verify_admission
 from .delivery import Message, MessageBatch, MessageId, MessageProof
-from .encoding import U8, U64, Reader, decode, encode
+from .encoding import U8, U64, Reader, decode
 from .genesis import Genesis
 from .handover import Chain, EpochState
 from .header import SignedHeader
