@@ -2,12 +2,12 @@
 #   bug: clients-41
 """clients-41: `select (ledger_private.send(..)).*` sends twice if the key is generated and an argument is a subquery.
 
---control names the currency without a subquery.
+--control writes `select * from`.
 """
 
 from bank import *
 
-ASSET = "'EUR'" if CONTROL else "(select code from ledger_private.home_currency)"
+CALL = "ledger_private.send(gen_random_uuid()::text, sender, destination, recipient, (select code from ledger_private.home_currency), amount)"
 PAY = f"""
 create table ledger_private.home_currency as select 'EUR'::text as code;
 create function ledger.transfer(sender text, destination text, recipient text, amount numeric) returns bigint
@@ -15,7 +15,7 @@ language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
 declare
     sent record;
 begin
-    select (ledger_private.send(gen_random_uuid()::text, sender, destination, recipient, {ASSET}, amount)).* into sent;
+    select {f"* from {CALL}" if CONTROL else f"({CALL}).*"} into sent;
     return sent.id;
 end $$"""
 
@@ -31,4 +31,4 @@ with Bank() as net:
     need(ended(london, 60), "the sends did not end")
     debited, credited = before[0] - balance(london, "0"), balance(frankfurt, "7") - before[1]
     print(sql(london.app, "select status, count(*) from tidewater.sends group by 1"), f"debited {debited}, credited {credited}")
-    verdict(debited == credited, "one expanded call of ledger_private.send made two sends for one debit")
+    verdict(debited == credited <= 1000, "one expanded call of ledger_private.send made two sends")

@@ -88,6 +88,7 @@ pub async fn install(
     if options.confine_apps {
         transaction.batch_execute(include_str!("../sql/confine_apps.sql")).await?;
     }
+    transaction.batch_execute("select tidewater_private.initialize_gate()").await?;
     let prefix = transaction.query_one("select current_setting('tidewater.role_prefix')", &[]);
     let role_prefix = prefix.await?.try_get(0)?;
     transaction.commit().await?;

@@ -1,11 +1,20 @@
--- This upgrade replaces `ledger.pay`, which would silently remove any check that the owner has added to
--- it. The hashes are of its bodies in versions 6 and 19.
-do $$ begin
-    if exists (select from pg_proc
-               where oid = to_regprocedure('ledger.pay(text, text, text, text, text, numeric, text, timestamptz)')
-                 and md5(prosrc) not in ('5ad9994b1a4ab0221d7bf234087f7515', '465627169b28c44036f977cab5c43ebf')) then
-        raise sqlstate 'TW002' using message = 'you have changed ledger.pay, which this upgrade must replace: '
-            'rename yours, and afterwards make your changes again in the new one';
+-- This upgrade replaces three functions, which would silently remove any check that the owner has added to
+-- them. The hashes are of their bodies in versions 6 and 19. `notify` follows a `pay` that was renamed.
+do $$
+declare
+    changed text := (
+        select string_agg(pronamespace::regnamespace || '.' || proname, ' and ') from pg_proc
+        where oid in (to_regprocedure('ledger.pay(text, text, text, text, text, numeric, text, timestamptz)'),
+                      to_regprocedure('ledger.notify(text, text, text, text, text)'),
+                      to_regprocedure('ledger_private.debit(text, text, numeric)'))
+          and md5(prosrc) not in ('5ad9994b1a4ab0221d7bf234087f7515', '465627169b28c44036f977cab5c43ebf',
+                                  'f28ad42652e5167202224b21d7cd235d')
+          and (pg_get_function_sqlbody(oid) ~
+               '^RETURN ledger\.\w+\(key, sender, destination, recipient, NULL::text, NULL::numeric, message\)$') is not true);
+begin
+    if changed is not null then
+        raise sqlstate 'TW002' using message = format('you have changed %s, which this upgrade must replace: '
+            'rename yours, and afterwards make your changes again in the new one', changed);
     end if;
 end $$;
 

@@ -30,6 +30,14 @@ begin
           (restoring, tidewater_private.files_made_at(), tidewater_private.written_as(g.tableoid, g.xmin));
 end $$;
 
+-- Records what is not yet known of this copy, so that a backup from before the next step is recognised too.
+-- The installer calls it.
+create or replace function tidewater_private.initialize_gate() returns void
+language sql as $$
+    select tidewater_private.set_gate(g.is_restoring) from tidewater_private.send_gate g
+    where g.files_made_at is null and (g.written_as <> tidewater_private.written_as(g.tableoid, g.xmin)) is not true
+$$;
+
 -- Refuses sends until a step accepts them again. The agent calls it when its restore check fails.
 create or replace function tidewater_private.close_gate(held_lease bigint) returns void
 language plpgsql security definer set search_path = pg_catalog, pg_temp as $$

@@ -35,7 +35,7 @@ drop function if exists tidewater.send, tidewater_private.apply_or_bisect, tidew
 -- Whether new sends are accepted (send_gate.sql). The table has one row, which seldom changes.
 create table tidewater_private.send_gate (
     is_restoring boolean not null,
-    -- The copy of the database in which the agent last made a step. They are null before the first.
+    -- The copy of the database in which the agent last made a step, or else the one that was installed.
     written_as text,
     files_made_at timestamptz
 ) with (vacuum_truncate = off);

@@ -129,20 +129,19 @@ async fn nothing_is_sent_unless_the_owners_function_names_the_sender_as_debited(
 async fn keys_and_views_compare_addresses_as_the_owners_books_do() {
     let mut ledger = Ledger::start().await;
     let books = "
-        create collation public.caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
-        create table public.accounts (iban text collate public.caseless primary key, balance numeric);
+        create table public.accounts (iban text primary key, balance numeric);
         insert into public.accounts values ('alice', 100), ('bob', 100);
         select ledger.assign('{bob}', 'another');
         delete from tidewater_private.trusted_logins;
         create or replace function tidewater_private.apply(effects tidewater_private.effect[])
         returns table (index integer, reason text) language sql as $$
             select index, 'unknown_recipient' from unnest(effects)
-            where not exists (select from public.accounts where iban = recipient) $$";
+            where not exists (select from public.accounts where iban = lower(recipient)) $$";
     run(&ledger.owner, books).await;
     let debit = |named| {
         debit(&format!(
             "update public.accounts set balance = balance - amount from unnest(payments)
-             where iban = sender returning index, {named}, null"
+             where iban = lower(sender) returning index, {named}, null"
         ))
     };
     // This stands for a send of an earlier version, which kept its caller's spelling.
@@ -153,7 +152,7 @@ async fn keys_and_views_compare_addresses_as_the_owners_books_do() {
     let account = "create or replace function tidewater_private.account(address text) returns text
         language plpgsql stable as $$ begin
             if address = '?' then raise 'malformed'; end if;
-            return (select iban from public.accounts where iban = address);
+            return (select iban from public.accounts where iban = lower(address));
         end $$";
     run(&ledger.owner, account).await;
     assert_eq!(run(&ledger.app, &pay("earlier", "ALICE", "1")).await, earlier);

@@ -294,7 +294,7 @@ async fn an_application_reads_only_its_own_payments_and_balances() {
         run(&mallory, &probe).await;
         // So would the counts of a plan, if they differed from those for a value that no row has.
         let plan = async |value: &str| {
-            let options = "analyze, costs off, timing off, summary off";
+            let options = "analyze, buffers off, costs off, timing off, summary off";
             let sql = format!("explain ({options}) select from {view} where {column} = '{value}'");
             run(&mallory, &sql).await.replace(value, "")
         };

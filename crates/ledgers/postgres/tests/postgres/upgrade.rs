@@ -169,6 +169,10 @@ async fn an_upgrade_from_19_keeps_keys_and_balances_and_stops_each_old_wrapper()
     assert_fails(&owner, "select tidewater_private.poll(7)", "another agent").await;
     assert_fails(&owner, "select public.old()", "does not exist").await;
     assert_eq!(run(&app, &pay("rent", "alice", "10")).await, id);
+    run(&app, &format!("begin; {}; rollback", pay("no agent", "alice", "1"))).await;
+    // A restore writes every row anew.
+    run(&owner, "update tidewater_private.send_gate set is_restoring = false").await;
+    assert_fails(&app, &pay("in a copy", "alice", "1"), "restore check").await;
     let mut agent = Agent::new(bank(&ledger, Login::Agent));
     agent.open().await.unwrap();
     agent.step(applying([transfer(0, "alice", 500)])).await;
@@ -196,15 +200,21 @@ async fn an_upgraded_schema_has_the_functions_views_and_columns_of_a_new_one() {
 }
 
 #[tokio::test]
-async fn an_upgrade_does_not_overwrite_a_pay_that_the_owner_has_changed() {
+async fn an_upgrade_does_not_overwrite_a_function_that_the_owner_has_changed() {
     let ledger = Ledger::start().await;
     let owner = install_released(&ledger, VERSION_19).await;
-    let source = run(&owner, "select pg_get_functiondef('ledger.pay'::regproc)").await;
-    run(&owner, &source.replace("begin", "begin assert amount < 50;")).await;
     let database = bank(&ledger, Login::Owner);
-    let error = try_migrations(&database).await.unwrap_err().to_string();
-    assert!(error.contains("you have changed ledger.pay"), "{error}");
-    run(&owner, "alter function ledger.pay rename to own_pay").await;
+    for (name, old, new) in [
+        ("ledger.pay", "begin", "begin assert amount < 50;"),
+        ("ledger_private.debit", "begin", "begin assert due < 50;"),
+        ("ledger.notify", "message)", "upper(message))"),
+    ] {
+        let source = run(&owner, &format!("select pg_get_functiondef('{name}'::regproc)")).await;
+        run(&owner, &source.replace(old, new)).await;
+        let error = try_migrations(&database).await.unwrap_err().to_string();
+        assert!(error.contains(&format!("you have changed {name}, which")), "{error}");
+        run(&owner, &format!("alter function {name} rename to own")).await;
+    }
     install(&database, InstallOptions::default()).await.unwrap();
     let app = bank(&ledger, Login::App).connect().await.unwrap();
     run(&app, "select ledger.notify('n', 'alice', 'paris', 'carol', 'hello')").await;
