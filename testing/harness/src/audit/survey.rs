@@ -28,6 +28,8 @@ pub(super) const IN_PARALLEL: usize = 12;
 const SETTLING: (u32, Duration) = (300, Duration::from_millis(100));
 /// How many looks in a row must find them at rest after hostile users, whose last requests arrive late.
 const LOOKS_AFTER_ABUSE: u32 = 20;
+/// The most readings after hostile users. If a lane moves during the last one too, the audit fails.
+const READINGS_AFTER_ABUSE: u32 = 5;
 
 /// By replica, its newest header and its frozen inbound lanes.
 type ReplicaTips = BTreeMap<NodeName, (Header, Vec<LedgerId>)>;
@@ -54,18 +56,41 @@ async fn ask_standings(replicas: &[Replica]) -> ReplicaTips {
 /// Reads the replicas among `names`, which should be all that are honest and alive. Unless some
 /// are `partitioned`, it gives those that are behind half a minute to catch up.
 /// It reads only what `archive` lacks.
+///
+/// A replica may take a throttled user's request long after that user has left. So after hostile
+/// users, a reading during which a lane moved is continued once the replicas are at rest again.
 pub async fn survey(
     archive: Arc<Archive>,
     names: &[NodeName],
     partitioned: bool,
 ) -> Result<LedgerContents> {
     let replicas = Replica::among(&archive.network, &archive.dialer, names);
-    let mut standings = ask_standings(&replicas).await;
-    let (needed, mut looks) =
-        (if !archive.unrecorded.is_empty() { LOOKS_AFTER_ABUSE } else { 1 }, 0);
+    if archive.unrecorded.is_empty() {
+        let standings = settle(&replicas, 1, partitioned).await;
+        return read(&archive, &replicas, standings, partitioned).await;
+    }
+    let mut further_readings = 1..READINGS_AFTER_ABUSE;
+    loop {
+        let before = settle(&replicas, LOOKS_AFTER_ABUSE, partitioned).await;
+        let contents = read(&archive, &replicas, before.clone(), partitioned).await?;
+        let after = ask_standings(&replicas).await;
+        let is_still = |id| newest(&before, id).map(lanes) == newest(&after, id).map(lanes);
+        if archive.network.ledgers().all(is_still) || further_readings.next().is_none() {
+            return Ok(contents);
+        }
+        *archive.flaws.lock() = contents.flaws;
+        for (place, ledger) in archive.ledgers.iter().zip(contents.ledgers) {
+            *place.lock().await = ledger;
+        }
+    }
+}
+
+/// Where the replicas stand once `needed` looks in a row have found them at rest, or time is up.
+async fn settle(replicas: &[Replica], needed: u32, partitioned: bool) -> ReplicaTips {
+    let (mut standings, mut looks) = (ask_standings(replicas).await, 0);
     for _ in 0..SETTLING.0 {
         sleep(SETTLING.1).await;
-        let before = std::mem::replace(&mut standings, ask_standings(&replicas).await);
+        let before = std::mem::replace(&mut standings, ask_standings(replicas).await);
         let is_level = |replica: &Replica| {
             let now = newest(&standings, replica.ledger).map(lanes);
             // Both looks count. A replica may begin to rebuild a damaged store between the two.
@@ -80,6 +105,15 @@ pub async fn survey(
             break;
         }
     }
+    standings
+}
+
+async fn read(
+    archive: &Arc<Archive>,
+    replicas: &[Replica],
+    standings: ReplicaTips,
+    partitioned: bool,
+) -> Result<LedgerContents> {
     let answering = |it: &&Replica| standings.contains_key(&it.name);
     for silent in replicas.iter().filter(|it| !partitioned && !answering(it)) {
         archive.flaws.lock().add(Promise::Readable, || format!("{} does not answer", silent.name));
@@ -200,6 +234,8 @@ impl Survey {
             .sends
             .iter()
             .filter(|row| archive.unrecorded.contains(&u64::from(row.message.from)));
+        // The tables are read whole, so this replaces what an earlier reading found.
+        ledger.unrecorded.clear();
         ledger.unrecorded.extend(unrecorded.filter_map(|row| {
             let lane = Lane { source: id, destination: row.destination };
             Some((MessageId { lane, sequence: row.sequence? }, row.message.body))
