@@ -18,8 +18,6 @@ struct Test {
     arguments: String,
     /// The words that the script must fail with while its bug is open.
     fails_with: Option<String>,
-    /// The words that the script may fail with.
-    may_fail_with: Option<String>,
 }
 
 fn main() -> ExitCode {
@@ -58,7 +56,6 @@ fn declared_in(script: &Path) -> Vec<Test> {
             match line[1..].trim().split_once(": ") {
                 Some(("arguments", words)) => test.arguments = words.into(),
                 Some(("fails with", words)) => test.fails_with = Some(words.into()),
-                Some(("may fail with", words)) => test.may_fail_with = Some(words.into()),
                 Some(("bug", _)) => {}
                 _ => panic!("{}: `{line}` is no property of a test", script.display()),
             }
@@ -72,11 +69,11 @@ impl Test {
     fn check(&self) -> Result<(), Failed> {
         let (status, printed) = self.run();
         println!("{printed}");
-        let said = |words: &Option<String>| words.as_ref().is_some_and(|it| printed.contains(it));
+        let is_expected = self.fails_with.as_ref().is_some_and(|it| printed.contains(it));
         let problem = match status.code() {
             Some(0) if self.fails_with.is_none() => return Ok(()),
             Some(0) => "passed, and is declared to fail".into(),
-            Some(1) if said(&self.fails_with) || said(&self.may_fail_with) => return Ok(()),
+            Some(1) if is_expected => return Ok(()),
             Some(1) => "failed".into(),
             _ => format!("could not run: {status}"),
         };
