@@ -1,7 +1,14 @@
 #!/usr/bin/env bash
-# Runs every test, after installing what a fresh machine lacks. Arguments go to `cargo nextest run`, and leave out the rest.
+# Runs every test, after installing what a fresh machine lacks. CONTRIBUTING.md describes the stages.
+#
+#   ./test.sh --quick        only the pure tests
+#   ./test.sh ARGUMENTS      only the Rust tests that `cargo nextest run ARGUMENTS` selects
+#   KEEP_GOING=1 ./test.sh   goes on past a stage that fails, and fails at the end
+#
+# shellcheck disable=SC2317 # `stage` and `together` call the functions.
 set -euo pipefail
 cd "$(dirname "$0")"
+source testing/stages.sh
 
 if ! command -v cargo >/dev/null; then
   echo "Tidewater needs Rust 1.95 or later: see https://rustup.rs" >&2
@@ -18,23 +25,18 @@ PATH=$PATH:/usr/sbin:/sbin command -v ip >/dev/null || missing+=(iproute2)
 python3 -c 'import ensurepip' 2>/dev/null || missing+=(python3-venv)
 command -v "${TIDEWATER_POSTGRES_BIN:+$TIDEWATER_POSTGRES_BIN/}initdb" >/dev/null ||
   compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null || missing+=(postgresql)
-if [ ${#missing[@]} != 0 ]; then
-  if ! command -v apt-get >/dev/null; then
-    echo "The tests need what Debian calls ${missing[*]}: install that and run this again" >&2
-    exit 1
-  fi
-  as_root=$([ "$(id -u)" = 0 ] || echo sudo)
-  $as_root apt-get update
-  $as_root env DEBIAN_FRONTEND=noninteractive apt-get install --yes "${missing[@]}"
-fi
+testing/install "${missing[@]}"
 
-target=${CARGO_TARGET_DIR:-target}
-PATH=$PATH:$(realpath -m "$target/tools/bin")
+PATH=$PATH:$target/tools/bin
 command -v cargo-nextest >/dev/null || cargo install --quiet --locked --root "$target/tools" cargo-nextest@0.9.143
 testing/regressions/venv.sh
 
-# Every test is a process of its own, in a network namespace of its own. Most of them wait for a
-# network of processes, which needs more than one core.
+# The cores that the Rust tests divide by their weights, which are in .config/nextest.toml.
+# The rest is left to the jobs beside them.
+rust_cores=$cores
+if has_many_cores; then rust_cores=$((cores * 5 / 8)); fi
+
+# Every test is a process of its own, in a network namespace of its own.
 rust_tests() {
   local host profile=default
   host=$(rustc --print host-tuple | tr 'a-z-' 'A-Z_')
@@ -42,28 +44,69 @@ rust_tests() {
     profile=unprivileged
     echo "The tests that need root are left out: those named as_root." >&2
   fi
-  env "CARGO_TARGET_${host}_RUNNER=$PWD/testing/isolate" NEXTEST_TEST_THREADS="${NEXTEST_TEST_THREADS:-$((($(nproc) * 5 + 7) / 8))}" \
+  env "CARGO_TARGET_${host}_RUNNER=$PWD/testing/isolate" NEXTEST_TEST_THREADS="${NEXTEST_TEST_THREADS:-$rust_cores}" \
     cargo nextest run --profile $profile --workspace --all-features --locked "$@"
 }
 
+if [ $# != 0 ] && [ "$*" != --quick ]; then
+  rust_tests "$@"
+  exit
+fi
+
+# The Rust tests that time the drain of a large backlog, and so need the disk to themselves.
+drain='test(/^drain::/) | test(a_backlog_of_large_notices_drains)'
+# The others that hold real processes to a time.
+deadline='test(/^deadline::/) | binary(hostile_backlogs) | binary(leader_ahead)'
+deadline="($deadline | test(/^front_running::/) | test(/^public::.*_store_/)) - ($drain)"
+# Those that start nodes, servers or databases.
+networks='package(tidewater-e2e) - binary(dependency_rules) - binary(module_cycles)'
+networks="($networks) | (package(tidewater-postgres) & kind(test)) | binary(transport) | binary(eviction) | binary(supervisor)"
+
+build() { rust_tests --no-run; }
+
+rust_pure() { rust_cores=$cores rust_tests --filterset "not (($networks) | ($deadline) | ($drain))"; }
+rust_documentation() { cargo test --quiet --workspace --all-features --locked --doc; }
+pure_tests() { together rust_pure rust_documentation; }
+
+rust_networks() { rust_tests --filterset "($networks) - ($deadline) - ($drain)"; }
 # These share the machine's ports, so they run one after another.
 python_tests() {
   sdk/python/test.sh
   crates/ledgers/sqlite-example/test.sh
 }
+# The simulation reads no clock, so it runs on the processor time that the networks leave: 300 seeds,
+# 30 each with a recovery, a join, lost disks and an absence, and every later one that ever failed.
+simulation() {
+  grep -v '^#' testing/sim/failed-seeds.txt | xargs -n 1 | awk '$1 >= 300' |
+    xargs nice -n 19 "$target/debug/tidewater-sim" 0..300 1000000..1000030 3000000..3000030 4000000..4000030 5000000..5000030
+}
+# This builds in a folder of its own, so that no program with planted bugs can replace one under test.
+planted_bugs() {
+  rm -rf "$target/ci/debug"
+  mkdir -p "$target/ci/debug/deps"
+  cp -a "$target"/debug/{.fingerprint,build} "$target/ci/debug"
+  cp -a "$target"/debug/deps/*.{rlib,rmeta,so} "$target/ci/debug/deps"
+  CARGO_TARGET_DIR=$target/ci nice -n 19 testing/sim/plant-bugs 0..300
+}
+network_tests() { together rust_networks python_tests simulation planted_bugs; }
 
-if [ $# != 0 ]; then
-  rust_tests "$@"
-  exit
+rust_deadlines() { rust_tests --filterset "$deadline"; }
+gateway() { crates/apps/gateway/test.sh; }
+checker() {
+  # The first call installs its libraries, which the second could not reach from its namespace.
+  testing/checker/run --help >/dev/null
+  testing/isolate testing/checker/run "${TIDEWATER_BIN:-$target/debug/tidewater}"
+}
+# Nothing else runs meanwhile, and the weights of these never add up to more cores than there are.
+deadline_tests() { together rust_deadlines gateway checker; }
+
+drain_tests() { rust_tests --filterset "$drain"; }
+
+KEEP_GOING=0 stage build
+stage pure_tests
+if [ $# = 0 ]; then
+  stage network_tests
+  stage deadline_tests
+  stage drain_tests
 fi
-
-rust_tests --no-run
-cargo test --quiet --workspace --all-features --locked --doc
-python_tests >"$target/python-tests.log" 2>&1 &
-python=$! status=0
-rust_tests || status=$?
-wait $python || status=$?
-cat "$target/python-tests.log"
-# The checker holds answers to time limits, so it does not share the machine with other networks.
-testing/checker/run "${TIDEWATER_BIN:-$target/debug/tidewater}" | tee "$target/checker.log" || status=$?
-exit $status
+finish

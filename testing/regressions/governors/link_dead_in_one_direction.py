@@ -1,4 +1,4 @@
-# test: a_link_that_is_dead_in_one_direction_is_replaced
+# test: deadline::a_link_that_is_dead_in_one_direction_is_replaced
 #   bug: stall-23
 """The established links between london's replicas stop carrying bytes towards their receivers, as behind a wedged proxy. New connections work. The ledger stands for 20 s.
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# test: a_strangers_penalties_stop_no_relayer_at_its_address
+# test: deadline::a_strangers_penalties_stop_no_relayer_at_its_address
 #   bug: stall-41
 """A stranger's penalties must not be served by an honest relayer at the same address (a NAT, or a proxy before the replicas).
 
