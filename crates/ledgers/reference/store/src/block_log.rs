@@ -13,8 +13,7 @@ use tidewater_ledger_state::Block;
 use tidewater_protocol::{Digest, Encode, Height, canonical};
 
 use crate::log::Log;
-use crate::usage::SegmentFiles;
-use crate::volume::{Kind, Volume};
+use crate::volume::{Kind, SegmentFiles, Volume};
 use crate::{Error, Result};
 
 /// A block can be found by digest for this many heights after its height is committed, even after a

@@ -3,6 +3,7 @@
 //! Block writes, commits and background work each have their own files and their own lock, so none
 //! waits for another's sync. After a failed write or detected corruption, nothing more is written.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -15,7 +16,6 @@ use crate::generation::Generation;
 use crate::identity::Identity;
 use crate::outbox::Boundaries;
 use crate::snapshots::SnapshotCertificate;
-use crate::usage::SegmentSizes;
 use crate::volume::{PERMANENT, Volume};
 use crate::{Error, Lookup, Options, Result};
 
@@ -34,7 +34,8 @@ pub struct Store {
     proofs_needed_from: Mutex<Vec<u64>>,
     /// See [`Self::extend_retention`].
     extra_retention_ms: Mutex<u64>,
-    pub(crate) segment_sizes: Mutex<SegmentSizes>,
+    /// A cache of the sizes of finished segments, by their files.
+    pub(crate) segment_sizes: Mutex<BTreeMap<Vec<String>, u64>>,
     pub(crate) restoring: futures::lock::Mutex<()>,
     /// The damaged stores that this one is to replace, newest first.
     pub(crate) quarantined: RwLock<Vec<Arc<Quarantined>>>,

@@ -1,16 +1,9 @@
 //! Measures the segments of blocks and messages, for [`crate::Options::keep_bytes`].
 
-use std::collections::BTreeMap;
-
 use tidewater_ledger_state::{Extent, StorageUsage};
 
+use crate::volume::SegmentFiles;
 use crate::{Result, Store};
-
-/// A segment's first height or sequence number, and the names of its files.
-pub type SegmentFiles = (u64, Vec<String>);
-
-/// A cache of the sizes of finished segments, by their files.
-pub type SegmentSizes = BTreeMap<Vec<String>, u64>;
 
 impl Store {
     /// What the current generation stores.

@@ -15,6 +15,9 @@ use crate::{Disk, Error, Result};
 /// The generation of the files that survive a state sync.
 pub const PERMANENT: u64 = 0;
 
+/// A segment's first height or sequence number, and the names of its files.
+pub type SegmentFiles = (u64, Vec<String>);
+
 /// The kind of a file, whose name has the form `kind-generation-number-number..`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {

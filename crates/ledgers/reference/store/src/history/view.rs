@@ -11,7 +11,7 @@ use tidewater_protocol::{Digest, Header, Height, LedgerId, Sequence};
 use super::index::partition_point;
 use super::key::Key;
 use super::segment::{Segment, Signatures, StoredCommit};
-use crate::usage::SegmentFiles;
+use crate::volume::SegmentFiles;
 use crate::{Lookup, Notice, Notices, Result};
 
 #[derive(Clone)]

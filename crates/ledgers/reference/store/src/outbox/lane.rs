@@ -17,8 +17,7 @@ use super::page::{MESSAGES, Page};
 use crate::Result;
 use crate::frame::FrameFile;
 use crate::log::Log;
-use crate::usage::SegmentFiles;
-use crate::volume::{Kind, Volume};
+use crate::volume::{Kind, SegmentFiles, Volume};
 
 /// The bytes at the end of a lane that are cached in memory: at least a second of the busiest lane.
 const RECENT_BYTES: usize = 2 << 20;
