@@ -16,4 +16,4 @@ Recording each era's beginning at the destination was tried on paper, and reject
 
 **What remains.** If both ledgers were restored, the source had a further recovery, and it has pruned its announcement, those payments are passed over like other messages of which no copy exists, but are not listed. That was not reproduced.
 
-**The rest, later.** The source's state has the first header of each era of its present history, so an era that a second restore abandoned is not among them. `adopt` now resumes at the start of the first unadopted one, with a consistency proof, and searches no messages.
+**The rest, later.** The source's state has the first header of each era of its present history, so an era that a second restore abandoned is not among them. `adopt` now resumes at the start of the first unadopted one, with a consistency proof, and searches no messages. `governors/skipped_restore_pruned.py` tests that.
