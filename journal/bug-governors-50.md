@@ -20,3 +20,4 @@ a relayer that still had those messages could deliver them too. A ledger makes a
 it does not find those payments in the destination's blocks. `positions` shows their sum, and `limits debit` takes it. A lost notice is not brought back.
 
 **The bound, later.** It is gone. Only the ledger's own governors can lengthen the list, so it needed none.
+`reconcile` now also reads the destination's `ClaimLost` events, and prints them as a statement. Debiting them unasked was rejected: a captured ledger could name any account.

@@ -13,8 +13,10 @@ from ops import CONTROL, main, need, say, time, until
 def runbook(net, ledger, plan):
     net.restore(ledger, f"backup-{ledger}")
     need(until(lambda: "backup" in net.run("health", check=False).stdout, 60), "`health` did not report the restore")
-    net.run("recovery", "propose", plan), net.order(plan, ledger), net.reconcile(plan, ledger)
+    net.run("recovery", "propose", plan), net.order(plan, ledger)
+    said = [net.json("recovery", "reconcile", plan, "--key", net.key(ledger, it)) for it in (0, 1)]
     net.adopt(plan, 1 - ledger, net.names[ledger])
+    return said[-1]["lanes"][0]["report"]
 
 
 def play(net):
@@ -33,10 +35,13 @@ def play(net):
     for it in net.json("limits", "claims", "london/frankfurt")["claims"]:
         net.run("limits", "pay-out", "london/frankfurt", "--claim", it["claim"], *net.governors(1))
     need(until(lambda: total() == opening, 20), "the second restore")
-    runbook(net, 0, "third.toml"), net.adopt("third.toml", 0, "frankfurt")
+    report = runbook(net, 0, "third.toml")
+    if report["is_complete"] or not report.get("claimed"):
+        return ["`reconcile` does not list the payments that frankfurt has made claims"]
+    net.adopt("third.toml", 0, "frankfurt")
     need(net.pays("frankfurt", "london"), "the lanes")
     say("too much before the order:", total() - opening)
-    (net.root / "statement").write_text("message,sender,amount,asset,payee,era\n" + "".join(f"{it},1,70.00,EUR,1,0\n" for it in first))
+    (net.root / "statement").write_text(report["claimed"])
     need(net.show("limits", "debit", "london/frankfurt", "--statement", "statement", *net.governors(0)).returncode == 0, "the order")
     time.sleep(2), net.show("positions")
     return [f"`limits debit` took effect for all 20 payments, and the ledgers still hold {total() - opening} too much"] * (total() != opening)

@@ -4,9 +4,9 @@
 use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use csv::{ReaderBuilder, StringRecord, Trim};
+use csv::{ReaderBuilder, StringRecord, Trim, Writer};
 use tidewater_protocol::{
-    AccountAddress, AssetId, Era, LedgerId, LostTransfer, MessageId, Register,
+    AccountAddress, AssetId, Era, Lane, LedgerId, LostTransfer, MessageId, Register,
 };
 
 /// The header of a statement that has only the required columns.
@@ -70,6 +70,25 @@ impl Statement {
         let payments = payments.collect::<Result<Vec<_>>>()?;
         ensure!(!payments.is_empty(), "it names no payment");
         Ok(Self(payments))
+    }
+
+    /// The text of a statement that names these `transfers` of `lane`.
+    pub fn text(lane: Lane, transfers: &[LostTransfer], register: &Register) -> Result<String> {
+        let [source, destination] =
+            [lane.source, lane.destination].map(|it| register.ledger_name(it));
+        let mut writer = Writer::from_writer(Vec::new());
+        writer.write_record(HEADER.split(',').chain(["era"]))?;
+        for &LostTransfer { era, sequence, from, to, asset, amount } in transfers {
+            writer.write_record([
+                format!("{source}/{destination}/{sequence}"),
+                format!("{source}/{from}"),
+                register.decimal(asset, amount).to_string(),
+                register.asset_name(asset),
+                format!("{destination}/{to}"),
+                era.to_string(),
+            ])?;
+        }
+        Ok(String::from_utf8(writer.into_inner()?)?)
     }
 
     /// The payments, in the file's order.

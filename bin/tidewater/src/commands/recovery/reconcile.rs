@@ -44,6 +44,8 @@ struct Report {
     lost: Vec<Row>,
     /// How many of those are from the plan alone. They come first, or after a statement's.
     unchecked: usize,
+    /// A statement of the lost payments that it has made claims, if `lost` lacks any.
+    claimed: Option<String>,
     /// The value that it has credited for those, by the asset's name.
     worth: BTreeMap<String, Decimal>,
 }
@@ -117,7 +119,14 @@ pub async fn run(
         };
         add_statement(&statement, &mut history.order, &mut history.pages, loss)
             .with_context(|| format!("about ledger {other}"))?;
-        let LostHistory { order, pages, bodies } = history;
+        let LostHistory { order, pages, bodies, mut claimed } = history;
+        let listed = BTreeSet::from_iter(
+            pages.iter().flat_map(|it| &it.sends).map(|it| (it.era, it.sequence)),
+        );
+        claimed.retain(|it| !listed.contains(&it.position()));
+        let claimed = (!claimed.is_empty())
+            .then(|| Statement::text(lane.reverse(), &claimed, &names::register()))
+            .transpose()?;
         if adopted < order.source_era {
             let plan = signing.plan.display();
             let adopt = format!("recovery adopt {plan} --from {other} --key GOVERNOR_KEY");
@@ -151,7 +160,7 @@ pub async fn run(
             }
             _ => (order, pages, 0),
         };
-        let report = Report { unchecked, ..Report::of(&order, &pages, &bodies, cursor) };
+        let report = Report { unchecked, claimed, ..Report::of(&order, &pages, &bodies, cursor) };
         let mut question = report.describe(lane, governance, dir_arg)? + &warning;
         if order.has_all_sends && !is_complete {
             question += "That the list is complete is from the plan, and could NOT be checked. If it is not, a refund of a payment that it lacks is dropped.\n";
@@ -363,6 +372,7 @@ impl Report {
             is_complete: order.has_all_sends,
             lost: lost.collect(),
             unchecked: 0,
+            claimed: None,
             worth: worth
                 .map(|(it, sum)| (register.asset_name(it), register.decimal(it, sum)))
                 .collect(),
@@ -375,7 +385,7 @@ impl Report {
         governance: &GovernanceClient,
         dir_arg: &NetworkDirArg,
     ) -> Result<String> {
-        let Self { known, refused, in_doubt, is_complete, lost, unchecked, worth } = self;
+        let Self { known, refused, in_doubt, is_complete, lost, unchecked, claimed, worth } = self;
         let [other, name] = [lane.source, lane.destination].map(names::ledger);
         let claims = dir_arg.suggest(&format!("limits claims {other}/{name}"));
         let mut text = format!(
@@ -422,6 +432,12 @@ impl Report {
                 text,
                 "Ledger {other} may have applied others, which it can no longer prove. Before the last governor signs, have its operators list those, and give each governor's command the list with --statement. \
                  Any that is left out is debited from nobody until `tidewater limits debit` names it, and `tidewater positions` will show their sum."
+            )?;
+        }
+        if let Some(statement) = claimed {
+            writeln!(
+                text,
+                "Ledger {other} has made claims of these, after a restore of its own. That is only its word. If your records confirm it, this is their statement:\n{statement}"
             )?;
         }
         if !is_reference {

@@ -11,7 +11,7 @@ use tidewater_connector::{LedgerError, replicas::Replicas};
 use tidewater_ledger_state::{Applied, Body, Content, LedgerEvent, Loss, MessageError};
 use tidewater_protocol::{
     AccountAddress, Bytes, Committee, Delivery, Digest, Encode, Era, Header, Height, Lane,
-    LedgerId, LostSend, Reconciliation, ReconciliationPage, Sequence,
+    LedgerId, LimitChange, LostSend, LostTransfer, Reconciliation, ReconciliationPage, Sequence,
 };
 
 use crate::blocks::deliveries;
@@ -28,6 +28,9 @@ pub struct LostHistory {
     pub pages: Vec<ReconciliationPage>,
     /// The bodies of the pages' lost messages, in the same order.
     pub bodies: Vec<Bytes>,
+    /// The other lost transfers that it has made claims after a restore of its own. No certificate proves
+    /// them, so only a statement can have them debited.
+    pub claimed: Vec<LostTransfer>,
 }
 
 /// The lost messages that one block applied.
@@ -70,7 +73,9 @@ impl Client {
         let oldest = self.oldest_block(lane.source, gap, tip.height).await?;
         let is_in_backup = |it: Header| {
             let position = (adopted(&it, restored), it.cursor(restored));
-            std::future::ready(Ok(position <= (loss.backup_era, loss.sent.0)))
+            // Its own restore may have taken it back there, and made claims of a lost era's debits.
+            let may_have_claims = it.era > Era(0) && loss.backup_era.next() < loss.new_era;
+            std::future::ready(Ok(position <= (loss.backup_era, loss.sent.0) && !may_have_claims))
         };
         let start = self.reading_start(oldest, tip, is_in_backup).await?;
         let oldest = start.map_or(oldest, |it| it.height);
@@ -91,6 +96,7 @@ impl Client {
             approvals: Vec::new(),
         };
         let mut previous = None::<Header>;
+        let mut claimed = BTreeMap::new();
         let blocks = until(self.blocks(lane.source, Some(oldest))?, tip.height);
         let found = blocks.map(|FinalBlock { finality, entries }| {
             let header = finality.header();
@@ -107,6 +113,9 @@ impl Client {
             if has_gap && before > (loss.backup_era, loss.sent.0) {
                 order.has_all_sends = false;
             }
+            claimed.extend(
+                lost_claims(&entries, restored, loss).map(|it| (it.position(), it.clone())),
+            );
             let may_have_lost = adopted(header, restored) >= loss.backup_era
                 && previous.as_ref().is_none_or(|it| adopted(it, restored) < loss.new_era);
             let applied = Vec::from_iter(entries.into_iter().filter_map(|entry| match entry {
@@ -125,10 +134,13 @@ impl Client {
         }
         order.has_all_sends &= !found.iter().any(|block| block.has_unproved);
         let (sends, bodies) = distinct_sends(found);
+        sends.iter().for_each(|it| _ = claimed.remove(&(it.era, it.sequence)));
+        let claimed = Vec::from_iter(claimed.into_values());
+        order.has_all_sends &= claimed.is_empty();
         let refusals = BTreeMap::from_iter(outcomes.refusals().map(|it| (it.0, tag(it.1))));
         let pages = ReconciliationPage::split(&Vec::from_iter(refusals), &sends);
         order.pages = pages.iter().map(ReconciliationPage::digest).collect();
-        Ok(Reading::Whole(LostHistory { order, pages, bodies }))
+        Ok(Reading::Whole(LostHistory { order, pages, bodies, claimed }))
     }
 }
 
@@ -137,6 +149,22 @@ impl Client {
 fn distinct_sends(found: Vec<Found>) -> (Vec<LostSend>, Vec<Bytes>) {
     let (sends, mut roots) = (found.into_iter().flat_map(|it| it.sends), BTreeSet::new());
     sends.filter(|it| roots.insert(it.2)).map(|(send, body, _)| (send, body)).unzip()
+}
+
+/// The transfers of this `loss` of `restored` that orders among `events` have made claims.
+fn lost_claims(
+    events: &[LedgerEvent],
+    restored: LedgerId,
+    loss: Loss,
+) -> impl Iterator<Item = &LostTransfer> {
+    let orders = events.iter().filter_map(move |event| match event {
+        LedgerEvent::LimitsChanged { source, change: LimitChange::ClaimLost(it), .. } => {
+            (*source == restored).then_some(it)
+        }
+        _ => None,
+    });
+    let lost_eras = loss.backup_era..loss.new_era;
+    orders.flatten().filter(move |it| lost_eras.contains(&it.era) && it.sequence >= loss.sent)
 }
 
 fn adopted(header: &Header, source: LedgerId) -> Era {
