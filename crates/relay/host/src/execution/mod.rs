@@ -87,6 +87,11 @@ impl<T> BlockExecution<'_, T> {
         &self.host.config
     }
 
+    /// Whether an earlier release wrote the block, which an upgrade now executes again.
+    pub fn is_of_earlier_release(&self) -> bool {
+        self.seed.is_none()
+    }
+
     /// The relay's state, with what this block has applied so far.
     pub fn relay_state(&self) -> &RelayState {
         self.host.relay_state()

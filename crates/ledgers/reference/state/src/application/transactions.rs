@@ -102,8 +102,10 @@ impl Application {
         let (account, nonce, time_ms) =
             (transaction.account(), transaction.nonce(), block.time_ms());
         let is_late = transaction.is_late(time_ms);
+        // Earlier releases validated and charged a late transaction like any other.
+        let has_late_rules = is_late && !block.is_of_earlier_release();
         if self.validate(transaction, block.config()).is_err()
-            || (is_late && self.validate_late(transaction, block.relay_state()).is_err())
+            || (has_late_rules && self.validate_late(transaction, block.relay_state()).is_err())
             || (!is_late && block.check_reconciled(transaction.requests()).is_err())
             || (!is_late && block.check_room(transaction.requests()).is_err())
             || self.check_gaps(transaction, time_ms).is_err()
@@ -112,7 +114,9 @@ impl Application {
             return;
         }
         // A transaction that fails later has still taken space in a block, so it is charged too.
-        let (sponsor, costs) = (self.sponsors.of(account), transaction.costs_at(time_ms));
+        let costs =
+            if has_late_rules { transaction.costs_at(time_ms) } else { transaction.costs() };
+        let sponsor = self.sponsors.of(account);
         let admitted = match is_late {
             true => block.charge(sponsor, costs).map(|()| None),
             false => block.admit(sponsor, costs).map(Some),

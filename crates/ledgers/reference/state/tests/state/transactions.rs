@@ -240,17 +240,18 @@ fn a_late_transaction_that_was_called_invalid_stays_so_when_what_it_names_is_add
         let next = testing::adding(&founders, &[testing::ledger_info(joined)], &[franc]);
         net.execute(A, Submission::CommitteeChange(net.keys.change(Epoch(0), &founders, &next)));
 
-        let mut state =
-            LedgerState::restore(net.of(A).config().clone(), net.of(A).snapshot()).unwrap();
+        let state = LedgerState::restore(net.of(A).config().clone(), net.of(A).snapshot()).unwrap();
         assert_eq!(state.check_transaction(&invalid), Err(InvalidTransaction::AddedAfterDeadline));
-        let mut execute = |it: Transaction| {
-            let block =
-                Block { time_ms: net.time_ms + 1, items: vec![it.into()], ..Block::default() };
-            state.execute(&block, &mut net.verifier())
+        let execute = |it: &Transaction, seed| {
+            let (time_ms, items) = (net.time_ms + 1, vec![it.clone().into()]);
+            state
+                .clone()
+                .execute(&Block { time_ms, items, seed, ..Block::default() }, &mut net.verifier())
         };
-        assert_eq!(execute(invalid).events, []);
+        assert_eq!(execute(&invalid, net.seed).events, []);
         let late = TransactionResult::Failed(ExecutionError::DeadlinePassed);
-        assert_eq!(*result(&execute(undecided)), late);
+        assert_eq!(*result(&execute(&undecided, net.seed)), late);
+        assert_eq!(*result(&execute(&invalid, None)), late, "an old block keeps its result");
     }
 }
 
