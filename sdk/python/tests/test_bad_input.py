@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from tidewater import Account, Call, Client, Key, Notice, Order, Transfer, encode
+from tidewater import Account, Call, Client, Key, MessageId, Notice, Order, Transfer, encode
 from tidewater.transaction import Action, Deploy, Send
 
 
@@ -27,6 +27,12 @@ def test_an_amount_is_taken_back_as_it_is_shown(client: Client) -> None:
             shown = client.units.money(asset, minor)
             for text in shown, shown.split()[0]:
                 assert client.units.transfer(text, asset).amount == minor
+
+
+def test_a_message_is_named_with_the_era_that_a_lookup_needs(client: Client) -> None:
+    for number in "17", "17@2":
+        name = client.units.message_name(MessageId.parse(f"0/1/{number}"))
+        assert name == f"london/frankfurt/{number}"
 
 
 def test_what_no_block_could_take_uses_no_nonce_and_blocks_no_payment(client: Client) -> None:

@@ -70,7 +70,7 @@ class Units:
 
     def message_name(self, message: MessageId) -> str:
         ends = map(self.ledger_name, (message.source, message.destination))
-        return "/".join([*ends, str(message.sequence)])
+        return "/".join([*ends, str(message).rpartition("/")[2]])
 
     def transfer(self, amount: str | Decimal, asset: int | str, reference: str = "") -> Transfer:
         """Raises `ValueError` for an unknown asset, dust, zero, or too large an amount."""
