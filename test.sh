@@ -85,12 +85,15 @@ planted_bugs() {
   rm -rf "$target/ci/debug"
   mkdir -p "$target/ci/debug/deps"
   cp -a "$target"/debug/{.fingerprint,build} "$target/ci/debug"
-  cp -a "$target"/debug/deps/*.{rlib,rmeta,so} "$target/ci/debug/deps"
+  cp -a "$target"/debug/deps/lib* "$target/ci/debug/deps"
   CARGO_TARGET_DIR=$target/ci nice -n 19 testing/sim/plant-bugs 0..300
 }
 network_tests() { together rust_networks python_tests simulation planted_bugs; }
 
-rust_deadlines() { rust_tests --filterset "$deadline"; }
+rust_deadlines() {
+  if has_many_cores; then rust_cores=$((cores * 3 / 4)); fi
+  rust_tests --filterset "$deadline"
+}
 gateway() { crates/apps/gateway/test.sh; }
 checker() {
   # The first call installs its libraries, which the second could not reach from its namespace.
