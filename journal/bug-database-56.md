@@ -14,4 +14,6 @@
 
 **What was rejected.** The request's `max_sends` is no bound, since a step has none while every lane has a queue. A bound in the agent would serve every connector, but a replay must then know how many returns each step reported. No stored step says so, and a wrong guess credits a return twice or never.
 
-**Still open.** By reading, a connector behind a socket must spread slow credits itself. A single return that takes over 30 s is tried again after each step that leaves it out.
+**Later.** The agent bounds returns too, for every connector. A stored step's share already fixes the bound, and steps of earlier releases, which reported all, are now recognisable. The returns that wait are in the snapshot. The test is `returns_that_fail_a_step_together_are_spread_over_several`.
+
+**Still open.** A single return that takes over 30 s is tried again after each step that leaves it out on PostgreSQL. A connector behind a socket must credit one return for each lane within 30 s.

@@ -28,6 +28,7 @@ mod recall;
 mod records;
 mod restore;
 mod retention;
+mod returns;
 mod selection;
 mod sends;
 mod sequencer;

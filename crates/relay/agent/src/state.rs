@@ -21,6 +21,7 @@ use crate::outcomes::{Outcomes, Unreported};
 use crate::recall::Recall;
 use crate::records::{Log, Records};
 use crate::retention::Retention;
+use crate::returns::Returns;
 use crate::sends::{SendQueues, Takes};
 use crate::{AgentError, Config, usage};
 
@@ -74,6 +75,14 @@ impl StepInput {
         self.submissions.iter().map(messages).sum::<u64>() as usize
     }
 
+    /// The most returns that the step reports. It is as many as it can take, so none pile up.
+    fn max_returns(&self) -> usize {
+        match self.seed {
+            Some(_) => self.takes.max_sends as usize * self.takes.destinations.len().max(1),
+            None => usize::MAX,
+        }
+    }
+
     /// The size of the step's record in [`Log::Deliveries`], if it has one.
     fn kept_bytes(&self) -> usize {
         if self.delivered() > 0 { self.to_bytes().len() } else { 0 }
@@ -84,14 +93,19 @@ type Snapshot = (HostSnapshot, SendQueues, Vec<Outbox>, (Outcomes, Retention, Ta
 
 /// The end of a snapshot. Earlier releases left out the last fields, or all.
 #[derive(Default)]
-struct Tail(Unreported, Recall, StorageUsage);
+struct Tail(Unreported, Recall, StorageUsage, Returns);
 
 impl Decode for Tail {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         fn read_or_default<T: Decode + Default>(reader: &mut Reader) -> Result<T, DecodeError> {
             if reader.remaining() == 0 { Ok(T::default()) } else { reader.read() }
         }
-        Ok(Self(read_or_default(reader)?, read_or_default(reader)?, read_or_default(reader)?))
+        Ok(Self(
+            read_or_default(reader)?,
+            read_or_default(reader)?,
+            read_or_default(reader)?,
+            read_or_default(reader)?,
+        ))
     }
 }
 
@@ -106,6 +120,7 @@ pub struct State {
     retention: Retention,
     recall: Recall,
     usage: StorageUsage,
+    returns: Returns,
 
     /// The records and reports that the last step left for the next one.
     next: CommitRequest,
@@ -116,7 +131,7 @@ pub struct State {
 }
 
 /// Everything that [`State::request`] and [`State::plan`] change.
-pub struct Savepoint(Outcomes, Unreported, Retention, CommitRequest, Bytes, (u64, usize));
+pub struct Savepoint(Outcomes, Unreported, Returns, Retention, CommitRequest, Bytes, (u64, usize));
 
 impl State {
     /// Fails if the store's first step was not written by this ledger. It needs no lease.
@@ -131,14 +146,18 @@ impl State {
         last: StepResult,
         verifier: &mut impl Verifier,
     ) -> Result<(Self, VecDeque<Header>), AgentError> {
-        let (host, queues, outboxes, (outcomes, retention, Tail(unreported, recall, usage))) =
-            match records.load::<Snapshot>(Log::Snapshots, 0, 1).await?.pop() {
-                None => (Host::new(config), SendQueues::default(), Vec::new(), Default::default()),
-                Some((step, (host, queues, outboxes, rest))) => {
-                    let invalid = |error| Log::Snapshots.error(step, format!("has an {error}"));
-                    (Host::restore(config, host).map_err(invalid)?, queues, outboxes, rest)
-                }
-            };
+        let (
+            host,
+            queues,
+            outboxes,
+            (outcomes, retention, Tail(unreported, recall, usage, returns)),
+        ) = match records.load::<Snapshot>(Log::Snapshots, 0, 1).await?.pop() {
+            None => (Host::new(config), SendQueues::default(), Vec::new(), Default::default()),
+            Some((step, (host, queues, outboxes, rest))) => {
+                let invalid = |error| Log::Snapshots.error(step, format!("has an {error}"));
+                (Host::restore(config, host).map_err(invalid)?, queues, outboxes, rest)
+            }
+        };
         let (next, result, since_snapshot) = Default::default();
         let mut state = Self {
             host,
@@ -149,6 +168,7 @@ impl State {
             retention,
             recall,
             usage,
+            returns,
             next,
             result,
             since_snapshot,
@@ -227,15 +247,15 @@ impl State {
 
     /// Whether the application has yet to be told something that the last step found out.
     pub fn has_reports(&self) -> bool {
-        let CommitRequest { numbered, returned, recalled, lost, .. } = &self.next;
-        numbered.len() + returned.len() + recalled.len() + lost.len() > 0
+        let CommitRequest { numbered, recalled, lost, .. } = &self.next;
+        numbered.len() + recalled.len() + lost.len() > 0
             || self.is_settling()
             || !self.recall.is_empty()
     }
 
-    /// Whether more sends are known to be delivered than the steps so far could report.
+    /// Whether more sends are known to be delivered or returned than the steps so far could report.
     pub fn is_settling(&self) -> bool {
-        !self.unreported.is_empty()
+        !self.unreported.is_empty() || !self.returns.is_empty()
     }
 
     pub fn savepoint(&self) -> Savepoint {
@@ -244,6 +264,7 @@ impl State {
         Savepoint(
             outcomes,
             unreported,
+            self.returns.clone(),
             retention.clone(),
             next.clone(),
             result.clone(),
@@ -256,6 +277,7 @@ impl State {
         Savepoint(
             self.outcomes,
             self.unreported,
+            self.returns,
             self.retention,
             self.next,
             self.result,
@@ -285,6 +307,7 @@ impl State {
                 &self.queues,
                 &self.outboxes,
                 (&self.outcomes, &self.retention, &self.unreported, &self.recall, &self.usage),
+                &self.returns,
             );
             request.records.push(records.encode(Log::Snapshots, step - 1, &snapshot));
             request.deletions.extend([Log::Snapshots.before(step - 1), Log::Steps.before(step)]);
@@ -312,6 +335,7 @@ impl State {
     ) -> Result<Vec<Option<MessageId>>, AgentError> {
         let plan = effects::plan(&self.host, input.time_ms, &input.submissions, verifier);
         request.effects = plan.effects;
+        request.returned = self.returns.take(input.max_returns());
         self.outcomes
             .report(&plan.settled, self.host.register(), &self.outboxes, records, request)
             .await?;
@@ -348,6 +372,7 @@ impl State {
         effects::execute(&mut block, &input.submissions, planned, &result.refusals, verifier);
         block.take_lost_sends().into_iter().for_each(|lost| self.recall.begin(lost));
         self.queues.send(&mut block, &register, &mut self.recall, &mut self.next);
+        self.returns.extend(std::mem::take(&mut self.next.returned));
         if input.is_first {
             block.mark_dirty();
         }

@@ -1,7 +1,7 @@
 //! Each kind of message and each way in which a send ends, with no faults.
 
 use serde_json::Value;
-use tidewater_connector::api::Outgoing;
+use tidewater_connector::api::{ConnectorError, Outgoing};
 use tidewater_deploy::Kind;
 use tidewater_protocol::Epoch;
 
@@ -113,5 +113,22 @@ fn an_agents_ledger_joins_a_running_network_of_agents() {
     assert_eq!(network.outcome(0, transfer(2, 300)), Delivered);
     (0..3).for_each(|ledger| network.start_node(agent(ledger)));
     assert_eq!(network.outcome(2, transfer(0, 100)), Delivered);
+    network.audit();
+}
+
+// database-56
+#[test]
+fn returns_that_fail_a_step_together_are_spread_over_several() {
+    let network = Network::start(2, |topology| topology.parameters.limits.cap = 1000);
+    // Each failure also makes the agent replay its steps, after which it must return none twice.
+    network.connectors[0].set_hook(|request, _| match request.returned.len() {
+        ..=20 => Ok(()),
+        _ => Err(ConnectorError::Unavailable("too many returns".into())),
+    });
+    let mut store = network.store(0);
+    (0..100).for_each(|_| _ = store.send(transfer(1, 1001)));
+    drop(store);
+    eventually(|| network.store(0).count(Returned("over_cap".into())) == 100);
+    assert_eq!(network.outcome(0, transfer(1, 1)), Delivered);
     network.audit();
 }
