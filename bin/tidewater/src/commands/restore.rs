@@ -27,7 +27,8 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 
 const FOR_A_DATABASE: &str = "it is a PostgreSQL database. Promote its synchronous standby with \
     `pg_ctl promote`, or recover its base backup with all the WAL that `pg_receivewal --synchronous` \
-    has written. Either loses nothing, and its agent goes on by itself. With any older copy, follow \
+    has written. Either loses nothing. Then give the server a second copy again, and start its \
+    agent if that has stopped. With any older copy, follow \
     \"After a restore to an earlier time\" in docs/postgres.md";
 const FOR_A_CONNECTOR: &str = "its connector keeps its data. Restore the newest copy of that store \
     with its own tools. `tidewater health` then says whether it lacks a step";
