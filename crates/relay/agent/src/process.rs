@@ -195,7 +195,13 @@ impl<'a> Process<'a> {
         let beside_key = || config.key.with_extension("last-signed");
         let last_signed = config.last_signed.clone().unwrap_or_else(beside_key);
         let folder = last_signed.parent().unwrap_or(Path::new("")).to_owned();
-        let share = || tidewater_net::default_keep_bytes(&network, &contact.address, &folder);
+        let share = || {
+            tidewater_net::default_keep_bytes(
+                &network,
+                &contact.address,
+                &last_signed.with_extension("keep-bytes"),
+            )
+        };
         let keep_bytes =
             config.keep_bytes.map_or_else(share, Ok).map_err(AgentError::file(&folder))?;
         tracing::info!(keep_bytes, "keeping the newest blocks and messages beyond the retention");

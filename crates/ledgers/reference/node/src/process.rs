@@ -247,7 +247,8 @@ impl<'a> Process<'a> {
             (listen(config.listen)?, config.metrics.map(listen).transpose()?);
 
         let address = &contacts[usize::from(me)].address;
-        let share = || tidewater_net::default_keep_bytes(network, address, &config.data);
+        let share =
+            || tidewater_net::default_keep_bytes(network, address, &config.data.join("keep-bytes"));
         let keep_bytes = config.keep_bytes.map_or_else(share, Ok);
         let keep_bytes =
             keep_bytes.map_err(|error| FatalError::File(config.data.clone(), error))?;
