@@ -4,9 +4,12 @@
 # test: an_earlier_releases_quiet_network_is_upgraded_and_its_laggard_agrees
 #   arguments: quiet
 #   bug: safety-23, safety-26
-"""Upgrades the data that 3dea7f5b left: `earlier_network.py busy|quiet [ARCHIVE]`. `make_earlier_network.py` describes it.
+# test: a_network_of_488b43de_is_upgraded_with_payments_in_its_lanes
+#   arguments: unprepared earlier_network_488b43de.tar.xz
+"""Upgrades the data that 3dea7f5b or 488b43de left: `earlier_network.py busy|quiet|unprepared [ARCHIVE]`. `make_earlier_network.py` describes it.
 
-busy: every node and `upgrade` refuse, and change nothing. quiet: the network goes on, with its balances, its proof and its laggard."""
+busy: every node and `upgrade` refuse, and change nothing. quiet: the network goes on, with its balances, its proof and its laggard.
+unprepared: blocks and steps that sent the old bodies are replayed, and the bodies in the lanes keep their outcomes."""
 import hashlib, re, subprocess, sys, tomllib
 from decimal import Decimal
 from pathlib import Path
@@ -88,11 +91,33 @@ def quiet(net, url, expect):
     expect(done.returncode == 0, "london stops when one replica does")
 
 
+def unprepared(net, url, expect):
+    done = net.show("replica", "--config", net.host / "ledger-0-0.toml", timeout=60)
+    expect(done.returncode != 0 and "`tidewater upgrade`" in done.stderr, "a replica does not say what to do")
+    if net.show("upgrade").returncode != 0:
+        return expect(False, "the upgrade is refused")
+    net.run("postgres", "install", "--database", url, "--checked")
+    if not net.up():
+        return expect(False, "the upgraded network does not start: " + net.errors())
+    expect(net.show("verify", net.dir / "paid.proof").returncode == 0, "a proof no longer verifies")
+
+    money = lambda it: (found := net.json("balance", f"london/{it}", check=False).get("balances")) and Decimal(found["EUR"])
+    opening = need(until(lambda: money(5), 120), "a balance")
+    expected = [opening - 92, opening + 1, opening + 2]
+    expect(until(lambda: [money(it) for it in (1, 2, 3)] == expected, 120), "a payment in a lane was not credited, or not refunded")
+    statuses = lambda: sql(url, "select status from tidewater.sends where key in ('paid', 'refused', 'waits') order by key")
+    expect(until(lambda: statuses() == [("delivered",), ("refused",), ("delivered",)], 120), "frankfurt's outcomes are wrong")
+    new = net.json("send", "transfer", "--from", "london/1", "--to", "frankfurt/1", "--amount", 1, "--wait")["message"]
+    # The last old body, whose refund has a new one.
+    old = f"0/1/{int(new.rpartition('/')[2]) - 1}"
+    expect(net.json("proof", old, check=False).get("outcome") == "failed and refunded", "an old payment's refund has no proof")
+
+
 def play(net):
     net.servers, bugs = [], []
     server = Server(net, "postgres")
     try:
-        {"busy": busy, "quiet": quiet}[MOMENT](net, unpack(net, server), lambda holds, words: holds or bugs.append(words))
+        {"busy": busy, "quiet": quiet, "unprepared": unprepared}[MOMENT](net, unpack(net, server), lambda holds, words: holds or bugs.append(words))
     finally:
         server.crash()
     return bugs

@@ -3,7 +3,9 @@
 Run it with the clock set back, as by `faketime`, so that no machine finds the blocks to be from the future.
 The archive has the network at two moments. frankfurt's database is a dump, and its server is not part of the host.
 busy: london has refused a payment as OverCap, and frankfurt has made payments, since their last snapshots.
-quiet: the changelog's steps were followed. ledger/0/3 has a store from before the first payment, and has no snapshot."""
+quiet: the changelog's steps were followed. ledger/0/3 has a store from before the first payment, and has no snapshot.
+
+With --unprepared, for 488b43de, it has one moment: both ledgers have paid, been refused and refunded since london's snapshot, and each has a payment in its lane."""
 import re, shutil, subprocess, sys, time
 from pathlib import Path
 from ops import main, need, until
@@ -46,8 +48,31 @@ def play(net):
     save(net, "quiet")
     shutil.rmtree(net.root / "quiet/hosts/local/data/ledger-0-3/store")
     shutil.copytree(net.root / "laggard/store", net.root / "quiet/hosts/local/data/ledger-0-3/store")
-    subprocess.run(["tar", "-I", "xz -9", "--owner=0", "--group=0", "-cf", Path(sys.argv[1]).resolve(), "-C", net.root, "busy", "quiet"], check=True)
+    return archive(net, "busy", "quiet")
+
+
+def unprepared(net):
+    use(OLD)
+    need(net.up("--kinds", "reference,postgres", "--ledgers", 2, "--validators", 4, "--relayers", 1, "--accounts", 200, "--checkpoint-ms", 100), "up")
+    net.run("limits", "hold", "london/frankfurt", "--from", 0, *net.governors(1))
+    # Late notices are work for london, and fill no lane.
+    await_snapshot(net, 0, "london", "frankfurt/1", "--deadline", "@1")
+    pay_from_frankfurt(net, "paid", "2", 1), pay_from_frankfurt(net, "refused", "nobody", 5)
+    refused = net.json("send", "transfer", "--from", "london/1", "--to", "frankfurt/nobody", "--amount", 7)["message"]
+    need(until(lambda: net.json("status", refused, check=False).get("stage") == "refunded", 120), "the refund")
+    paid = net.json("send", "transfer", "--from", "london/1", "--to", "frankfurt/1", "--amount", 2, "--wait")["message"]
+    net.run("proof", paid, "-o", "paid.proof")
+    net.run("limits", "hold", "frankfurt/london", "--from", 0, *net.governors(0))
+    net.run("nodes", "stop", "relayer/0")
+    need(pay(net, "london/1", "frankfurt/1", 90) and pay(net, "london/1", "frankfurt/nobody", 4), "the payments that wait")
+    pay_from_frankfurt(net, "waits", "3", 2), time.sleep(2)
+    save(net, "unprepared")
+    return archive(net, "unprepared")
+
+
+def archive(net, *moments):
+    subprocess.run(["tar", "-I", "xz -9", "--owner=0", "--group=0", "-cf", Path(sys.argv[1]).resolve(), "-C", net.root, *moments], check=True)
     return []
 
 
-main(play)
+main(unprepared if "--unprepared" in sys.argv else play)

@@ -15,13 +15,13 @@ def snapshots(net, ledger, replica=0):
     return sorted(it.name for it in (net.host / f"data/ledger-{ledger}-{replica}/store").glob("*snapshot*") if not it.name.endswith("tmp"))
 
 
-def await_snapshot(net, ledger, name, to):
+def await_snapshot(net, ledger, name, to, *flags):
     """Step 2's shortcut: large notices, until the ledger has a new snapshot. The relayers must be stopped."""
     (net.root / "text").write_bytes(b"x" * 1_000_000)
     before = snapshots(net, ledger)
     time.sleep(20)  # The least time between two snapshots.
     for it in range(120):
-        net.run("send", "notice", "--from", f"{name}/{10 + it % 50}", "--to", to, "--file", "text", check=False)  # A refusal is work too.
+        net.run("send", "notice", "--from", f"{name}/{10 + it % 50}", "--to", to, "--file", "text", *flags, check=False)  # A refusal is work too.
         if until(lambda: snapshots(net, ledger) != before, 2 if it >= 45 else 0):
             return time.sleep(10)
     need(False, f"a snapshot of {name}")
