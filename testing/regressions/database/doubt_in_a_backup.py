@@ -43,6 +43,8 @@ with Bank("postgres,reference") as net:
     CONTROL and copy(data, net.root / "backup")
     pay(london, "later", "frankfurt", "9", 1, "9"), need(ended(london, 120), "a payment")
     need(total() == opening, "the first restore")
+    name = one(london.app, "select 'london/frankfurt/' || sequence || '@' || era from tidewater.sends where key = 'later'")
+    need(name.endswith("@1") and until(lambda: net.json("status", name, check=False).get("stage") == "applied", 60), f"the status of {name}")
 
     runbook("second.toml", lambda: [sql(london.owner, it) for it in re.findall("`(select .*?)`", STEP_2)])
     print("after the second:", status(london, "rent"), "lost payments:", sql(london.owner, "select sender, amount from tidewater_private.lost_payments"))

@@ -48,6 +48,7 @@ pub(crate) fn request_json(
         "numbered": list(&request.numbered, |it| {
             json!({ "send": it.send, "destination": it.destination, "sequence": it.sequence })
         }),
+        "numbered_era": request.numbered_era,
         "returned": list(&request.returned, |it| {
             json!({ "send": it.send, "reason": it.reason, "detail": to_text(it.detail.as_bytes()) })
         }),

@@ -144,6 +144,7 @@ impl SendQueues {
         recall: &mut Recall,
         next: &mut CommitRequest,
     ) {
+        next.numbered_era = block.restored_era().0;
         let (own, time_ms) = (block.config().ledger, block.time_ms());
         for (queue, ledger) in self.0.iter_mut().zip(register.ledgers()) {
             while let Some(Queued { id, from, request }) = queue.sends.front() {

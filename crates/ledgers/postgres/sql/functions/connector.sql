@@ -71,7 +71,8 @@ create or replace function tidewater_private.record_outcomes(this_step bigint, r
 language plpgsql set enable_seqscan = off set enable_bitmapscan = off set plan_cache_mode = force_generic_plan as $$
 begin
     insert into tidewater_private.messages
-    select *, this_step from jsonb_to_recordset(request -> 'numbered') n (send bigint, sequence bigint, destination text);
+    select *, this_step, coalesce((request ->> 'numbered_era')::numeric, 0)
+    from jsonb_to_recordset(request -> 'numbered') n (send bigint, sequence bigint, destination text);
 
     insert into tidewater_private.outcomes (send, step, status, reason, detail)
     select r.send, this_step, 'returned', r.reason, r.detail

@@ -39,7 +39,7 @@ create or replace view tidewater_private.all_sends as
 select s.id, s.key, s.sender, s.destination, s.recipient, s.asset, s.amount, s.reference,
        s.sent_at, s.expires_at, m.sequence,
        coalesce(o.status, case when m.send is not null then 'sent' when d.send is not null then 'in_doubt' else 'waiting' end) as status,
-       o.reason, o.detail, o.at as ended_at
+       o.reason, o.detail, o.at as ended_at, m.era
 from tidewater_private.sends s
 left join tidewater_private.messages m on m.send = s.id and m.step <= (select max(step) from tidewater_private.watermark)
 left join tidewater_private.doubts d on d.send = s.id and d.step <= (select max(step) from tidewater_private.watermark)
@@ -54,7 +54,7 @@ select * from tidewater_private.all_sends
 where tidewater_private.check_isolation() and (select sees_all from tidewater_private.caller)
 union all
 select s.id, own.key, own.sender, own.destination, own.recipient, own.asset, own.amount, own.reference,
-       own.sent_at, own.expires_at, own.sequence, own.status, own.reason, own.detail, own.ended_at
+       own.sent_at, own.expires_at, own.sequence, own.status, own.reason, own.detail, own.ended_at, own.era
 from tidewater_private.sends s, lateral (
     select * from tidewater_private.all_sends
     where id = s.id and exists (select from tidewater_private.own_sends where id = s.id offset 0) offset 0) own

@@ -42,3 +42,6 @@ create table tidewater_private.send_gate (
 alter table tidewater_private.send_gate replica identity full;
 insert into tidewater_private.send_gate (is_restoring) values (false);
 create index on tidewater_private.lost_payments (sender);
+
+-- The era in a message's id, which may be any unsigned 64-bit number.
+alter table tidewater_private.messages add era numeric not null default 0;
