@@ -124,7 +124,7 @@ pub struct MessagePath {
     #[param(example = "frankfurt")]
     destination: String,
     /// The sequence number, with `@ERA` if the id has that.
-    #[param(example = "0", pattern = "^[0-9]{1,19}(@[0-9]{1,19})?$")]
+    #[param(example = "0", pattern = "^[0-9]+(@[0-9]+)?$")]
     sequence: String,
 }
 
