@@ -67,6 +67,7 @@ with Bank("postgres,reference") as net:
     first_port, second_port = free_port(), free_port()
     virtual_ip, link = Forward(address, first_port), Forward(0, london.port)
     first = start_agent(net, "first", first_port, london.url("ledger_agent", link.port))
+    (net.root / "first/last-signed.store-is-current").touch()
     pay(london, "before", "frankfurt")
     need(ended(london, 60), "the first agent did not run")
     start_agent(net, "second", second_port, london.agent)

@@ -26,6 +26,12 @@ pub enum AgentError {
     )]
     LastSignedDamaged(PathBuf),
     #[error(
+        "{} is missing, so the agent cannot tell what it last signed. Make sure that the store has not \
+         been restored to an earlier time, and then run `touch {}`",
+        .path.display(), .word.display()
+    )]
+    LastSignedMissing { path: PathBuf, word: PathBuf },
+    #[error(
         "an earlier release made step {0}, which this one cannot replay. Nothing was changed. Run the \
          earlier release for ten minutes without sends or relayers, and then `tidewater upgrade`"
     )]

@@ -5,6 +5,8 @@
 //! never shown, and damage in one place leaves a copy of the newest.
 //!
 //! The file appears, whole, with the first header. One that holds no header is therefore damaged.
+//! Without the file, nothing shows that a used store is the newest. The agent then needs its operator's
+//! word, which is a marker file that the next header removes.
 
 use std::fs::{self, File};
 use std::io;
@@ -65,6 +67,33 @@ impl LastSigned {
         Ok(self.header.clone())
     }
 
+    fn word_file(&self) -> PathBuf {
+        self.path.with_added_extension("store-is-current")
+    }
+
+    /// Gives the word that the store is current.
+    pub fn give_word(&self) -> Result<(), AgentError> {
+        durable_file::create(&self.word_file(), &[]).map_err(AgentError::file(&self.word_file()))
+    }
+
+    /// Fails unless a header has been read, or the word has been given.
+    pub fn require_header_or_word(&self) -> Result<(), AgentError> {
+        if self.header.is_some() || self.word_file().exists() {
+            return Ok(());
+        }
+        Err(AgentError::LastSignedMissing { path: self.path.clone(), word: self.word_file() })
+    }
+
+    /// Records a header that the active agent has shown to this standby. A file that both share
+    /// already has it, and so is never written here.
+    pub fn follow(&mut self, shown: &VerifiedHeader, genesis: &Genesis) -> Result<(), AgentError> {
+        let known = self.read(genesis, shown.header().ledger)?;
+        if known.is_none_or(|it| it.header().position() < shown.header().position()) {
+            self.set(shown)?;
+        }
+        Ok(())
+    }
+
     /// Removes the empty file that an earlier release left on a standby. Call it only while another
     /// agent is active, whose headers are newer than any that this file could have held.
     pub fn remove_if_empty(&self) {
@@ -77,11 +106,15 @@ impl LastSigned {
     pub fn set(&mut self, header: &VerifiedHeader) -> Result<(), AgentError> {
         self.header = Some(header.clone());
         let bytes = header.proof().to_bytes();
+        let word = self.slots.is_none().then(|| self.word_file());
         match &mut self.slots {
             Some(slots) if bytes.len() <= slots.slot_bytes => slots.write(&bytes),
             slots => Slots::create(&self.path, &bytes).map(|new| *slots = Some(new)),
         }
-        .map_err(AgentError::file(&self.path))
+        .map_err(AgentError::file(&self.path))?;
+        let Some(word) = word.filter(|it| it.exists()) else { return Ok(()) };
+        let removed = fs::remove_file(&word).and_then(|()| durable_file::sync_name(&word));
+        removed.map_err(AgentError::file(&word))
     }
 }
 

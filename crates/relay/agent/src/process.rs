@@ -21,6 +21,7 @@ use tidewater_connector::pb::diagnostics_client::DiagnosticsClient;
 use tidewater_connector::pb::diagnostics_server::DiagnosticsServer;
 use tidewater_connector::pb::history_server::HistoryServer;
 use tidewater_connector::pb::{ConditionRequest, relay_server::RelayServer};
+use tidewater_connector::{Source, connect_all};
 use tidewater_host::{HostConfig, budget::Cost, limits::LimitsConfig};
 use tidewater_net::tonic::service::Routes;
 use tidewater_net::{
@@ -82,9 +83,12 @@ pub async fn run(config: &Config, connector: Arc<dyn Connector>) -> Result<Infal
             AgentError::Connector(ConnectorError::Fenced(_)) => true,
             AgentError::Connector(ConnectorError::Unavailable(_) | ConnectorError::Held { .. })
             | AgentError::System(_)
-            | AgentError::LastSignedDamaged(_) => false,
+            | AgentError::LastSignedDamaged(_)
+            | AgentError::LastSignedMissing { .. } => false,
             _ => return Err(error),
         };
+        process.had_damaged_file = matches!(error, AgentError::LastSignedDamaged(_));
+        process.awaits_word = matches!(error, AgentError::LastSignedMissing { .. });
         process.lost_races =
             if was_active { 0 } else { process.lost_races + u32::from(was_fenced) };
         if std::mem::replace(&mut last_error, error.to_string()) != last_error || was_active {
@@ -147,6 +151,10 @@ struct Process<'a> {
     lost_races: u32,
     /// Whether a replay has shown that the store is this ledger's.
     is_own_store: bool,
+    /// Whether the last session ended because `last_signed` was damaged.
+    had_damaged_file: bool,
+    /// Whether it ended because `last_signed` was missing beside a used store.
+    awaits_word: bool,
 }
 
 /// One thread for each class of caller, so that none can delay another, or a step.
@@ -231,6 +239,8 @@ impl<'a> Process<'a> {
             slow_lanes,
             lost_races,
             is_own_store,
+            had_damaged_file: false,
+            awaits_word: false,
         })
     }
 
@@ -256,14 +266,17 @@ impl<'a> Process<'a> {
         let doublings = if is_other_known { self.lost_races.min(MAX_DOUBLINGS) } else { 0 };
         let backoff = (takeover * ((1 << doublings) - 1)).mul_f64(rand::random_range(1.0..1.5));
         let mut client = DiagnosticsClient::new(self.dialer().channel(&self.contact));
+        let active =
+            connect_all(&self.network, &self.dialer(), 0).0.remove(self.config.ledger.index());
         let (mut deadline, mut has_logged) = (Instant::now() + takeover + backoff, false);
         while Instant::now() < deadline {
             match timeout_at(deadline, client.condition(ConditionRequest {})).await {
                 Ok(Ok(reply)) => {
+                    (is_other_known, deadline) = (true, Instant::now() + RETRY + takeover);
                     if reply.get_ref().voting {
                         self.last_signed.remove_if_empty();
+                        _ = timeout_at(deadline, self.follow(&*active)).await;
                     }
-                    (is_other_known, deadline) = (true, Instant::now() + RETRY + takeover);
                     self.lost_races = 0;
                 }
                 _ if is_other_known => {}
@@ -284,6 +297,15 @@ impl<'a> Process<'a> {
         }
     }
 
+    /// Fills `last_signed` with the active agent's newest header, so that this one can take over unaided.
+    async fn follow(&mut self, active: &dyn Source) {
+        let Ok(shown) = active.newest().await else { return };
+        if let Err(error) = self.last_signed.follow(&shown, &self.agent.host_config.genesis) {
+            let problem = format!("this standby could not take over: {error}");
+            self.agent.metrics.registry.set_problem(Some(problem));
+        }
+    }
+
     async fn session(&mut self, threads: &Threads) -> Result<Infallible, AgentError> {
         // An agent that cannot listen must not take the lease from one that can.
         let address = self.config.listen;
@@ -298,7 +320,13 @@ impl<'a> Process<'a> {
         let (agent, lease) = (self.agent.clone(), new_lease());
         let Agent { host_config, records, certificates, .. } = &*agent;
         // Nor must one that cannot sign.
-        self.last_signed.read(&host_config.genesis, host_config.ledger)?;
+        let is_missing = self.last_signed.read(&host_config.genesis, host_config.ledger)?.is_none();
+        if is_missing && self.had_damaged_file {
+            // The operator was told to remove it only if the store is current.
+            self.last_signed.give_word()?;
+        } else if self.awaits_word {
+            self.last_signed.require_header_or_word()?;
+        }
         // Nor must another network's. `Open` deals with a store that does not answer.
         if !self.is_own_store
             && let Ok(Err(error @ AgentError::BadRecord { .. })) =
@@ -326,6 +354,13 @@ impl<'a> Process<'a> {
                 first = gate.wait() => first,
                 Err(error) = keep_lease(records, lease, &gate) => return Err(error.into()),
             };
+            if is_missing && state.step() == 0 {
+                // The first step is committed before its header is signed.
+                self.last_signed.give_word()?;
+            } else if first.is_empty() {
+                // A recovery needs no word, since it begins a new era.
+                self.last_signed.require_header_or_word()?;
+            }
             let (config, default_ms) = (self.config, self.network.file().parameters.checkpoint_ms);
             let checkpoint_ms = config.checkpoint_ms.unwrap_or(default_ms).get();
             let (last_signed, timings) = (&mut self.last_signed, self.timings.as_ref());

@@ -264,15 +264,6 @@ mod tests {
         assert_eq!([None, Some(Era(1))].map(|it| testifies(shown.clone(), it)), [false, true]);
     }
 
-    /// Ledger 1 has accepted a later certificate. Nothing that answers tells this from an ordinary restart.
-    #[test]
-    #[should_panic(expected = "the restored ledger signs")] // Known issue promises-15
-    fn old_logs_beside_a_silent_ledger_confirm_no_restored_ledger() {
-        let old = Report { memory: Memory::FromDisk, ..signed(5) };
-        let check = polls(&[(27, old)], one_silent(true)).check(Era(0), |id| id.height.0 <= 5);
-        assert!(!matches!(check, RestoreCheck::Current), "the restored ledger signs");
-    }
-
     #[test]
     fn a_silent_ledger_delays_a_quorum_with_logs_only_briefly_and_a_current_one_not_at_all() {
         assert!(matches!(beside_one(Memory::Current, one_silent(false)), RestoreCheck::Current));

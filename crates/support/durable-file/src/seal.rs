@@ -9,7 +9,7 @@
 use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 /// How often a running node renews its seals.
@@ -47,4 +47,31 @@ pub fn replace(path: &Path, contents: impl FnOnce(Stamp) -> Vec<u8>) -> io::Resu
     file.sync_all()?;
     crate::sync_name(path)?;
     stamp(&new)
+}
+
+/// The two seal files of a log in `folder`. The log records the stamp of one while the other is replaced.
+fn log_seals(folder: &Path) -> [PathBuf; 2] {
+    ["seal-0", "seal-1"].map(|name| folder.join(name))
+}
+
+/// Whether a log in `folder`, which has recorded this stamp, is a copy. One without a stamp is new, or
+/// an earlier release's.
+pub fn is_copied_log(folder: &Path, recorded: Option<Stamp>) -> io::Result<bool> {
+    let [first, second] = log_seals(folder).map(|it| stamp_of(&it));
+    Ok(recorded.is_some() && ![first?, second?].contains(&recorded))
+}
+
+/// Seals a log in `folder` anew, so that no copy made before matches. `record` must durably write the
+/// new stamp to the log. After a crash at any point, the log's stamp is still that of one of the files.
+pub fn renew_log(
+    folder: &Path,
+    recorded: Option<Stamp>,
+    record: impl FnOnce(Stamp) -> io::Result<()>,
+) -> io::Result<()> {
+    let [mut spare, mut used] = log_seals(folder);
+    if stamp_of(&spare)? == recorded {
+        std::mem::swap(&mut spare, &mut used);
+    }
+    record(replace(&spare, |_| Vec::new())?)?;
+    replace(&used, |_| Vec::new()).map(drop)
 }

@@ -1,4 +1,4 @@
-//! Converts the log of an earlier release. Version 4 has the current layout, and the sectors of
+//! Converts the log of an earlier release. Versions 4 and later have the current layout, and the sectors of
 //! version 3 had no stamps.
 //!
 //! In version 3 a payload could spell a record. So the records are read only in sequence, from a
@@ -18,7 +18,9 @@ impl Format {
         let Some(found) = version.filter(|it| *it != self.version) else { return Ok(None) };
         match found {
             3 => self.convert_version_3(image).map(Some).ok_or(WalError::DamagedEarlier),
-            4 => Ok(Some([&self.header(), &image[self.block_len..]].concat())),
+            4.. if found < self.version => {
+                Ok(Some([&self.header(), &image[self.block_len..]].concat()))
+            }
             _ => Err(WalError::UnknownVersion { found, expected: self.version }),
         }
     }

@@ -145,6 +145,9 @@ fn an_agent_signs_nothing_until_a_quorum_of_validators_has_answered() {
     let validators = ["validator/0", "validator/1"].map(|name| name.parse().unwrap());
     validators.iter().for_each(|name| network.supervisor.kill(*name));
     start_afresh(&network);
+    // Not even the operator's word replaces the validators.
+    let word = network.workspace.host().folder().join("ledger-0-0.last-signed.store-is-current");
+    std::fs::write(word, "").unwrap();
     eventually(|| network.condition(0).is_some_and(|it| it.awaits_validators));
     let step = network.store(0).last.step;
     std::thread::sleep(Duration::from_millis(1500));

@@ -258,7 +258,7 @@ impl<'a> Process<'a> {
         Store::check_versions(disk.clone(), options)?;
         let votes = config.votes_folder();
         let wal = ConsensusWal::open(&Directory::open(&votes)?)
-            .map_err(|e| FatalError::File(votes, e))?;
+            .map_err(|e| FatalError::File(votes.clone(), e))?;
         if wal.was_damaged() {
             checksummed_file::DAMAGE.inc();
             tracing::error!(
@@ -270,6 +270,8 @@ impl<'a> Process<'a> {
         if keyfile::take_first_start_marker(&config.key) && store.committed().0 == 0 {
             wal.record_first_start().map_err(FatalError::Wal)?;
         }
+        wal.seal(&votes).map_err(FatalError::Wal)?;
+        let sealing = wal.clone().keep_sealed(votes);
         let dialer = Dialer::new(key).through(config.proxy.clone());
         let (mesh, inbox, peer_service) = Mesh::start(&dialer, contacts, me);
         let runtimes = Runtimes {
@@ -322,6 +324,7 @@ impl<'a> Process<'a> {
         tokio::select! {
             failure = failure => Err(failure),
             failure = config.await_operators_word(&waiting) => Err(failure),
+            error = sealing => Err(FatalError::Wal(error)),
             failure = store_seal::keep_renewed(config.store_folder(), &waiting) => Err(failure),
             Ok(Err(error)) = serving => Err(FatalError::Listen(config.listen, error)),
         }

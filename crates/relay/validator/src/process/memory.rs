@@ -1,9 +1,9 @@
 //! Whether a validator knows all that its key has signed, which it tells a starting ledger with its
 //! newest vote. "I remember nothing" must never count as "I signed nothing".
 //!
-//! A validator cannot tell an old copy of its log from the newest, so after any start it is sure of
+//! A validator cannot tell a disk that was rolled back from the newest, so after any start it is sure of
 //! a source only once it has read that source's newest header. An empty log is a lost one unless the
-//! key has the marker of its first start.
+//! key has the marker of its first start, and so is a copy, which the log's seal reveals.
 //!
 //! A lost log held no vote on a ledger that joined later. The validator knows which those are once it
 //! has read every ledger's newest header: no ledger had a lane to any that it had not heard of by then.
@@ -59,17 +59,18 @@ impl LogCoverage {
         Ok(coverage)
     }
 
-    /// Notes any damage that opening the log has found, and the `newest` votes that it has spared. They
-    /// are stored with the number of damaged logs, so a crash before that only repeats this.
+    /// Notes a log that is damaged or a copy, and the `newest` votes in it. They are stored with the
+    /// number of damaged logs, and a copy is sealed only afterwards, so a crash only repeats this.
     pub fn after_opening(
         &mut self,
         log: &Path,
+        is_copy: bool,
         newest: impl Iterator<Item = (LedgerId, (Era, Height))>,
     ) -> io::Result<()> {
         let before = std::mem::replace(&mut self.damaged_logs, VoteLogFile::count_damaged(log));
         let (file, damaged) = (log.with_extension("survivors"), self.damaged_logs as u64);
         let stored: Option<(u64, _)> = checksummed_file::read(&file, VERSION)?;
-        let is_new = self.damaged_logs > before;
+        let is_new = is_copy || self.damaged_logs > before;
         if is_new {
             self.record_gap()?;
         }
@@ -157,7 +158,7 @@ mod tests {
             if is_damaged {
                 fs::write(log.with_extension("damaged-0"), "").unwrap();
             }
-            coverage.after_opening(&log, [(LedgerId(0), VOTE)].into_iter()).unwrap();
+            coverage.after_opening(&log, false, [(LedgerId(0), VOTE)].into_iter()).unwrap();
             [None, Some(VOTE)].map(|vote| coverage.memory(LedgerId(0), vote))
         };
         keyfile::write_first_start_marker(&key).unwrap();
@@ -167,7 +168,7 @@ mod tests {
         assert_eq!([start(true), start(false)], [[Memory::Lost; 2]; 2]);
         let mut coverage = LogCoverage::before_opening(&log, &key).unwrap();
         let later = (VOTE.0, VOTE.1.next());
-        coverage.after_opening(&log, [(LedgerId(0), later)].into_iter()).unwrap();
+        coverage.after_opening(&log, false, [(LedgerId(0), later)].into_iter()).unwrap();
         assert_eq!(coverage.memory(LedgerId(0), Some(later)), Memory::FromDisk);
     }
 
@@ -178,7 +179,7 @@ mod tests {
         let start = || {
             let mut coverage = LogCoverage::before_opening(&log, &key).unwrap();
             fs::write(&log, "").unwrap();
-            coverage.after_opening(&log, std::iter::empty()).unwrap();
+            coverage.after_opening(&log, false, std::iter::empty()).unwrap();
             coverage
         };
         let of_third = |it: &LogCoverage| it.memory(LedgerId(2), None);

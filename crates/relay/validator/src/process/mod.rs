@@ -38,6 +38,7 @@ use tidewater_connector::{
 };
 use tidewater_net::{
     Access, Allowance, CpuShare, Limits, Listing, Metrics, Network, NetworkError, Runtimes,
+    durable_file::seal,
     keyfile::{self, KeyError},
     listen, serve_on,
     tonic::service::Routes,
@@ -136,7 +137,16 @@ pub async fn run(
     let newest = (0..=u16::MAX).map(LedgerId).filter_map(|source| {
         signer.as_ref()?.newest(source).map(|it| (source, (it.era, it.height)))
     });
-    coverage.after_opening(&log_path, newest).map_err(Error::file(data))?;
+    let is_copy = log.is_copy(data).map_err(Error::file(data))?;
+    if is_copy {
+        tracing::warn!(
+            "the write-ahead log is a copy: this validator may have signed more than it shows"
+        );
+    }
+    coverage.after_opening(&log_path, is_copy, newest).map_err(Error::file(data))?;
+    let log = Arc::new(Mutex::new(log));
+    VoteLog::renew_seal(&log, data).map_err(Error::file(&log_path))?;
+    let sealing = keep_sealed(log.clone(), data);
     let open_rotation = |signer| RotationTask::open(&network, &config.vote_key, signer);
     let rotation_task = signer.as_mut().map(open_rotation).transpose()?;
     signer.iter().for_each(|signer| signer.chain().publish_to(&network));
@@ -190,6 +200,7 @@ pub async fn run(
                 let ended = publishing.join_next().await;
                 ended.map_or(Ok(()), |joined| joined?).map_err(Error::file(&log_path))
             },
+            async { sealing.await.map_err(Error::file(&log_path)) },
             async { node.latest.keep_saving().await.map_err(Error::file(&latest_path)) },
             async {
                 let Some(task) = rotation_task else { return Ok(()) };
@@ -316,6 +327,15 @@ fn open_log(path: &Path, genesis: &Genesis) -> Result<VoteLog<VoteLogFile>, Erro
         VoteLogError::Io(error) => Error::File(path.into(), error),
         error => Error::VoteLog(path.into(), error),
     })
+}
+
+/// Renews the log's seal until the disk fails.
+async fn keep_sealed(log: Arc<Mutex<VoteLog<VoteLogFile>>>, folder: &Path) -> io::Result<()> {
+    loop {
+        tokio::time::sleep(seal::RENEWAL).await;
+        let (log, folder) = (log.clone(), folder.to_owned());
+        tokio::task::spawn_blocking(move || VoteLog::renew_seal(&log, &folder)).await??;
+    }
 }
 
 fn limits() -> Limits {

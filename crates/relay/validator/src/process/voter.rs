@@ -86,18 +86,17 @@ impl Voter {
     /// a checkpoint in it, or `batch_window` after its first.
     pub async fn publish(
         &self,
-        mut log: VoteLog<VoteLogFile>,
+        log: Arc<Mutex<VoteLog<VoteLogFile>>>,
         batch_window: Duration,
     ) -> io::Result<()> {
         loop {
             self.wait_until(Signer::has_batch).await;
             timeout(batch_window, self.wait_until(Signer::is_batch_full)).await.ok();
             let Some(batch) = self.with_signer(Signer::take_batch).map(Arc::new) else { continue };
-            let to_record = batch.clone();
-            let syncing = tokio::task::spawn_blocking(move || (log.record(&to_record), log));
+            let (log, to_record) = (log.clone(), batch.clone());
+            let syncing = tokio::task::spawn_blocking(move || log.lock().record(&to_record));
             let unsynced = batch.sign();
-            let durable;
-            (durable, log) = syncing.await?;
+            let durable = syncing.await?;
             let votes = unsynced.release(durable?);
             let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
             for checkpoint in votes.iter().map(|vote| &vote.checkpoint) {

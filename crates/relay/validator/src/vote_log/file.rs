@@ -10,10 +10,11 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use parking_lot::Mutex;
 use tidewater_protocol::Genesis;
 
 use super::{VoteLog, VoteLogError, new_vote_log};
-use tidewater_net::durable_file;
+use tidewater_net::durable_file::{self, seal};
 use tidewater_wal::WalStorage;
 
 /// A preallocated file, held by this process alone.
@@ -52,6 +53,17 @@ impl VoteLog<VoteLogFile> {
             }
             opened => opened,
         }
+    }
+
+    /// Whether the log, which is in `folder`, is a copy, and so may lack any later vote.
+    pub(crate) fn is_copy(&self, folder: &Path) -> io::Result<bool> {
+        seal::is_copied_log(folder, self.stamp)
+    }
+
+    /// Seals the log anew. Votes wait only for the one record that this adds.
+    pub(crate) fn renew_seal(log: &Mutex<Self>, folder: &Path) -> io::Result<()> {
+        let recorded = log.lock().stamp;
+        seal::renew_log(folder, recorded, |stamp| log.lock().record_stamp(stamp))
     }
 }
 

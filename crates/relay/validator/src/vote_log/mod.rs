@@ -3,6 +3,8 @@
 //! A checkpoint for which [`VoteLog::record`] has returned is remembered after any crash. Every
 //! source has the same bounded share of the log, so the file grows only if many ledgers join. Damage that may have
 //! lost a checkpoint is an error.
+//!
+//! A record is a list of checkpoints, which the stamp of the log's seal may follow.
 
 mod file;
 
@@ -10,7 +12,10 @@ use std::{collections::BTreeMap, io};
 
 pub use file::{ConvertedLog, VoteLogFile};
 use tidewater_aggregator::largest_checkpoint;
-use tidewater_protocol::{Bytes, Checkpoint, Decode, Encode, Genesis, LedgerId, SigningHistory};
+use tidewater_net::durable_file::seal::Stamp;
+use tidewater_protocol::{
+    Bytes, Checkpoint, Decode, DecodeError, Encode, Genesis, LedgerId, Reader, SigningHistory,
+};
 use tidewater_wal::{Damage, Durable, Format, Wal, WalError, WalStorage};
 
 use crate::signer::Batch;
@@ -24,7 +29,7 @@ fn format(ledgers: usize) -> Format {
     let remembered = ledgers * (SigningHistory::HEIGHTS + SigningHistory::EPOCHS);
     Format {
         magic: b"tidewater validator log\n",
-        version: 5,
+        version: 6,
         checksum_tag: "tidewater/validator-log-record",
         block_len: SECTOR,
         segment_len: (4 * remembered * largest_checkpoint(ledgers)).next_multiple_of(SECTOR),
@@ -58,6 +63,9 @@ pub enum VoteLogError {
 pub struct VoteLog<S> {
     wal: Wal<S>,
     histories: BTreeMap<LedgerId, SigningHistory>,
+    /// The stamp of the log's seal, once it has one.
+    stamp: Option<Stamp>,
+    failure: Option<String>,
 }
 
 impl<S: WalStorage> VoteLog<S> {
@@ -72,15 +80,17 @@ impl<S: WalStorage> VoteLog<S> {
             return Err(Damage::Header.into());
         }
         // Another network's log has another length, and must not be replaced as a damaged one.
-        let decode = |payload: Bytes| match Vec::<Checkpoint>::from_bytes(payload) {
-            Ok(signed) if signed.iter().all(|it| it.network == genesis.network) => Ok(signed),
+        let decode = |payload: Bytes| match decode_record(payload) {
+            Ok(record) if record.0.iter().all(|it| it.network == genesis.network) => Ok(record),
             Ok(_) => Err(VoteLogError::OtherNetwork),
             Err(_) => Err(VoteLogError::Format(WalError::UnknownRecord)),
         };
         contents.unused.into_iter().try_for_each(|payload| decode(payload).map(drop))?;
-        let mut log = Self { wal, histories: BTreeMap::new() };
+        let mut log = Self { wal, histories: BTreeMap::new(), stamp: None, failure: None };
         for payload in contents.payloads {
-            log.remember(decode(payload)?);
+            let (signed, stamp) = decode(payload)?;
+            log.remember(signed);
+            log.stamp = stamp.or(log.stamp);
         }
         let (found, expected) = (contents.file_len, format.file_len());
         let wrong_length = (found < expected).then_some(Damage::Length { found, expected });
@@ -100,8 +110,22 @@ impl<S: WalStorage> VoteLog<S> {
     /// Makes a batch durable. After an error the log must be dropped, and no vote sent.
     pub fn record(&mut self, batch: &Batch) -> io::Result<Durable> {
         self.remember(batch.checkpoints().cloned());
+        self.append(batch.log_payload())
+    }
+
+    fn record_stamp(&mut self, stamp: Stamp) -> io::Result<()> {
+        self.stamp = Some(stamp);
+        self.append(encode_record(Vec::new(), self.stamp)).map(drop)
+    }
+
+    fn append(&mut self, payload: Bytes) -> io::Result<Durable> {
+        // Votes and seals are written by two tasks, and neither may follow the other's failure.
+        if let Some(failure) = &self.failure {
+            return Err(io::Error::other(failure.clone()));
+        }
         let all = self.histories.values().flat_map(SigningHistory::remembered);
-        self.wal.append(batch.log_payload(), || Vec::from_iter(all).to_bytes())
+        let appended = self.wal.append(payload, || encode_record(all.collect(), self.stamp));
+        appended.inspect_err(|error| self.failure = Some(error.to_string()))
     }
 
     fn remember(&mut self, checkpoints: impl IntoIterator<Item = Checkpoint>) {
@@ -109,4 +133,14 @@ impl<S: WalStorage> VoteLog<S> {
             self.histories.entry(checkpoint.source).or_default().insert(checkpoint);
         }
     }
+}
+
+fn encode_record(signed: Vec<&Checkpoint>, stamp: Option<Stamp>) -> Bytes {
+    stamp.map_or_else(|| signed.to_bytes(), |stamp| (&signed, stamp).to_bytes())
+}
+
+fn decode_record(payload: Bytes) -> Result<(Vec<Checkpoint>, Option<Stamp>), DecodeError> {
+    let mut reader = Reader::new(payload.clone());
+    let (signed, rest) = (reader.read()?, payload.slice(reader.position()..));
+    Ok((signed, (!rest.is_empty()).then(|| Stamp::from_bytes(rest)).transpose()?))
 }

@@ -9,9 +9,9 @@
 //! If no such block comes, the ledger needs this replica's vote. What happens then depends on its
 //! write-ahead log:
 //!
-//! - **The log shows no loss.** The replica relies on it after a short wait. An old copy that no
-//!   peer can prove old is taken for intact, and counts as one of the ledger's f faults.
-//! - **The log is missing, damaged or provably old.** No timeout lets the replica in. If so many
+//! - **The log shows no loss.** The replica relies on it after a short wait. A whole disk that was
+//!   rolled back, and that no peer can prove old, is taken for intact, and is one of the ledger's f faults.
+//! - **The log is missing, damaged, copied or provably old.** No timeout lets the replica in. If so many
 //!   logs are lost that the rest are no quorum, it goes on once every peer answers. Otherwise it
 //!   waits for the nonce or for its operator. In either case it only follows the intact peers
 //!   through the views in which it may have voted (see [`crate::consensus::simplex::VoteFilter`]).

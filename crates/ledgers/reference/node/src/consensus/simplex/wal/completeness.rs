@@ -40,11 +40,7 @@ impl ConsensusWal {
 
     /// Durably sets [`Self::complete_after`]. A failed sync also stops the replica.
     pub(crate) fn set_complete_after(&self, view: Option<View>) -> io::Result<()> {
-        let mut blobs = self.blobs.lock();
-        blobs.contents.insert(KEY, view.to_bytes().into());
-        blobs.changed.insert(KEY);
-        drop(blobs);
-        self.sync()
+        self.put(KEY, view.to_bytes().into())
     }
 
     /// Durably makes this the log of `key`. A copy of another replica's log has none of that key's

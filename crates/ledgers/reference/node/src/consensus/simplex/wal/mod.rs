@@ -13,6 +13,7 @@ mod completeness;
 mod context;
 mod eras;
 mod finalize_vote;
+mod seal;
 mod storage;
 mod sync_rule;
 
@@ -163,6 +164,15 @@ impl ConsensusWal {
         let Blobs { contents, changed, .. } = &mut *self.blobs.lock();
         let is_named = |key: &Key| key.0 == partition && name.is_none_or(|name| key.1 == name);
         changed.extend(contents.extract_if(.., |key, _| is_named(key)).map(|(key, _)| key));
+    }
+
+    /// Durably writes a blob that the engine does not use.
+    fn put(&self, key: Key, content: Vec<u8>) -> io::Result<()> {
+        let mut blobs = self.blobs.lock();
+        blobs.contents.insert(key.clone(), content);
+        blobs.changed.insert(key);
+        drop(blobs);
+        self.sync()
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -1,0 +1,44 @@
+//! The log's record of its [seal], by which a copy of the log is recognised. A copy may lack any later
+//! vote, so it counts as incomplete.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use tidewater_net::durable_file::seal::{self, Stamp};
+use tidewater_protocol::{Decode, Encode};
+
+use super::{ConsensusWal, Key};
+
+const KEY: Key = (Bytes::from_static(b"replica"), Bytes::from_static(b"seal"));
+
+impl ConsensusWal {
+    /// Seals the log, which is in `folder`. If it is a copy, it is first marked as incomplete.
+    pub fn seal(&self, folder: &Path) -> io::Result<()> {
+        if seal::is_copied_log(folder, self.stamp())? {
+            tracing::warn!("the consensus write-ahead log is a copy; rejoining as with a lost one");
+            self.set_complete_after(None)?;
+        }
+        self.renew_seal(folder)
+    }
+
+    /// Renews the seal whenever that is due. It returns only on an error.
+    pub(crate) async fn keep_sealed(self, folder: PathBuf) -> io::Error {
+        loop {
+            tokio::time::sleep(seal::RENEWAL).await;
+            let (wal, folder) = (self.clone(), folder.clone());
+            let renewal = tokio::task::spawn_blocking(move || wal.renew_seal(&folder));
+            if let Err(error) = renewal.await.map_err(io::Error::other).flatten() {
+                return error;
+            }
+        }
+    }
+
+    fn renew_seal(&self, folder: &Path) -> io::Result<()> {
+        seal::renew_log(folder, self.stamp(), |stamp| self.put(KEY, stamp.to_bytes().into()))
+    }
+
+    fn stamp(&self) -> Option<Stamp> {
+        Decode::from_bytes(Bytes::copy_from_slice(self.blobs.lock().contents.get(&KEY)?)).ok()
+    }
+}
