@@ -17,7 +17,6 @@ The README's [known issues](../README.md#known-issues) say what each costs a use
 | governors-72 (what remains) | The fix's author | A lost pay-out is in no other ledger's records, so nothing ties its payee's debt to the claim. | Let a pay-out name the lost account whose debt it takes, which changes the signed order: see [the entry](bug-governors-72.md#what-remains). |
 | governors-83 (what remains) | The fix's author | A `LostTransfer` does not say whether its era was named or assumed. | Add that to the signed order, and to the ledger's list of debits: see [the entry](bug-governors-83.md#what-remains). |
 | governors-50 (what remains) | The fix's author | The source keeps 65,536 debited transfers for each lane. A source that is restored again, from the same backup or an older one, reads its destination's blocks, in which a claim is no delivery. | Page the list out of the state. Let the destination serve its `lost_credit` claims as a statement. |
-| ledger-35 | A tester of the voting eras | The stores are restored, the logs of votes are newer, and no validator saw the lost blocks. The restore check passes, so no voting era begins, and the engines wait for a block that nobody has. Moving `engine` away on all four ends it. | Let a quorum of replicas sign a statement of the loss, which an abandonment can carry in place of a header: see [the entry](bug-ledger-35.md). |
 | users-5, users-9 (what remains) | The fixes' author | A lane may queue 2,048 s of its byte budget, of which ten minutes are already 2.4 GB, and [320 s of a raised fuel budget](bug-users-9.md). | Let governors set each lane's backlog apart from its rate. |
 | users-8, known-19 (what remains) | A review of what users can send, and a reading of this journal | See [users-8](bug-users-8.md#why-no-rule-of-admission-mends-the-rest) and [known-19](bug-known-19-ledger.md). | The same entries. |
 

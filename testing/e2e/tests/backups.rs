@@ -6,7 +6,7 @@ mod driver;
 use std::fs;
 use std::path::PathBuf;
 
-use driver::{OPENING_BALANCE, SMALL, Workspace, eur, eventually};
+use driver::{LONG_TIMEOUT, OPENING_BALANCE, SMALL, Workspace, eur, eventually};
 use serde_json::{Value, json};
 
 fn data(workspace: &Workspace, replica: u16) -> PathBuf {
@@ -58,6 +58,13 @@ fn start(workspace: &Workspace, restored: &Value) {
     workspace.run(restored["next"][0].as_str().unwrap().split_once(' ').unwrap().1);
 }
 
+fn recover(workspace: &Workspace) {
+    workspace.run("recovery propose plan.toml");
+    for (step, ledger) in [("order", 0), ("reconcile", 0), ("adopt", 1)] {
+        (0..2).for_each(|governor| _ = workspace.govern(step, ledger, governor));
+    }
+}
+
 #[test]
 fn with_two_current_stores_a_restore_loses_nothing_and_needs_no_order() {
     let workspace = &Workspace::new();
@@ -91,10 +98,7 @@ fn with_only_a_backup_a_restore_cannot_tell_and_its_recovery_ends_with_exact_boo
     }
     // Running on a copy does not make it current.
     assert_eq!(workspace.run("restore first")["ledgers"][0]["current"], json!([]));
-    workspace.run("recovery propose plan.toml");
-    for (step, ledger) in [("order", 0), ("reconcile", 0), ("adopt", 1)] {
-        (0..2).for_each(|governor| _ = workspace.govern(step, ledger, governor));
-    }
+    recover(workspace);
     exchange(workspace);
     assert_books(workspace, exchanges + 1);
 }
@@ -157,4 +161,29 @@ fn a_host_with_one_replica_learns_from_the_other_hosts_that_nothing_is_lost() {
     workspace.wait_for("health", "/ledgers/0/margin", 1);
     exchange(workspace);
     assert_books(workspace, exchanges + 1);
+}
+
+#[test]
+fn a_loss_that_only_the_logs_of_votes_show_is_recovered_in_a_new_era() {
+    let workspace = &Workspace::new();
+    let _up = workspace.up(SMALL);
+    exchange(workspace);
+    workspace.run("nodes stop validator/0..3 relayer/0");
+    workspace.run("backup first");
+    for _ in 0..3 {
+        workspace.run(&format!("send transfer --from 0/1 --to 1/1 --amount 5 {LONG_TIMEOUT}"));
+    }
+    workspace.wait_for("health", "/ledgers/0/margin", 1);
+    destroy(workspace, &[]);
+    (0..4).for_each(|it| fs::remove_dir_all(data(workspace, it).join("store")).unwrap());
+    start(workspace, &workspace.run("restore first"));
+    workspace.run("nodes start validator/0..3 relayer/0");
+    eventually(|| {
+        let health = String::from_utf8(workspace.command("health").output().unwrap().stdout);
+        health.unwrap().contains("have lost: ledger/0/0, ledger/0/1, ledger/0/2, ledger/0/3")
+    });
+    recover(workspace);
+    exchange(workspace);
+    assert_books(workspace, 2);
+    assert_eq!(workspace.run("backup second")["ledgers"][0]["era"], 1);
 }

@@ -302,8 +302,10 @@ fn conditions(Health { conditions, ledgers, .. }: &Health) -> Vec<String> {
         let lacking = Some(comma_separated(lacking.map(|it| &it.name))).filter(|it| !it.is_empty())?;
         Some(format!(
             "Ledger {} waits for a block that these replicas voted to finalize, and that their stores have lost: {lacking}. \
-             Start a replica or a copy that has the newer data. Only if there is none, stop all its replicas, and move \
-             each one's `engine` folder away: the transactions of the lost blocks are then undone, even confirmed ones.",
+             Start a replica or a copy that has the newer data. Only if there is none, its governors order a \
+             recovery: see `tidewater recovery --help`. That needs a quorum of replicas in this list. With fewer, stop all \
+             its replicas, and move each one's `engine` folder away. Either way the transactions of the lost blocks are \
+             undone, even confirmed ones.",
             names::ledger(*ledger)
         ))
     });

@@ -38,6 +38,7 @@ mod ids;
 mod inclusion_prover;
 mod light_client;
 mod limit_order;
+mod loss_statement;
 mod message;
 mod message_proof;
 mod reconciliation;
@@ -88,6 +89,7 @@ pub use light_client::{CertifiedPrefix, LightClient, RECENT_CERTIFICATES, RangeS
 pub use limit_order::{
     Announcement, Budget, LimitChange, LimitOrder, MAX_AMOUNT, MAX_CAP, MAX_SHARES, Pause, Share,
 };
+pub use loss_statement::LossStatement;
 pub use message::{Bodies, MAX_BODY, Message, MessageBatch, MessageBatchBuilder};
 pub use message_proof::MessageProof;
 pub use reconciliation::{

@@ -10,8 +10,8 @@ use alloc::vec::Vec;
 use crate::genesis::verify_quorum;
 use crate::{
     Addresses, Certificate, Checkpoint, Committee, Decode, DecodeError, Digest, Encode, Epoch, Era,
-    Genesis, LedgerId, MAX_MEMBERS, NetworkId, Reader, Resumption, Signature, SignedHeader,
-    SigningKey, VerifyError, canonical,
+    Genesis, Height, LedgerId, LossStatement, MAX_MEMBERS, NetworkId, Reader, Resumption,
+    Signature, SignedHeader, SigningKey, VerifyError, canonical,
 };
 
 /// The greatest epoch that a recovery may name, which leaves room for any number of handovers.
@@ -77,24 +77,37 @@ impl Recovery {
     }
 }
 
-/// An unverified proof that a ledger once made a header final.
+/// An unverified proof that a ledger once had a block.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum LossProof {
     /// The header, with its replicas' signatures.
     Header(SignedHeader),
     /// The certificate of its checkpoint. Another ledger may keep this when nobody has the header.
     Certificate(Certificate),
+    /// The replicas' statement, for a block of which nobody has either.
+    Statement(LossStatement),
 }
 
 /// What precedes a certificate. A header begins with its network's id, which is never this.
 const CERTIFICATE_FOLLOWS: [u8; 32] = [0; 32];
+/// What precedes a statement.
+const STATEMENT_FOLLOWS: [u8; 32] = [0xff; 32];
 
 impl LossProof {
-    /// The header's checkpoint.
+    /// The header's checkpoint. For a statement, it is that of the block before.
     pub fn checkpoint(&self) -> Checkpoint {
         match self {
             Self::Header(signed) => signed.header.checkpoint(),
             Self::Certificate(certificate) => certificate.checkpoint.clone(),
+            Self::Statement(statement) => statement.kept.clone(),
+        }
+    }
+
+    /// The height of the block.
+    pub fn lost_height(&self) -> Height {
+        match self {
+            Self::Statement(statement) => Height(statement.kept.height.0.saturating_add(1)),
+            _ => self.checkpoint().height,
         }
     }
 }
@@ -107,17 +120,26 @@ impl Encode for LossProof {
                 out.extend(CERTIFICATE_FOLLOWS);
                 certificate.encode(out);
             }
+            Self::Statement(statement) => {
+                out.extend(STATEMENT_FOLLOWS);
+                statement.encode(out);
+            }
         }
     }
 }
 
 impl Decode for LossProof {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        if reader.clone().slice(CERTIFICATE_FOLLOWS.len())? != CERTIFICATE_FOLLOWS {
-            return reader.read().map(Self::Header);
+        let prefix = reader.clone().slice(CERTIFICATE_FOLLOWS.len())?.to_vec();
+        if prefix == CERTIFICATE_FOLLOWS {
+            reader.slice(prefix.len())?;
+            reader.read().map(Self::Certificate)
+        } else if prefix == STATEMENT_FOLLOWS {
+            reader.slice(prefix.len())?;
+            reader.read().map(Self::Statement)
+        } else {
+            reader.read().map(Self::Header)
         }
-        reader.slice(CERTIFICATE_FOLLOWS.len())?;
-        reader.read().map(Self::Certificate)
     }
 }
 
@@ -155,6 +177,7 @@ impl Abandonment {
                 Err(VerifyError::NothingLost { found: it.checkpoint.height })
             }
             LossProof::Certificate(certificate) => certificate.verify(committee).map(drop),
+            LossProof::Statement(statement) => statement.verify(genesis),
         }
     }
 }

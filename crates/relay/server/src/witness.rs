@@ -225,5 +225,6 @@ pub(crate) fn verify(ledger: &impl LiveState, proof: LossProof) -> Option<Finali
             let committee = ledger.with_recent_relay_state(|state| state.committee().clone());
             certificate.verify(&committee).ok().map(Finality::Certificate)
         }
+        LossProof::Statement(_) => None,
     }
 }

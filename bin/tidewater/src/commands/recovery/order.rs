@@ -53,7 +53,7 @@ pub async fn run(
         "the plan names era {era}, but ledger {name}'s next is {next}: propose a new plan"
     );
     let mut recovery = Recovery { source, era, epoch, committee, addresses, approvals };
-    let (mut text, lost_height) = (String::new(), lost.as_ref().map(|it| it.checkpoint().height));
+    let (mut text, lost_height) = (String::new(), lost.as_ref().map(|it| it.lost_height()));
     if current >= era {
         ensure!(lost.is_none(), "ledger {name} has used this plan's era: propose a new plan");
     } else if scheduled.is_none_or(|it| it.era < era) {
@@ -82,8 +82,8 @@ pub async fn run(
         }
         contents += &format!("{overridden}The order begins era {era} of ledger {name}.\n");
         contents.extend(lost.iter().map(|it| format!(
-            "Ledger {name} has lost its blocks up to height {}. This recovery abandons them permanently.",
-            it.checkpoint().height
+            "Ledger {name} has lost its blocks up to height {}, or beyond. This recovery abandons them permanently.",
+            it.lost_height()
         )));
         ask_to_sign(&contents, out)?;
         recovery.approvals = plan.sign(&governor, recovery.digest(genesis.network));

@@ -9,8 +9,8 @@ use tidewater_connector::pb::{LatestRequest, validator_client::ValidatorClient};
 use tidewater_ledger_rpc::pb::{self, diagnostics_client::DiagnosticsClient};
 use tidewater_net::{Channel, Dialer, Network};
 use tidewater_protocol::{
-    Bytes, Checkpoint, Committee, Decode, LedgerId, LossProof, SignedHeader, VerifiedHeader,
-    faults, quorum,
+    Bytes, Checkpoint, Committee, Decode, LedgerId, LossProof, LossStatement, SignedHeader,
+    VerifiedHeader, faults, quorum,
 };
 use tokio::time::timeout;
 use utoipa::ToSchema;
@@ -67,16 +67,23 @@ pub struct ReplicaCondition {
     /// The proof of the lost height, which has been verified.
     #[serde(skip)]
     lost: Option<LossProof>,
+    /// The replica's unverified statement that it lacks a block which it voted to finalize.
+    #[serde(skip)]
+    loss_statement: Option<LossStatement>,
     /// The newest block of a replica that waits for other ledgers and holds no evidence.
     #[serde(skip)]
     waiting_at: Option<Checkpoint>,
 }
 
 impl Observer {
-    /// The newest header that `ledger` made final and that one of its replicas reports as lost.
+    /// The newest header that `ledger` made final and that one of its replicas reports as lost, or else
+    /// a quorum's statement of a loss.
     pub async fn lost_header(&self, ledger: LedgerId) -> Option<LossProof> {
         let own = self.conditions.read().await.into_iter().filter(|it| it.ledger == ledger.0);
-        own.filter_map(|it| it.lost).max_by_key(|it| (it.checkpoint().era, it.checkpoint().height))
+        let statements = Vec::from_iter(own.clone().filter_map(|it| it.loss_statement));
+        let newest = own.filter_map(|it| it.lost).max_by_key(|it| it.checkpoint().position());
+        let stated = || LossStatement::combine(&statements, self.network.genesis());
+        newest.or_else(|| stated().map(LossProof::Statement))
     }
 
     /// A recent checkpoint of `ledger`, if a quorum of its replicas have its era and committee, hold no
@@ -177,6 +184,7 @@ impl ReplicaDiagnostics {
             LossProof::Certificate(it) => {
                 it.verify(&Committee::from_bytes(committee?).ok()?).is_ok()
             }
+            LossProof::Statement(_) => false,
         };
         let named = proof.checkpoint();
         (is_signed && (named.network, named.source) == (self.network.id(), ledger)).then_some(proof)
@@ -206,6 +214,7 @@ impl ReplicaDiagnostics {
             lost_committee,
             lacks_voted_block,
             has_current_store: _,
+            loss_statement,
             waiting_at,
         } = reply;
         let lost = lost.and_then(|it| self.verify_loss(ledger, it, lost_committee));
@@ -242,6 +251,9 @@ impl ReplicaDiagnostics {
             skipped_leaders,
             failed_views,
             lost,
+            loss_statement: loss_statement
+                .and_then(|it| LossStatement::from_bytes(it).ok())
+                .filter(|it| it.kept.source == ledger && it.signatures.len() == 1),
             waiting_at: waiting_at.and_then(|it| Checkpoint::from_bytes(it).ok()),
         })
     }

@@ -166,7 +166,9 @@ impl FinalChain for Replica {
     }
 
     fn is_blocked_by_restore_check(&self) -> bool {
-        self.progress.refusal().is_some() || self.progress.awaits_recovery()
+        self.progress.refusal().is_some()
+            || self.progress.awaits_recovery()
+            || self.progress.lacks_voted_block()
     }
 }
 

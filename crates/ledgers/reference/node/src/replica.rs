@@ -7,7 +7,7 @@ use parking_lot::{Mutex, RwLockReadGuard};
 use tidewater_ledger_state::{InvalidTransaction, LedgerConfig, LedgerState, Transaction};
 use tidewater_ledger_store::Store;
 use tidewater_ledger_store::state_sync::Backfill;
-use tidewater_protocol::{Delivery, Submission};
+use tidewater_protocol::{Delivery, LossStatement, SigningKey, Submission};
 use tidewater_server::{FinalChain, Intake, Reputation, SubmitResult};
 use tokio::sync::{broadcast, watch};
 
@@ -29,6 +29,7 @@ const READY_LAG: u64 = 64;
 #[derive(Clone)]
 pub struct Replica {
     pub(crate) ledger: Arc<Ledger>,
+    pub(crate) key: Arc<SigningKey>,
     pub(crate) mempool: Arc<Mutex<Mempool>>,
     pub(crate) progress: Arc<Progress>,
     pub(crate) pacemaker: Arc<Mutex<Pacemaker>>,
@@ -156,6 +157,17 @@ impl Replica {
     /// Why this replica refuses to restart its ledger, if it does.
     pub fn restart_refusal(&self) -> Option<RestartRefusal> {
         self.progress.refusal()
+    }
+
+    /// This replica's signed statement that it lacks a block which it once voted to finalize, if it does
+    /// so although it has caught up with its peers.
+    pub fn loss_statement(&self) -> Option<LossStatement> {
+        // The height is read first, so that it is below the block's if that arrives meanwhile.
+        let height = self.progress.executed().height;
+        (self.progress.lacks_voted_block() && !self.progress.awaits_recovery()).then_some(())?;
+        let kept = self.store().header(height).ok()?.found();
+        let genesis = || Some(self.state().header().clone()).filter(|it| it.height == height);
+        Some(LossStatement::sign(kept.or_else(genesis)?.checkpoint(), self.peers.me(), &self.key))
     }
 
     /// Lets a replica that has lost its log of votes go on with the peers that answer, other than

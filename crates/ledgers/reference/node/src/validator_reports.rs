@@ -30,7 +30,8 @@ pub struct ReportListener {
 
 impl PollListener for ReportListener {
     fn is_starting(&self) -> bool {
-        !self.replica.progress.is_voting() || self.replica.progress.awaits_recovery()
+        let progress = &self.replica.progress;
+        !progress.is_voting() || progress.awaits_recovery() || progress.lacks_voted_block()
     }
 
     fn on_clock_offset(&self, offset_ms: i64) {

@@ -111,6 +111,7 @@ impl Replica {
                 certificates: CertificateCache::new(Digest(secret)),
                 fatal_errors,
             }),
+            key: Arc::new(key.clone()),
             wakeups,
             peers,
             workers,

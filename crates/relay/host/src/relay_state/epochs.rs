@@ -355,7 +355,7 @@ impl Epochs {
             let header = lost.proof.checkpoint();
             // Section 6, "Recovery": `lost` must be a later header of this ledger, which exists
             // only if history was lost.
-            let is_ahead = (header.era, header.height) > (self.era(), self.height);
+            let is_ahead = (header.era, lost.proof.lost_height()) > (self.era(), self.height);
             if header.source != recovery.source || !is_ahead || header.era >= recovery.era {
                 return Err(VerifyError::NothingLost { found: header.height });
             }

@@ -7,6 +7,7 @@ use tidewater_ledger_rpc::pb::{self, diagnostics_server::Diagnostics};
 use tidewater_ledger_store::state_sync::Backfill;
 use tidewater_net::async_trait;
 use tidewater_net::tonic::{Request, Response, Status};
+use tidewater_protocol::Encode;
 use tidewater_server::{report_loss, testify, waiting_at};
 
 use crate::progress::RestartRefusal;
@@ -43,6 +44,7 @@ impl Diagnostics for Replica {
             leader: self.leader().into(),
             skipped_leaders: self.skipped_leaders().into_iter().map(u32::from).collect(),
             failed_views,
+            loss_statement: self.loss_statement().map(|it| it.to_bytes()),
             has_current_store: self.has_current_store.load(Ordering::Relaxed),
             voting: self.progress.is_voting(),
             ..report_loss(self, lost)

@@ -91,7 +91,8 @@ impl Rejoin {
     }
 
     /// Returns once the ledger has begun a later voting era. While the engine's own has not begun,
-    /// it also returns if the governors order a later one, or if the lost blocks turn up.
+    /// it also returns if the governors order a later one, or if the lost blocks turn up. An engine that
+    /// waits for a lost block gives way to such an order too.
     async fn await_end_of_era(
         &self,
         context: &impl Runtime,
@@ -103,17 +104,24 @@ impl Rejoin {
             context.sleep(TIMERS.status_poll).await;
             (observed.decided, observed.executed) =
                 (application.decided_view(), self.progress.executed_view());
-            match voting_era(observed.past()).cmp(&era) {
+            let has_begun = match voting_era(observed.past()).cmp(&era) {
                 Ordering::Greater => return,
-                Ordering::Equal => continue,
-                Ordering::Less => {}
-            }
+                Ordering::Equal if !observed.lacks_voted_block() => continue,
+                order => order.is_eq(),
+            };
             self.observe_peers(&self.peers.statuses(), &mut observed);
             self.observe_validators(&mut observed);
             let is_bound =
                 self.progress.voted_era().max(self.peers.voting_era()).max(observed.finalized_era)
                     >= era;
-            if observed.recovery > Some(min_era) || (observed.is_recovery_needless() && !is_bound) {
+            let is_over = match has_begun {
+                true => observed.voting_era() > era,
+                false => {
+                    observed.recovery > Some(min_era)
+                        || (observed.is_recovery_needless() && !is_bound)
+                }
+            };
+            if is_over {
                 return;
             }
         }

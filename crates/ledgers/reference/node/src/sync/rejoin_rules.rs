@@ -134,14 +134,20 @@ impl Observations {
     /// Whether the ledger turns out to need no recovery, so that one which this replica has prepared
     /// will not begin.
     pub fn is_recovery_needless(&self) -> bool {
-        (self.is_current || self.are_peers_voting) && !self.lacks_final_header
+        let is_whole = self.is_current && !self.lacks_voted_block();
+        (is_whole || self.are_peers_voting) && !self.lacks_final_header
+    }
+
+    /// Whether this replica has yet to get back a block that it voted to finalize.
+    pub fn lacks_voted_block(&self) -> bool {
+        self.lost_view > Some(self.executed)
     }
 
     /// Whether no peer can have a block that this replica lacks. One that has lost its votes, or a
     /// block that it voted for, needs every peer's answer, or its operator's word.
     pub fn has_whole_history(&self) -> bool {
         let is_sure = (self.do_all_respond || self.has_operators_word) && self.has_all_blocks;
-        let is_intact = !self.has_lost_votes && self.lost_view <= Some(self.executed);
+        let is_intact = !self.has_lost_votes && !self.lacks_voted_block();
         self.is_caught_up && (is_intact || is_sure)
     }
 

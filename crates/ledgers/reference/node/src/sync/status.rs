@@ -148,7 +148,9 @@ impl StatusResponder {
             snapshot: store.snapshot_height().unwrap_or_default().max(snapshot),
             upgraded_at: store.upgraded_at(),
             clock_ms: self.clock.clock_ms(),
-            is_running: progress.is_voting() && !progress.awaits_recovery(),
+            is_running: progress.is_voting()
+                && !progress.awaits_recovery()
+                && !progress.lacks_voted_block(),
             is_new: store.committed().0 == 0 && salvageable.is_none(),
             logged_view: self.wal.complete_after().map(|it| it.max(self.wal.view().unwrap_or(0))),
             decision: decision.unwrap_or_default(),

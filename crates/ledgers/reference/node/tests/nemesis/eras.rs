@@ -5,7 +5,7 @@ use tidewater_ledger_node::hooks::Channel;
 use tidewater_ledger_node::hooks::message::{Frame, PeerResponse};
 use tidewater_ledger_store::MemoryDisk;
 use tidewater_protocol::testing::{Testnet, abandonment};
-use tidewater_protocol::{Era, Submission};
+use tidewater_protocol::{Abandonment, Era, LossProof, LossStatement, Submission};
 use tidewater_server::Reputation;
 
 use crate::cluster::{Cluster, HERE, run_test};
@@ -32,9 +32,19 @@ async fn restore(cluster: &mut Cluster, kept_logs: &[u16]) -> (Disks, Frame) {
 
 /// Gives some replicas the governors' order to abandon the newest header that the validators have.
 async fn order(cluster: &Cluster, era: Era, replicas: &[u16]) {
+    order_with(cluster, era, replicas, |header| header).await;
+}
+
+async fn order_with(
+    cluster: &Cluster,
+    era: Era,
+    replicas: &[u16],
+    proof: impl FnOnce(LossProof) -> LossProof,
+) {
     let (network, lost) = (Testnet::new(4, 2), cluster.world().certified.clone().unwrap());
     let recovery = network.recovery(HERE, era, Default::default(), &network.genesis.committee);
-    let lost = Some(abandonment(&recovery, lost.proof().clone()));
+    let lost = abandonment(&recovery, lost.proof().clone());
+    let lost = Some(Abandonment { proof: proof(lost.proof), ..lost });
     let order = Submission::Recovery { recovery, lost };
     for &index in replicas {
         cluster.replica(index).relay(order.clone(), &mut Reputation::Good).await;
@@ -209,15 +219,23 @@ fn replicas_with_the_lost_history_stop_beside_a_single_one_of_the_later_era() {
     });
 }
 
-/// No header shows the loss, so the governors have none to abandon.
+/// No header shows the loss, so the governors' order carries the replicas' statement of it.
 #[test]
-#[should_panic(expected = "no payment is final")] // Known issue ledger-35
 fn kept_logs_of_votes_do_not_halt_a_ledger_whose_lost_blocks_no_validator_saw() {
     run_test(async |cluster| {
         cluster.begin().await;
         cluster.sleep(1000).await;
         cluster.world().are_validators_deaf = true;
+        assert_eq!(cluster.replica(0).loss_statement(), None);
         restore(cluster, &[0, 1, 2, 3]).await;
-        assert_goes_on(cluster, 0, Era(0)).await;
+        let network = Testnet::new(4, 2);
+        let statements = [0, 1, 2].map(|it| cluster.replica(it).loss_statement().unwrap());
+        let combined = LossStatement::combine(&statements, &network.genesis).unwrap();
+        for statement in [statements[0].clone(), combined] {
+            assert_eq!(cluster.tip(0), None);
+            order_with(cluster, Era(1), &[0, 1, 2, 3], |_| LossProof::Statement(statement)).await;
+            cluster.sleep(5000).await;
+        }
+        assert_goes_on(cluster, 0, Era(1)).await;
     });
 }
