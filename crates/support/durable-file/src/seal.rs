@@ -32,7 +32,7 @@ pub fn stamp_of(path: &Path) -> io::Result<Option<Stamp>> {
     }
 }
 
-/// Durably replaces `path` by a new file, whose contents may name its stamp.
+/// Durably replaces `path` by a new file, whose contents may name its stamp. Its folder must be durable.
 pub fn replace(path: &Path, contents: impl FnOnce(Stamp) -> Vec<u8>) -> io::Result<Stamp> {
     let draft = path.with_added_extension("tidewater-draft");
     _ = fs::remove_file(&draft);
@@ -45,7 +45,7 @@ pub fn replace(path: &Path, contents: impl FnOnce(Stamp) -> Vec<u8>) -> io::Resu
     // The rename precedes the sync, so that a program which walks the folder rarely sees the draft.
     fs::rename(&draft, path)?;
     file.sync_all()?;
-    crate::sync_name(path)?;
+    File::open(Path::new(".").join(path).with_file_name(""))?.sync_all()?;
     stamp(&new)
 }
 
