@@ -16,6 +16,12 @@ A store counts only in its replica's place, because a folder that was renamed aw
 
 **What is not copied.** An old log of votes is worse than none, so no backup has one. `restore` leaves a surviving log alone, even if that halts the ledger: the log is then the only sign of a lost block.
 
+**What failed.** An attack on the running programs moved a replica's earlier folder back, and `restore` said that nothing was lost. So a file beside the key now names the folder in use.
+It also cut a backup's history short, which looks like an older store and was restored without a word. So a backup now has a manifest with its newest block.
+
+**A mirror** is a `Disk` that writes to two folders, so no format changed. Comparing only names and sizes at a start would be quick, but a damaged copy could then overwrite an intact one. So each start reads both in full.
+The syncs run one after the other. Neither cost was measured, and a ledger of four needs no mirror.
+
 **What has no fix.** A rollback of whole disks keeps inodes and birth times, so its stores pass for current. `restore` notices only if it is given a copy with a later final block.
 
 **Cost.** Each replica replaces one small file every 5 s, off the path of blocks. That was not measured.

@@ -4,7 +4,7 @@
 mod driver;
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use driver::{LONG_TIMEOUT, OPENING_BALANCE, SMALL, Workspace, eur, eventually};
 use serde_json::{Value, json};
@@ -46,6 +46,13 @@ fn back_up_and_run_on(workspace: &Workspace) -> i64 {
 fn destroy(workspace: &Workspace, replicas: &[u16]) {
     workspace.run("nodes stop ledger/0/0..3");
     replicas.iter().for_each(|it| fs::remove_dir_all(data(workspace, *it)).unwrap());
+}
+
+fn damage(store: &Path) {
+    let file = store.join("blocks-0-1-0");
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[30] ^= 1;
+    fs::write(file, bytes).unwrap();
 }
 
 fn changes(restored: &Value) -> Vec<&str> {
@@ -112,10 +119,7 @@ fn a_restore_takes_the_newest_intact_copy_keeps_what_it_replaces_and_can_be_repe
     workspace.run("nodes stop ledger/0/0..3");
     let newest = workspace.run("backup second --ledger 0")["ledgers"][0]["height"].clone();
     workspace.run("backup damaged --ledger 0");
-    let file = workspace.path("damaged/ledger-0/store/blocks-0-1-0");
-    let mut bytes = fs::read(&file).unwrap();
-    bytes[30] ^= 1;
-    fs::write(file, bytes).unwrap();
+    damage(&workspace.path("damaged/ledger-0/store"));
     assert_eq!(changes(&workspace.run("restore first")), ["kept"; 4]);
 
     destroy(workspace, &[0, 1, 2, 3]);
@@ -186,4 +190,41 @@ fn a_loss_that_only_the_logs_of_votes_show_is_recovered_in_a_new_era() {
     exchange(workspace);
     assert_books(workspace, 2);
     assert_eq!(workspace.run("backup second")["ledgers"][0]["era"], 1);
+}
+
+#[test]
+fn a_ledger_of_one_replica_with_a_mirror_loses_nothing_with_either_disk() {
+    let workspace = &Workspace::new();
+    // Such a network's validators are not ready before its first payment.
+    let _up = Workspace::start(workspace.command(&format!("up --json {SMALL} --replicas 1")));
+    let (config, mirror) =
+        (workspace.host().folder().join("ledger-0-0.toml"), workspace.path("mirror"));
+    let while_stopped = |change: &dyn Fn()| {
+        exchange(workspace);
+        workspace.run("nodes stop ledger/0/0");
+        change();
+        workspace.run("nodes start ledger/0/0");
+    };
+    while_stopped(&|| {
+        fs::write(
+            &config,
+            format!("mirror = {mirror:?}\n{}", fs::read_to_string(&config).unwrap()),
+        )
+        .unwrap();
+        workspace.assert_fails(&format!("replica --config {}", config.display()), "No such file");
+        fs::create_dir_all(mirror.join("photos")).unwrap();
+        workspace.assert_fails(&format!("replica --config {}", config.display()), "of its own");
+        fs::remove_dir(mirror.join("photos")).unwrap();
+    });
+    eventually(|| mirror.join("seal").exists());
+    while_stopped(&|| {
+        fs::remove_dir_all(data(workspace, 0)).unwrap();
+        assert_eq!(workspace.run("restore")["ledgers"][0]["nothing_lost"], true);
+    });
+    eventually(|| data(workspace, 0).join("store/seal").exists());
+    for folder in [mirror.clone(), data(workspace, 0).join("store")] {
+        while_stopped(&|| damage(&folder));
+    }
+    exchange(workspace);
+    assert_books(workspace, 5);
 }

@@ -32,7 +32,10 @@ fn a_network_that_was_copied_goes_on_unaided_and_one_that_was_renamed_raises_no_
     let workspace = &Workspace::new();
     let _up = workspace.up(SMALL);
     let renamed = "mv data a; chown -R $(id -u) a; mv a data";
-    for (script, expected) in [(renamed, 0), ("mv data b; cp -a b data", 12), (renamed, 12)] {
+    let moved_back = "for it in ledger-0-0 validator-0; do rm -r data/$it; mv b/$it data; done";
+    for (script, expected) in
+        [(renamed, 0), ("mv data b; cp -a b data", 12), (renamed, 12), (moved_back, 14)]
+    {
         pay(workspace);
         stop_and(workspace, script);
         workspace.run(&format!("nodes start {EVERY_NODE}"));
@@ -41,7 +44,7 @@ fn a_network_that_was_copied_goes_on_unaided_and_one_that_was_renamed_raises_no_
         }
         assert_eq!(alarms(workspace), expected, "{script}");
     }
-    workspace.wait_for("balance 1/1", "/balances/EUR", eur(OPENING_BALANCE + 3));
+    workspace.wait_for("balance 1/1", "/balances/EUR", eur(OPENING_BALANCE + 4));
 }
 
 /// Only ledger 1 knows of the second payment, and it is down.

@@ -75,3 +75,30 @@ pub fn renew_log(
     record(replace(&spare, |_| Vec::new())?)?;
     replace(&used, |_| Vec::new()).map(drop)
 }
+
+/// What tells a folder from every other. Its modification time changes, and so is of no use.
+fn folder_id(folder: &Path) -> io::Result<String> {
+    let metadata = fs::metadata(folder)?;
+    let born = metadata.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+    Ok(format!("{} {}\n", metadata.ino(), born.unwrap_or_default().as_nanos()))
+}
+
+/// Notes in `marker`, which lies outside them, that a node now uses these `folders`. One that it used
+/// before keeps a valid seal, and could otherwise be moved or mounted back. A marker on a read-only
+/// file system is left as it is.
+pub fn note_folders(marker: &Path, folders: &[PathBuf]) -> io::Result<()> {
+    let ids = folders.iter().map(|it| folder_id(it)).collect::<io::Result<String>>()?;
+    if fs::read_to_string(marker).is_ok_and(|noted| noted == ids) {
+        return Ok(());
+    }
+    crate::create_public(marker, ids.as_bytes()).or_else(|error| match error.kind() {
+        ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem => Ok(()),
+        _ => Err(error),
+    })
+}
+
+/// Whether `marker` shows that its node has since used other folders than this one.
+pub fn is_superseded(marker: &Path, folder: &Path) -> bool {
+    let known = fs::read_to_string(marker).ok().zip(folder_id(folder).ok());
+    known.is_some_and(|(noted, id)| !noted.split_inclusive('\n').any(|it| it == id))
+}

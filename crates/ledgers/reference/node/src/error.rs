@@ -24,6 +24,8 @@ pub enum FatalError {
     File(PathBuf, io::Error),
     #[error("cannot write the consensus write-ahead log: {0}")]
     Wal(io::Error),
+    #[error("cannot open the store with its mirror: {0}")]
+    Mirror(Box<dyn std::error::Error + Send + Sync>),
     #[error("cannot start threads: {0}")]
     Threads(io::Error),
     #[error(transparent)]

@@ -43,6 +43,11 @@ pub struct Config {
     pub key: PathBuf,
     /// The data directory.
     pub data: PathBuf,
+    // Lets a ledger of one replica lose a disk and no block. It is off because it doubles the writes,
+    // and a ledger of four has four copies. Turn it on for a ledger of one. See
+    // journal/backup-and-restore.md.
+    /// A folder on another volume, to which the store is written as well.
+    pub mirror: Option<PathBuf>,
     /// The listen address for nodes and listed clients.
     pub listen: SocketAddr,
     /// The listener for unauthenticated clients.
@@ -145,6 +150,7 @@ impl Config {
         versioned_toml::load_config(file, |it: &mut Self| {
             [&mut it.network, &mut it.key, &mut it.data]
                 .into_iter()
+                .chain(&mut it.mirror)
                 .chain(&mut it.timings)
                 .collect()
         })
@@ -206,7 +212,7 @@ impl<'a> Process<'a> {
         let network = config.await_admission()?;
         let key = keyfile::read_signing_key(&config.key)?;
         let ledger_config = config.ledger_config(&network)?;
-        let disk = Arc::new(Directory::open(config.store_folder())?);
+        let disk = config.open_disk()?;
         Ok(Self { config, network, ledger_config, key, disk })
     }
 
@@ -219,7 +225,8 @@ impl<'a> Process<'a> {
             };
             if let FatalError::Forked(header) = &failure {
                 return self.config.record_fork(header).err().unwrap_or(failure);
-            } else if !failure.is_damage() {
+            } else if !failure.is_damage() || self.config.mirror.is_some() {
+                // The next start replaces a damaged store by its mirror.
                 return failure;
             }
             checksummed_file::DAMAGE.inc();
@@ -270,7 +277,7 @@ impl<'a> Process<'a> {
         if keyfile::take_first_start_marker(&config.key) && store.committed().0 == 0 {
             wal.record_first_start().map_err(FatalError::Wal)?;
         }
-        wal.seal(&votes).map_err(FatalError::Wal)?;
+        wal.seal(&votes, &config.key.with_extension("votes-folder")).map_err(FatalError::Wal)?;
         let sealing = wal.clone().keep_sealed(votes);
         let dialer = Dialer::new(key).through(config.proxy.clone());
         let (mesh, inbox, peer_service) = Mesh::start(&dialer, contacts, me);
@@ -321,11 +328,13 @@ impl<'a> Process<'a> {
         let serving = async move { serve_on(listener, &key, routes, access, runtimes).await };
         let serving = threads.handshakes.spawn(serving);
         drop(there);
+        let stores =
+            Vec::from_iter([config.store_folder()].into_iter().chain(config.mirror.clone()));
         tokio::select! {
             failure = failure => Err(failure),
             failure = config.await_operators_word(&waiting) => Err(failure),
             error = sealing => Err(FatalError::Wal(error)),
-            failure = store_seal::keep_renewed(config.store_folder(), &waiting) => Err(failure),
+            failure = store_seal::keep_renewed(&stores, &config.key, &waiting) => Err(failure),
             Ok(Err(error)) = serving => Err(FatalError::Listen(config.listen, error)),
         }
     }

@@ -6,7 +6,7 @@ use crate::log::Log;
 use crate::{Result, Store};
 
 /// A later layout takes another name.
-const NAME: &str = "ages-1";
+pub const NAME: &str = "ages-1";
 
 impl Store {
     /// Stores pairs of an age and a block's timestamp, in place of the last ones.

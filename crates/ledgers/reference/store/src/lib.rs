@@ -39,12 +39,12 @@ mod store;
 mod usage;
 mod volume;
 
-pub use disk::{Directory, Disk, Fault, File, MemoryDisk};
+pub use disk::{Directory, Disk, Fault, File, MemoryDisk, Mirrored};
 pub use earlier_store::EarlierStore;
 pub use error::{Error, Result};
 pub use lookup::{Lookup, Notice, Notices, Record};
 pub use options::Options;
-pub use pinned_store::PinnedStore;
+pub use pinned_store::{PinnedStore, is_store_file};
 pub use quarantine::Salvageable;
 pub use scrub::Scrubber;
 pub use store::Store;

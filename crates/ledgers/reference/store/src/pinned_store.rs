@@ -12,8 +12,9 @@ use std::{fs, io};
 
 use crate::disk::ReadOnly;
 use crate::identity::Identity;
+use crate::log::TEMP_SUFFIX;
 use crate::volume::{self, Volume};
-use crate::{Disk, Error, File, Options, Result, Store, quarantine};
+use crate::{Disk, Error, File, Options, Result, Store, ages, quarantine};
 
 /// How often the files are opened before the folder counts as changing too fast.
 const ATTEMPTS: usize = 1000;
@@ -78,14 +79,20 @@ impl PinnedStore {
     }
 }
 
+/// Whether a file with this name belongs to a store, or to one that is quarantined.
+pub fn is_store_file(name: &str) -> bool {
+    name == ages::NAME
+        || volume::parse(name.trim_end_matches(TEMP_SUFFIX)).is_some()
+        || !quarantine::numbers(&[name.into()]).is_empty()
+}
+
 /// The store's files. History refers to blocks, and offsets refer to pages, so those come last.
 fn names(folder: &Path) -> io::Result<Vec<String>> {
+    let only_grows =
+        |name: &String| is_store_file(name) && !name.ends_with(TEMP_SUFFIX) && name != ages::NAME;
     let mut names = Vec::new();
     for entry in fs::read_dir(folder)? {
-        names.extend(entry?.file_name().into_string().ok().filter(|name| {
-            volume::parse(name).is_some()
-                || !quarantine::numbers(std::slice::from_ref(name)).is_empty()
-        }));
+        names.extend(entry?.file_name().into_string().ok().filter(only_grows));
     }
     names.sort();
     names.sort_by_key(|name| matches!(volume::parse(name), Some(("blocks" | "pages", ..))));

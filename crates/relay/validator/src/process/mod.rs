@@ -137,13 +137,15 @@ pub async fn run(
     let newest = (0..=u16::MAX).map(LedgerId).filter_map(|source| {
         signer.as_ref()?.newest(source).map(|it| (source, (it.era, it.height)))
     });
-    let is_copy = log.is_copy(data).map_err(Error::file(data))?;
+    let marker = config.identity_key.with_extension("votes-folder");
+    let is_copy = log.is_copy(data, &marker).map_err(Error::file(data))?;
     if is_copy {
         tracing::warn!(
             "the write-ahead log is a copy: this validator may have signed more than it shows"
         );
     }
     coverage.after_opening(&log_path, is_copy, newest).map_err(Error::file(data))?;
+    seal::note_folders(&marker, std::slice::from_ref(data)).map_err(Error::file(&marker))?;
     let log = Arc::new(Mutex::new(log));
     VoteLog::renew_seal(&log, data).map_err(Error::file(&log_path))?;
     let sealing = keep_sealed(log.clone(), data);

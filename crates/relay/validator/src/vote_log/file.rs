@@ -55,9 +55,11 @@ impl VoteLog<VoteLogFile> {
         }
     }
 
-    /// Whether the log, which is in `folder`, is a copy, and so may lack any later vote.
-    pub(crate) fn is_copy(&self, folder: &Path) -> io::Result<bool> {
-        seal::is_copied_log(folder, self.stamp)
+    /// Whether the log, which is in `folder`, is a copy, or `marker` shows that the validator has since
+    /// used another folder. It may then lack any later vote.
+    pub(crate) fn is_copy(&self, folder: &Path, marker: &Path) -> io::Result<bool> {
+        let is_superseded = self.stamp.is_some() && seal::is_superseded(marker, folder);
+        Ok(is_superseded || seal::is_copied_log(folder, self.stamp)?)
     }
 
     /// Seals the log anew. Votes wait only for the one record that this adds.

@@ -32,6 +32,10 @@ pub enum CopyError {
          of a replica's `store` folder. To give them up, leave it out"
     )]
     NewerDamaged(Box<Self>),
+    #[error("{0}. The other copy may be older. To go on with that one, move these files away")]
+    MaybeNewer(Box<Self>),
+    #[error("{} is no file of a store. Give the mirror a folder of its own", .0.display())]
+    ForeignFile(PathBuf),
     #[error("replicas {0:?} are running on older data")]
     Running(Vec<u16>),
 }

@@ -9,7 +9,7 @@ use serde::Serialize;
 use tidewater_ledger_state::{LedgerConfig, UncachedVerifier};
 use tidewater_ledger_store::{Directory, Disk, Error, Options, PinnedStore, Scrubber, Store};
 use tidewater_net::{Network, durable_file};
-use tidewater_protocol::{Era, Header, Height};
+use tidewater_protocol::{Era, Header, Height, LedgerId};
 
 use super::error::CopyError;
 use crate::error::FatalError;
@@ -18,6 +18,9 @@ use crate::process::Config;
 
 /// The extension of a folder that is still being written. Such a folder never counts as a copy.
 pub const PARTIAL: &str = "tidewater-partial";
+
+/// The file beside a backup's store that names its ledger and its newest block.
+pub(super) const MANIFEST: &str = "backup-manifest";
 
 /// How far below a folder its stores are looked for. A network's directory needs five levels.
 const MAX_DEPTH: usize = 8;
@@ -44,6 +47,8 @@ pub fn find_stores(folder: &Path) -> Result<Vec<PathBuf>, CopyError> {
     while let Some((folder, depth)) = pending.pop() {
         if PinnedStore::exists(&folder) {
             found.push(folder);
+        } else if folder.join(MANIFEST).exists() {
+            found.push(folder.join("store"));
         } else if depth < MAX_DEPTH {
             for entry in fs::read_dir(&folder).map_err(CopyError::file(&folder))? {
                 let path = entry.map_err(CopyError::file(&folder))?.path();
@@ -113,6 +118,10 @@ impl LedgerCopies {
     /// The network, with this ledger in it.
     pub fn network(&self) -> &Network {
         &self.network
+    }
+
+    pub(super) fn id(&self) -> LedgerId {
+        self.ledger.ledger
     }
 
     pub(super) fn replica_count(&self) -> usize {

@@ -5,6 +5,7 @@
 mod backup;
 mod error;
 mod ledger_copies;
+mod mirror;
 mod restore;
 
 pub use backup::Backup;

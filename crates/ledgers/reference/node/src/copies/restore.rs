@@ -82,6 +82,8 @@ pub struct Restored {
 struct Local<'a> {
     index: u16,
     config: &'a Config,
+    /// The folder of its store, or of its mirror if only that is current.
+    folder: PathBuf,
     /// The lock on its store, or `None` while the replica runs.
     lock: Option<Arc<Directory>>,
     copy: Option<StoreCopy>,
@@ -119,6 +121,7 @@ impl LedgerCopies {
         let newest_final = sources.iter().map(|it| it.newest_final()).max().unwrap_or_default();
         let newest = newest.newest;
         sources.retain(|it| it.newest == newest);
+        others.iter().try_for_each(|it| self.check_reaches_backup(newest, it))?;
 
         // A replica reports no era, so its height is taken to be of the newest.
         let is_local = |index| locals.iter().any(|it| it.index == index);
@@ -156,14 +159,26 @@ impl LedgerCopies {
         Ok(Restored { replicas, current: current.into_keys().collect(), needed, nothing_lost })
     }
 
-    /// Locks and verifies a stopped replica's store. A running replica checks its own.
     fn inspect<'a>(
         &self,
         index: u16,
         config: &'a Config,
         running: &[RunningReplica],
     ) -> Result<Local<'a>, CopyError> {
-        let folder = config.store_folder();
+        let inspect = |folder| self.inspect_folder(folder, index, config, running);
+        let own = inspect(config.store_folder())?;
+        let mirror = config.mirror.clone().filter(|it| !own.is_current && it.exists());
+        Ok(mirror.map(inspect).transpose()?.filter(|it| it.is_current).unwrap_or(own))
+    }
+
+    /// Locks and verifies a stopped replica's store. A running replica checks its own.
+    fn inspect_folder<'a>(
+        &self,
+        folder: PathBuf,
+        index: u16,
+        config: &'a Config,
+        running: &[RunningReplica],
+    ) -> Result<Local<'a>, CopyError> {
         let new = Vec::from_iter(folder.ancestors().take_while(|it| !it.exists()));
         let lock = match Directory::open(&folder) {
             Err(Error::Locked { .. }) => None,
@@ -179,7 +194,7 @@ impl LedgerCopies {
             (_, None, _) => Ok(running.iter().any(|it| it.index == index && it.is_current)),
             (_, Some(_), None) => Ok(false),
             (_, Some(disk), Some(_)) => (self.verify(disk.clone()))
-                .map(|store| store_seal::is_current(&folder, &store))
+                .map(|store| store_seal::is_current(&folder, &config.key, &store))
                 .map_err(|error| CopyError::of_store(&folder, error)),
         };
         let (is_damaged, is_current) = match is_current {
@@ -191,14 +206,13 @@ impl LedgerCopies {
         };
         // Opening a store may write an index that it lacked.
         lock.iter().for_each(|_| give_to_owner(config, &folder));
-        Ok(Local { index, config, lock, copy, is_damaged, is_current })
+        Ok(Local { index, config, folder, lock, copy, is_damaged, is_current })
     }
 
     /// Replaces a stopped replica's store by the first intact one of the equally new `sources`.
     fn replace(&self, local: &Local, sources: &mut Vec<&StoreCopy>) -> Result<Change, CopyError> {
         // The store may be a link to another volume.
-        let folder = local.config.store_folder();
-        let folder = fs::canonicalize(&folder).map_err(CopyError::file(&folder))?;
+        let folder = fs::canonicalize(&local.folder).map_err(CopyError::file(&local.folder))?;
         let partial = folder.with_added_extension(PARTIAL);
         let (source, store) = loop {
             let source = *sources.first().ok_or(CopyError::NoStore)?;
@@ -231,7 +245,7 @@ impl LedgerCopies {
 }
 
 /// Fails if `newest` has another block than the last one of `other`, in the same era.
-fn check_one_branch(other: &StoreCopy, newest: &StoreCopy) -> Result<(), CopyError> {
+pub(super) fn check_one_branch(other: &StoreCopy, newest: &StoreCopy) -> Result<(), CopyError> {
     let height = other.newest.height;
     match other.header(height).zip(newest.header(height)) {
         Some((ours, theirs)) if ours.era == theirs.era && ours != theirs => {

@@ -6,6 +6,7 @@
 mod contents;
 mod directory;
 mod memory;
+mod mirrored;
 mod read_only;
 
 use std::io;
@@ -14,6 +15,7 @@ use std::time::Duration;
 
 pub use directory::Directory;
 pub use memory::{Fault, MemoryDisk};
+pub use mirrored::Mirrored;
 pub(crate) use read_only::ReadOnly;
 
 /// A directory that one store uses exclusively.

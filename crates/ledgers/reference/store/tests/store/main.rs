@@ -9,6 +9,7 @@ mod chain;
 mod corruption;
 mod crashes;
 mod keep_bytes;
+mod mirrored;
 mod peers;
 mod persistence;
 mod pinned;

@@ -13,12 +13,15 @@ use super::{ConsensusWal, Key};
 const KEY: Key = (Bytes::from_static(b"replica"), Bytes::from_static(b"seal"));
 
 impl ConsensusWal {
-    /// Seals the log, which is in `folder`. If it is a copy, it is first marked as incomplete.
-    pub fn seal(&self, folder: &Path) -> io::Result<()> {
-        if seal::is_copied_log(folder, self.stamp())? {
+    /// Seals the log, which is in `folder`. It is first marked as incomplete if it is a copy, or if
+    /// `marker` shows that the replica has since used another folder.
+    pub fn seal(&self, folder: &Path, marker: &Path) -> io::Result<()> {
+        let is_superseded = self.stamp().is_some() && seal::is_superseded(marker, folder);
+        if is_superseded || seal::is_copied_log(folder, self.stamp())? {
             tracing::warn!("the consensus write-ahead log is a copy; rejoining as with a lost one");
             self.set_complete_after(None)?;
         }
+        seal::note_folders(marker, &[folder.into()])?;
         self.renew_seal(folder)
     }
 

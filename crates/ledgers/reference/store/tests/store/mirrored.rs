@@ -1,0 +1,32 @@
+//! A store on two disks.
+
+use std::sync::Arc;
+
+use tidewater_ledger_store::{Disk, Fault, Mirrored, Store};
+
+use crate::chain::{options, play, played, start};
+
+#[test]
+fn after_a_crash_at_any_write_a_mirror_is_marked_incomplete_or_has_every_commit() {
+    let (original, old) = (played(15).0, played(3).0);
+    for operations in 2.. {
+        let (first, mirror) = (original.copy(), old.copy());
+        mirror.fail_after(operations, Fault::Crash);
+        let disks = [first, mirror.clone()].map(|it| Arc::new(it) as Arc<dyn Disk>);
+        let mirrored = Mirrored::new(disks, 0, |_| false).ok();
+        let store = mirrored.and_then(|it| Store::open(Arc::new(it), options()).ok());
+        let has_ended = store.as_ref().is_some_and(|store| {
+            let mut replayed = (11..=15).map(|it| store.commit(&crate::chain::step(it).executed));
+            replayed.all(|it| it.is_ok()) && play(store, 18).is_ok()
+        });
+        mirror.crash(operations);
+        if store.is_some() || !Mirrored::is_incomplete(&mirror).unwrap() {
+            assert!(
+                start(&mirror).unwrap().committed().0 >= store.map_or(15, |it| it.committed().0)
+            );
+        }
+        if has_ended {
+            break;
+        }
+    }
+}
