@@ -57,7 +57,7 @@ class Network:
         first, nodes = free_ports(), self.replicas + self.validators + self.relayers
         self.ports = iter(range(first + 2 * len(nodes), first + PORTS, 2))
         host = f'name = "local"\naddress = "127.0.0.1"\nfirst_port = {first}\nnodes = {nodes}'
-        rules = f"accounts = {self.size.accounts}\n[parameters]\nrecovery_delay_ms = 0"
+        rules = f"open = true\naccounts = {self.size.accounts}\n[parameters]\nrecovery_delay_ms = 0"
         (self.folder / "topology.toml").write_text(f"{rules}\n[[host]]\n{host}\n")
         await self.command("init", self.folder / "topology.toml")
         await self.list_clients("customers", "watchers")

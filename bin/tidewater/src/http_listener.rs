@@ -1,8 +1,10 @@
 //! The `--http` flag: the address of the explorer and the HTTP API.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use tidewater_gateway::Audience;
 use tidewater_net::listen;
 use tokio::net::TcpListener;
 
@@ -20,9 +22,27 @@ pub struct HttpArg {
     /// A name that a gateway on a loopback address also answers to, such as its reverse proxy's
     #[arg(long = "http-name", value_name = "NAME")]
     pub names: Vec<String>,
+
+    /// A file with the token that callers need for payments and balances. A gateway of a private
+    /// network that other machines can reach shows neither without this or --http-open
+    #[arg(long, value_name = "FILE")]
+    http_token_file: Option<PathBuf>,
+
+    /// Show anybody who can reach the gateway all that its key may read
+    #[arg(long, conflicts_with = "http_token_file")]
+    http_open: bool,
 }
 
 impl HttpArg {
+    /// Returns who may use the private routes.
+    pub fn audience(&self) -> Result<Audience> {
+        let Some(file) = &self.http_token_file else {
+            return Ok(if self.http_open { Audience::Anybody } else { Audience::Local });
+        };
+        let read = || std::fs::read_to_string(file)?.trim().parse().map_err(anyhow::Error::msg);
+        read().map(Audience::Holders).with_context(|| format!("cannot use {}", file.display()))
+    }
+
     /// Binds the socket, and returns it with its URL.
     pub async fn listen(&self) -> Result<(TcpListener, String)> {
         // `tidewater_net::listen` sets a backlog large enough for thousands of simultaneous

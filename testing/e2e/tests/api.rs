@@ -50,6 +50,7 @@ fn streams_lead_from_the_past_into_the_present_without_a_gap() {
         from_height: 1,
         with_blocks: false,
         before_gap: false,
+        or_lane_from: None,
     });
     let mut blocks = runtime.block_on(follow).unwrap().into_inner();
     let mut relay = client.relay();
@@ -198,7 +199,7 @@ fn a_ledger_brings_a_recoverys_finality_back_into_its_books_unasked() {
     }
     runtime.block_on(async {
         let mut ledger_api = client.ledger();
-let follow = ledger_api.follow(pb::FollowRequest { from_height: 0, with_blocks: true, before_gap: false });
+let follow = ledger_api.follow(pb::FollowRequest { from_height: 0, with_blocks: true, before_gap: false, or_lane_from: None });
         let mut blocks = follow.await.unwrap().into_inner();
         let request = pb::SubmitRequest { tag: 0, submission: Submission::Recovery { recovery, lost: None }.to_bytes(), bundle: vec![] };
         let mut verdicts = client.relay().submit(futures::stream::iter([request])).await.unwrap().into_inner();

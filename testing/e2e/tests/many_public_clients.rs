@@ -158,8 +158,12 @@ async fn blocks_that_wait_behind_an_unread_one_count_against_the_publics_memory(
     let notice = Action::Send(vec![order(Payload::Notice { text: vec![1; 1 << 20].into() })]);
     let sent = outcomes(&dir, &Dialer::anonymous(), vec![sign(&dir, 1, 0, notice)]).await;
     let Event::Accepted { height, .. } = sent[0] else { panic!("{sent:?}") };
-    let request =
-        pb::FollowRequest { from_height: height.0 - 1, with_blocks: true, before_gap: false };
+    let request = pb::FollowRequest {
+        from_height: height.0 - 1,
+        with_blocks: true,
+        before_gap: false,
+        or_lane_from: None,
+    };
     let follow = |client: Stub| async move { client.ledger().follow(request).await };
     leave_unread((&dir, &up), (1200, Duration::from_millis(15)), follow).await;
 }

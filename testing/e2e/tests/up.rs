@@ -78,10 +78,10 @@ fn under_load_a_node_that_dies_is_started_again_and_a_port_in_use_is_named() {
 
 #[test]
 fn two_hosts_make_one_network_though_one_operator_keeps_its_keys_to_itself() {
-    let ports = free_run_of_ports();
+    let ports = driver::free_run_of_ports(SHAPE);
     let workspace = Workspace::new();
     workspace.run("keys host theirs ledger/1/0..3 validator/2..3");
-    let [owner, governors @ ..] = ["owner", "a", "b"]
+    let [owner, reader, governors @ ..] = ["owner", "reader", "a", "b"]
         .map(|name| workspace.run(&format!("keys new {name}.key"))["public_key"].take());
     let owner: VerifyingKey = owner.as_str().unwrap().parse().unwrap();
     fs::write(workspace.path("accounts.keys"), owner.0).unwrap();
@@ -98,7 +98,10 @@ fn two_hosts_make_one_network_though_one_operator_keeps_its_keys_to_itself() {
          first_port = {}
          nodes = ['ledger/1/0..3', 'validator/2..3']
          public_keys = 'theirs/public-keys.toml'
+         [ledger.0]
+         readers = [{reader}]
          [ledger.1]
+         readers = [{reader}]
          governors = [{}, {}]
          account_keys = 'accounts.keys'",
         ports,
@@ -117,6 +120,10 @@ fn two_hosts_make_one_network_though_one_operator_keeps_its_keys_to_itself() {
     workspace.assert_fails("up --dir net", "--host");
     let _hosts =
         [workspace.up("--host ours --dir net"), workspace.up("--host theirs --dir theirs")];
+    // The faucet's key does not even read their ledger.
+    let as_faucet = || workspace.attempt("balance 1/0 --dir net").1.to_string();
+    eventually(|| as_faucet().contains("[access.frankfurt]"));
+    fs::rename(workspace.path("reader.key"), workspace.path("net/client.key")).unwrap();
     for ledger in [0, 1] {
         workspace.wait_for(
             &format!("balance {ledger}/0 --dir net"),
@@ -133,18 +140,6 @@ fn two_hosts_make_one_network_though_one_operator_keeps_its_keys_to_itself() {
         format!("send transfer --from 1/0 --to 0/0 --amount 0.01 --wait --dir net {LONG_TIMEOUT}");
     assert!(!workspace.attempt(&pay_back).0, "the faucet owns nothing on their ledger");
     assert_eq!(workspace.run(&format!("{pay_back} --key owner.key"))["stage"], "applied");
-}
-
-/// The first of two ports for each node, all in a row, and reserved.
-fn free_run_of_ports() -> u16 {
-    loop {
-        let local = Topology::local(SHAPE, Ipv4Addr::LOCALHOST.into()).expect("ports");
-        let places = local.nodes().into_values();
-        let ports: Vec<_> = places.flat_map(|it| [it.listen.port(), it.metrics.port()]).collect();
-        if ports.is_sorted_by(|port, next| port + 1 == *next) {
-            return ports[0];
-        }
-    }
 }
 
 #[test]

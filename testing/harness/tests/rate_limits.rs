@@ -23,6 +23,7 @@ fn network(ledgers: u16) -> Network {
     let description = NetworkFile {
         earlier_changes: Vec::new(),
         addresses: Default::default(),
+        access: None,
         clients: Vec::new(),
         relayers: Vec::new(),
         parameters: Parameters::default(),

@@ -78,7 +78,7 @@ def start(net):
     first = next(it for it in random.sample(range(2000, 7000, 125), 40) if all(map(is_free, range(it, it + 125))))
     london = "'ledger/0/0', 'database/0'" if IS_DATABASE else "'ledger/0/0..3'"
     (net.root / "topology.toml").write_text(
-        f"accounts = 200\nretention_s = {RETENTION_S}\n[parameters]\ncheckpoint_ms = 100\nsnapshot_ms = 1000\n[parameters.limits]\ncap = {10**12}\nbytes_per_s = {64 << 20}\n"
+        f"open = true\naccounts = 200\nretention_s = {RETENTION_S}\n[parameters]\ncheckpoint_ms = 100\nsnapshot_ms = 1000\n[parameters.limits]\ncap = {10**12}\nbytes_per_s = {64 << 20}\n"
         + "[ledger.0]\nkind = 'postgres'\n" * IS_DATABASE
         + f"[[host]]\nname = 'local'\naddress = '127.0.0.1'\nfirst_port = {first}\nnodes = [{london}, 'ledger/1/0..3', 'validator/0..3', 'relayer/0']\n")
     net.run("init", "topology.toml")

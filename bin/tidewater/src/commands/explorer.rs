@@ -22,7 +22,7 @@ pub struct Args {
 
 pub fn run(Args { gateway, dir_arg }: Args, out: Output) -> Result<ExitCode> {
     let dir = dir_arg.open()?;
-    let network = dir.network().clone();
+    let (network, audience) = (dir.network().clone(), gateway.audience()?);
     block_on_threads(THREADS, async {
         let (listener, url) = gateway.listen().await?;
         let text = format!("The explorer of network {:.16} is at {url}", network.id());
@@ -30,6 +30,7 @@ pub fn run(Args { gateway, dir_arg }: Args, out: Output) -> Result<ExitCode> {
         tidewater_gateway::serve(
             listener,
             gateway.names.clone(),
+            audience,
             network,
             dir.dialer().clone(),
             None,

@@ -48,7 +48,7 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<ExitCode> {
     }
     writeln!(
         text,
-        "  {:<32} public: all that a client or a relayer needs",
+        "  {:<32} public: clients, relayers and verifiers need it",
         format!("{dir}/network.toml")
     )?;
     writeln!(
@@ -56,6 +56,9 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<ExitCode> {
         "  {:<32} secret: the funded accounts and the governors",
         format!("{dir}/faucet")
     )?;
+    if !topology.open {
+        text += "\nThe network is private: `[access]` in network.toml lists who may read (docs/privacy.md).\n";
+    }
     let parameters = network_dir.network().file().parameters;
     let cap = parameters.limits.cap;
     let register = network_dir.network().register();

@@ -148,13 +148,14 @@ fn position(register: &Register, a: &Reading, b: &Reading, asset: AssetId) -> Op
     })
 }
 
-/// Reads all `ledgers` in four rounds. Returns the readings, and the ledgers that did not answer.
-async fn read(client: &Client, ledgers: &[LedgerId]) -> (Vec<Reading>, Vec<LedgerId>) {
+/// Reads all `ledgers` in four rounds. Returns the readings, the ledgers that gave none, and the
+/// explanations of those that refused.
+async fn read(client: &Client, ledgers: &[LedgerId]) -> (Vec<Reading>, Vec<LedgerId>, Vec<String>) {
     let header = async |ledger| client.newest(ledger).await.map(|it| it.header().clone());
     let before = join_all(ledgers.iter().map(|&ledger| header(ledger))).await;
     let mut started = Vec::from_iter(before.into_iter().flatten());
     let limits = async |started: &[Header]| {
-        join_all(started.iter().map(|header| client.limits(header.ledger))).await
+        join_all(started.iter().map(|header| client.readable_limits(header.ledger))).await
     };
     let (first, second) = (limits(&started).await, limits(&started).await);
     let after = join_all(started.iter().map(|it| header(it.ledger))).await;
@@ -162,18 +163,26 @@ async fn read(client: &Client, ledgers: &[LedgerId]) -> (Vec<Reading>, Vec<Ledge
     let complete = rounds.map(|(((before, first), second), after)| -> Result<_, Error> {
         Ok(Reading { before, first: first?, second: second?, after: after? })
     });
-    let readings = Vec::from_iter(complete.flatten());
+    let (mut readings, mut refusals) = (Vec::new(), Vec::new());
+    for reading in complete {
+        match reading {
+            Err(error) if error.is_refusal() => refusals.push(format!("{error}.")),
+            reading => readings.extend(reading),
+        }
+    }
     let is_silent = |ledger: &LedgerId| readings.iter().all(|it| it.after.ledger != *ledger);
     // A header can list a newcomer of which this command has not learnt.
     let listed = readings.iter().map(|it| it.after.outbound.len()).fold(ledgers.len(), usize::max);
     let silent = (0..=u16::MAX).take(listed).map(LedgerId).filter(is_silent).collect();
-    (readings, silent)
+    (readings, silent, refusals)
 }
 
 pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     with_client(&args.dir_arg, async |dir, client| {
         let register = dir.network().register();
-        let (readings, silent) = read(client, &Vec::from_iter(register.ledger_ids())).await;
+        let (readings, silent, refusals) =
+            read(client, &Vec::from_iter(register.ledger_ids())).await;
+        ensure!(!readings.is_empty() || refusals.is_empty(), "{}", refusals.join("\n"));
         ensure!(!readings.is_empty(), "no ledger answers. {NETWORK_DOWN_HINT}");
         let mut positions = Vec::new();
         for (index, a) in readings.iter().enumerate() {
@@ -184,6 +193,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         }
         let silent = Vec::from_iter(silent.into_iter().map(|it| register.ledger_name(it)));
         let mut warnings = warnings(&positions, &silent);
+        warnings.extend(refusals);
         let mut lanes = readings.iter().flat_map(|it| &it.second);
         if lanes.any(|lane| lane.assets.len() > register.assets().len()) {
             warnings.push("An asset whose admission could not be read is left out.".into());

@@ -1,4 +1,4 @@
-//! `tidewater relayer`: runs a relayer. It needs only the network file, and anyone may run one.
+//! `tidewater relayer`: runs a relayer. Anyone may run one. For a private ledger it needs a listed key.
 
 use std::path::PathBuf;
 use std::process::ExitCode;

@@ -8,8 +8,8 @@ use std::fs::{self, File};
 use std::path::Path;
 
 use tidewater_net::{
-    LedgerEntry, Network, NetworkFile, NodeName, ReplicaEntry, ValidatorEntry, durable_file,
-    keyfile,
+    LedgerAccess, LedgerEntry, Network, NetworkFile, NodeName, ReplicaEntry, ValidatorEntry,
+    durable_file, keyfile,
 };
 use tidewater_protocol::{Digest, LedgerId, MAX_LEDGERS, VerifyingKey};
 
@@ -21,7 +21,7 @@ use crate::layout::{FAUCET_FOLDER, HOST_NAME_FILE, HOSTS_FOLDER, NETWORK_FILE, g
 use crate::network_dir::NetworkDir;
 use crate::node_config::ReplicaSettings;
 use crate::node_keys::PublicKeys;
-use crate::topology::{HostPlan, Kind, Topology};
+use crate::topology::{HostPlan, Kind, LedgerPlan, Topology};
 
 /// The name of `network.toml` until everything else is written.
 const UNFINISHED_FILE: &str = "network.toml.unfinished";
@@ -70,6 +70,7 @@ pub fn init(topology: &Topology, folder: &Path) -> Result<NetworkDir> {
         addresses: Default::default(),
         relayers,
         clients: vec![faucet.client().verifying_key()],
+        access: (!topology.open).then(|| access(topology, &faucet)),
         parameters: topology.parameters,
         ledgers: topology.ledger_ids().into_iter().map(ledger).collect::<Result<_>>()?,
         assets: topology.assets()?,
@@ -84,6 +85,16 @@ pub fn init(topology: &Topology, folder: &Path) -> Result<NetworkDir> {
     network.save(folder.join(UNFINISHED_FILE))?;
     durable_file::rename(&folder.join(UNFINISHED_FILE), &folder.join(NETWORK_FILE)).at(folder)?;
     NetworkDir::open(folder)
+}
+
+/// Who may read each ledger. The faucet's key reads only the ledgers that the faucet governs.
+fn access(topology: &Topology, faucet: &Faucet) -> BTreeMap<String, LedgerAccess> {
+    let table = |id| {
+        let LedgerPlan { open, mut readers, relayers, governors, .. } = topology.ledger(id);
+        readers.extend(governors.is_none().then(|| faucet.client().verifying_key()));
+        (topology.ledger_name(id), LedgerAccess { open, readers, relayers })
+    };
+    topology.ledger_ids().into_iter().map(table).collect()
 }
 
 impl NetworkDir {

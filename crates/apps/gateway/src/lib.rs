@@ -12,7 +12,7 @@ mod receipts;
 
 pub use body::{Contents, Kind, MessageBody};
 pub use evidence_summary::{EvidenceSummary, Guilty};
-pub use http::serve;
+pub use http::{Audience, Token, serve};
 pub use observer::Observer;
 pub use observer::diagnosis::{Cause, Waiting};
 pub use observer::evidence::RecordedEvidence;
@@ -20,7 +20,7 @@ pub use observer::freeze::Freeze;
 pub use observer::gone::Gone;
 pub use observer::health::{Health, OutgoingCommittee, ValidatorHealth};
 pub use observer::lanes::{LaneHealth, Lanes, LedgerHealth};
-pub use observer::limits::{AssetLimits, LaneLimits, Limits, Paused};
+pub use observer::limits::{AssetLimits, LaneLimits, Limits, Paused, RefusedRead};
 pub use observer::reach::Reach;
 pub use observer::recovery::PendingRecovery;
 pub use observer::replica_problems::ReplicaCondition;

@@ -9,9 +9,9 @@ use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use tidewater_connector::LedgerError;
 use tidewater_connector::pb::{self, history_server::History};
-use tidewater_host::{Event, event_leaves};
-use tidewater_net::async_trait;
+use tidewater_host::{Event, LaneExcerpt, event_leaves};
 use tidewater_net::tonic::{Request, Response, Status};
+use tidewater_net::{Scope, async_trait};
 use tidewater_protocol::{
     Delivery, Encode, Era, Header, Height, InclusionProver, LedgerId, MemoryTree, RangeProof,
     Sequence, SignedHeader, Submission,
@@ -43,8 +43,8 @@ impl History for HistoryService {
         &self,
         request: Request<pb::ReceiptRequest>,
     ) -> Result<Response<pb::ReceiptReply>, Status> {
-        let (connection, request) = self.0.accept(request)?;
-        let source = self.0.other_ledger(request.source)?;
+        let source = self.0.peer(request.get_ref().source)?;
+        let (connection, request) = self.0.accept(Scope::LanesWith(source), request)?;
         // "Not yet" must not be said of a step whose header this agent, or its successor, has shown.
         if self.0.tip()?.header().header().cursor(source) <= request.sequence {
             self.0.confirm_lease().await?;
@@ -55,46 +55,67 @@ impl History for HistoryService {
         connection.query(read).await?.map(Response::new).map_err(to_status)
     }
 
+    async fn header(
+        &self,
+        request: Request<pb::HeaderAtRequest>,
+    ) -> Result<Response<pb::HeaderReply>, Status> {
+        let (connection, request) = self.0.accept(Scope::Public, request)?;
+        let ledger = self.0.ledger.clone();
+        let read = connection.query(move || ledger.block_from(Some(Height(request.height.max(1)))));
+        let (signed, _) = read.await?.map_err(to_status)?;
+        Ok(Response::new(pb::HeaderReply { finality: signed.to_bytes() }))
+    }
+
     async fn block(
         &self,
         request: Request<pb::BlockRequest>,
     ) -> Result<Response<pb::BlockReply>, Status> {
-        let (connection, request) = self.0.accept(request)?;
-        Ok(Response::new(block(&self.0.ledger, &connection, request).await?.1))
+        let (connection, request, source) =
+            self.0.accept_for_blocks(request.get_ref().or_lane_from, request)?;
+        Ok(Response::new(block(&self.0.ledger, &connection, request, source).await?.1))
     }
 
     async fn blocks(
         &self,
         request: Request<pb::BlockRequest>,
     ) -> Result<Response<Self::BlocksStream>, Status> {
-        let (connection, request) = self.0.accept(request)?;
+        let (connection, request, source) =
+            self.0.accept_for_blocks(request.get_ref().or_lane_from, request)?;
         let held = (self.0.ledger.clone(), connection.stream_permit()?, connection);
-        let blocks = stream::try_unfold((held, request), async |(held, request)| {
+        let blocks = stream::try_unfold((held, request), move |(held, request)| async move {
             let (ledger, _, connection) = &held;
             let mut tip = ledger.tip();
             let height = |block: &Arc<crate::ledger::Block>| block.header().header().height.0;
             _ = tip.wait_for(|it| it.as_ref().map(height) >= Some(request.from_height)).await;
-            let (Height(height), reply) = block(ledger, connection, request).await?;
+            let (Height(height), reply) = block(ledger, connection, request, source).await?;
             Ok(Some((reply, (held, pb::BlockRequest { from_height: height + 1, ..request }))))
         });
         Ok(Response::new(blocks.boxed()))
     }
 }
 
+/// Reads a whole block, or with a `source` only what it applied from that.
 async fn block(
     ledger: &AgentLedger,
     connection: &Connection,
-    pb::BlockRequest { from_height, with_deliveries }: pb::BlockRequest,
+    pb::BlockRequest { from_height, with_deliveries, .. }: pb::BlockRequest,
+    source: Option<LedgerId>,
 ) -> Result<(Height, pb::BlockReply), Status> {
     let ledger = ledger.clone();
     let read = move || {
         let (signed, events) =
             ledger.block_from((from_height > 0).then_some(Height(from_height)))?;
-        let (height, events) =
-            (signed.header.height, events.iter().map(Encode::to_bytes).collect());
+        let height = signed.header.height;
         let deliveries = with_deliveries.then(|| deliveries(&ledger, height)).transpose()?;
-        let deliveries = deliveries.map(|it| it.to_bytes()).unwrap_or_default();
-        Ok((height, pb::BlockReply { finality: signed.to_bytes(), events, deliveries }))
+        let mut reply = pb::BlockReply { finality: signed.to_bytes(), ..Default::default() };
+        if let Some(source) = source {
+            let excerpt = LaneExcerpt::build(source, &events, deliveries.iter().flatten());
+            reply.lane = Some(excerpt.to_bytes());
+        } else {
+            reply.events = events.iter().map(Encode::to_bytes).collect();
+            reply.deliveries = deliveries.map(|it| it.to_bytes()).unwrap_or_default();
+        }
+        Ok((height, reply))
     };
     connection.query(read).await?.map_err(to_status)
 }

@@ -410,7 +410,7 @@ impl<'a> Process<'a> {
             let sockets = Sockets::new(self.dialer(), self.network.clone(), proof_file);
             tokio::spawn(poll_validators(ledger.clone(), gate.clone(), Arc::new(sockets)));
         }
-        let frontend = Frontend::new(ledger.clone());
+        let frontend = Frontend::new(ledger.clone(), self.network.read_policy().into());
         let relay = RelayService::start(frontend.clone(), Arc::default());
         let routes = Routes::new(RelayServer::new(relay).max_decoding_message_size(MAX_MESSAGE))
             .add_service(HistoryServer::new(HistoryService(frontend)))

@@ -27,6 +27,9 @@ pub enum LedgerError {
     /// Too few replicas gave a valid reply, so it is unknown whether the thing exists.
     #[error("cannot tell, for want of a usable answer: {0}")]
     Unavailable(String),
+    /// At least f + 1 replicas do not let this key read it. The text says which key to list where.
+    #[error("not allowed to read: {0}")]
+    Refused(String),
 }
 
 /// A final checkpoint, with attachments that save its reader a round trip.

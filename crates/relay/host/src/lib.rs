@@ -23,6 +23,7 @@ mod error;
 mod event;
 mod execution;
 mod host;
+mod lane_excerpt;
 mod ledger;
 pub mod limits;
 mod loss;
@@ -45,6 +46,7 @@ pub use event::{
 };
 pub use execution::{BlockExecution, BlockFuel, BlockOutput, MAX_SUBMISSIONS, SendPermit};
 pub use host::Host;
+pub use lane_excerpt::LaneExcerpt;
 pub use ledger::{Call, CallOutput, Ledger, Outgoing, PREFETCH_MESSAGES, Recipient};
 pub use loss::Loss;
 pub use relay_state::{

@@ -62,6 +62,8 @@ pub struct Timers {
     pub monitor_interval: Duration,
     /// How often each source is asked for its newest header.
     pub source_poll: Duration,
+    /// How long a lane is left alone after its source has refused this relayer's key.
+    pub refused_lane_pause: Duration,
     /// How often each destination is asked for the certificates that it relies on.
     pub destination_poll: Duration,
     /// The least pause between those polls, for each key of a committee that only the destination
@@ -104,6 +106,7 @@ pub const TIMERS: Timers = Timers {
     idle_handover_poll: Duration::from_secs(2),
     monitor_interval: Duration::from_millis(50),
     source_poll: Duration::from_millis(500),
+    refused_lane_pause: Duration::from_secs(30),
     destination_poll: Duration::from_secs(1),
     recent_certificates_poll: Duration::from_secs(60),
     outage: Duration::from_secs(3),

@@ -3,7 +3,7 @@
 //!
 //! - Identities and files: [`Network`], [`NodeName`], [`Contact`], [`keyfile`], [`versioned_toml`].
 //! - Clients: [`Dialer`], [`Channel`], [`reconnect()`], [`SendQueue`].
-//! - Servers: [`serve()`], [`serve_http1`], [`Limits`], [`Quota`], and [`Metrics`] for the operator.
+//! - Servers: [`serve()`], [`serve_http1`], [`Limits`], [`Quota`], [`ReadPolicy`], and [`Metrics`] for the operator.
 //! - Rate limits: [`Gcra`], [`CpuPool`], [`CpuShare`], [`CpuThrottle`], [`FairGate`], [`QueueLimit`].
 
 mod caller_hint;
@@ -25,6 +25,7 @@ mod network_file;
 mod network_growth;
 mod node_name;
 mod queue_limit;
+mod read_policy;
 mod reconnect;
 mod reply_body;
 mod resolver;
@@ -54,6 +55,7 @@ pub use network_file::{
 pub use network_growth::committee_of;
 pub use node_name::{Contact, InvalidNodeName, NodeName};
 pub use queue_limit::QueueLimit;
+pub use read_policy::{LedgerAccess, ReadPolicy, Rights, Scope};
 pub use reconnect::{RECONNECT_INTERVAL, StreamEvent, reconnect};
 pub use runtime_thread::{RuntimeThread, run_on};
 pub use send_queue::SendQueue;

@@ -23,7 +23,7 @@ use tidewater_protocol::{
 
 use tokio::sync::watch;
 
-use crate::{Contact, Listing, NodeName};
+use crate::{Contact, LedgerAccess, Listing, NodeName, ReadPolicy};
 
 /// The file format's version. A file that names none has version 1.
 const VERSION: i64 = 3;
@@ -213,6 +213,10 @@ pub struct NetworkFile {
     /// proposals. `tidewater upgrade` lists them. This is not part of the network's id.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub earlier_changes: Vec<Digest>,
+    /// Who may read each ledger, by its name (docs/privacy.md). Without this table every ledger is open.
+    /// It is not part of the network's id, and each operator may edit its own copy.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub access: Option<BTreeMap<String, LedgerAccess>>,
     /// The ledgers' rules.
     pub parameters: Parameters,
     /// The ledgers, by id.
@@ -498,12 +502,23 @@ impl Network {
         replicas.chain(self.file().validators.iter().map(ValidatorEntry::contact)).collect()
     }
 
+    /// Returns the file's lists of who may read.
+    pub fn read_policy(&self) -> ReadPolicy {
+        let NetworkFile { access, relayers, .. } = self.file();
+        let ledgers = access.clone().unwrap_or_default();
+        ReadPolicy { is_open: access.is_none(), relayers: relayers.clone(), ledgers }
+    }
+
     /// Returns the role in which this file lists `identity`. It lists no validator, because the
     /// founders may have left: a node lists those from its chain of committees.
     pub fn listing(&self, identity: &VerifyingKey) -> Option<Listing> {
-        let NetworkFile { ledgers, relayers, clients, .. } = self.file();
+        let NetworkFile { ledgers, relayers, clients, access, .. } = self.file();
+        let tables = || access.iter().flat_map(BTreeMap::values);
+        let is_clients =
+            clients.contains(identity) || tables().any(|it| it.readers.contains(identity));
         let is_nodes = relayers.contains(identity)
+            || tables().flat_map(|it| it.relayers.values()).any(|it| it.contains(identity))
             || ledgers.iter().flat_map(|l| &l.replicas).any(|r| r.identity == *identity);
-        is_nodes.then_some(Listing::Node).or(clients.contains(identity).then_some(Listing::Client))
+        is_nodes.then_some(Listing::Node).or(is_clients.then_some(Listing::Client))
     }
 }

@@ -30,6 +30,7 @@ fn network_file() -> NetworkFile {
         earlier_changes: Vec::new(),
         addresses: Default::default(),
         relayers: Vec::new(),
+        access: None,
         clients: Vec::new(),
         parameters: Parameters::default(),
         ledgers: vec![ledger],

@@ -71,6 +71,7 @@ async fn ask(client: Stub, account: u64, destination: u32) -> Result<(), Status>
                 from_height: 1 + account % 1000,
                 with_blocks: true,
                 before_gap: false,
+                or_lane_from: None,
             };
             client.ledger().follow(request).await?.into_inner().take(100).count().await;
             Ok(())

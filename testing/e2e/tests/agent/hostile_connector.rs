@@ -72,7 +72,8 @@ fn the_stored_header_of_a_withdrawn_step_is_not_signed_beside_another() {
         sign_until(&network, height + 2);
         let key = (HEADERS, height);
         network.store(0).records.insert(key, branch.records[&key].clone());
-        let request = BlockRequest { from_height: height, with_deliveries: false };
+        let request =
+            BlockRequest { from_height: height, with_deliveries: false, or_lane_from: None };
         let block =
             network.runtime.block_on(HistoryClient::new(network.channel(0, None)).block(request));
         let second = SignedHeader::from_bytes(block.unwrap().into_inner().finality).unwrap().header;

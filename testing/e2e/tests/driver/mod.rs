@@ -3,7 +3,7 @@
 #![allow(dead_code, reason = "each test file uses its own part")]
 
 use std::io::{BufRead, BufReader, Write};
-use std::net::TcpStream;
+use std::net::{Ipv4Addr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
-use tidewater_deploy::{Host, NetworkDir};
+use tidewater_deploy::{Host, NetworkDir, Shape, Topology};
 use tidewater_net::NodeName;
 
 pub const SMALL: &str = "--ledgers 2 --validators 4 --relayers 1 --accounts 200";
@@ -217,6 +217,18 @@ pub fn play(scenario: &str) -> Value {
     let report = workspace.run("bench scenario.toml --under .");
     assert!(report["passed"] == true, "{report:#}");
     report
+}
+
+/// The first of two ports for each node, all in a row, and reserved.
+pub fn free_run_of_ports(shape: Shape) -> u16 {
+    loop {
+        let local = Topology::local(shape, Ipv4Addr::LOCALHOST.into()).expect("ports");
+        let places = local.nodes().into_values();
+        let ports: Vec<_> = places.flat_map(|it| [it.listen.port(), it.metrics.port()]).collect();
+        if ports.is_sorted_by(|port, next| port + 1 == *next) {
+            return ports[0];
+        }
+    }
 }
 
 /// Signals a process that this test started.

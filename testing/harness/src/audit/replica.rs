@@ -153,7 +153,12 @@ impl Replica {
             return Ok(block);
         }
         let reopen = |client: Stub| async move {
-            let request = pb::FollowRequest { from_height, with_blocks, before_gap: false };
+            let request = pb::FollowRequest {
+                from_height,
+                with_blocks,
+                before_gap: false,
+                or_lane_from: None,
+            };
             let mut stream = client.ledger().follow(request).await?.into_inner();
             let block = stream.message().await?.ok_or(Status::unavailable("the stream ended"))?;
             Ok(Response::new((stream, block)))

@@ -58,6 +58,7 @@ pub fn network() -> Network {
     let description = NetworkFile {
         earlier_changes: Vec::new(),
         addresses: Default::default(),
+        access: None,
         clients: Vec::new(),
         relayers: Vec::new(),
         parameters: Parameters::default(),
@@ -187,6 +188,7 @@ impl InMemoryRun {
             };
             let executed = books.execute(&block, &mut UncachedVerifier);
             self.chains[id.index()].push(pb::FinalBlock {
+                lane: None,
                 finality: testing::finalize(&executed.header).to_bytes(),
                 entries: executed.events.iter().map(Encode::to_bytes).collect(),
                 block: block.to_bytes(),

@@ -28,6 +28,7 @@ fn a_message_under_an_adopted_committee_is_proven() {
         finality: finalize(&executed.header).to_bytes(),
         entries: executed.events.iter().map(Encode::to_bytes).collect(),
         block: block.to_bytes(),
+        lane: None,
     };
 
     let examiner = BlockVerifier::new(network.genesis().clone(), Vec::new());

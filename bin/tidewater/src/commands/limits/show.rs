@@ -18,6 +18,9 @@ pub fn limits(only: Option<&str>, dir_arg: &NetworkDirArg, out: Output) -> Resul
         limits.lanes.retain(|lane| is_wanted(lane.destination));
         limits.users.retain(|lane| is_wanted(lane.destination));
         limits.silent.retain(|&ledger| is_wanted(ledger));
+        limits.refused.retain(|it| is_wanted(it.ledger));
+        let refusals = Vec::from_iter(limits.refused.iter().map(|it| format!("{}.", it.reason)));
+        ensure!(refusals.is_empty() || !limits.lanes.is_empty(), "{}", refusals.join("\n"));
         let silent = format!(
             "No answer from ledger {}.",
             comma_separated(limits.silent.iter().copied().map(names::ledger))
@@ -36,6 +39,7 @@ pub fn limits(only: Option<&str>, dir_arg: &NetworkDirArg, out: Output) -> Resul
             ))
         }));
         lines.extend((!limits.silent.is_empty()).then_some(silent));
+        lines.extend(refusals);
         out.result(&limits, lines.join("\n"))
     })
 }

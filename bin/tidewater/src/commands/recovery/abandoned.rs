@@ -14,8 +14,7 @@ use crate::sender::is_transient;
 /// a later era used again. If that is overridden, it returns a warning to show.
 pub async fn check(lane: Lane, signing: &SigningArgs, client: &Client) -> Result<String> {
     let read = async || {
-        let lanes = client.limits(lane.source).await?;
-        let loss = lanes.iter().find(|it| it.source == lane.destination).and_then(|it| it.loss);
+        let loss = client.lane_limits(lane.reverse()).await?.and_then(|it| it.loss);
         let Some(loss) = loss else { return Ok(None) };
         Ok(client.era_log(lane).await?.abandoned_by(&loss))
     };

@@ -115,6 +115,7 @@ impl Up {
         tokio::spawn(tidewater_gateway::serve(
             listener,
             self.args.gateway.names.clone(),
+            self.args.gateway.audience()?,
             self.dir.network().clone(),
             self.dir.dialer().clone(),
             faucet,

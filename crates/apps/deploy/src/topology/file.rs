@@ -28,6 +28,8 @@ struct TopologyFile {
     #[serde(default)]
     timings: bool,
     #[serde(default)]
+    open: bool,
+    #[serde(default)]
     parameters: Parameters,
     host: Vec<HostSection>,
     #[serde(default)]
@@ -80,6 +82,7 @@ impl Topology {
             proof_retention_s: keys.proof_retention_s,
             keep_bytes: keys.keep_bytes,
             listed: Vec::new(),
+            open: keys.open,
             timings: keys.timings,
         };
         topology.check().map_err(invalid)?;

@@ -81,6 +81,8 @@ pub struct Topology {
     /// Identity keys to list with the relayers' keys, so that nodes serve their holders separately
     /// from unauthenticated clients.
     pub listed: Vec<VerifyingKey>,
+    /// Whether anybody may read every ledger, those that join later included.
+    pub open: bool,
     /// Whether replicas record when each block became final and was stored.
     pub timings: bool,
 }
@@ -131,6 +133,15 @@ pub struct LedgerPlan {
     pub governors: Option<Vec<VerifyingKey>>,
     /// The number of governors who must sign. The default is a majority.
     pub governor_quorum: Option<u16>,
+    /// Whether anybody may read all that the ledger holds.
+    #[serde(default)]
+    pub open: bool,
+    /// The ledger's own keys besides its replicas' and governors', such as its gateways'.
+    #[serde(default)]
+    pub readers: Vec<VerifyingKey>,
+    /// The relayers that may read only its messages to one destination, by that destination's name.
+    #[serde(default)]
+    pub relayers: BTreeMap<String, Vec<VerifyingKey>>,
     /// A file of the genesis accounts' public keys, 32 bytes each.
     pub account_keys: Option<PathBuf>,
     /// Names for genesis accounts, such as IBANs: each account's number, by name.
@@ -154,6 +165,7 @@ pub struct AssetPlan {
 
 impl Topology {
     /// A network on this machine. Its ports are free, and reserved until this process ends.
+    /// It is open on a loopback address, and private on any other.
     pub fn local(shape: Shape, ip: IpAddr) -> Result<Self> {
         Self::local_with_kinds(shape, &[], ip)
     }
@@ -188,6 +200,7 @@ impl Topology {
             proof_retention_s: None,
             keep_bytes: None,
             listed: Vec::new(),
+            open: ip.is_loopback(),
             timings: false,
         };
         topology.check().map_err(Error::Invalid)?;
@@ -254,6 +267,19 @@ impl Topology {
         let ledgers = self.ledger_ids();
         if let Some(stray) = self.ledgers.keys().find(|id| !ledgers.contains(id)) {
             return Err(format!("ledger {stray} has settings but no replica or agent"));
+        }
+        for (id, plan) in &self.ledgers {
+            let is_ledger = |name: &String| ledgers.iter().any(|it| self.ledger_name(*it) == *name);
+            if let Some(name) = plan.relayers.keys().find(|name| !is_ledger(name)) {
+                return Err(format!(
+                    "ledger {id} lists relayers to {name}, which is no ledger's name"
+                ));
+            }
+            if self.open && !(plan.readers.is_empty() && plan.relayers.is_empty()) {
+                return Err(format!(
+                    "ledger {id} lists who may read it, but `open = true` lets anybody: remove one"
+                ));
+            }
         }
         for host in &self.hosts {
             host.nodes.keys().try_for_each(|&name| self.check_kind(host, name))?;

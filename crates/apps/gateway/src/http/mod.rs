@@ -20,6 +20,7 @@ mod paging;
 mod problem;
 mod session_pool;
 mod static_files;
+mod token_check;
 mod transactions;
 
 use std::{io, sync::Arc};
@@ -35,6 +36,7 @@ use tokio::net::TcpListener;
 use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
+pub use self::token_check::{Audience, Token};
 use self::{
     bulkheads::Bulkheads,
     faucet::FaucetState,
@@ -90,11 +92,17 @@ impl Gateway {
 pub async fn serve(
     listener: TcpListener,
     names: Vec<String>,
+    audience: Audience,
     network: Network,
     dialer: Dialer,
     faucet: Option<Faucet>,
 ) -> io::Result<()> {
     let is_private = listener.local_addr()?.ip().is_loopback();
+    let is_exposed = !is_private || !names.is_empty();
+    let audience = match audience {
+        Audience::Local if !is_exposed || network.file().access.is_none() => Audience::Anybody,
+        audience => audience,
+    };
     let (faucet, downloads) = (faucet.filter(|_| is_private), RuntimeThread::start("downloads")?);
     let monitoring = RuntimeThread::start("monitoring")?;
     let network = discover(&network, &dialer).await;
@@ -117,6 +125,7 @@ pub async fn serve(
         .layer(DefaultBodyLimit::max(LARGEST_BODY))
         .layer(from_fn_with_state(connections, admit))
         .layer(from_fn_with_state(register_check, denials::confirm))
+        .layer(from_fn_with_state(audience, token_check::check))
         .layer(from_fn_with_state(is_private.then(|| names.into()), host_check::check));
     tokio::select! {
         never = serve_http1(listener, routes, ALLOWANCE) => match never {},

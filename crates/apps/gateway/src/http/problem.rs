@@ -29,6 +29,7 @@ pub type HttpResult<T> = Result<T, Problem>;
 #[derive(Clone, Copy)]
 pub enum ProblemKind {
     Malformed,
+    Unauthorized,
     Forbidden,
     NotFound,
     NotYet,
@@ -46,6 +47,7 @@ impl ProblemKind {
     pub fn because(self, detail: impl ToString) -> Problem {
         let (status, kind, title) = match self {
             Self::Malformed => (400, "/problems/malformed", "Malformed request"),
+            Self::Unauthorized => (401, "/problems/unauthorized", "Unauthorized"),
             Self::Forbidden => (403, "/problems/forbidden", "Forbidden"),
             Self::NotFound => (404, "/problems/not-found", "Not found"),
             Self::NotYet => (404, "/problems/not-yet", "Not yet"),
@@ -135,6 +137,7 @@ impl From<Error> for Problem {
             Error::NumberReused { .. } => ProblemKind::NumberReused,
             Error::Displaced(_) => ProblemKind::Displaced,
             Error::Ledger(LedgerError::Unavailable(_)) => ProblemKind::Unavailable,
+            Error::Ledger(LedgerError::Refused(_)) => ProblemKind::Forbidden,
             Error::Invalid(Declined::NonceUsed, _) => ProblemKind::NonceUsed,
             Error::Invalid(..) | Error::Failed(_) | Error::WrongKey(..) => ProblemKind::Invalid,
             Error::Encoding(_) => ProblemKind::Malformed,

@@ -80,9 +80,14 @@ impl Gateway {
                 .because(format!("cannot tell whether transaction {id} is final: {advice}"))
         };
         let until = Instant::now() + LONGEST_QUEUEING;
-        timeout(REPLY_TIMEOUT, self.sessions.submit(client, transaction, permits.is_light))
-            .await
-            .map_err(undecided)??;
+        // The transaction has been sent, so this must not look like a rejection.
+        let unseen = |refusal| {
+            ProblemKind::Unavailable
+                .because(format!("cannot tell whether transaction {id} is final: {refusal}"))
+        };
+        let submission = self.sessions.submit(client, transaction, permits.is_light);
+        let submission = timeout(REPLY_TIMEOUT, client.unless_refused(ledger, submission));
+        submission.await.map_err(undecided)?.map_err(unseen)??;
         loop {
             let lookup = async { Box::pin(client.transaction_by_id(id)).await };
             match self

@@ -13,7 +13,7 @@ use utoipa::ToSchema;
 use crate::Observer;
 use crate::observer::REPLY_TIMEOUT;
 
-/// Every lane's limits.
+/// The limits of every lane that the gateway's key may read.
 #[derive(Clone, Debug, Default, Serialize, ToSchema)]
 pub struct Limits {
     /// The lanes, ordered by destination and then by source.
@@ -23,6 +23,17 @@ pub struct Limits {
     pub users: Vec<LaneLimits>,
     /// The ledgers that did not answer, whose inbound lanes are left out.
     pub silent: Vec<u16>,
+    /// Those of the silent ledgers that let this key read no lane.
+    pub refused: Vec<RefusedRead>,
+}
+
+/// A ledger's refusal of a read.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct RefusedRead {
+    /// The ledger.
+    pub ledger: u16,
+    /// Which key to list where.
+    pub reason: String,
 }
 
 /// The limits that one destination has on one source.
@@ -113,7 +124,7 @@ impl Observer {
     /// Returns every lane's limits, no older than any receipt that was given before this call.
     pub async fn limits(&self) -> Arc<Limits> {
         let read = async {
-            let ask = |ledger| timeout(REPLY_TIMEOUT, self.client.limits(ledger));
+            let ask = |ledger| timeout(REPLY_TIMEOUT, self.client.readable_limits(ledger));
             let answers = join_all(self.network.ledgers().map(ask)).await;
             let mut limits = Limits::default();
             for (ledger, answer) in self.network.ledgers().zip(answers) {
@@ -124,6 +135,12 @@ impl Observer {
                             let list = if is_own { &mut limits.users } else { &mut limits.lanes };
                             list.push(LaneLimits::of(ledger, lane, self.network.register()));
                         }
+                    }
+                    Ok(Err(error)) if error.is_refusal() => {
+                        limits.silent.push(ledger.0);
+                        limits
+                            .refused
+                            .push(RefusedRead { ledger: ledger.0, reason: error.to_string() });
                     }
                     _ => limits.silent.push(ledger.0),
                 }

@@ -93,6 +93,7 @@ impl Observer {
             }
             Err(Error::Ledger(LedgerError::NotYet)) => Ok(Resolution::Displaced),
             Err(error @ Error::NumberReused { .. }) => Err(error),
+            Err(error) if error.is_refusal() => Err(error),
             Err(error) if needs_source => {
                 Err(LedgerError::Unavailable(format!("cannot ask the source: {error}")).into())
             }

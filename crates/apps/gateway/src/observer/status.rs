@@ -149,7 +149,9 @@ impl Observer {
         self.ends(lane)?;
         let (from, to) = (self.snapshot(lane.source), self.snapshot(lane.destination));
         let (from, to, found) = join3(from, to, self.resolution(name)).await;
-        if let Err(error @ Error::NumberReused { .. }) = found {
+        if let Err(error @ (Error::NumberReused { .. } | Error::Ledger(LedgerError::Refused(_)))) =
+            found
+        {
             return Err(error);
         }
         // ledger.md, "Ids": what the source held in an earlier era may have been lost since.

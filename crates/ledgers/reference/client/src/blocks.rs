@@ -6,7 +6,7 @@
 //! That holds for a reference ledger. An agent keeps only some blocks, and is trusted to show all
 //! that had an event, since its one key could sign anything. Its stream may end at any new era.
 
-use std::{collections::BTreeSet, fmt::Display, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{
     StreamExt,
@@ -19,10 +19,11 @@ use tidewater_connector::{
     replicas::{DEADLINE, Feed, Opening, Position, ReplicaError, Replicas, Route, Stub, follow},
 };
 use tidewater_ledger_rpc::{LedgerStub, pb};
-use tidewater_ledger_state::{Block, LedgerEvent};
+use tidewater_ledger_state::{Block, LaneExcerpt, LedgerEvent};
 use tidewater_net::{MAX_FRAME, RECONNECT_INTERVAL};
 use tidewater_protocol::{
-    Bytes, Decode, Delivery, Era, Frontier, Header, Height, SignedHeader, VerifiedHeader, leaf_hash,
+    Bytes, Decode, Delivery, Encode, Era, Frontier, Header, Height, LedgerId, SignedHeader,
+    VerifiedHeader, leaf_hash,
 };
 use tokio::{
     task::spawn_blocking,
@@ -46,15 +47,27 @@ pub struct FinalBlock {
 /// Follows a ledger's blocks. Without `from`, the stream starts at the newest block. It may then
 /// skip ahead once for each replica, because the first replica to answer may have been behind.
 pub fn blocks(replicas: Arc<Replicas>, from: Option<Height>) -> BoxStream<'static, FinalBlock> {
+    blocks_or_excerpts(replicas, from, None)
+}
+
+/// Like [`blocks`]. With a `source`, a block may have only events that applied messages from that
+/// ledger, and a Byzantine replica may have left some of those out.
+pub fn blocks_or_excerpts(
+    replicas: Arc<Replicas>,
+    from: Option<Height>,
+    source: Option<LedgerId>,
+) -> BoxStream<'static, FinalBlock> {
     let next = from.map(|height| height.max(Height(1)));
     let (ledger, (at_newest, pruned, closed, pruned_since)) =
         (replicas.clone(), Default::default());
     let blocks = match replicas.is_reference() {
         true => follow(
             ledger.clone(),
-            Blocks { replicas, next, at_newest, pruned, closed, pruned_since },
+            Blocks { replicas, source, next, at_newest, pruned, closed, pruned_since },
         ),
-        false => follow(ledger.clone(), KeptBlocks { replicas, next: next.unwrap_or_default() }),
+        false => {
+            follow(ledger.clone(), KeptBlocks { replicas, source, next: next.unwrap_or_default() })
+        }
     };
     let until_lost = |(mut blocks, ledger, last): (
         BoxStream<'static, FinalBlock>,
@@ -100,6 +113,7 @@ async fn falls_to(ledger: &Replicas, header: &Header) {
 
 struct Blocks {
     replicas: Arc<Replicas>,
+    source: Option<LedgerId>,
     next: Option<Height>,
     /// The replicas that were asked for their newest block, and may still make the stream skip
     /// ahead.
@@ -122,9 +136,15 @@ impl Feed for Blocks {
             self.at_newest.insert(replica);
         }
         let from_height = self.next.unwrap_or_default().0;
+        let or_lane_from = self.source.map(|it| it.0.into());
         Box::pin(async move {
-            stub.follow(pb::FollowRequest { from_height, with_blocks: false, before_gap: true })
-                .await
+            stub.follow(pb::FollowRequest {
+                from_height,
+                with_blocks: false,
+                before_gap: true,
+                or_lane_from,
+            })
+            .await
         })
     }
 
@@ -139,7 +159,8 @@ impl Feed for Blocks {
             self.at_newest.remove(&replica) || self.next == Some(height),
             "a gap",
         )?;
-        let block = verify_block(&self.replicas, &finality, raw.entries)?;
+        let block =
+            verify_block(&self.replicas, &finality, raw.entries, self.source.zip(raw.lane))?;
         self.next = Some(height.next());
         (self.pruned, self.closed, self.pruned_since) = Default::default();
         Ok(block)
@@ -162,6 +183,7 @@ impl Feed for Blocks {
 /// The blocks that an agent has kept.
 struct KeptBlocks {
     replicas: Arc<Replicas>,
+    source: Option<LedgerId>,
     next: Height,
 }
 
@@ -171,7 +193,9 @@ impl Feed for KeptBlocks {
 
     fn open(&mut self, _: usize, stub: Stub) -> Opening<BlockReply> {
         let mut stub = stub.max_decoding_message_size(MAX_FRAME).history();
-        let request = BlockRequest { from_height: self.next.0, with_deliveries: false };
+        let or_lane_from = self.source.map(|it| it.0.into());
+        let request =
+            BlockRequest { from_height: self.next.0, with_deliveries: false, or_lane_from };
         Box::pin(async move { stub.blocks(request).await })
     }
 
@@ -180,7 +204,8 @@ impl Feed for KeptBlocks {
     }
 
     fn verify(&mut self, _: usize, raw: BlockReply) -> Result<FinalBlock, ReplicaError> {
-        let block = verify_block(&self.replicas, &Decode::from_bytes(raw.finality)?, raw.events)?;
+        let (header, excerpt) = (Decode::from_bytes(raw.finality)?, self.source.zip(raw.lane));
+        let block = verify_block(&self.replicas, &header, raw.events, excerpt)?;
         self.next = Height(block.finality.header().height.0.saturating_add(1));
         Ok(block)
     }
@@ -190,27 +215,33 @@ fn verify_block(
     replicas: &Replicas,
     header: &SignedHeader,
     events: Vec<Bytes>,
+    excerpt: Option<(LedgerId, Bytes)>,
 ) -> Result<FinalBlock, ReplicaError> {
     let (finality, mut tree) = (replicas.verify(header)?, Frontier::new());
+    if let Some((source, excerpt)) = excerpt {
+        let excerpt = LaneExcerpt::from_bytes(excerpt)?;
+        excerpt.verify(source, finality.header())?;
+        let entries =
+            excerpt.events.iter().map(|(_, it, _)| LedgerEvent::from_bytes(it.to_bytes()));
+        return Ok(FinalBlock { finality, entries: entries.collect::<Result<_, _>>()? });
+    }
     events.iter().for_each(|event| tree.append(leaf_hash(event)));
     ReplicaError::unless(tree.head() == header.header.entries, "entries that are not the block's")?;
     let entries = events.into_iter().map(LedgerEvent::from_bytes).collect::<Result<_, _>>()?;
     Ok(FinalBlock { finality, entries })
 }
 
-/// Returns the header of the first block at or above `height` that an agent has kept, and that
-/// block's encoded deliveries if they are asked for.
-pub async fn kept_block(
+/// Returns the header of the first block at or above `height` that an agent has kept.
+pub async fn kept_header(
     replicas: &Replicas,
     height: Height,
-    with_deliveries: bool,
-) -> Result<(VerifiedHeader, Bytes), LedgerError> {
-    let request = BlockRequest { from_height: height.0.max(1), with_deliveries };
+) -> Result<VerifiedHeader, LedgerError> {
+    let request = pb::HeaderAtRequest { height: height.0.max(1) };
     let request_fn = |stub: Stub| async move {
-        let reply = stub.history().block(request).await?.into_inner();
+        let reply = stub.history().header(request).await?.into_inner();
         let header = replicas.verify(&Decode::from_bytes(reply.finality)?)?;
         ReplicaError::unless(header.header().height >= height, "an earlier block")?;
-        Ok((header, reply.deliveries))
+        Ok(header)
     };
     replicas.ask(Route::Bulk, request_fn).await
 }
@@ -218,33 +249,65 @@ pub async fn kept_block(
 /// Returns the deliveries in the final block at a height. Their messages are verified against their
 /// certificates, whose signatures may be invalid.
 pub async fn deliveries(replicas: &Replicas, height: Height) -> Result<Vec<Delivery>, LedgerError> {
-    if !replicas.is_reference() {
-        let invalid =
-            |error: &dyn Display| LedgerError::Unavailable(format!("an invalid delivery: {error}"));
-        let (_, encoded) = kept_block(replicas, height, true).await?;
-        let deliveries = Vec::<Delivery>::from_bytes(encoded).map_err(|it| invalid(&it))?;
-        for Delivery { batch, certificate } in &deliveries {
-            batch.verify_under(&certificate.checkpoint).map_err(|it| invalid(&it))?;
-        }
-        return Ok(deliveries);
-    }
-    let request_fn = |stub: Stub| async move {
+    Ok(replicas.ask(Route::Bulk, |stub| read_block(replicas, stub, height, None)).await?.1)
+}
+
+/// Reads the block at `height` from one replica, with its [`deliveries`]. An agent that has not kept
+/// it gives a later one. For `source`, see [`blocks_or_excerpts`].
+pub async fn read_block(
+    replicas: &Replicas,
+    stub: Stub,
+    height: Height,
+    source: Option<LedgerId>,
+) -> Result<(FinalBlock, Vec<Delivery>), ReplicaError> {
+    let (from_height, or_lane_from) = (height.0.max(1), source.map(|it| it.0.into()));
+    let stub = stub.max_decoding_message_size(MAX_FRAME);
+    let (header, events, items, excerpt) = if replicas.is_reference() {
         let request =
-            pb::FollowRequest { from_height: height.0, with_blocks: true, before_gap: true };
+            pb::FollowRequest { from_height, with_blocks: true, before_gap: true, or_lane_from };
         let reply = stub.ledger().follow(request).await?.into_inner().message().await?;
         let reply = reply.ok_or(ReplicaError::NotYet)?;
-        let finality = replicas.verify(&SignedHeader::from_bytes(reply.finality)?)?;
-        let block = spawn_blocking(|| Block::with_keys_up_to(MAX_KEYS, reply.block)).await;
-        let (header, block) = (finality.header(), block.map_err(|_| ReplicaError::NotYet)??);
-        ReplicaError::unless(
-            (header.height, header.block) == (height, block.digest()),
-            "another block",
-        )?;
-        // A block's digest covers its deliveries' bodies only through their proofs.
-        for delivery in block.deliveries() {
-            delivery.batch.verify_under(&delivery.certificate.checkpoint)?;
-        }
-        Ok(block.deliveries().cloned().collect())
+        (reply.finality, reply.entries, reply.block, source.zip(reply.lane))
+    } else {
+        let request = BlockRequest { from_height, with_deliveries: true, or_lane_from };
+        let reply = stub.history().block(request).await?.into_inner();
+        (reply.finality, reply.events, reply.deliveries, source.zip(reply.lane))
     };
-    replicas.ask(Route::Bulk, request_fn).await
+    let shown = verify_block(replicas, &Decode::from_bytes(header)?, events, excerpt.clone())?;
+    let header = shown.finality.header();
+    let is_asked_for =
+        header.height == height || header.height > height && !replicas.is_reference();
+    ReplicaError::unless(is_asked_for, "another block")?;
+    if let Some((_, excerpt)) = excerpt {
+        return Ok((shown, LaneExcerpt::from_bytes(excerpt)?.deliveries));
+    }
+    let deliveries: Vec<Delivery> = if replicas.is_reference() {
+        let block = spawn_blocking(|| Block::with_keys_up_to(MAX_KEYS, items)).await;
+        let block = block.map_err(|_| ReplicaError::NotYet)??;
+        ReplicaError::unless(header.block == block.digest(), "another block")?;
+        block.deliveries().cloned().collect()
+    } else {
+        Vec::from_bytes(items)?
+    };
+    // A block's digest covers its deliveries' bodies only through their proofs.
+    for delivery in &deliveries {
+        delivery.batch.verify_under(&delivery.certificate.checkpoint)?;
+    }
+    Ok((shown, deliveries))
+}
+
+/// Fails if the ledger refuses this key its blocks, or with a `source` even that lane's part of them.
+/// A stream of blocks would only stay silent.
+pub async fn check_readable(
+    replicas: &Replicas,
+    source: Option<LedgerId>,
+) -> Result<(), LedgerError> {
+    // The limits are shown to the same keys, and are far smaller than a block.
+    let request =
+        pb::LimitsRequest { summary_of: source.map(|it| it.0.into()), ..Default::default() };
+    let request_fn = |stub: Stub| async move { Ok(stub.relay().limits(request).await?) };
+    match replicas.ask(Route::Preferred, request_fn).await {
+        Err(refused @ LedgerError::Refused(_)) => Err(refused),
+        _ => Ok(()),
+    }
 }

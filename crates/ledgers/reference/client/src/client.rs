@@ -19,12 +19,14 @@ use tokio::sync::mpsc::Receiver;
 
 use crate::{
     Error, Event, Events, FinalBlock, Session, SessionOptions, TransactionId, Wallet,
-    blocks::{blocks, kept_block},
+    blocks::{blocks, check_readable, kept_header},
     lookup::Lookups,
 };
 
 /// The pause before an unanswered request is repeated.
 pub const RETRY: Duration = Duration::from_millis(50);
+/// How long a wait for a block lasts before the ledger is asked whether it refuses the key.
+const REFUSAL_CHECK_DELAY: Duration = Duration::from_secs(2);
 
 /// A transaction that is final, and took effect.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -133,7 +135,7 @@ impl Client {
         session.submit(transaction.clone(), 0).map_err(|busy| failed(busy.to_string()))?;
         let mut outcome = None;
         while outcome.is_none()
-            && let Some(batch) = events.recv().await
+            && let Some(batch) = self.unless_refused(transaction.ledger(), events.recv()).await?
         {
             for event in batch.events {
                 match event {
@@ -186,7 +188,7 @@ impl Client {
     /// Whether any recovery of `ledger` was a restore. No other recovery abandons blocks.
     pub async fn was_restored(&self, ledger: LedgerId) -> Result<bool, Error> {
         Ok(self.ledger(ledger)?.era().await? > Era(0)
-            && self.limits(ledger).await?.iter().any(|it| it.follows_a_restore()))
+            && self.readable_limits(ledger).await?.iter().any(|it| it.follows_a_restore()))
     }
 
     /// Returns the verified receipt of another transaction that used this one's nonce. If there is
@@ -209,7 +211,30 @@ impl Client {
         height: Height,
     ) -> Result<VerifiedHeader, Error> {
         let replicas = Some(self.ledger(ledger)?).filter(|it| !it.is_reference());
-        Ok(kept_block(replicas.ok_or(LedgerError::Pruned)?, height, false).await?.0)
+        Ok(kept_header(replicas.ok_or(LedgerError::Pruned)?, height).await?)
+    }
+
+    /// Fails if `ledger` refuses this client's key its blocks. A [`Session`] and [`blocks`](Self::blocks)
+    /// need them, and stay silent until the key is listed.
+    pub async fn check_readable(&self, ledger: LedgerId) -> Result<(), Error> {
+        Ok(check_readable(self.ledger(ledger)?, None).await?)
+    }
+
+    /// Awaits `work`, which needs the blocks of `ledger`. If it is slow because the ledger refuses
+    /// them to this client's key, this fails with that refusal.
+    pub async fn unless_refused<T>(
+        &self,
+        ledger: LedgerId,
+        work: impl Future<Output = T>,
+    ) -> Result<T, Error> {
+        let check = async {
+            tokio::time::sleep(REFUSAL_CHECK_DELAY).await;
+            Box::pin(self.check_readable(ledger)).await
+        };
+        tokio::select! {
+            done = work => Ok(done),
+            Err(refused) = check => Err(refused),
+        }
     }
 
     /// Streams a ledger's final blocks, from the newest or from a given height. From a given height

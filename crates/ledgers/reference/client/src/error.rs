@@ -71,6 +71,11 @@ impl Error {
         LedgerError::Unavailable(format!("the source was not seen in era {}", name.era)).into()
     }
 
+    /// Whether the ledger does not let this client's key read what was asked for.
+    pub fn is_refusal(&self) -> bool {
+        matches!(self, Self::Ledger(LedgerError::Refused(_)))
+    }
+
     /// The error's message, with names and decimal amounts in place of numbers and minor units.
     pub fn explain(&self, register: &Register) -> String {
         let text = self.to_string();

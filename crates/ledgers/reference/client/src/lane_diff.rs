@@ -19,7 +19,8 @@ use tidewater_protocol::{
 };
 use tokio::sync::OnceCell;
 
-use crate::{Client, Error, FinalBlock, blocks::deliveries};
+use crate::blocks::{blocks_or_excerpts, check_readable, deliveries};
+use crate::{Client, Error, FinalBlock};
 
 const CONCURRENT_BLOCKS: usize = 32;
 const READ_BYTES: usize = 4 << 20;
@@ -169,8 +170,9 @@ impl Client {
             diffs.push(LaneDiff::new(Lane { source, destination }, tip.cursor(source), adopted));
         }
 
-        let oldest = self.oldest_block(destination, gap, tip.height).await?;
-        let start = self.reading_start(oldest, tip, |it| were_all_sent(&ends, sources, it)).await?;
+        let oldest = self.oldest_block(destination, None, gap, tip.height).await?;
+        let start =
+            self.reading_start(oldest, tip, None, |it| were_all_sent(&ends, sources, it)).await?;
         if let Some(start) = &start {
             diffs.iter_mut().for_each(|it| {
                 it.add(Finding::of(Sequence(0)..Sequence(start.cursor(it.lane.source))))
@@ -283,16 +285,20 @@ impl Client {
         if is_gap { Ok(Reading::BrokenAt(last.next())) } else { Err(LedgerError::Pruned.into()) }
     }
 
-    /// Returns a block above `gap` that is kept, and whose parent is not.
+    /// Returns a block above `gap` that is kept, and whose parent is not. With a `source`, a key
+    /// that may read only that ledger's lanes will do.
     pub(crate) async fn oldest_block(
         &self,
         ledger: LedgerId,
+        source: Option<LedgerId>,
         gap: Height,
         tip: Height,
     ) -> Result<Height, Error> {
+        let replicas = self.ledger(ledger)?;
+        check_readable(replicas, source).await?;
         let (mut pruned, mut held, mut probe) = (gap.0, tip.0, gap.0 + 1);
         while pruned + 1 < held {
-            match self.blocks(ledger, Some(Height(probe)))?.next().await {
+            match blocks_or_excerpts(replicas.clone(), Some(Height(probe)), source).next().await {
                 Some(_) => held = probe,
                 None => pruned = probe,
             }

@@ -18,6 +18,7 @@ mod blocks;
 mod client;
 mod displacement;
 mod error;
+mod lane_blocks;
 mod lane_diff;
 mod limits;
 mod lookup;

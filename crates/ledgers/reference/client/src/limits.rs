@@ -12,8 +12,30 @@ use crate::{Client, Error};
 impl Client {
     /// Returns the positions, caps and suspense accounts of each lane into `ledger`.
     pub async fn limits(&self, ledger: LedgerId) -> Result<Vec<LaneSummary>, Error> {
+        self.summaries(ledger, pb::LimitsRequest::default()).await
+    }
+
+    /// Like [`limits`](Self::limits), without the lanes that this client's key may not read. It is
+    /// refused if that leaves none.
+    pub async fn readable_limits(&self, ledger: LedgerId) -> Result<Vec<LaneSummary>, Error> {
+        self.summaries(ledger, pb::LimitsRequest { readable_only: true, ..Default::default() })
+            .await
+    }
+
+    /// Returns the limits of one lane, unless its destination has yet to learn of its source.
+    pub async fn lane_limits(&self, lane: Lane) -> Result<Option<LaneSummary>, Error> {
+        let summary_of = Some(lane.source.0.into());
+        let request = pb::LimitsRequest { summary_of, ..Default::default() };
+        Ok(self.summaries(lane.destination, request).await?.pop())
+    }
+
+    async fn summaries(
+        &self,
+        ledger: LedgerId,
+        request: pb::LimitsRequest,
+    ) -> Result<Vec<LaneSummary>, Error> {
         let request_fn = |stub: Stub| async move {
-            let reply = stub.relay().limits(pb::LimitsRequest::default()).await?.into_inner();
+            let reply = stub.relay().limits(request).await?.into_inner();
             Ok((Height(reply.height), Vec::from_bytes(reply.answer)?))
         };
         Ok(self.ledger(ledger)?.agree(request_fn).await?)

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::{StreamExt, TryStreamExt};
+use futures::TryStreamExt;
 use tidewater_connector::{LedgerError, replicas::Replicas};
 use tidewater_ledger_state::{Applied, Body, Content, LedgerEvent, Loss, MessageError};
 use tidewater_protocol::{
@@ -14,7 +14,8 @@ use tidewater_protocol::{
     LedgerId, LimitChange, LostSend, LostTransfer, Reconciliation, ReconciliationPage, Sequence,
 };
 
-use crate::blocks::deliveries;
+use crate::blocks::blocks_or_excerpts;
+use crate::lane_blocks::{lane_deliveries, without_gaps};
 use crate::lane_diff::{Reading, until};
 use crate::{Client, Error, FinalBlock};
 
@@ -69,15 +70,16 @@ impl Client {
         loss: Loss,
         committees: &[Committee],
     ) -> Result<Reading<LostHistory>, Error> {
-        let (restored, replicas) = (lane.destination, &**self.ledger(lane.source)?);
-        let oldest = self.oldest_block(lane.source, gap, tip.height).await?;
+        let (restored, replicas) = (lane.destination, self.ledger(lane.source)?);
+        let oldest = self.oldest_block(lane.source, Some(restored), gap, tip.height).await?;
+        let has_lost_an_era = loss.backup_era.next() < loss.new_era;
         let is_in_backup = |it: Header| {
             let position = (adopted(&it, restored), it.cursor(restored));
             // Its own restore may have taken it back there, and made claims of a lost era's debits.
-            let may_have_claims = it.era > Era(0) && loss.backup_era.next() < loss.new_era;
+            let may_have_claims = it.era > Era(0) && has_lost_an_era;
             std::future::ready(Ok(position <= (loss.backup_era, loss.sent.0) && !may_have_claims))
         };
-        let start = self.reading_start(oldest, tip, is_in_backup).await?;
+        let start = self.reading_start(oldest, tip, Some(restored), is_in_backup).await?;
         let oldest = start.map_or(oldest, |it| it.height);
         let outcomes = self.outcome_log(lane).await?;
         let eras = self.era_log(lane.reverse()).await?;
@@ -97,8 +99,9 @@ impl Client {
         };
         let mut previous = None::<Header>;
         let mut claimed = BTreeMap::new();
-        let blocks = until(self.blocks(lane.source, Some(oldest))?, tip.height);
-        let found = blocks.map(|FinalBlock { finality, entries }| {
+        let blocks = blocks_or_excerpts(replicas.clone(), Some(oldest), Some(restored));
+        let blocks = without_gaps(replicas, restored, has_lost_an_era, until(blocks, tip.height));
+        let found = blocks.map_ok(|FinalBlock { finality, entries }| {
             let header = finality.header();
             // An agent does not say which blocks it has pruned, before or during this call. So the lost
             // messages that were applied before this block must all have been seen.
@@ -127,7 +130,7 @@ impl Client {
             previous = Some(header.clone());
             lost_in_block(replicas, header.height, applied, loss, committees)
         });
-        let found: Vec<Found> = found.buffered(CONCURRENT_BLOCKS).try_collect().await?;
+        let found: Vec<Found> = found.try_buffered(CONCURRENT_BLOCKS).try_collect().await?;
         let last = previous.map_or(Height(0), |it| it.height);
         if last < tip.height {
             return self.broken(last, tip);
@@ -196,14 +199,17 @@ async fn lost_in_block(
     if applied.is_empty() {
         return Ok(found);
     }
-    let deliveries = deliveries(replicas, height).await?;
-    for event in applied {
-        let is_certified = |it: &&Delivery| {
+    let certified = |event: &Applied, deliveries: &[Delivery]| {
+        deliveries.iter().position(|it| {
             let named = |by: &&Committee| by.digest() == it.certificate.checkpoint.committee;
             event.is_carried_by(it, replicas.ledger)
                 && committees.iter().find(named).is_some_and(|by| it.certificate.verify(by).is_ok())
-        };
-        let delivery = deliveries.iter().find(is_certified);
+        })
+    };
+    let suffice = |all: &[Delivery]| applied.iter().all(|event| certified(event, all).is_some());
+    let deliveries = lane_deliveries(replicas, height, applied[0].source, suffice).await?;
+    for event in applied {
+        let delivery = certified(&event, &deliveries).map(|index| &deliveries[index]);
         let era = delivery.map(|it| it.certificate.checkpoint.era);
         if era.is_some_and(|it| !(loss.backup_era..loss.new_era).contains(&it)) {
             continue;

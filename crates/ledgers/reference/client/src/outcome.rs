@@ -87,6 +87,7 @@ impl Client {
                         .ok_or(Error::Displaced(id));
                 }
                 Ok(MessageStatus::Pruned) => return Err(LedgerError::Pruned.into()),
+                Err(refused @ Error::Ledger(LedgerError::Refused(_))) => return Err(refused),
                 Ok(MessageStatus::Pending) | Err(_) => tokio::time::sleep(RETRY).await,
             }
         }

@@ -2,8 +2,9 @@
 //! a recovery needs only those since its loss or forgery.
 
 use futures::StreamExt;
-use tidewater_protocol::{Header, Height};
+use tidewater_protocol::{Header, Height, LedgerId};
 
+use crate::blocks::blocks_or_excerpts;
 use crate::{Client, Error};
 
 /// The blocks of this last period are read in any case. It is the default retention.
@@ -17,11 +18,15 @@ impl Client {
         &self,
         oldest: Height,
         tip: &Header,
+        source: Option<LedgerId>,
         is_needless: impl Fn(Header) -> F,
     ) -> Result<Option<Header>, Error> {
         let (mut found, mut low, mut high, mut probe) = (None, oldest.0, tip.height.0, oldest.0);
         while low < high {
-            let block = self.blocks(tip.ledger, Some(Height(probe)))?.next().await;
+            let block =
+                blocks_or_excerpts(self.ledger(tip.ledger)?.clone(), Some(Height(probe)), source)
+                    .next()
+                    .await;
             let header = block.map(|it| it.finality.header().clone());
             match header.filter(|it| it.time_ms.saturating_add(RECENT_MS) <= tip.time_ms) {
                 Some(it) if is_needless(it.clone()).await? => (found, low) = (Some(it), probe + 1),

@@ -246,7 +246,7 @@ impl Client {
     }
 
     /// Streams an account's notices, oldest first, and then each new one. The stream ends only
-    /// with the error "pruned", if its reader has fallen behind by the retention.
+    /// with the error "pruned", if its reader has fallen behind by the retention, or with a refusal.
     pub fn follow_notices(
         &self,
         ledger: LedgerId,
@@ -269,7 +269,9 @@ impl Client {
                             }
                             (page, after) = (notices.into(), Some(next));
                         }
-                        Err(pruned @ Error::Ledger(LedgerError::Pruned)) => return Err(pruned),
+                        Err(
+                            lasting @ Error::Ledger(LedgerError::Pruned | LedgerError::Refused(_)),
+                        ) => return Err(lasting),
                         Err(_) => tokio::time::sleep(RETRY).await,
                     }
                 }

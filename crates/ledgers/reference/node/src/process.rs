@@ -310,7 +310,8 @@ impl<'a> Process<'a> {
             tokio::spawn(crate::metrics::report(replica.clone(), metrics.clone()));
             tokio::spawn(metrics.serve(listener));
         }
-        let routes = hooks.routes(replica.clone()).add_service(peer_service);
+        let served = Replica { read_policy: network.read_policy().into(), ..replica.clone() };
+        let routes = hooks.routes(served).add_service(peer_service);
         let routes = routes.add_service(DiagnosticsServer::new(replica.clone()));
         let (network, key, waiting) = (network.clone(), key.clone(), replica.clone());
         let listing = move |identity: &_| {

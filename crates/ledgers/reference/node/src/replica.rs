@@ -38,6 +38,7 @@ pub struct Replica {
     pub(crate) clock: LedgerClock,
     pub(crate) workers: Workers,
     pub(crate) intake: Arc<Intake>,
+    pub(crate) read_policy: Arc<tidewater_net::ReadPolicy>,
     pub(crate) refused: ReasonCounter,
     pub(crate) rate_limited: ReasonCounter,
     pub(crate) scrub_passes: Arc<AtomicU64>,

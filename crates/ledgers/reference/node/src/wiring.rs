@@ -116,6 +116,7 @@ impl Replica {
             peers,
             workers,
             intake: Arc::default(),
+            read_policy: Arc::default(),
             refused: ReasonCounter::default(),
             rate_limited: ReasonCounter::default(),
             scrub_passes: Arc::default(),

@@ -46,6 +46,7 @@ pub use signatures::FastSigningKey;
 pub use snapshot::{READABLE_SNAPSHOTS, SNAPSHOT_VERSION, snapshot_upgraded_at};
 pub use sponsors::Sponsors;
 pub use state::{Account, ExecutedBlock, LedgerState};
+pub use tidewater_host::LaneExcerpt;
 pub use tidewater_host::{
     AccountAddress, AccountId, Applied, AssetId, BackupSummary, BlockFuel, Body, Content,
     EpochChange, EraLog, EraStart, Extent, InvalidSend, LeafRun, Loss, LostTransfersPage, MAX_DATA,

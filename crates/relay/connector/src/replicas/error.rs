@@ -12,6 +12,8 @@ pub enum ReplicaError {
     NotYet,
     /// The replica says that it has pruned what was asked for.
     Pruned,
+    /// The replica says that this key may not read what was asked for, in these words.
+    Refused(String),
     /// The call failed, or the reply is invalid, for this reason.
     Failed(String),
 }
@@ -28,6 +30,7 @@ impl From<Status> for ReplicaError {
         match status.code() {
             Code::OutOfRange => Self::NotYet,
             Code::NotFound => Self::Pruned,
+            Code::PermissionDenied => Self::Refused(status.message().to_owned()),
             _ => Self::Failed(status.message().to_owned()),
         }
     }
@@ -38,6 +41,7 @@ impl From<LedgerError> for ReplicaError {
         match unanswered {
             LedgerError::NotYet => Self::NotYet,
             LedgerError::Pruned => Self::Pruned,
+            LedgerError::Refused(why) => Self::Refused(why),
             LedgerError::Unavailable(why) => Self::Failed(why),
         }
     }

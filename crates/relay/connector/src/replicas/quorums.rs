@@ -106,6 +106,14 @@ impl Quorums {
         if pruned >= self.weak_quorum && pruned + not_yet >= self.quorum {
             return LedgerError::Pruned;
         }
+        // A refusal tells an operator which key to list, so an honest replica must have said the same.
+        let refusals = Vec::from_iter(errors.iter().filter_map(|error| match error {
+            ReplicaError::Refused(why) => Some(why),
+            _ => None,
+        }));
+        if let Some(index) = self.agreed(&refusals) {
+            return LedgerError::Refused(refusals[index].clone());
+        }
         let failure = errors.iter().find_map(|error| match error {
             ReplicaError::Failed(why) => Some(why.clone()),
             _ => None,
@@ -141,6 +149,17 @@ mod tests {
             [None, None, Some(9)]
         );
         assert_eq!([bracketed(&[0, 8, 9]), bracketed(&[8, 9, u64::MAX])], [Some(8), Some(9)]);
+    }
+
+    #[test]
+    fn one_replica_can_neither_refuse_a_read_nor_say_which_key_to_list() {
+        let [lie, truth] = ["list my key", "list yours"].map(|it| ReplicaError::Refused(it.into()));
+        let absence = |errors: &[ReplicaError]| Quorums::of(4).absence(errors);
+        assert!(matches!(absence(&[lie.clone(), NotYet]), LedgerError::Unavailable(_)));
+        assert_eq!(
+            absence(&[lie, truth.clone(), truth]),
+            LedgerError::Refused("list yours".into())
+        );
     }
 
     #[test]

@@ -3,10 +3,10 @@
 //! It takes all ready events before it polls, and never waits for an action. Each read and upload
 //! runs in a debug-level `delivery` span with its lane and sequence numbers.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use tidewater_connector::{Destination, SubmitResult};
+use tidewater_connector::{Destination, LedgerError, SubmitResult};
 use tidewater_protocol::{BatchWithProof, Lane, LedgerId, Sequence, Submission};
 use tokio::{
     sync::mpsc,
@@ -17,9 +17,10 @@ use tracing::{Instrument, Span, debug, debug_span};
 
 use super::context::{Context, Event};
 use crate::scheduler::{Action, CHUNK_BYTES, ClaimResponse, DeliveryScheduler, ReadRequest, TICK};
+use crate::timing::TIMERS;
 
 enum Response {
-    Read(ReadRequest, Option<BatchWithProof>),
+    Read(ReadRequest, Result<BatchWithProof, LedgerError>),
     Claim(Lane, ClaimResponse),
 }
 
@@ -31,6 +32,8 @@ pub(super) async fn run(context: Arc<Context>, mut events: mpsc::Receiver<Event>
     let (mut uploads, mut calls) = (FuturesUnordered::new(), JoinSet::new());
     let (started, mut ticks, mut batch) = (Instant::now(), interval(TICK), Vec::new());
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    // When each lane's source last refused a read. A claim there would only delay other relayers.
+    let mut refused = BTreeMap::<Lane, Instant>::new();
     loop {
         tokio::select! {
             biased;
@@ -39,10 +42,18 @@ pub(super) async fn run(context: Arc<Context>, mut events: mpsc::Receiver<Event>
                 scheduler.on_submit_result(lane, &sequences, &result);
             }
             Some(Ok(answer)) = calls.join_next() => match answer {
-                Response::Read(request, batch) => scheduler.on_read(started.elapsed(), request, batch),
+                Response::Read(request, batch) => {
+                    if let Err(LedgerError::Refused(why)) = &batch
+                        && refused.insert(request.lane, Instant::now()).is_none()
+                    {
+                        tracing::warn!(lane = %request.lane, "cannot relay this lane: {why}");
+                    }
+                    scheduler.on_read(started.elapsed(), request, batch.ok());
+                }
                 Response::Claim(lane, response) => scheduler.on_claim(started.elapsed(), lane, response),
             },
             _ = ticks.tick() => {
+                refused.retain(|_, since| since.elapsed() < TIMERS.refused_lane_pause);
                 metrics.pending_messages.set(scheduler.pending_messages().try_into().unwrap_or(i64::MAX));
                 metrics.all.set_ready(scheduler.knows_every_cursor());
             }
@@ -78,6 +89,12 @@ pub(super) async fn run(context: Arc<Context>, mut events: mpsc::Receiver<Event>
                         metrics.count(delivery);
                     }
                     uploads.push(upload(&context, ledger, *submission));
+                }
+                Action::Read(request) if refused.contains_key(&request.lane) => {
+                    scheduler.on_read(now, request, None);
+                }
+                Action::Claim { lane, .. } if refused.contains_key(&lane) => {
+                    scheduler.on_claim(now, lane, ClaimResponse::Unanswered);
                 }
                 Action::Read(request) => {
                     let span = span(request.lane, &request.sequences);
@@ -126,7 +143,7 @@ async fn read(context: Arc<Context>, request: ReadRequest) -> Response {
     let source = context.source(lane.source);
     let batch = source.read_backlog(lane.destination, sequences.clone(), *head, CHUNK_BYTES).await;
     debug!(result = ?batch.as_ref().map(|it| it.messages.len()), "read from the source");
-    Response::Read(request, batch.ok())
+    Response::Read(request, batch)
 }
 
 async fn claim(

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use tidewater_connector::pb;
+use tidewater_net::{Rights, Scope};
 use tidewater_protocol::{
     ConsistencyProof, Encode, Header, Height, LedgerId, Sequence, SignedHeader,
 };
@@ -26,10 +27,14 @@ const MAX_BATCH_MESSAGES: u64 = 8192;
 /// How many blocks are searched for the newest checkpoint. Each restart causes one, so it is recent.
 const MAX_SEARCH_BLOCKS: usize = 4096;
 
+/// An update without messages, and by destination the batches from which each subscriber gets those
+/// that it may read.
+type Update = (pb::CheckpointUpdate, Vec<Option<Bytes>>);
+
 pub struct CheckpointPublisher {
     newest: Mutex<Option<pb::CheckpointUpdate>>,
-    without_messages: broadcast::Sender<pb::CheckpointUpdate>,
-    with_messages: broadcast::Sender<pb::CheckpointUpdate>,
+    without_messages: broadcast::Sender<Update>,
+    with_messages: broadcast::Sender<Update>,
 }
 
 impl CheckpointPublisher {
@@ -42,10 +47,27 @@ impl CheckpointPublisher {
         publisher
     }
 
-    pub fn subscribe(&self, with_messages: bool) -> BoxStream<'static, pb::CheckpointUpdate> {
-        let channel = if with_messages { &self.with_messages } else { &self.without_messages };
+    /// Returns a stream of updates. With `read_rights` they have the messages that those allow.
+    pub fn subscribe(
+        &self,
+        read_rights: Option<impl Fn() -> Rights + Send + 'static>,
+    ) -> BoxStream<'static, pb::CheckpointUpdate> {
+        let channel =
+            if read_rights.is_some() { &self.with_messages } else { &self.without_messages };
         let later = channel.subscribe();
-        newest_then_later(self.newest.lock().clone(), later, |update| update.height)
+        let first = self.newest.lock().clone().map(|update| (update, Vec::new()));
+        let updates = newest_then_later(first, later, |(update, _)| update.height);
+        let (mut rights, mut lanes) = (Rights::default(), 0);
+        Box::pin(updates.map(move |(mut update, batches)| {
+            // Rights change only when a ledger joins.
+            if let Some(read) = read_rights.as_ref().filter(|_| batches.len() != lanes) {
+                (rights, lanes) = (read(), batches.len());
+            }
+            let batches = (0..).map(LedgerId).zip(batches);
+            let readable = batches.filter(|(to, _)| rights.allow(Scope::MessagesTo(*to)));
+            update.batches.extend(readable.filter_map(|(_, batch)| batch));
+            update
+        }))
     }
 
     async fn run(self: Arc<Self>, ledger: impl FinalChain) {
@@ -86,12 +108,10 @@ impl CheckpointPublisher {
             (update.previous, update.consistency_proofs) = (previous.map(|it| it.height.0), proofs);
         }
         *self.newest.lock() = Some(update.clone());
-        _ = self.without_messages.send(update.clone());
+        _ = self.without_messages.send((update.clone(), Vec::new()));
         if self.with_messages.receiver_count() > 0 {
-            let batches =
-                lanes.iter().filter_map(|&(to, old, new)| new_messages(ledger, to, old, new));
-            update.batches = batches.collect();
-            _ = self.with_messages.send(update);
+            let batches = lanes.iter().map(|&(to, old, new)| new_messages(ledger, to, old, new));
+            _ = self.with_messages.send((update, batches.collect()));
         }
     }
 }

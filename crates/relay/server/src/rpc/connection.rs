@@ -65,6 +65,8 @@ pub struct Address {
 pub struct Connection {
     /// The caller's key, if the network file lists it.
     pub identity: Option<VerifyingKey>,
+    /// The key that the caller proved to hold, listed or not.
+    pub(super) key: Option<VerifyingKey>,
     /// The caller's share of CPU time and memory.
     pub quota: Quota,
     pub(super) relayer: Arc<Relayer>,
@@ -157,6 +159,7 @@ impl Connections {
             queries: Semaphore::new(CONCURRENT_QUERIES),
             streams: Arc::new(Semaphore::new(CONCURRENT_STREAMS)),
             identity,
+            key: caller.and_then(|it| it.identity),
             quota: Quota::of(request),
         })
     }

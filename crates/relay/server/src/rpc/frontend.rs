@@ -5,7 +5,8 @@ use std::sync::Arc;
 use tidewater_connector::LedgerError;
 use tidewater_host::Host;
 use tidewater_net::tonic::{Request, Status};
-use tidewater_protocol::{Height, LedgerId};
+use tidewater_net::{ReadPolicy, Rights, Scope};
+use tidewater_protocol::{Genesis, Height, LedgerId};
 use tokio::sync::watch;
 
 use super::connection::{Connection, Connections};
@@ -18,18 +19,71 @@ pub struct Frontend<L: FinalChain> {
     pub ledger: L,
     tip: watch::Receiver<Option<Arc<L::Block>>>,
     pub(super) connections: Connections,
+    read_policy: Arc<ReadPolicy>,
 }
 
 impl<L: FinalChain> Frontend<L> {
     /// Creates the frontend. All of a replica's services should share one.
-    pub fn new(ledger: L) -> Arc<Self> {
-        Arc::new(Self { tip: ledger.tip(), ledger, connections: Connections::default() })
+    pub fn new(ledger: L, read_policy: Arc<ReadPolicy>) -> Arc<Self> {
+        Arc::new(Self {
+            tip: ledger.tip(),
+            ledger,
+            connections: Connections::default(),
+            read_policy,
+        })
     }
 
-    /// Splits a request into its connection and its message. Fails until the replica has caught up.
-    pub fn accept<T>(&self, request: Request<T>) -> Result<(Arc<Connection>, T), Status> {
+    /// Splits a request into its connection and its message. Fails until the replica has caught up,
+    /// and unless the caller may read `scope`.
+    pub fn accept<T>(
+        &self,
+        scope: Scope,
+        request: Request<T>,
+    ) -> Result<(Arc<Connection>, T), Status> {
         self.tip()?;
-        Ok((self.connections.of(&request), request.into_inner()))
+        let connection = self.connections.of(&request);
+        self.authorize(&connection, scope)?;
+        Ok((connection, request.into_inner()))
+    }
+
+    /// Like [`Self::accept`], for a request of blocks. It also returns the source to whose lane the
+    /// blocks must be cut, unless the caller may read them whole.
+    pub fn accept_for_blocks<T>(
+        &self,
+        or_lane_from: Option<u32>,
+        request: Request<T>,
+    ) -> Result<(Arc<Connection>, T, Option<LedgerId>), Status> {
+        let source = or_lane_from.map(|it| self.peer(it)).transpose()?;
+        let (connection, request) =
+            self.accept(source.map_or(Scope::Ledger, Scope::LanesWith), request)?;
+        let source = source.filter(|_| !self.rights(&connection).allow(Scope::Ledger));
+        Ok((connection, request, source))
+    }
+
+    /// Fails unless the caller on `connection` may read `scope`.
+    pub(super) fn authorize(&self, connection: &Connection, scope: Scope) -> Result<(), Status> {
+        if scope == Scope::Public || self.rights(connection).allow(scope) {
+            return Ok(());
+        }
+        Err(Status::permission_denied(self.ledger.with_recent_relay_state(|state| {
+            scope.refusal(&state.genesis().register, self.ledger.id(), connection.key)
+        })))
+    }
+
+    /// Returns what the caller on `connection` may read now. That grows when a ledger joins.
+    pub fn rights(&self, connection: &Connection) -> Rights {
+        let rights =
+            |it: &Genesis| self.read_policy.rights(&it.register, self.ledger.id(), connection.key);
+        // Those who read everything need not wait for the state's lock.
+        Some(rights(self.ledger.genesis()))
+            .filter(|it| it.allow(Scope::Ledger))
+            .unwrap_or_else(|| self.ledger.with_recent_relay_state(|state| rights(state.genesis())))
+    }
+
+    /// Like [`Self::other_ledger`], but fails until the replica has caught up, and so knows every ledger.
+    pub fn peer(&self, number: u32) -> Result<LedgerId, Status> {
+        self.tip()?;
+        self.other_ledger(number)
     }
 
     /// Returns the newest final block. Fails until the replica has caught up.
@@ -96,6 +150,7 @@ pub fn to_status(error: LedgerError) -> Status {
     match error {
         LedgerError::NotYet => Status::out_of_range("this replica has not come that far"),
         LedgerError::Pruned => Status::not_found("it is older than what this replica keeps"),
+        LedgerError::Refused(reason) => Status::permission_denied(reason),
         LedgerError::Unavailable(reason) => Status::unavailable(reason),
     }
 }

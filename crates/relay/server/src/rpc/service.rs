@@ -7,7 +7,7 @@ use futures::stream::BoxStream;
 use tidewater_connector::chosen_sources;
 use tidewater_connector::pb::{self, relay_server::Relay};
 use tidewater_net::tonic::{Request, Response, Status, Streaming};
-use tidewater_net::{Caller, async_trait};
+use tidewater_net::{Caller, Scope, async_trait};
 use tidewater_protocol::Sequence;
 use tokio_stream::wrappers::ReceiverStream;
 
@@ -66,10 +66,10 @@ impl<L: FinalChain> Relay for RelayService<L> {
         &self,
         request: Request<pb::CheckpointsRequest>,
     ) -> Reply<Self::CheckpointsStream> {
-        self.frontend.tip()?;
-        Ok(Response::new(
-            self.checkpoints.subscribe(request.get_ref().with_messages).map(Ok).boxed(),
-        ))
+        let (connection, request) = self.frontend.accept(Scope::Public, request)?;
+        let frontend = self.frontend.clone();
+        let rights = request.with_messages.then_some(move || frontend.rights(&connection));
+        Ok(Response::new(self.checkpoints.subscribe(rights).map(Ok).boxed()))
     }
 
     async fn inbound(&self, request: Request<pb::InboundRequest>) -> Reply<Self::InboundStream> {
@@ -110,12 +110,13 @@ impl<L: FinalChain> Relay for RelayService<L> {
     }
 
     async fn limits(&self, request: Request<pb::LimitsRequest>) -> Reply<pb::LimitsReply> {
-        let (connection, request) = self.frontend.accept(request)?;
+        // The handler authorizes each ledger that the request names.
+        let (connection, request) = self.frontend.accept(Scope::Public, request)?;
         self.frontend.limits(&connection, request).await.map(Response::new)
     }
 
     async fn header_at(&self, request: Request<pb::HeaderAtRequest>) -> Reply<pb::HeaderReply> {
-        let (connection, request) = self.frontend.accept(request)?;
+        let (connection, request) = self.frontend.accept(Scope::Public, request)?;
         self.frontend.header_at(&connection, request).await.map(Response::new)
     }
 
@@ -123,7 +124,7 @@ impl<L: FinalChain> Relay for RelayService<L> {
         &self,
         request: Request<pb::ConsistencyRequest>,
     ) -> Reply<pb::ConsistencyReply> {
-        let (connection, request) = self.frontend.accept(request)?;
+        let (connection, request) = self.frontend.accept(Scope::Public, request)?;
         self.frontend.consistency(&connection, request).await.map(Response::new)
     }
 
@@ -131,22 +132,28 @@ impl<L: FinalChain> Relay for RelayService<L> {
         &self,
         request: Request<pb::ReadMessagesRequest>,
     ) -> Reply<pb::ReadMessagesReply> {
-        let (connection, request) = self.frontend.accept(request)?;
+        let scope = match request.get_ref().destination {
+            // The ledger's own id names its trail, which holds only digests, and which evidence needs.
+            own if own == u32::from(self.frontend.ledger.id().0) => Scope::Public,
+            other => Scope::MessagesTo(self.frontend.peer(other)?),
+        };
+        let (connection, request) = self.frontend.accept(scope, request)?;
         self.frontend.read_messages(&connection, request).await.map(Response::new)
     }
 
     async fn outcome(&self, request: Request<pb::OutcomeRequest>) -> Reply<pb::OutcomeReply> {
-        let (connection, request) = self.frontend.accept(request)?;
+        let scope = Scope::LanesWith(self.frontend.peer(request.get_ref().destination)?);
+        let (connection, request) = self.frontend.accept(scope, request)?;
         self.frontend.outcome(&connection, request).await.map(Response::new)
     }
 
     async fn handovers(&self, request: Request<pb::HandoversRequest>) -> Reply<pb::HandoversReply> {
-        let (connection, request) = self.frontend.accept(request)?;
+        let (connection, request) = self.frontend.accept(Scope::Public, request)?;
         self.frontend.handovers(&connection, request).await.map(Response::new)
     }
 
     async fn evidence(&self, request: Request<pb::EvidenceRequest>) -> Reply<pb::EvidenceReply> {
-        let (connection, request) = self.frontend.accept(request)?;
+        let (connection, request) = self.frontend.accept(Scope::Public, request)?;
         self.frontend.evidence(&connection, request).await.map(Response::new)
     }
 
@@ -154,7 +161,7 @@ impl<L: FinalChain> Relay for RelayService<L> {
         &self,
         request: Request<pb::TrustedCertificatesRequest>,
     ) -> Reply<pb::TrustedCertificatesReply> {
-        let (connection, request) = self.frontend.accept(request)?;
+        let (connection, request) = self.frontend.accept(Scope::Public, request)?;
         self.frontend.trusted_certificates(&connection, request).await.map(Response::new)
     }
 
@@ -162,7 +169,7 @@ impl<L: FinalChain> Relay for RelayService<L> {
         &self,
         request: Request<pb::PastCertificatesRequest>,
     ) -> Reply<pb::PastCertificatesReply> {
-        let (connection, request) = self.frontend.accept(request)?;
+        let (connection, request) = self.frontend.accept(Scope::Public, request)?;
         self.frontend.past_certificates(&connection, request).await.map(Response::new)
     }
 
@@ -170,7 +177,7 @@ impl<L: FinalChain> Relay for RelayService<L> {
         &self,
         request: Request<pb::ChainLinkRequest>,
     ) -> Reply<pb::ChainLinkReply> {
-        let (connection, request) = self.frontend.accept(request)?;
+        let (connection, request) = self.frontend.accept(Scope::Public, request)?;
         self.frontend.chain_link(&connection, request).await.map(Response::new)
     }
 }

@@ -7,6 +7,7 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use tidewater_connector::{CheckpointId, HANDOVERS_PER_PAGE, pb};
 use tidewater_host::BackupSummary;
+use tidewater_net::Scope;
 use tidewater_net::tonic::Status;
 use tidewater_protocol::{Encode, Epoch, Era, Height, LedgerId, Sequence};
 
@@ -37,7 +38,15 @@ impl<L: FinalChain> Frontend<L> {
         connection: &Connection,
         request: pb::LimitsRequest,
     ) -> Result<pb::LimitsReply, Status> {
-        let ledger = |field: Option<u32>| field.map(|it| self.other_ledger(it)).transpose();
+        let readable = |number| {
+            let other = self.other_ledger(number)?;
+            self.authorize(connection, Scope::LanesWith(other)).map(|()| other)
+        };
+        let ledger = |field: Option<u32>| field.map(readable).transpose();
+        let (only, rights) = (request.summary_of, self.rights(connection));
+        // A source that this ledger does not know has no lane, and so an empty list.
+        ledger(only.filter(|it| self.other_ledger(*it).is_ok()))?;
+        let reads_all = self.authorize(connection, Scope::Ledger);
         let (claims, leaves) =
             (ledger(request.claims_of_source)?, ledger(request.unconfirmed_of_source)?);
         let (backups, outcomes) = (ledger(request.backups_of)?, ledger(request.outcomes_to)?);
@@ -45,7 +54,7 @@ impl<L: FinalChain> Frontend<L> {
         let eras = ledger(request.eras_of)?;
         let lost = ledger(request.lost_transfers_of)?;
         let read = self.query_host(connection, move |host| {
-            Some(if let Some(source) = claims {
+            Some(Ok(if let Some(source) = claims {
                 host.limits().inbound(source)?.claims().page(request.first_claim).to_bytes()
             } else if let Some(source) = leaves {
                 host.relay_state()
@@ -61,11 +70,18 @@ impl<L: FinalChain> Frontend<L> {
             } else if let Some(destination) = outcomes {
                 host.relay_state().outcome_log(destination, host.header()).to_bytes()
             } else {
-                host.limit_summaries().to_bytes()
-            })
+                let mut lanes = host.limit_summaries();
+                lanes.retain(|it| only.is_none_or(|only| only == u32::from(it.source.0)));
+                lanes.retain(|it| rights.allow(Scope::LanesWith(it.source)));
+                let suffices = only.is_some() || request.readable_only && !lanes.is_empty();
+                if let (false, Err(refusal)) = (suffices, reads_all) {
+                    return Some(Err(refusal));
+                }
+                lanes.to_bytes()
+            }))
         });
         let (height, answer) = read.await?;
-        Ok(pb::LimitsReply { height: height.0, answer: answer.ok_or_else(catching_up)? })
+        Ok(pb::LimitsReply { height: height.0, answer: answer.ok_or_else(catching_up)?? })
     }
 
     pub(super) async fn trusted_certificates(

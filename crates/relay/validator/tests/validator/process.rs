@@ -43,6 +43,7 @@ impl NetworkDir {
         let network = Network::new(NetworkFile {
             earlier_changes: Vec::new(),
             addresses: Default::default(),
+            access: None,
             clients: Vec::new(),
             relayers: Vec::new(),
             parameters: Parameters::default(),

@@ -5,6 +5,7 @@ mod answers;
 mod chain;
 mod forks;
 mod lane_diff;
+mod lane_excerpts;
 mod network;
 mod replica;
 mod restore;

@@ -63,6 +63,7 @@ impl TestNetwork {
         let network_file = NetworkFile {
             earlier_changes: Vec::new(),
             addresses: Default::default(),
+            access: None,
             clients: Vec::new(),
             relayers: Vec::new(),
             parameters: Parameters::default(),
@@ -91,7 +92,11 @@ impl TestNetwork {
                         _ => chain.clone(),
                     },
                     match (index, behaviour) {
-                        (3, Behaviour::Forgetful) => Behaviour::Distant,
+                        (_, Behaviour::HidesEvents(count)) if index < count => behaviour,
+                        (3, Behaviour::Forgetful)
+                        | (1.., Behaviour::HidesEvents(_) | Behaviour::HidesDeliveries) => {
+                            Behaviour::Distant
+                        }
                         (0, _)
                         | (1, Behaviour::Stale)
                         | (_, Behaviour::Pruned | Behaviour::Skipped | Behaviour::Forgetful) => {

@@ -11,7 +11,7 @@ use tidewater_ledger_rpc::pb::{
     self, Declined, ledger_server::Ledger, lookup_request::Subject, relay_server::Relay,
 };
 use tidewater_ledger_state::{
-    Account, AccountId, InvalidTransaction, Item, LedgerEvent, Receipt, Transaction,
+    Account, AccountId, InvalidTransaction, Item, LaneExcerpt, LedgerEvent, Receipt, Transaction,
     TransactionEvent, TransactionResult,
 };
 use tidewater_net::{
@@ -43,6 +43,10 @@ pub enum Behaviour {
     Skipped,
     /// Has pruned all blocks but its newest. Three replicas have, and the fourth is [`Distant`](Self::Distant).
     Forgetful,
+    /// This many replicas serve a lane's excerpts without their events. The others are [`Distant`](Self::Distant).
+    HidesEvents(u16),
+    /// Serves a lane's excerpts without their deliveries. The others are [`Distant`](Self::Distant).
+    HidesDeliveries,
     /// Honest, and serves blocks only after a second.
     Distant,
     /// This many replicas have seen no block since the first, and the others are dead.
@@ -212,6 +216,7 @@ serving! { Ledger {
             sleep(Duration::from_secs(1)).await;
         }
         let skipped = (self.1 == Behaviour::Skipped).then_some(Height(2));
+        let behaviour = self.1;
         let blocks = self.records(request.get_ref().from_height).map(move |(finality, mut entries)| {
             if skipped == Some(finality.header.height) {
                 return Err(Status::not_found("skipped"));
@@ -219,9 +224,14 @@ serving! { Ledger {
             if let (true, Some(LedgerEvent::Transaction(TransactionEvent { result: verdict, .. }))) = (forges, entries.first_mut()) {
                 *verdict = TransactionResult::Opened(AccountId(0));
             }
+            if let Behaviour::HidesEvents(_) | Behaviour::HidesDeliveries = behaviour {
+                let mut excerpt = LaneExcerpt::build(LedgerId(0), &entries, []);
+                excerpt.events.retain(|_| behaviour == Behaviour::HidesDeliveries);
+                return Ok(pb::FinalBlock { finality: finality.to_bytes(), lane: Some(excerpt.to_bytes()), ..Default::default() });
+            }
             let entries = entries.iter().map(Encode::to_bytes).collect();
             let block = with_blocks.then(|| chain.blocks.lock()[finality.header.height.0 as usize - 1].to_bytes());
-            Ok(pb::FinalBlock { finality: finality.to_bytes(), entries, block: block.unwrap_or_default() })
+            Ok(pb::FinalBlock { finality: finality.to_bytes(), entries, block: block.unwrap_or_default(), lane: None })
         });
         self.reply(blocks.boxed()).await
     }
@@ -271,11 +281,21 @@ serving! { Relay {
     }
 
     async fn limits(&self, request: Request<pb::LimitsRequest>) -> Reply<pb::LimitsReply> {
-        let pb::LimitsRequest { unconfirmed_of_source, first_leaf, .. } = request.into_inner();
-        let source = LedgerId(unconfirmed_of_source.ok_or(Status::unimplemented("limits"))? as u16);
-        let leaves = self.0.state.lock().relay_state().unconfirmed_leaves(source, Sequence(first_leaf));
-        let height = self.0.tip().header.height.0;
-        self.reply(pb::LimitsReply { height, answer: leaves.to_bytes() }).await
+        let (request, header) = (request.into_inner(), self.0.tip().header);
+        let state = self.0.state.lock().relay_state().clone();
+        let ledger = |field: Option<u32>| field.map(|it| LedgerId(it as u16));
+        let answer = if let Some(source) = ledger(request.eras_of) {
+            // The state knows nothing of a restore.
+            let mut eras = state.era_log(source);
+            eras.newest = eras.newest.next();
+            eras.to_bytes()
+        } else if let Some(destination) = ledger(request.outcomes_to) {
+            state.outcome_log(destination, &header).to_bytes()
+        } else {
+            let source = ledger(request.unconfirmed_of_source).ok_or(Status::unimplemented("limits"))?;
+            state.unconfirmed_leaves(source, Sequence(request.first_leaf)).to_bytes()
+        };
+        self.reply(pb::LimitsReply { height: header.height.0, answer }).await
     }
 
     async fn header_at(&self, request: Request<pb::HeaderAtRequest>) -> Reply<pb::HeaderReply> {

@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_ledger_rpc::pb;
-use tidewater_ledger_state::LedgerEvent;
+use tidewater_ledger_state::{LaneExcerpt, LedgerEvent};
 use tidewater_ledger_store::Lookup;
-use tidewater_protocol::{Encode, Height, SignedHeader};
+use tidewater_protocol::{Encode, Height, LedgerId, SignedHeader};
 use tidewater_server::rpc::subscription::{final_blocks, newest_then_later};
 
 use tidewater_server::rpc::Connection;
@@ -30,12 +30,12 @@ fn encode(finality: &SignedHeader, entries: &[LedgerEvent]) -> pb::FinalBlock {
     }));
     let all = Bytes::from(all);
     let entries = spans.into_iter().map(|span| all.slice(span)).collect();
-    pb::FinalBlock { finality: finality.to_bytes(), entries, block: Bytes::new() }
+    pb::FinalBlock { finality: finality.to_bytes(), entries, ..Default::default() }
 }
 
 /// The approximate memory that a frame uses.
 fn size(frame: &pb::FinalBlock) -> usize {
-    let parts = frame.entries.iter().chain([&frame.finality, &frame.block]);
+    let parts = frame.entries.iter().chain([&frame.finality, &frame.block]).chain(&frame.lane);
     parts.map(|part| part.len() + size_of::<Bytes>()).sum()
 }
 
@@ -50,10 +50,12 @@ impl RpcState {
         }
     }
 
+    /// Streams whole blocks, or with a `source` only what they applied from it.
     pub(super) fn follow(
         self: Arc<Self>,
         connection: Arc<Connection>,
         request: pb::FollowRequest,
+        source: Option<LedgerId>,
     ) -> RpcResult<ReplyStream<pb::FinalBlock>> {
         let permit = connection.stream_permit()?;
         let later = self.blocks.subscribe();
@@ -64,6 +66,7 @@ impl RpcState {
             return self.found(Lookup::Pruned);
         }
         let mut sealed = newest_then_later(Some((tip, None)), later, |(height, _)| height.0);
+        let takes_shared = !request.with_blocks && source.is_none();
         let (frames, sent) = reply_queue(1);
         connection.quota.clone().spawn(async move {
             let _permit = permit;
@@ -77,9 +80,11 @@ impl RpcState {
                     else {
                         return;
                     };
-                    let frame = match shared.take_if(|_| next == height && !request.with_blocks) {
+                    let frame = match shared.take_if(|_| next == height && takes_shared) {
                         Some(frame) => Ok(Arc::unwrap_or_clone(frame)),
-                        None => self.read_block(&connection, next, request.with_blocks).await,
+                        None => {
+                            self.read_block(&connection, next, request.with_blocks, source).await
+                        }
                     };
                     let has_failed = frame.is_err();
                     slot.send(frame.map(|frame| {
@@ -101,15 +106,19 @@ impl RpcState {
         connection: &Connection,
         height: Height,
         with_items: bool,
+        source: Option<LedgerId>,
     ) -> RpcResult<pb::FinalBlock> {
         let read = self.query(connection, move |rpc| {
             let (finality, entries) = rpc.found(rpc.outcomes(height)?)?;
-            let mut frame = encode(&finality, &entries);
-            if with_items {
-                frame.block =
-                    rpc.found(rpc.read_store(|store| store.block_at(height))?)?.to_bytes();
-            }
-            Ok(frame)
+            let read_items = || rpc.found(rpc.read_store(|store| store.block_at(height))?);
+            let block = with_items.then(read_items).transpose()?;
+            let Some(source) = source else {
+                let block = block.map(|it| it.to_bytes()).unwrap_or_default();
+                return Ok(pb::FinalBlock { block, ..encode(&finality, &entries) });
+            };
+            let deliveries = block.iter().flat_map(|it| it.deliveries());
+            let lane = Some(LaneExcerpt::build(source, &entries, deliveries).to_bytes());
+            Ok(pb::FinalBlock { lane, ..encode(&finality, &[]) })
         });
         read.await?
     }

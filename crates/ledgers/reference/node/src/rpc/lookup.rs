@@ -15,6 +15,7 @@ use tidewater_ledger_state::{
     AccountId, Applied, LedgerEvent, Receipt, TransactionEvent, TransactionResult, event_leaves,
 };
 use tidewater_ledger_store::{Lookup, Store};
+use tidewater_net::Scope;
 use tidewater_net::tonic::Status;
 use tidewater_protocol::{
     Decode, Digest, Encode, Header, Height, InclusionProver, LedgerId, Sequence, SignedHeader,
@@ -45,6 +46,14 @@ pub enum Subject {
 }
 
 impl Subject {
+    /// Who may look this up. A transaction's event also names its nonce and its other destinations.
+    pub fn scope(self) -> Scope {
+        match self {
+            Self::Nonce(..) | Self::Transaction(_) | Self::Sender(..) => Scope::Ledger,
+            Self::Message(peer, _) | Self::Acknowledgement(peer, _) => Scope::LanesWith(peer),
+        }
+    }
+
     pub fn is_in(self, entry: &LedgerEvent) -> bool {
         match (self, entry) {
             (
@@ -94,10 +103,10 @@ impl RpcState {
     pub(super) async fn lookup(
         self: &Arc<Self>,
         connection: &Connection,
+        subject: Subject,
         request: pb::LookupRequest,
     ) -> RpcResult<pb::LookupReply> {
         let signed = self.replica.progress.executed().height;
-        let subject = self.subject(request.subject.clone())?;
         // A block that this replica has signed may already be sealed elsewhere, so "not yet" must
         // wait for it.
         let is_sealed = self.frontend.tip()?.block.height >= signed;
@@ -186,7 +195,7 @@ impl RpcState {
         })
     }
 
-    fn subject(&self, subject: Option<lookup_request::Subject>) -> RpcResult<Subject> {
+    pub(super) fn subject(&self, subject: Option<lookup_request::Subject>) -> RpcResult<Subject> {
         match subject.ok_or_else(|| Status::invalid_argument("say what to look up"))? {
             lookup_request::Subject::Nonce(used) => {
                 Ok(Subject::Nonce(AccountId(used.account), used.nonce))
@@ -207,7 +216,7 @@ impl RpcState {
         place: pb::LanePlace,
         kind: fn(LedgerId, Sequence) -> Subject,
     ) -> RpcResult<Subject> {
-        Ok(kind(self.frontend.other_ledger(place.ledger)?, Sequence(place.sequence)))
+        Ok(kind(self.frontend.peer(place.ledger)?, Sequence(place.sequence)))
     }
 
     fn find(

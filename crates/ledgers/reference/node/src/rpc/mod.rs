@@ -23,7 +23,7 @@ use tidewater_ledger_rpc::pb::{
 };
 
 use tidewater_net::tonic::{Request, Response, Streaming, service::Routes};
-use tidewater_net::{MAX_MESSAGE, async_trait};
+use tidewater_net::{MAX_MESSAGE, Scope, async_trait};
 use tidewater_server::RelayService;
 use tidewater_server::rpc::{Frontend, subscription};
 
@@ -46,7 +46,7 @@ pub fn service(replica: Replica) -> Routes {
 impl Api {
     /// Creates both services, and spawns the tasks that feed their streams.
     pub fn start(replica: Replica) -> (Self, RelayService<Replica>) {
-        let frontend = Frontend::new(replica.clone());
+        let frontend = Frontend::new(replica.clone(), replica.read_policy.clone());
         let relay = RelayService::start(frontend.clone(), replica.intake.clone());
         let (trees, provers) = Default::default();
         let blocks = tokio::sync::broadcast::Sender::new(subscription::BUFFER);
@@ -65,37 +65,39 @@ impl Ledger for Api {
         &self,
         request: Request<Streaming<pb::Transactions>>,
     ) -> Reply<Self::SubmitTransactionsStream> {
-        let (connection, batches) = self.0.frontend.accept(request)?;
+        let (connection, batches) = self.0.frontend.accept(Scope::Public, request)?;
         self.0.clone().submit(connection, batches).map(Response::new)
     }
 
     async fn follow(&self, request: Request<pb::FollowRequest>) -> Reply<Self::FollowStream> {
-        let (connection, request) = self.0.frontend.accept(request)?;
-        self.0.clone().follow(connection, request).map(Response::new)
+        let (connection, request, source) =
+            self.0.frontend.accept_for_blocks(request.get_ref().or_lane_from, request)?;
+        self.0.clone().follow(connection, request, source).map(Response::new)
     }
 
     async fn lookup(&self, request: Request<pb::LookupRequest>) -> Reply<pb::LookupReply> {
-        let (connection, request) = self.0.frontend.accept(request)?;
-        self.0.lookup(&connection, request).await.map(Response::new)
+        let subject = self.0.subject(request.get_ref().subject.clone())?;
+        let (connection, request) = self.0.frontend.accept(subject.scope(), request)?;
+        self.0.lookup(&connection, subject, request).await.map(Response::new)
     }
 
     async fn account(&self, request: Request<pb::AccountRequest>) -> Reply<pb::AccountReply> {
-        let (connection, request) = self.0.frontend.accept(request)?;
+        let (connection, request) = self.0.frontend.accept(Scope::Ledger, request)?;
         self.0.account(&connection, request).await.map(Response::new)
     }
 
     async fn balances(&self, request: Request<pb::BalancesRequest>) -> Reply<pb::BalancesReply> {
-        let (connection, request) = self.0.frontend.accept(request)?;
+        let (connection, request) = self.0.frontend.accept(Scope::Ledger, request)?;
         self.0.balances(&connection, request).await.map(Response::new)
     }
 
     async fn contract(&self, request: Request<pb::ContractRequest>) -> Reply<pb::ContractReply> {
-        let (connection, request) = self.0.frontend.accept(request)?;
+        let (connection, request) = self.0.frontend.accept(Scope::Ledger, request)?;
         self.0.contract(&connection, request).await.map(Response::new)
     }
 
     async fn notices(&self, request: Request<pb::NoticesRequest>) -> Reply<pb::NoticesReply> {
-        let (connection, request) = self.0.frontend.accept(request)?;
+        let (connection, request) = self.0.frontend.accept(Scope::Ledger, request)?;
         self.0.notices(&connection, request).await.map(Response::new)
     }
 }

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use tidewater_ledger_rpc::pb;
 use tidewater_ledger_state::{InvalidTransaction, Transaction};
+use tidewater_net::Scope;
 use tidewater_net::tonic::Streaming;
 use tidewater_protocol::{Decode, Digest, Encode};
 use tidewater_server::rpc::Connection;
@@ -71,7 +72,7 @@ fn to_decline(id: Digest, declined: AdmissionError) -> pb::Decline {
 }
 
 /// Decodes and admits a batch on the calling thread, and returns the declined transactions.
-fn admit(replica: &Replica, batch: Vec<Bytes>) -> Vec<pb::Decline> {
+fn admit(replica: &Replica, batch: Vec<Bytes>, may_read: bool) -> Vec<pb::Decline> {
     let (mut transactions, mut declines) = (Vec::with_capacity(batch.len()), Vec::new());
     for bytes in batch {
         match Transaction::from_bytes(bytes.clone()) {
@@ -82,7 +83,17 @@ fn admit(replica: &Replica, batch: Vec<Bytes>) -> Vec<pb::Decline> {
         }
     }
     let ids = Vec::from_iter(transactions.iter().map(Transaction::id));
-    let declined = replica.admit(transactions);
+    let copies = (!may_read).then(|| transactions.clone());
+    let mut declined = replica.admit(transactions);
+    // Admission reads the state before it checks signatures, and its errors show nonces and the room
+    // under a cap. So a caller that may not read the ledger is told those only for what is signed.
+    if let Some(copies) = copies {
+        let suspects = Vec::from_iter(declined.iter().map(|(at, _)| copies[*at].clone()));
+        let verdicts = Transaction::verify_batch(replica.config().genesis.network, &suspects);
+        for ((_, error), _) in declined.iter_mut().zip(verdicts).filter(|(_, signed)| !signed) {
+            *error = AdmissionError::BadSignature;
+        }
+    }
     declines.extend(declined.into_iter().map(|(position, error)| to_decline(ids[position], error)));
     declines
 }
@@ -158,13 +169,14 @@ impl RpcState {
         let size = |batch: &[Bytes]| batch.iter().map(|bytes| bytes.len() + OVERHEAD).sum();
         let (total, mut rest) = (size(&batch), batch.into_iter());
         let chunk_size = if connection.identity.is_some() { CHUNK } else { PUBLIC_CHUNK };
+        let may_read = self.frontend.rights(connection).allow(Scope::Ledger);
         let take_chunks = async {
             let mut declines = Vec::new();
             while rest.len() > 0 {
                 let chunk = Vec::from_iter(rest.by_ref().take(chunk_size));
                 let is_small = chunk.len() <= admission::INLINE && size(&chunk) <= INLINE;
                 let rpc = self.clone();
-                let admit = move || admit(&rpc.replica, chunk);
+                let admit = move || admit(&rpc.replica, chunk, may_read);
                 declines.extend(match is_small {
                     true => admit(),
                     false => connection.run_blocking(admit).await?,
