@@ -19,6 +19,8 @@ The first entry on governors-83 said that this needed a new signed field. That w
 The `@ERA` of an id is the era of the source's last restore, and a statement needs the era of the certificate, which an ordinary recovery also raises. So the id gives only a lower bound, and `era` is a column of its own.
 Old blocks replay as before, since the old command signed nothing that the old rule would have left out.
 
+**What failed.** An independent test left a quote open in an ignored last column. The library then reads all later lines as that one field, so one of three payments was debited. A field may no longer hold a line break.
+
 **What remains.** A debit that an old release recorded under an assumed era does not match a new line with the true one. Its governors had named that payment, and must not name it again.
 A line with a wrong but existing sender cannot be told from a right one. No command exports a statement yet: `recovery reconcile` reads by itself whatever the other ledger can prove, so an export helps only once a ledger keeps records apart from its blocks.
 

@@ -144,6 +144,11 @@ impl Columns {
         source: LedgerId,
         register: &Register,
     ) -> Result<StatedPayment> {
+        // An unclosed quote would make one field of all later payments.
+        ensure!(
+            !row.as_slice().contains(['\n', '\r']),
+            "a field runs over several lines: close its quotes, or remove its line breaks"
+        );
         let (found, expected) = (row.len(), self.count);
         ensure!(found == expected, "it has {found} fields, and the header has {expected}");
         let given = |column: Option<usize>| column.map(|it| &row[it]).filter(|it| !it.is_empty());

@@ -84,6 +84,8 @@ fn no_field_of_a_line_is_guessed() {
 #[test]
 fn a_file_of_another_shape_is_refused_with_its_cause() {
     assert_refused(parse("0/1/5 1 10 $ 2"), "begins with the header");
+    let unclosed = "message,sender,amount,asset,payee,note\n0/1/4,1,1,$,1,\"a\n0/1/5,1,1,$,1,b";
+    assert_refused(parse(unclosed), "in line 2: a field runs over several lines");
     assert_refused(parse(""), "begins with the header");
     assert_refused(parse("message;sender;amount;asset;payee"), "semicolons");
     assert_refused(parse("message,sender,amount,asset,payee,Amount"), "two columns");
