@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::{ReaderBuilder, StringRecord, Trim, Writer};
 use tidewater_protocol::{
-    AccountAddress, AssetId, Era, Lane, LedgerId, LostTransfer, MessageId, Register,
+    AccountAddress, AssetId, Era, Lane, LedgerId, LostTransfer, MessageId, MessageName, Register,
 };
 
 /// The header of a statement that has only the required columns.
@@ -155,9 +155,8 @@ impl Columns {
         let parse_era = |text: &str| {
             text.parse().map(Era).map_err(|_| anyhow!("{text:?} is no era: write its number"))
         };
-        let id = &row[self.message];
-        let (message, earliest_era) = id.split_once('@').unwrap_or((id, "0"));
-        let message = register.parse_message(message)?.id;
+        let MessageName { id: message, era: earliest_era } =
+            register.parse_message(&row[self.message])?;
         let name = register.ledger_name(source);
         ensure!(message.lane.source == source, "that is not a message of ledger {name}");
         let is_of_lost_account = match given(self.lost_account).map(str::to_lowercase).as_deref() {
@@ -173,7 +172,7 @@ impl Columns {
                 .context("in `payee`")?,
             is_of_lost_account,
             value: register.parse_payment(&row[self.asset], &row[self.amount])?,
-            earliest_era: parse_era(earliest_era)?,
+            earliest_era,
             era: given(self.era).map(parse_era).transpose()?,
         })
     }

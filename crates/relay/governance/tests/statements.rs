@@ -74,7 +74,7 @@ fn no_field_of_a_line_is_guessed() {
         ("0/1/5,1/1,10,$,1", "is not on ledger"),
         ("0/1/5,1,10,$,0/1", "is not on ledger"),
         ("1/0/5,1,10,$,1", "not a message of ledger"),
-        ("0/1/5@x,1,10,$,1", "era"),
+        ("0/1/5@x,1,10,$,1", "@ERA"),
     ] {
         let text = format!("message,sender,amount,asset,payee\r\n0/1/4,1,1,$,1\r\n\r\n{line}");
         assert_refused(parse(&text), words);
