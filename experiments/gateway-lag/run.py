@@ -1,4 +1,4 @@
-"""How far a gateway's answers fall behind a small network: see journal/gateway-lag.md.
+"""How far a gateway's answers fall behind a small network: see journal/decisions/gateway-lag.md.
 
     clients/python/.venv/bin/python experiments/gateway-lag/run.py BINARY FAULT ROUND_TRIP_MS RATE OTHERS_RATE [listed]
 

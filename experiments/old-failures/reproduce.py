@@ -1,6 +1,6 @@
 """Plays the steps of some fault tests against any build, and prints what that build answers.
 
-Usage: python3 reproduce.py BINARY [CASE...]. The results for `aace26a` are in journal/bugs.md.
+Usage: python3 reproduce.py BINARY [CASE...]. The results for `aace26a` are in journal/bugs/bugs.md.
 `new-rules.patch` adds tests to `aace26a` for the rules that need no processes.
 """
 

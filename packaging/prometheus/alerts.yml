@@ -1,5 +1,5 @@
 # Scrape `/metrics` of every node, and of one `tidewater explorer`, in jobs whose names start with "tidewater".
-# docs/operations.md says what each metric is. `promtool test rules alerts_test.yml` tests these rules.
+# docs/operating/monitoring.md says what each metric is. `promtool test rules alerts_test.yml` tests these rules.
 groups:
   - name: tidewater
     rules:

@@ -1,1 +1,1 @@
-"""Checks Tidewater's promises from the outside. Written from the documents alone: see docs/promises.md."""
+"""Checks Tidewater's promises from the outside. Written from the documents alone: see docs/concepts/promises.md."""

@@ -1,4 +1,4 @@
-"""The bytes of docs/protocol.md and docs/ledger.md. Reads and writes them, and believes none."""
+"""The bytes of docs/reference/protocol.md and docs/reference/ledger.md. Reads and writes them, and believes none."""
 
 from collections import namedtuple
 from hashlib import sha256

@@ -65,7 +65,7 @@ class Network:
         self.genesis = genesis.load(self.folder / "record/network.toml")
 
     async def list_clients(self, *names):
-        """Makes keys, and lists them in the nodes' copy of the description, as docs/operations.md says."""
+        """Makes keys, and lists them in the nodes' copy of the description, as docs/operating says."""
         description = self.host / "network.toml"
         for name in names:
             _, out, _ = await self.attempt("keys", "new", self.folder / f"{name}.key", "--json")

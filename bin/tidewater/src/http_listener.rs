@@ -18,7 +18,7 @@ pub struct HttpArg {
 
     // Lets a reverse proxy keep its `Host` header. It gains nothing that could be measured. It is
     // off because a web page could read a closed network under any name that is accepted. Turn it
-    // on for your own proxy's name. See journal/bug-clients-19.md.
+    // on for your own proxy's name. See journal/bugs/bug-clients-19.md.
     /// A name that a gateway on a loopback address also answers to, such as its reverse proxy's
     #[arg(long = "http-name", value_name = "NAME")]
     pub names: Vec<String>,

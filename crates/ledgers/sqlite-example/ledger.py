@@ -1,4 +1,4 @@
-"""A SQLite ledger with its Tidewater connector. docs/connectors.md is the guide.
+"""A SQLite ledger with its Tidewater connector. docs/building/connectors.md is the guide.
 
 `ledger.py serve` runs the connector on TIDEWATER_SOCKET. The other commands, in COMMANDS, are the
 ledger's application. Both keep everything in one database, in the folder TIDEWATER_DATA.

@@ -1,4 +1,4 @@
-//! Microseconds a signature, by library and by the size of the batch. See journal/throughput.md.
+//! Microseconds a signature, by library and by the size of the batch. See journal/measurements/throughput.md.
 //!
 //! cargo run --release
 //! cargo run --release --no-default-features

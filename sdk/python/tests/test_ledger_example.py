@@ -1,4 +1,4 @@
-"""The worked example of docs/ledger.md, read from the document itself."""
+"""The worked example of docs/reference/ledger.md, read from the document itself."""
 
 import re
 from pathlib import Path
@@ -9,7 +9,7 @@ from tidewater.receipt import REASONS, Accepted, Entry, Executed, LaneSpan
 from tidewater.transaction import Send
 from tidewater.tree import Span
 
-EXAMPLE = (Path(__file__).parents[3] / "docs/ledger.md").read_text().split("## An example")[1]
+EXAMPLE = (Path(__file__).parents[3] / "docs/reference/ledger.md").read_text().split("## An example")[1]
 NETWORK = bytes.fromhex(re.findall("`([0-9a-f]{64})`", EXAMPLE)[0])
 TRANSACTION, BODY, SENT, APPLIED = (
     bytes.fromhex(part.strip("\n")[14:]) for part in EXAMPLE.split("```")[1].split("\n\n")

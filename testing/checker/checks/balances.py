@@ -1,4 +1,4 @@
-"""What the checker's own clients sent, against what docs/ledger.md says must come of it."""
+"""What the checker's own clients sent, against what docs/reference/ledger.md says must come of it."""
 
 from collections import Counter, defaultdict
 from struct import pack

@@ -1,4 +1,4 @@
-"""The budgets of docs/ledger.md, replayed for every lane over every message, the load's too. No play changes one."""
+"""The budgets of docs/reference/ledger.md, replayed for every lane over every message, the load's too. No play changes one."""
 
 from collections import Counter
 from math import inf

@@ -40,7 +40,7 @@ def receipts_prove_what_the_ledger_keeps(history, tally):
         tally.expect(about, name, "is about something else")
         if "done" in history.scenes or header.height <= len(history.chains[ledger]):
             tally.expect(history.header(ledger, header.height) == header, name, "is not in the ledger's chain")
-        # A forgery's receipt gives way to the displaced message's, as docs/operations.md says.
+        # A forgery's receipt gives way to the displaced message's, as docs/operating says.
         if entry not in forged:
             first = given.setdefault((ledger, request.SerializeToString()), entry)
             tally.expect(entry == first, name, "is not the one that was given before")

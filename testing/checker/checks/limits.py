@@ -1,4 +1,4 @@
-"""The rules of docs/limits.md, replayed at both ends of each lane for which governors gave an order.
+"""The rules of docs/operating/limits.md, replayed at both ends of each lane for which governors gave an order.
 
 No play comes near the default cap, so only a cap that governors set may stop a transfer or a refund.
 """

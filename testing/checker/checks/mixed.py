@@ -1,4 +1,4 @@
-"""The promises of docs/postgres.md, docs/agent.md and docs/limits.md, and of a join, against the mixed play's record.
+"""The promises of docs/building/postgres.md, docs/operating/agent.md and docs/operating/limits.md, and of a join, against the mixed play's record.
 
 What the clients were told is compared with the messages and events under each ledger's signed headers.
 """

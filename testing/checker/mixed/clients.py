@@ -118,7 +118,7 @@ class Clients:
         await connection.close()
 
     async def follow(self, ledger):
-        """Reads new rows only after a notification or a reconnection, as docs/postgres.md says."""
+        """Reads new rows only after a notification or a reconnection, as docs/building/postgres.md says."""
         while True:
             try:
                 async with await self.connect(ledger) as listener, await self.connect(ledger) as reader:

@@ -1,5 +1,5 @@
 # test: the_documented_debit_function_sends_no_asset_that_the_account_lacks
-"""P106: with the function `debit` of docs/postgres.md, an account of euros cannot pay dollars."""
+"""P106: with the function `debit` of docs/building/postgres.md, an account of euros cannot pay dollars."""
 
 import re
 from pathlib import Path
@@ -7,7 +7,7 @@ from pathlib import Path
 import psycopg
 from bank import Bank, need, sql, verdict
 
-GUIDE = Path(__file__).resolve().parents[3] / "docs/postgres.md"
+GUIDE = Path(__file__).resolve().parents[3] / "docs/building/postgres.md"
 DEBIT = re.search(r"(?s)create function tidewater_private\.debit.*?\$\$;", GUIDE.read_text())[0]
 BOOKS = """
 create schema bank;

@@ -6,7 +6,7 @@
 
 from bank import *
 
-GUIDE = (Path(__file__).resolve().parents[3] / "docs/postgres.md").read_text()
+GUIDE = (Path(__file__).resolve().parents[3] / "docs/building/postgres.md").read_text()
 STEP_2 = GUIDE.split("\n2. Otherwise stop the applications")[1].split("\n3. ")[0]
 
 with Bank("postgres,reference") as net:

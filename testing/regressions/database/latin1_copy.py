@@ -2,7 +2,7 @@
 #   bug: database-12
 """database-12. After a dump is restored into a LATIN1 database, one payment with a euro sign stops all its lanes for good.
 
-frankfurt is moved as docs/postgres.md allows: its agent is stopped, and a pg_dump is restored into a new database.
+frankfurt is moved as docs/building/postgres.md allows: its agent is stopped, and a pg_dump is restored into a new database.
 With --control that database's encoding is UTF8. It passes if the agent refuses such a database when it connects,
 and names the encoding.
 """

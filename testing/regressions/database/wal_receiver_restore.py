@@ -1,5 +1,5 @@
 # test: a_base_backup_and_a_wal_receiver_bring_back_every_confirmed_send
-"""P105: a server is destroyed under recorded load, and comes back by docs/backups.md.
+"""P105: a server is destroyed under recorded load, and comes back by docs/operating/backups.md.
 
 Every confirmed send must keep its id, and be paid once, although each key is repeated.
 """

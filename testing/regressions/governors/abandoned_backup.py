@@ -8,7 +8,7 @@ from ops import CONTROL, main, need, say, time, until
 
 
 def runbook(net, backup, plan):
-    """Steps 1 to 4 of docs/operations.md, "After a restore". Returns False if a step refuses the backup, which is safe."""
+    """Steps 1 to 4 of docs/operating/after-a-restore.md. Returns False if a step refuses the backup, which is safe."""
     net.restore(0, backup)
     need(until(lambda: "backup" in net.run("health", check=False).stdout, 60), "`health` did not report the restore")
     net.run("recovery", "propose", plan)

@@ -3,7 +3,7 @@
 """`limits debit` reports an order in effect, and debits nobody, if another lost era used the payment's number.
 
 london pays, is restored, and pays again in era 1. frankfurt is restored to before both, and gets them back as claims and from the lane.
-london is then restored from its old backup once more. journal/bug-governors-50.md says that `limits debit` takes the payments of era 0.
+london is then restored from its old backup once more. journal/bugs/bug-governors-50.md says that `limits debit` takes the payments of era 0.
 
 --control: era 1 makes no payment."""
 

@@ -2,7 +2,7 @@
 #   bug: governors-21
 """After a recovery of the committee, a ledger that joins by the runbook starts, or is told what it lacks.
 
-Its operator's folder holds only network.toml, as docs/operations.md says. --control: the recovery keeps the committee."""
+Its operator's folder holds only network.toml, as docs/operating says. --control: the recovery keeps the committee."""
 
 from ops import CONTROL, main, need, shutil, until
 

@@ -11,7 +11,7 @@ from ops import CONTROL, main, need, sys, time, until
 
 
 def runbook(net, ledger, plan="plan.toml", meanwhile=lambda: None):
-    """Restores a ledger of two, and follows steps 1 to 4 of docs/operations.md, "After a restore"."""
+    """Restores a ledger of two, and follows steps 1 to 4 of docs/operating/after-a-restore.md."""
     net.restore(ledger, f"backup-{ledger}")
     need(until(lambda: "backup" in net.run("health", check=False).stdout, 60), "`health` did not report the restore")
     net.run("recovery", "propose", plan), net.order(plan, ledger)

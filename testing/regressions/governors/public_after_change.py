@@ -2,7 +2,7 @@
 #   bug: governors-14
 """The public, which is served at addresses of its own, can still relay after a change of committee.
 
-Each validator has `public = "ADDRESS"`, and the public has a network.toml with those addresses, as docs/operations.md says.
+Each validator has `public = "ADDRESS"`, and the public has a network.toml with those addresses, as docs/operating says.
 The only relayer is the public's. The committee then adds an asset, no member changes, and the relayer restarts.
 --control: no asset is added."""
 

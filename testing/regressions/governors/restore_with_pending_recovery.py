@@ -2,7 +2,7 @@
 #   bug: governors-16
 """A ledger whose pending recovery replaced an earlier one can be recovered after a restore.
 
-London's governors order a recovery and then correct it, as docs/operations.md allows. During the delay london is backed up, and
+London's governors order a recovery and then correct it, as docs/operating allows. During the delay london is backed up, and
 later restored. The runbook's `recovery order` must then bring it back. --control: the first order was not replaced."""
 
 from ops import CONTROL, main, need, time, until

@@ -162,7 +162,7 @@ def play(net):
         load.open.set()  # Nothing in its runbook stops a reference ledger's clients.
     say("restored, after", len(load.sent), "transfers")
 
-    # operations.md and postgres.md, "After a restore".
+    # docs/operating and postgres.md, "After a restore".
     if not until(lambda: "backup" in net.run("health", check=False).stdout, 60):
         return ["`health` did not report the restore"]
     net.run("recovery", "propose", "plan.toml"), net.order("plan.toml", 0)

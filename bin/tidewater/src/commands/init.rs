@@ -57,7 +57,7 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<ExitCode> {
         format!("{dir}/faucet")
     )?;
     if !topology.open {
-        text += "\nThe network is private: `[access]` in network.toml lists who may read (docs/privacy.md).\n";
+        text += "\nThe network is private: `[access]` in network.toml lists who may read (docs/operating/privacy.md).\n";
     }
     let parameters = network_dir.network().file().parameters;
     let cap = parameters.limits.cap;

@@ -1,5 +1,5 @@
 //! `tidewater health --lane`: which of a lane's messages its source still has, and which its destination
-//! has skipped (docs/limits.md, "Backups").
+//! has skipped (docs/operating/limits.md, "Backups").
 
 use anyhow::Result;
 use serde_json::json;

@@ -28,7 +28,7 @@ enum Subcommand {
 
         // Gives a database accounts and payments to try. It gains nothing that could be measured.
         // It is off because an owner has books of its own. Turn it on for a trial, or as a pattern
-        // for those. See journal/postgres.md.
+        // for those. See journal/decisions/postgres.md.
         /// Also create the example double-entry ledger, in the schema `ledger`
         #[arg(long)]
         example_ledger: bool,
@@ -36,7 +36,7 @@ enum Subcommand {
         // Keeps an application's login from blocking the server. The gain was not measured. It is
         // off because it needs a superuser, takes rights from every login, and forbids applications
         // serializable transactions. Turn it on wherever an application is not trusted, as `up`
-        // does. See journal/review-application.md.
+        // does. See journal/reviews/review-application.md.
         /// Forbid DDL to the applications' roles, and let the agent end their sessions that block
         /// the server. PUBLIC loses advisory locks, large objects and temporary tables. This needs
         /// a superuser
@@ -50,7 +50,7 @@ enum Subcommand {
 
         // Lets `install` change a schema that an earlier release has used. It gains nothing that
         // could be measured. It is off because that release cannot run afterwards. Turn it on once
-        // `tidewater upgrade` has passed on every host. See journal/bug-safety-20.md.
+        // `tidewater upgrade` has passed on every host. See journal/bugs/bug-safety-20.md.
         /// Upgrade an earlier release's schema, since `tidewater upgrade` has passed on every host
         #[arg(long)]
         checked: bool,

@@ -35,14 +35,14 @@ pub struct Args {
     out: Option<PathBuf>,
 
     // Gives a certificate of 0.6 KB in place of 2.4. It is off because it must ask the validators,
-    // and proves no outcome. Turn it on where a proof must be small. See journal/votes.md.
+    // and proves no outcome. Turn it on where a proof must be small. See journal/decisions/votes.md.
     /// Prove only that the message was sent, with one aggregate BLS signature of the committee
     #[arg(long)]
     aggregate: bool,
 
     // Proves an outcome without asking the destination. The gain was not measured. It is off
     // because that rests on the payer's own ledger, and the command falls back to it anyway. Turn
-    // it on to get that proof while the destination still answers. See journal/outcomes.md.
+    // it on to get that proof while the destination still answers. See journal/decisions/outcomes.md.
     /// Prove the outcome from the source alone, and fail if the source cannot tell yet
     #[arg(long, conflicts_with = "aggregate")]
     from_source: bool,

@@ -15,7 +15,7 @@ pub struct Args {
     // Lets a ledger go on with one replica wiped and another down. The gain was not measured. It is
     // off because the one that is down may alone hold a final block, and the ledger would then
     // fork. Turn it on when `health` asks for it, and that replica's disk is gone for good. See
-    // journal/bug-ledger-1.md.
+    // journal/bugs/bug-ledger-1.md.
     /// Start nothing, but tell the running replica, which has lost its log of votes, to stop waiting
     /// for the replicas that do not answer. Blocks that only they hold may be lost
     #[arg(long)]
@@ -23,7 +23,7 @@ pub struct Args {
 
     // Keeps a Byzantine replica that still answers from prolonging that wait. The gain was not
     // measured. It is off because naming an honest one ignores what it holds. Turn it on only for a
-    // replica that you know to be faulty. See journal/bug-ledger-19.md.
+    // replica that you know to be faulty. See journal/bugs/bug-ledger-19.md.
     /// Also ignore this replica of the same ledger, such as 3 for ledger/0/3, although it answers
     #[arg(long, value_name = "NUMBER", requires = "vote_without_log")]
     faulty: Vec<u16>,

@@ -29,7 +29,7 @@ const FOR_A_DATABASE: &str = "it is a PostgreSQL database. Promote its synchrono
     `pg_ctl promote`, or recover its base backup with all the WAL that `pg_receivewal --synchronous` \
     has written. Either loses nothing. Then give the server a second copy again, and start its \
     agent if that has stopped. With any older copy, follow \
-    \"After a restore to an earlier time\" in docs/postgres.md";
+    \"After a restore to an earlier time\" in docs/building/postgres.md";
 const FOR_A_CONNECTOR: &str = "its connector keeps its data. Restore the newest copy of that store \
     with its own tools. `tidewater health` then says whether it lacks a step";
 
@@ -189,7 +189,7 @@ fn recovery_steps(ledger: LedgerId, arg: &HostLedgersArg) -> String {
     let (name, suggest) = (names::ledger(ledger), |it: &str| arg.dir_arg.suggest(it));
     format!(
         "Only if `health` says that {name} was restored from an old backup, and no newer copy exists \
-         (see \"After a restore\" in docs/operations.md), its governors run:\n  {}\n  {}\n  {}\n\
+         (see \"After a restore\" in docs/operating), its governors run:\n  {}\n  {}\n  {}\n\
          and then each other ledger's governors:\n  {}",
         suggest("recovery propose plan.toml"),
         suggest("recovery order plan.toml --key KEY"),

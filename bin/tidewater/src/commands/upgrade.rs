@@ -25,7 +25,7 @@ use crate::network_dir::NetworkDirArg;
 pub struct Args {
     // Shows that every host can be upgraded while the earlier release can still run. It gains
     // nothing that could be measured. It is off because the command's job is to convert. Turn it
-    // on for the first run on each host. See journal/bug-safety-20.md.
+    // on for the first run on each host. See journal/bugs/bug-safety-20.md.
     /// Only check, and change nothing. Do this on every host before you upgrade any
     #[arg(long)]
     check: bool,

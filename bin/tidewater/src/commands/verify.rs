@@ -60,7 +60,7 @@ enum Accept {
     Refused,
     // This and the next let a script take a proof that needs no destination. The gain was not
     // measured. They are off because the payer's ledger alone can then call a refunded payment
-    // delivered. Turn them on only if you trust that ledger. See journal/bug-clients-7.md.
+    // delivered. Turn them on only if you trust that ledger. See journal/bugs/bug-clients-7.md.
     /// The source says that the message was delivered. Accept this only if you trust the payer's ledger
     SourceSaysDelivered,
     /// The source says that the message was refused

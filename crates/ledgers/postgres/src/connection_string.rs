@@ -45,7 +45,7 @@ pub(crate) fn parse(text: &str) -> Result<(Config, TlsOptions), Error> {
         format!("{} {rest}", kept.join(" "))
     };
     let config = translated.parse().map_err(|error: tokio_postgres::Error| {
-        let remedy = "correct or remove it (docs/postgres.md lists the options)";
+        let remedy = "correct or remove it (docs/building/postgres.md lists the options)";
         Error::Misconfigured(format!("{}: {remedy}", Error::from(error)))
     })?;
     Ok((config, tls))

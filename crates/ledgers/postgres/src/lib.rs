@@ -1,4 +1,4 @@
-//! PostgreSQL as a ledger, with plain SQL and no extension. `docs/postgres.md` is the guide.
+//! PostgreSQL as a ledger, with plain SQL and no extension. `docs/building/postgres.md` is the guide.
 //!
 //! The rules are in `sql/`. This crate installs them ([`install`]), calls them for the agent
 //! ([`PostgresConnector`]), and runs a server for local networks and tests ([`LocalServer`]).

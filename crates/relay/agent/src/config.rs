@@ -51,12 +51,12 @@ pub struct Config {
     pub last_signed: Option<PathBuf>,
     // Lets an audit tell the stages of a delivery apart. Its cost was not measured. It is off because
     // only a measurement reads the file. Turn it on to measure a network on several machines. See
-    // journal/separate-machines.md.
+    // journal/measurements/separate-machines.md.
     /// A file that gets a line for each block: its height, and twice the time of its commit.
     pub timings: Option<PathBuf>,
     // Lets a ledger start while more than f validators are down. The gain was not measured. It is
     // off because they are how a ledger learns that its data is old. Turn it on for one start, if
-    // they are gone for good and the data is surely the newest. See journal/restores-and-clocks.md.
+    // they are gone for good and the data is surely the newest. See journal/decisions/restores-and-clocks.md.
     /// Starts without asking the validators. This is for a ledger whose committee is gone for good.
     /// If the store is in fact old, the ledger forks and is frozen.
     #[serde(default)]

@@ -11,7 +11,7 @@
 //!
 //! The state is a deterministic replay of the stored inputs and results, so a crash, a lost reply and
 //! a takeover by a standby all recover in the same way: `process` starts a new session.
-//! docs/agent.md is the operator's guide, and journal/agent.md gives the reasons.
+//! docs/operating/agent.md is the operator's guide, and journal/decisions/agent.md gives the reasons.
 
 mod config;
 mod effects;

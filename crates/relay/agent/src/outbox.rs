@@ -5,7 +5,7 @@
 //! is part of the snapshot.
 //!
 //! Messages are shared, or copied into a buffer of their exact size. The allocator would keep megabytes
-//! for each size that a growing buffer has had, on each thread (journal/bug-checks-20.md).
+//! for each size that a growing buffer has had, on each thread (journal/bugs/bug-checks-20.md).
 
 use std::cell::RefCell;
 use std::collections::VecDeque;

@@ -1,4 +1,4 @@
-//! [`LaneExcerpt`]: the part of a block that a lane's source may read (docs/privacy.md).
+//! [`LaneExcerpt`]: the part of a block that a lane's source may read (docs/operating/privacy.md).
 
 use std::cell::LazyCell;
 

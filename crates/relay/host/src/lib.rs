@@ -13,7 +13,7 @@
 //!
 //! `examples/memory_ledger` is a complete embedding, and the tests run on it.
 //!
-//! The rules are in `docs/protocol.md` (sections 6 to 8), `docs/limits.md` and `docs/ledger.md`.
+//! The rules are in `docs/reference/protocol.md` (sections 6 to 8), `docs/operating/limits.md` and `docs/reference/ledger.md`.
 
 mod account_id;
 mod body;

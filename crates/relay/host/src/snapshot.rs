@@ -14,7 +14,7 @@ use crate::{History, Host, HostConfig, RelayState, budget::Limiter, limits::Limi
 /// fields separately, or between fields of its own. It must add a version to what it stores.
 ///
 /// The light clients are most of it: about 165 KB for each source with 40 validators. The other
-/// fields start at about 3 KB together (journal/host.md).
+/// fields start at about 3 KB together (journal/decisions/host.md).
 #[derive(Clone)]
 pub struct HostSnapshot {
     /// The last header, and [`Host::is_dirty`].

@@ -1,7 +1,7 @@
 //! Messages, lane trees, certificates, evidence, the light client and the validators' signing
 //! rules.
 //!
-//! This crate is Tidewater's trusted core. It does no I/O and reads no clock. `docs/protocol.md`
+//! This crate is Tidewater's trusted core. It does no I/O and reads no clock. `docs/reference/protocol.md`
 //! specifies every byte and rule in it, and "section N" in a comment refers to that document.
 //! `examples/verify_message.rs` shows its use.
 //!

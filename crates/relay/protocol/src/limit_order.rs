@@ -1,5 +1,5 @@
 //! A destination's limits on one inbound lane, and the signed orders by which its governors change
-//! them (docs/limits.md). A lane's orders are numbered, so none can be replayed.
+//! them (docs/operating/limits.md). A lane's orders are numbered, so none can be replayed.
 
 use alloc::boxed::Box;
 use alloc::vec::Vec;

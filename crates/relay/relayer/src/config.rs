@@ -29,7 +29,7 @@ pub struct Config {
     pub proxy: Option<Proxy>,
     // Divides the work: with 24 ledgers, twelve such relayers had a p99 of 217 ms, where three that
     // carried everything had 1,552. It is off because each source then needs an honest relayer of
-    // its own. Turn it on when a relayer fills its link. See journal/separate-machines.md.
+    // its own. Turn it on when a relayer fills its link. See journal/measurements/separate-machines.md.
     /// The ledgers whose messages the relayer delivers and whose certificates it monitors. The
     /// default is all of them.
     pub sources: Option<BTreeSet<u16>>,

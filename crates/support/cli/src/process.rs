@@ -24,7 +24,7 @@ pub fn run_command(out: Output, command: impl FnOnce() -> Result<ExitCode>) -> E
     raise_open_file_limit();
     // Gives the node its own share of the processor, which cut the median from final to applied
     // from 87 to 40 ms beside databases. It is off because the node then leaves its terminal. `up`
-    // turns it on for a host with databases. See journal/ledger-kinds.md.
+    // turns it on for a host with databases. See journal/decisions/ledger-kinds.md.
     if std::env::var_os("TIDEWATER_NEW_SESSION").is_some() {
         let _ = rustix::process::setsid();
     }

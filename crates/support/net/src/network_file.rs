@@ -59,7 +59,7 @@ pub struct Parameters {
     pub handover_deadline_ms: u64,
 }
 
-/// The limits with which every lane and asset starts (docs/limits.md).
+/// The limits with which every lane and asset starts (docs/operating/limits.md).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct InitialLimits {
@@ -213,7 +213,7 @@ pub struct NetworkFile {
     /// proposals. `tidewater upgrade` lists them. This is not part of the network's id.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub earlier_changes: Vec<Digest>,
-    /// Who may read each ledger, by its name (docs/privacy.md). Without this table every ledger is open.
+    /// Who may read each ledger, by its name (docs/operating/privacy.md). Without this table every ledger is open.
     /// It is not part of the network's id, and each operator may edit its own copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub access: Option<BTreeMap<String, LedgerAccess>>,

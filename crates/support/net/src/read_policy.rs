@@ -1,4 +1,4 @@
-//! The access rule for every read of a ledger (docs/privacy.md).
+//! The access rule for every read of a ledger (docs/operating/privacy.md).
 //!
 //! Each call names the [`Scope`] of what it shows, and [`ReadPolicy`] gives each key its [`Rights`].
 //! A node goes by its own copy of the network file.

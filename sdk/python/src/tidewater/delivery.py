@@ -20,7 +20,7 @@ LONGEST_BODY = (1 << 20) + 256
 
 @dataclass(frozen=True)
 class MessageId:
-    """`SOURCE/DESTINATION/SEQUENCE`, with `@ERA` after a restore: docs/ledger.md, "Ids".
+    """`SOURCE/DESTINATION/SEQUENCE`, with `@ERA` after a restore: docs/reference/ledger.md, "Ids".
 
     Its encoding and `==` cover only the place in the lane, which is all that a receipt shows.
     """

@@ -1,4 +1,4 @@
-"""The HTTP of docs/http.md: asks again until it is answered, and bounds what it reads.
+"""The HTTP of docs/building/http.md: asks again until it is answered, and bounds what it reads.
 
 Assumes that every request is safe to repeat. Verifies nothing, and nothing here is believed.
 """

@@ -1,4 +1,4 @@
-"""Outcome proofs (docs/ledger.md): a message, and what became of those very bytes.
+"""Outcome proofs (docs/reference/ledger.md): a message, and what became of those very bytes.
 
 A receipt names messages by number only. Its entry holds the lane head under which they were
 applied, and an inclusion proof under that head binds it to the bytes.
@@ -153,7 +153,7 @@ class Certified:
 
 @dataclass(frozen=True)
 class FromSource:
-    """The source's receipt: see docs/protocol.md, section 7, "Outcomes"."""
+    """The source's receipt: see docs/reference/protocol.md, section 7, "Outcomes"."""
 
     chain: Chain
     certificate: Certificate

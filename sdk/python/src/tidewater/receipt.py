@@ -91,7 +91,7 @@ Verdict = Accepted | Deployed | Opened | Rejected | Removed
 
 @dataclass(frozen=True)
 class Executed:
-    """The entry that docs/ledger.md calls `Transaction`."""
+    """The entry that docs/reference/ledger.md calls `Transaction`."""
 
     account: U64
     nonce: U64

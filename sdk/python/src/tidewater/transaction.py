@@ -1,4 +1,4 @@
-"""What an account asks of its ledger, signed as docs/ledger.md says.
+"""What an account asks of its ledger, signed as docs/reference/ledger.md says.
 
 A nonce works once, so a `Transaction` is safe to send any number of times. The limits on sizes
 and fuel are the ledger's to enforce.
@@ -102,7 +102,7 @@ class Transaction:
 
     def message(self, order: Order, sequence: int, block_era: int) -> Message:
         """The message that one of its orders became, in a block of `block_era`."""
-        # The nonce shows the era of the ledger's last restore: docs/ledger.md, "After a restore".
+        # The nonce shows the era of the ledger's last restore: docs/reference/ledger.md, "After a restore".
         era = (self.nonce - _FIRST_RESTORED_NONCE) // _NONCES_PER_ERA
         era = era if 0 < era <= block_era else 0
         salt = bodies.salt(self.signature[32:], order.destination, sequence)
@@ -126,7 +126,7 @@ class Account:
         action: Action,
         # Keeps two signers of one payment from both taking it for theirs. The gain was not
         # measured. It is off because signing again then gives other bytes. Turn it on for a new
-        # payment, as `Client` does. See journal/bug-clients-10.md.
+        # payment, as `Client` does. See journal/bugs/bug-clients-10.md.
         unique: bool = False,
         deadline_ms: int | None = None,
     ) -> Transaction:

@@ -1,4 +1,4 @@
-"""The error for invalid input, with the name that docs/protocol.md gives it."""
+"""The error for invalid input, with the name that docs/reference/protocol.md gives it."""
 
 
 class VerifyError(Exception):

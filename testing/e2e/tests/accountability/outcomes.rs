@@ -149,7 +149,7 @@ fn a_source_never_calls_delivered_what_a_restored_destination_has_lost() {
     assert_eq!(proven(workspace, "0/1/1")["outcome"], SAID_DELIVERED);
 }
 
-/// Follows the runbook in docs/limits.md.
+/// Follows the runbook in docs/operating/limits.md.
 #[test]
 fn positions_show_what_is_owed_and_in_flight_and_a_transfer_back_settles_them() {
     let workspace = &Workspace::new();

@@ -1,4 +1,4 @@
-//! A database that is restored to an earlier time, and the runbook in docs/postgres.md.
+//! A database that is restored to an earlier time, and the runbook in docs/building/postgres.md.
 
 use std::fs;
 

@@ -1,4 +1,4 @@
-//! Who may read a network that `tidewater init` has made (docs/privacy.md).
+//! Who may read a network that `tidewater init` has made (docs/operating/privacy.md).
 #![allow(clippy::unwrap_used)]
 
 mod calls;

@@ -10,7 +10,7 @@ use tidewater_protocol::{AssetId, Budget, Height, Lane, LimitChange, MessageId};
 use super::{AuditInputs, Findings, Kind, Ledger, Promise};
 use tidewater_ledger_state::budget::Limiter;
 
-/// The least burst of bytes and of fuel, and the burst in milliseconds of a larger budget (docs/ledger.md).
+/// The least burst of bytes and of fuel, and the burst in milliseconds of a larger budget (docs/reference/ledger.md).
 const LEAST_BURST: [u128; 2] = [21 << 20, 56_000_000];
 const BURST_MS: u128 = 1800;
 

@@ -27,7 +27,7 @@ pub struct Args {
 
     // Finds messages that nobody sent. It gains nothing that could be measured. It is off because
     // any other sender's message then counts as one. Turn it on when the records are of all the
-    // network's traffic. See journal/audit.md.
+    // network's traffic. See journal/decisions/audit.md.
     /// The records contain every message ever sent, so any other message is a violation
     #[arg(long)]
     whole: bool,

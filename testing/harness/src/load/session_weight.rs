@@ -2,7 +2,7 @@
 //!
 //! Linux's autogroup scheduling shares the processor equally among sessions, and each PostgreSQL
 //! backend starts a session. All of the load's threads then weigh as much as one of several hundred
-//! backends, and the databases sit idle while it waits to run (journal/ledger-kinds.md).
+//! backends, and the databases sit idle while it waits to run (journal/decisions/ledger-kinds.md).
 
 use std::{fs, io};
 

@@ -1,5 +1,5 @@
 //! `tidewater connector check`: a conformance run of a third party's connector against the
-//! obligations in `connector.proto`. docs/connectors.md is the guide.
+//! obligations in `connector.proto`. docs/building/connectors.md is the guide.
 //!
 //! The checks play the agent's part on one ledger. Each begins with `Open` and uses its own account
 //! and logs, so that one failure seldom causes another.
@@ -33,7 +33,7 @@ enum Subcommand {
     /// Check a connector against its obligations, with kills, replays and a restored backup
     ///
     /// Both commands run in `sh`. TIDEWATER_DATA names a new folder that must hold the ledger's
-    /// whole store, and TIDEWATER_SOCKET names the socket. See docs/connectors.md.
+    /// whole store, and TIDEWATER_SOCKET names the socket. See docs/building/connectors.md.
     Check {
         /// The command that runs the connector in the foreground
         #[arg(long, value_name = "COMMAND")]

@@ -1,4 +1,4 @@
-//! `tidewater limits skip`: the order to go on without messages that are gone (docs/limits.md, "Backups").
+//! `tidewater limits skip`: the order to go on without messages that are gone (docs/operating/limits.md, "Backups").
 
 use anyhow::{Context, Result, ensure};
 use tidewater_ledger_client::Client;

@@ -1,5 +1,5 @@
 //! `tidewater limits`: shows each ledger's caps and budgets, and lets its governors change them
-//! (docs/limits.md).
+//! (docs/operating/limits.md).
 
 mod backups;
 mod claims;
@@ -127,7 +127,7 @@ enum Subcommand {
         // Lets a lane go on while a replica of its source is out. The gain was not measured. It is
         // off because that replica may have the last copy: a skip once gave up 500 EUR that a
         // distant one had. Turn it on when that replica's disk is gone for good. See
-        // journal/bug-safety-37.md.
+        // journal/bugs/bug-safety-37.md.
         /// Do not wait for replicas of the source that are not ready, although they may have a copy
         #[arg(long)]
         without_unready_replicas: bool,

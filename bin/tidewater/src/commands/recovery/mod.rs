@@ -96,14 +96,14 @@ enum Subcommand {
         with: Vec<String>,
         // Lets a restored ledger pay the others while one is silent. The gain was not measured. It
         // is off because an account can then spend again what it had paid to that one. Turn it on
-        // when the wait costs more than that. See journal/bug-governors-53.md.
+        // when the wait costs more than that. See journal/bugs/bug-governors-53.md.
         /// Instead, let transfers to the other ledgers go on before these are reconciled. An account can
         /// then spend again what it had paid to them
         #[arg(long, value_name = "LEDGERS", num_args = 1.., conflicts_with = "with")]
         without: Vec<String>,
         // Debits lost payments whose blocks have been pruned. The gain was not measured. It is off
         // because nothing proves its lines. Turn it on when the command calls its list incomplete,
-        // and the other ledger's operators have named the rest. See journal/bug-governors-45.md.
+        // and the other ledger's operators have named the rest. See journal/bugs/bug-governors-45.md.
         /// Also debit the payments in this file, which their destinations have credited but can no
         /// longer prove. It is CSV with the header message,sender,amount,asset,payee
         #[arg(long, value_name = "FILE", conflicts_with = "without")]

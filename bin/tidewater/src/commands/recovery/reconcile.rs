@@ -441,7 +441,7 @@ impl Report {
             )?;
         }
         if !is_reference {
-            text += "Every other send that waits in the restored store is in doubt, until the owner resolves it: see docs/postgres.md, \"After a restore to an earlier time\".\n";
+            text += "Every other send that waits in the restored store is in doubt, until the owner resolves it: see docs/building/postgres.md, \"After a restore to an earlier time\".\n";
         }
         Ok(text)
     }

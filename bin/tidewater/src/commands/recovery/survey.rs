@@ -26,7 +26,7 @@ pub struct OverrideArg {
     // Keeps one captured, restored or silent ledger from blocking a recovery. The gain was not
     // measured. It is off because the same objections stop a plan that would bring back a replaced
     // committee, or pay twice. Turn it on when you know the cause of each objection that is shown.
-    // See journal/bug-governors-2.md.
+    // See journal/bugs/bug-governors-2.md.
     /// Go on although a ledger disagrees with the plan, or cannot be read
     #[arg(long = "override")]
     pub is_given: bool,

@@ -51,7 +51,7 @@ pub struct Args {
 
     // Gives a new local network in the same folder. It gains nothing that could be measured. It is
     // off because it erases keys and data, which nothing else may do. Turn it on to throw a trial
-    // network away. See journal/bug-postgres-1.md.
+    // network away. See journal/bugs/bug-postgres-1.md.
     /// Erase the local network in --dir, including its keys, and create a new one
     #[arg(long)]
     fresh: bool,

@@ -24,7 +24,7 @@ struct TopologyFile {
     keep_bytes: Option<u64>,
     // Has each replica and agent log its blocks' times, from which an audit tells the stages of a
     // delivery apart. Its cost was not measured. It is off because only a measurement reads those
-    // files. Turn it on to measure a network on several machines. See journal/separate-machines.md.
+    // files. Turn it on to measure a network on several machines. See journal/measurements/separate-machines.md.
     #[serde(default)]
     timings: bool,
     #[serde(default)]

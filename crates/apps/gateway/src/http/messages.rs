@@ -52,14 +52,14 @@ pub struct Wait {
     wait_ms: Option<u64>,
     // Saves asking the source. The gain was not measured. It is off because the receipt may then be
     // of another message with that number. Turn it on if you compare the excerpt with your own
-    // bytes. See journal/answers.md.
+    // bytes. See journal/decisions/answers.md.
     /// Return the receipt of whichever bytes were applied under this sequence number, without
     /// asking the source what it sent. This is for a sender that compares the proved bytes with its
     /// own message.
     any_bytes: Option<bool>,
     // Rules out a stale replica's receipt of other bytes. The gain was not measured. It is off
     // because a silent source then withholds every receipt. Turn it on before you call a message
-    // displaced. See journal/bug-clients-40.md.
+    // displaced. See journal/bugs/bug-clients-40.md.
     /// Return a receipt only once the source has confirmed that it sent the applied bytes. This
     /// overrides `any_bytes`.
     confirmed: Option<bool>,
@@ -190,7 +190,7 @@ pub struct Proof {
 #[into_params(parameter_in = Query)]
 pub struct ProofQuery {
     // Gives a certificate of 0.6 KB in place of 2.4. It is off because it must ask the validators,
-    // and proves no outcome. Turn it on where a proof must be small. See journal/votes.md.
+    // and proves no outcome. Turn it on where a proof must be small. See journal/decisions/votes.md.
     /// Prove only that the message was sent, under one BLS aggregate of a quorum's votes.
     #[serde(default)]
     aggregate: bool,

@@ -1,4 +1,4 @@
-//! The HTTP server: the API of `docs/http.md`, the explorer's files, and the network's metrics.
+//! The HTTP server: the API of `docs/building/http.md`, the explorer's files, and the network's metrics.
 //!
 //! It bounds the number, duration and size of requests and streams, and the memory of unread answers.
 //! It has no TLS and no rate limit for each address, so a public gateway belongs behind a reverse proxy.

@@ -1,4 +1,4 @@
-//! Middleware that asks for a token on every route that is not public (docs/privacy.md).
+//! Middleware that asks for a token on every route that is not public (docs/operating/privacy.md).
 //!
 //! A gateway reads with its operator's key, so whoever can reach it would read as much.
 

@@ -42,7 +42,7 @@ begin
         raise sqlstate 'TW002' using message = 'the database''s encoding must be UTF8';
     elsif to_regprocedure('tidewater_private.apply(tidewater_private.effect[])') is null then
         raise sqlstate 'TW002' using message = 'the database has no function tidewater_private.apply to credit '
-            'accounts: create it as docs/postgres.md describes, or install with --example-ledger';
+            'accounts: create it as docs/building/postgres.md describes, or install with --example-ledger';
     end if;
     select ledger, written_by is distinct from server || '/' || xmin into known_name, is_copy
     from tidewater_private.lease for update;

@@ -25,7 +25,7 @@ declare
 begin
     if to_regprocedure('tidewater_private.debit(tidewater_private.payment[])') is null then
         raise undefined_function using message = 'the database has no function tidewater_private.debit to debit '
-            'accounts: create it as docs/postgres.md describes, or install with --example-ledger';
+            'accounts: create it as docs/building/postgres.md describes, or install with --example-ledger';
     end if;
     select array_agg(d.account), min(d.refusal) into accounts, refusal
     from tidewater_private.debit(array[payment]) d (index, account, refusal) where d.index = payment.index;

@@ -64,6 +64,6 @@ begin
     end if;
     if problem is not null then
         raise object_not_in_prerequisite_state using message = problem,
-            hint = 'Nothing was sent. See "After a restore to an earlier time" in docs/postgres.md.';
+            hint = 'Nothing was sent. See "After a restore to an earlier time" in docs/building/postgres.md.';
     end if;
 end $$;

@@ -244,7 +244,7 @@ async fn the_guides_statement_returns_a_send_that_is_in_doubt_once() {
     let sends = ledger.agent.take(9).await;
     let recalled = sends[..2].iter().map(|it| Recalled { send: it.id, is_delivered: false });
     ledger.agent.step(CommitRequest { recalled: recalled.collect(), ..Default::default() }).await;
-    let guide = include_str!("../../../../../docs/postgres.md");
+    let guide = include_str!("../../../../../docs/building/postgres.md");
     let statement = guide.split_once("To return one").unwrap().1.split("```").nth(1).unwrap();
     for _ in 0..2 {
         for send in &sends {

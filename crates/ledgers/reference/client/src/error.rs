@@ -14,7 +14,7 @@ pub enum Error {
     /// The call needs accounts, transactions or contracts, which only a reference ledger serves.
     #[error(
         "ledger {0} is connected through an agent, and keeps its accounts and transactions to itself. \
-         Send and read balances with its own interface, which for PostgreSQL is SQL (docs/postgres.md). \
+         Send and read balances with its own interface, which for PostgreSQL is SQL (docs/building/postgres.md). \
          The status and the proof of its messages are available here"
     )]
     NotReference(LedgerId),

@@ -45,7 +45,7 @@ pub struct Config {
     pub data: PathBuf,
     // Lets a ledger of one replica lose a disk and no block. It is off because it doubles the writes,
     // and a ledger of four has four copies. Turn it on for a ledger of one. See
-    // journal/backup-and-restore.md.
+    // journal/decisions/backup-and-restore.md.
     /// A folder on another volume, to which the store is written as well.
     pub mirror: Option<PathBuf>,
     /// The listen address for nodes and listed clients.
@@ -66,13 +66,13 @@ pub struct Config {
     pub proof_retention_s: Option<u64>,
     // Lets an audit tell the stages of a delivery apart. Its cost was not measured. It is off because
     // only a measurement reads the file. Turn it on to measure a network on several machines. See
-    // journal/separate-machines.md.
+    // journal/measurements/separate-machines.md.
     /// A file that gets a line for each block: its height, and when it was decided and became
     /// durable.
     pub timings: Option<PathBuf>,
     // Lets a ledger start while more than f validators are down. The gain was not measured. It is
     // off because they are how a ledger learns that its data is old. Turn it on for one start, if
-    // they are gone for good and the data is surely the newest. See journal/restores-and-clocks.md.
+    // they are gone for good and the data is surely the newest. See journal/decisions/restores-and-clocks.md.
     /// Starts without asking the validators. This is for a ledger whose committee is gone for good.
     /// If the data is in fact old, the ledger forks and is frozen.
     #[serde(default)]

@@ -1,4 +1,4 @@
-//! Measures the transport on loopback, with both ends on one thread, for `journal/transport.md`.
+//! Measures the transport on loopback, with both ends on one thread, for `journal/decisions/transport.md`.
 //! Run it with `cargo run --release -p tidewater-ledger-rpc --example link_costs`, on Linux.
 
 use std::{

@@ -3,7 +3,7 @@
 //!
 //! This crate has the accounts, transactions and contracts. The relay's rules are in
 //! [`tidewater_host`], whose types are re-exported where this crate's interface uses them.
-//! `docs/ledger.md` specifies the ledger's bytes and rules, and `docs/contracts.md` its contracts.
+//! `docs/reference/ledger.md` specifies the ledger's bytes and rules, and `docs/building/contracts.md` its contracts.
 
 mod account_names;
 mod accounts;

@@ -3,7 +3,7 @@
 //!
 //! The results are always those of [`Transaction::verify`]. With AVX-512 this uses a second
 //! library, which handles eight signatures at once. Both libraries must follow ZIP-215. The second
-//! is used only for the reference ledger's accounts. See journal/throughput.md.
+//! is used only for the reference ledger's accounts. See journal/measurements/throughput.md.
 
 use commonware_codec::{Copying, DecodeExt, EncodeFixed};
 use commonware_cryptography::{BatchEntry, BatchVerifier};

@@ -126,7 +126,7 @@ impl BlockLog {
             Some(log) if log.end() < self.segment_bytes => log,
             full => {
                 // The next segment can then reuse the full one's page cache. See
-                // journal/backlog.md.
+                // journal/decisions/backlog.md.
                 full.iter().for_each(|full| full.frames.evict_from_cache());
                 let name = self.volume.name(Kind::Blocks, &[writer.segment + 1, highest_before]);
                 let create = Log::create(&self.volume, &name)?;

@@ -2,7 +2,7 @@
 //!
 //! Every replica has a block's finality proof at about the same time, so the nearest one delivers
 //! it first. Round-trip times only choose among replicas, and add no trust. See
-//! journal/distance.md.
+//! journal/decisions/distance.md.
 
 use std::{sync::Arc, time::Duration};
 

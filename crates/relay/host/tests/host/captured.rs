@@ -1,5 +1,5 @@
 //! A captured ledger, whose headers the honest validators certify, cannot fill another's disk with
-//! false acknowledgements (journal/review-joins.md).
+//! false acknowledgements (journal/reviews/review-joins.md).
 
 use tidewater_host::*;
 use tidewater_protocol::testing::TestSource;

@@ -42,7 +42,7 @@ pub fn changed<T: Clone>(value: &T, change: impl FnOnce(&mut T)) -> T {
     value
 }
 
-/// The error's name in `docs/protocol.md`.
+/// The error's name in `docs/reference/protocol.md`.
 pub fn name(error: &VerifyError) -> String {
     format!("{error:?}").chars().take_while(char::is_ascii_alphabetic).collect()
 }

@@ -2,7 +2,7 @@
 //!
 //! A claim delays only relayers of the claimant's rank or lower, and for at most half a second. A
 //! relayer earns the highest rank by delivering a chunk, and loses it by letting a claim expire. So
-//! a relayer that claims and never delivers delays none that do. See journal/backlog.md.
+//! a relayer that claims and never delivers delays none that do. See journal/decisions/backlog.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

@@ -62,7 +62,7 @@ pub enum PublicAccess {
     Shared,
     // This and the next keep strangers from a node's port. The gain was not measured. They are off
     // because anybody may then no longer relay or read there. Turn one on for a private network, or
-    // to put a firewall before the public. See journal/two-listeners.md.
+    // to put a firewall before the public. See journal/decisions/two-listeners.md.
     /// Nowhere: a caller whose key is not listed is disconnected after the handshake.
     Closed,
     /// Only on a port of its own, which a proxy or a firewall can guard.

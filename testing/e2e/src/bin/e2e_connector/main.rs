@@ -1,5 +1,5 @@
 //! The ledgers on which the tests run `tidewater connector check`. Each serves its connector when
-//! its argument is `serve`, and otherwise acts as the application (docs/connectors.md).
+//! its argument is `serve`, and otherwise acts as the application (docs/building/connectors.md).
 #![allow(clippy::unwrap_used)]
 
 mod file_ledger;

@@ -3,7 +3,7 @@
 //! A *tick* is a multiple of the checkpoint interval. The first block after a tick requests a
 //! checkpoint. On a quiet ledger a tick has nearly always passed, so a transaction does not wait.
 //! Deliveries, and a large number of transactions, also get a block between ticks. Timing is the
-//! leader's choice alone: no replica rejects a block for it. See journal/rotating-leaders.md.
+//! leader's choice alone: no replica rejects a block for it. See journal/decisions/rotating-leaders.md.
 
 use std::sync::Arc;
 

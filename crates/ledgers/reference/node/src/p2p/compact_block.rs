@@ -3,7 +3,7 @@
 //!
 //! The receiver fills the messages in from its mempool. The result must still pass its range proofs
 //! and have the digest that the leader signed. A replica that lacks the messages requests the full
-//! block. See journal/bodies-beside-consensus.md.
+//! block. See journal/decisions/bodies-beside-consensus.md.
 
 use std::ops::Range;
 

@@ -1,7 +1,7 @@
 //! The [`crate::runtime::Runtime`] of a real process, on tokio's tasks and timers.
 //!
 //! It replaces commonware's tokio runtime, which syncs the whole file system when it starts
-//! (journal/engine-journal.md). Its clock is monotonic. It does not supervise tasks: they end with
+//! (journal/decisions/engine-journal.md). Its clock is monotonic. It does not supervise tasks: they end with
 //! the tokio runtime, because a replica only stops as a whole.
 
 use std::convert::Infallible;

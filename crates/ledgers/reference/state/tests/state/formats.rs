@@ -14,7 +14,7 @@ fn is_canonical<T: Decode + Encode>(bytes: &Bytes) -> bool {
 #[test]
 fn the_bytes_are_those_that_the_specification_shows() {
     let specification: String =
-        include_str!("../../../../../../docs/ledger.md").split_whitespace().collect();
+        include_str!("../../../../../../docs/reference/ledger.md").split_whitespace().collect();
     let mut net = Network::new();
     let transaction = net.sign(A, BOB, 7, Action::Send(vec![transfer(B, AccountId(9), 250)]));
     let sent = net.execute(A, transaction.clone());

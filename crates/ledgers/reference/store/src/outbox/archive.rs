@@ -120,7 +120,7 @@ mod tests {
         assert_eq!(subtrees_of(0, u64::MAX).count(), 64);
     }
 
-    /// Reproduces the measurements in journal/consistency-archive.md.
+    /// Reproduces the measurements in journal/decisions/consistency-archive.md.
     #[test]
     fn the_archive_takes_a_few_bytes_for_each_message_of_a_busy_lane() {
         let bytes_per_message = |per_block: u64| {

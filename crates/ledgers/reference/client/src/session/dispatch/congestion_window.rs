@@ -3,7 +3,7 @@
 //! The window bounds their weight in flight. It shrinks by more than the weight of each transaction
 //! that a full mempool refuses, as in Relentless TCP, and grows slowly with time and with each final
 //! transaction. So a refusal never makes room for another transaction, and the windows of all clients
-//! together settle at what the mempools hold. See journal/congestion-window.md.
+//! together settle at what the mempools hold. See journal/decisions/congestion-window.md.
 
 use std::time::Duration;
 

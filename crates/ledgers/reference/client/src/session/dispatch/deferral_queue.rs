@@ -3,7 +3,7 @@
 //! Each lane has a token bucket for retries, which its final transactions fill. So a lane whose
 //! destination is down costs the client and the replicas a fixed rate of probes, however many wait for
 //! it, and one that moves again doubles its retries with each round trip. Within a lane, accounts take
-//! turns. See journal/full-lanes.md.
+//! turns. See journal/decisions/full-lanes.md.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};

@@ -6,7 +6,7 @@
 //!
 //! The credit, a [`QueueLimit`], bounds the weight in flight, and the rest is queued here. A transaction that
 //! gives up must also fit in the [`CongestionWindow`], or it is refused at once. A [`RetryBudget`]
-//! bounds retransmissions. See journal/submitting.md.
+//! bounds retransmissions. See journal/decisions/submitting.md.
 
 mod congestion_window;
 mod deferral_queue;

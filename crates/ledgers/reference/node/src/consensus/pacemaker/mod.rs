@@ -17,7 +17,7 @@
 //! The views of the last f leaders that failed are skipped at once. All replicas see the same
 //! certificates and reset the list at the same ledger time, so they agree on it without messages.
 //!
-//! See journal/rotating-leaders.md.
+//! See journal/decisions/rotating-leaders.md.
 
 mod block_size;
 

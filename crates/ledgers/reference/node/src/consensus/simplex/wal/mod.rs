@@ -2,7 +2,7 @@
 //! memory, whose changes are logged.
 //!
 //! The engine requests a sync at each of its four steps in a view, but only one is performed,
-//! before the vote that ends the view is sent (journal/one-sync-a-view.md). A crash therefore
+//! before the vote that ends the view is sent (journal/decisions/one-sync-a-view.md). A crash therefore
 //! preserves every finalize or nullify vote, and everything written before it. For a notarize vote
 //! it preserves a view at most [`UNSYNCED_VIEWS`] earlier, so a restarted replica abstains [that
 //! far](ConsensusWal::may_have_voted_through) beyond the newest view in its log.

@@ -1,44 +1,0 @@
-# CI in stages
-
-**Problem.** Flaky tests kept two of four submissions from landing. Twenty networks ran at once beside compilers, the simulation and the pure tests, at load averages of 200 to 350.
-A formatting error showed only after 21 to 24 minutes. The load had also [weakened checks](changed-checks.md#the-tests-of-stalls-backlogs-and-upgrades), and 84 of 318 commits had edited the one list of scripts.
-
-**Decision.** The run has [stages](../CONTRIBUTING.md#running-the-checks), cheapest first, and what reads a clock runs apart from what only computes.
-
-| option for tests with deadlines | verdict |
-| --- | --- |
-| One at a time | Their lengths add up to over half an hour, of which most is an outage in which they wait. |
-| Each pinned to cores of its own | A drain wants a core for each replica, for a few seconds. The large notices took 20 s of processor time, and so 8.9 s of their 10 on three cores. |
-| A stage of their own, with weights that add up to less than the machine | Chosen. The outside checker and the browser's tests, which ran one after the other, share it. |
-| The large drains in that stage too | Cores are not all that tests share. While other work saturated the disk, a drain of 190 MB took 29 s, and 7 s with its data in memory. |
-| Those drains with their data in memory | They would no longer include their syncs. They have a last stage instead, which costs about 90 s. |
-
-Scripts declare their tests in comments, which `libtest-mimic` lists at run time. The 259 names were the same before and after.
-New files are told from old ones by a list, since a shallow clone has no history.
-
-## The restored checks
-
-The times are of debug programs on three cores of a busy machine, one run each. The program without the fixes is the parent of `d9f4985d`.
-
-| check | change | with the fix | without |
-| --- | --- | --- | --- |
-| The large notices and the queued calls of `hostile_backlogs.rs` | The 10 s hold at any load average. | 8.9 s for the notices, with their data in memory | |
-| `load/database-drain.py` | The 10 s are not excused, and the whole backlog must drain. | 6.5 s | |
-| `stall/listed_keys_block_validators.py` | It runs at full size. | 1 s | 33 s |
-| `stall/replica_floods_validators.py` | It runs at full size. | 0 s | 41 s |
-| `stall/replica_grants_single_messages.py` | A second attack, `--throughout`, has the full size and the same 20 s. | 6.5 s, with its data in memory | 66 s |
-
-No deadline became an expected failure. The two floods were not played without their fixes on an idle machine, where they may do less harm.
-
-**What failed on the way.**
-
-- At full size the first attack of single grants still passed without its fix, in 6.0 s. A relayer keeps to the certificate of an overdue delivery, so the grants reached only the first 15,000 of 160,000 messages.
-- The new attack passed too with 96,000 messages. The old bucket had gained 2 MiB for each second of the set-up, which covered that backlog.
-- The large notices took 16.7 s while two other networks shared their three cores.
-- The queued calls failed in both runs on three cores. In the second they took 28.5 s, with 6.4 s of processor time for each replica. Their six idle ledgers alone use about two cores, so the test weighs six.
-
-## The audit after hostile users
-
-One of three audits of `hostile-users.toml` failed with "did not hold still for its balances". We infer that a replica took a throttled user's request after the two quiet seconds that the audit waits for.
-No wait is long enough for certain, and an empty mempool says nothing about requests that are yet to be read. So the audit now notices that a lane moved while it read, and reads on, up to five times.
-`the_audit_waits_for_a_hostile_users_last_messages` sends for longer than the first wait. The scenario itself was not played again, and its load [still does not wait](bug-checks-3.md) for its attackers to start.
