@@ -4,6 +4,13 @@ One entry for each design decision: the problem, the options with their measurem
 Entries are records of their time. Older ones name files and types that have since moved or been renamed, and the
 [glossary](../docs/reference/glossary.md#older-names) translates them. [docs/](../docs) describes the system as it is now.
 
+| folder | what it holds |
+| --- | --- |
+| [decisions](decisions) | Design decisions, with the options that were tried. |
+| [measurements](measurements) | Runs, their figures and where the time went. |
+| [reviews](reviews) | Attacks, second readings and checks of the promises. |
+| [bugs](bugs/README.md) | One entry for each bug, with an index of its own. |
+
 ## The ten entries that explain today's design
 
 Each begins with a summary.
@@ -23,7 +30,27 @@ Each begins with a summary.
 
 ## Bugs
 
-Each file `bug-ID.md` says how one bug showed, who found it, its cause, its fix, its test and its cost. [The checks of the promises](reviews/promise-checks.md) records each check from outside, and [another page](measurements/cost-of-the-fixes.md) what the fixes have cost. [The open bugs](bugs/open-bugs.md) has the causes of new ones that are not fixed.
+Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its cause, its fix, its test and its cost. [The checks of the promises](reviews/promise-checks.md) records each check from outside, and [another page](measurements/cost-of-the-fixes.md) what the fixes have cost. [The open bugs](bugs/open-bugs.md) has the causes of new ones that are not fixed.
+
+## Restores, privacy, the checks and the next rules
+
+| entry | status |
+| --- | --- |
+| [Backups of running stores, and restores from the newest copy](decisions/backup-and-restore.md) | current |
+| [CI in stages](decisions/ci-stages.md) | current |
+| [What a full lane may hold up](decisions/full-lanes.md) | current |
+| [A transaction that was called invalid stays invalid](decisions/invalid-for-good.md) | current |
+| [Keeping history by size, in place of holds](decisions/keep-by-size.md) | current |
+| [A margin of validators for each source](decisions/margin-by-source.md) | current |
+| [Recognising copied logs of votes](decisions/sealed-logs.md) | current |
+| [A database's second copy, and the sends of a restored one](decisions/second-copy.md) | current |
+| [Changing the signed bytes once](decisions/signed-bytes-2.md) | current |
+| [The SQL send debits by itself](decisions/sql-send.md) | current |
+| [An era and a salt in every body](decisions/stamped-bodies.md) | current |
+| [Statements are CSV, and no field is guessed](decisions/statements.md) | current |
+| [Who may read](decisions/who-may-read.md) | current |
+| [Review: backups, restores, SQL sends and statements](reviews/review-restores-and-sends.md) | current |
+| [Attacking rules 2 on paper](reviews/signed-bytes-2-review.md) | current |
 
 ## Votes and certificates
 
@@ -132,6 +159,7 @@ Each file `bug-ID.md` says how one bug showed, who found it, its cause, its fix,
 | [Threads, and what waking them costs](decisions/threads.md) | current |
 | [What a message costs, and the ceiling](measurements/throughput.md) | current |
 | [Overload, and the cost of one more message](measurements/overload.md) | current |
+| [Figures from before the bug fixes](measurements/figures-before-the-fixes.md) | superseded |
 | [Figures of earlier versions](measurements/earlier-figures.md) | superseded |
 
 ## Runs on separate machines

@@ -9,7 +9,9 @@ from tidewater.receipt import REASONS, Accepted, Entry, Executed, LaneSpan
 from tidewater.transaction import Send
 from tidewater.tree import Span
 
-EXAMPLE = (Path(__file__).parents[3] / "docs/reference/ledger.md").read_text().split("## An example")[1]
+EXAMPLE = (
+    (Path(__file__).parents[3] / "docs/reference/ledger.md").read_text().split("## An example")[1]
+)
 NETWORK = bytes.fromhex(re.findall("`([0-9a-f]{64})`", EXAMPLE)[0])
 TRANSACTION, BODY, SENT, APPLIED = (
     bytes.fromhex(part.strip("\n")[14:]) for part in EXAMPLE.split("```")[1].split("\n\n")

@@ -1,5 +1,5 @@
 # test: the_documented_debit_function_sends_no_asset_that_the_account_lacks
-"""P106: with the function `debit` of docs/building/postgres.md, an account of euros cannot pay dollars."""
+"""P106: with the function `debit` of postgres.md, an account of euros cannot pay dollars."""
 
 import re
 from pathlib import Path

@@ -1,4 +1,4 @@
-"""P101, P104: docs/operating/backups.md on a network of four hosts, under recorded load. Needs pynacl.
+"""P101, P104: backups.md on a network of four hosts, under recorded load. Needs pynacl.
 
 Usage: four_hosts_restore.py LOST. All hosts are stopped, and LOST of them lose the data of
 london's replica. Each of those is restored from the backup that another host made.

@@ -1,4 +1,4 @@
-"""How far a message or a transaction has come, in the gateway's word: see docs/building/http.md."""
+"""How far a message or a transaction has come, in the gateway's word: see http.md."""
 
 from dataclasses import dataclass
 from typing import Any, Literal, Self

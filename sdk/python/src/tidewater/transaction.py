@@ -102,7 +102,7 @@ class Transaction:
 
     def message(self, order: Order, sequence: int, block_era: int) -> Message:
         """The message that one of its orders became, in a block of `block_era`."""
-        # The nonce shows the era of the ledger's last restore: docs/reference/ledger.md, "After a restore".
+        # The nonce shows the era of the ledger's last restore: ledger.md, "After a restore".
         era = (self.nonce - _FIRST_RESTORED_NONCE) // _NONCES_PER_ERA
         era = era if 0 < era <= block_era else 0
         salt = bodies.salt(self.signature[32:], order.destination, sequence)

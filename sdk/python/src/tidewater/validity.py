@@ -1,4 +1,4 @@
-"""The rules of docs/reference/ledger.md, "Transactions", that need no state and so are checked unsigned.
+"""The rules of ledger.md, "Transactions", that need no state and so are checked unsigned.
 
 Once a transaction is signed and called invalid, its account must replace or abandon it.
 """

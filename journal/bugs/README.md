@@ -1,0 +1,265 @@
+# Bugs
+
+Each entry says how one bug showed, who found it, its cause, its fix, its test and its cost. The [known issues](../../docs/known-issues.md) list those that are open.
+
+- [agent-1: an agent and its standby fenced each other for ever](bug-agent-1.md)
+- [agent-2: reads of the agent's store were charged to nobody](bug-agent-2.md)
+- [agent-3, postgres-12, postgres-4, known-3: a restored ledger decided again what its lost history had decided](bug-agent-3.md)
+- [agent-5: the asset "0" left as real EUR](bug-agent-5.md)
+- [agent-6: a backup from before a change of committee could not be recovered](bug-agent-6.md)
+- [agent-7: a stranger kept out a recovery by replaying an earlier one](bug-agent-7.md)
+- [agent-8: the agent never left a hung connector](bug-agent-8.md)
+- [A payload or a remnant passed for a record of the write-ahead log (agreement-1, agreement-5)](bug-agreement-1.md)
+- [A proposal was too large for those who had to read it (agreement-2, stall-10, known-6)](bug-agreement-2.md)
+- [Leavers erased the keys that a pending recovery needed (agreement-3)](bug-agreement-3.md)
+- [After a pause, a validator polled nobody for twice as long (agreement-4)](bug-agreement-4.md)
+- [256 expired proposals ended an epoch's agreement (agreement-6)](bug-agreement-6.md)
+- [Tests that gave up on a true "cannot tell" (three of the four failures of checks-2)](bug-checks-2.md)
+- [Checks that could not fail (part of checks-3)](bug-checks-3.md)
+- [One test's network took another's port (checks-5)](bug-checks-5.md)
+- [A slow machine doubled an agent's memory (checks-20)](bug-checks-20.md)
+- [Tests acted on nodes that were still starting (checks-21)](bug-checks-21.md)
+- [clients-1, promises-5, known-20: a payment was called invalid, and was made](bug-clients-1.md)
+- [clients-3, agent-4, known-8, governors-1, governors-10, agent-10: pay-outs, claims and orders](bug-clients-3.md)
+- [clients-4, clients-5, plain-2: the Python client paid twice, or could not pay](bug-clients-4.md)
+- [clients-6: a payment that was applied, or would be, was called displaced](bug-clients-6.md)
+- [clients-7, safety-10, plain-8: one key made `verify` call a refunded payment delivered](bug-clients-7.md)
+- [clients-8, checks-1: one stale replica hid a pause or a freeze](bug-clients-8.md)
+- [clients-9, promises-7, governors-11: a process that had missed a change denied it](bug-clients-9.md)
+- [clients-10, known-11: two commands reported one payment](bug-clients-10.md)
+- [A stream of receipts from a distant database fell ever further behind (clients-13)](bug-clients-13.md)
+- [clients-14, promises-10, governors-12, clients-16, power-2: dead ends of `ledger candidate` and `up`](bug-clients-14.md)
+- [clients-15, clients-33, plain-3, plain-9: smaller faults of the Python client, and two of its neighbours](bug-clients-15.md)
+- [clients-17, promises-3, plain-7, clients-23: pages of notices skipped some, or never ended](bug-clients-17.md)
+- [clients-18: readers of a large notice made the gateway call a healthy ledger down](bug-clients-18.md)
+- [clients-19: a web page could read a closed network through the local gateway](bug-clients-19.md)
+- [clients-20, promises-6, promises-9: answers that went back](bug-clients-20.md)
+- [A stranger's unknown accounts held up a gateway's larger transactions (clients-21)](bug-clients-21.md)
+- [clients-22, in part: a FIFO as a lock, an unfunded account, and escapes in errors](bug-clients-22.md)
+- [clients-24: a busy account could not be read from replicas at different distances](bug-clients-24.md)
+- [clients-25: `proof` replaced a saved proof with one that showed less](bug-clients-25.md)
+- [clients-30: `lanes` said "0 waiting" of a ledger without a quorum](bug-clients-30.md)
+- [clients-31: `send` paid and exited with 1, or ended without a word](bug-clients-31.md)
+- [clients-32: after a destination was restored, a refunded payment was called applied](bug-clients-32.md)
+- [clients-34: after any recovery, Python could not learn the outcome of an earlier payment](bug-clients-34.md)
+- [clients-35: after a restore, a reader of notices skipped new ones](bug-clients-35.md)
+- [clients-40: Python's `wait` called a credited payment displaced while its source did not answer](bug-clients-40.md)
+- [clients-41, database-20 and clients-45: an expanded `send` with a random key sent twice for one debit](bug-clients-41.md)
+- [clients-42, clients-44 and database-21: `EXPLAIN` showed samples of other applications' rows](bug-clients-42.md)
+- [clients-43: `up` did not resume while one replica of four could not start](bug-clients-43.md)
+- [clients-50: one stale replica of a restored source made a payment "displaced"](bug-clients-50.md)
+- [clients-52 and clients-51: a timeline gave a false time for the acknowledgement](bug-clients-52.md)
+- [clients-53: a source said "not yet" of an outcome that it had pruned](bug-clients-53.md)
+- [clients-61: a status said `suspended` after the claim was paid or dismissed](bug-clients-61.md)
+- [clients-62: a faucet call that ran out of time did not give its signed transaction](bug-clients-62.md)
+- [clients-63: the status of a payment on a held lane said that nothing held it up](bug-clients-63.md)
+- [clients-64: the documents advised raising `lane_limit`, which is fixed at genesis](bug-clients-64.md)
+- [The faucet opened an account, and its error did not say so (clients-65)](bug-clients-65.md)
+- [A payment that became a claim was called failed (clients-66)](bug-clients-66.md)
+- [The outside checker expected `refused` for a refund that became a claim (clients-67)](bug-clients-67.md)
+- [An applied payment was `unknown` beside a captured source, for a false reason (clients-68)](bug-clients-68.md)
+- [Four wrong answers that the fixes of governors-91 to governors-93 left or caused (clients-80 to clients-83)](bug-clients-80.md)
+- [database-1: `select (tidewater.send(..)).*` sent with no debit](bug-database-1.md)
+- [database-3: the agent read from the old primary, and sends stayed `sent` for good](bug-database-3.md)
+- [database-4: one bad payment made the owner's function decline 98 good ones](bug-database-4.md)
+- [database-5: an agent that was limited to three connections never reconnected](bug-database-5.md)
+- [database-6 and promises-11: a standby on the same machine never took over from a hung agent](bug-database-6.md)
+- [database-8: a publication of all tables stopped the ledger](bug-database-8.md)
+- [database-9: `connector check` passed connectors that create or lose money](bug-database-9.md)
+- [database-10: an `ALTER TABLE` refused good payments](bug-database-10.md)
+- [database-13: a payment failed for its argument's collation](bug-database-13.md)
+- [database-27: a database called a receipt that it held "too old to know"](bug-database-27.md)
+- [database-28: an agent that had been replaced went on answering](bug-database-28.md)
+- [database-29: swapping the table of accounts refused good payments](bug-database-29.md)
+- [database-30: after a column's type changed, the agent's session refused every payment](bug-database-30.md)
+- [database-31: good payments were refused because they shared a step](bug-database-31.md)
+- [database-43: a confirmed hold did not stop `prune`, and a restore then lost payments](bug-database-43.md)
+- [database-44: returns that failed only together held a lane for minutes, or stopped the ledger](bug-database-44.md)
+- [database-45 and the rest of database-33: what confirms a read during a step](bug-database-45.md)
+- [database-46: a hold that was ordered after its backup kept no earlier block](bug-database-46.md)
+- [database-47: `upgrade --check` passed, `upgrade` then failed on the schema, and neither release started](bug-database-47.md)
+- [database-48: a correct batch failed if its statement contained `)).*`](bug-database-48.md)
+- [database-49: after a quota had deleted a step's record, its source's restore could not be adopted](bug-database-49.md)
+- [Dollar quotes hid an expansion, so one call sent twice (database-50)](bug-database-50.md)
+- [database-51: a listener missed the outcome of a resolved send](bug-database-51.md)
+- [database-52: `prune` deleted released blocks under a hold, and a restore then created money](bug-database-52.md)
+- [database-53: more forms of `(f()).*` sent twice](bug-database-53.md)
+- [database-54: a batch failed in a session without `standard_conforming_strings`](bug-database-54.md)
+- [database-55: a correct batch in a PL/pgSQL function failed for a literal](bug-database-55.md)
+- [database-56: a step of many slow returns stopped a database's ledger for good](bug-database-56.md)
+- [A replica whose execution had diverged went on voting (the second half of safety-23)](bug-diverged-replica.md)
+- [governors-2, governors-8, governors-9, governors-13, clients-12: members and governors signed what they were not shown](bug-governors-2.md)
+- [governors-3: a new asset stopped the lanes into a ledger whose recovery was pending](bug-governors-3.md)
+- [governors-4, governors-5, governors-6, governors-21, governors-39: joins and changes of committee failed after a new trust anchor](bug-governors-4.md)
+- [governors-7: a ledger that showed two histories side by side was not frozen](bug-governors-7.md)
+- [governors-14: the first change of committee cut the public off from the validators](bug-governors-14.md)
+- [One silent host name kept a relayer from dialling any other (governors-15)](bug-governors-15.md)
+- [governors-17, governors-16: an ordinary recovery's signatures abandoned final blocks](bug-governors-17.md)
+- [governors-18: another network's agent took a database's lease before it refused that database](bug-governors-18.md)
+- [`up` ended when one node could not be started (governors-19)](bug-governors-19.md)
+- [governors-20: a candidate with an IPv6 address listened only on IPv4](bug-governors-20.md)
+- [governors-30, governors-31, governors-32: three faults in the first fix of orders](bug-governors-30.md)
+- [governors-33, governors-34, governors-35, governors-36: more faults in the first fixes of plans and claims](bug-governors-33.md)
+- [governors-37: a pause that others had overtaken was called "in effect"](bug-governors-37.md)
+- [governors-38: `health` passed while the outgoing committee had lost its quorum](bug-governors-38.md)
+- [governors-40: `committee show` said "settled" when no validator had answered](bug-governors-40.md)
+- [governors-41: after a join, `up` called a network up while a founder did not answer](bug-governors-41.md)
+- [governors-42: a leaver never erased a vote key that was read-only](bug-governors-42.md)
+- [governors-43: a validator could not read what root had written under a strict umask](bug-governors-43.md)
+- [governors-44: `committee show FILE` listed approvals that it had not verified](bug-governors-44.md)
+- [governors-45, governors-46, governors-47, governors-48: a restore still created money](bug-governors-45.md)
+- [governors-49: after two restores a refused payment was never refunded](bug-governors-49.md)
+- [governors-50: a payment that was debited again was lost when its destination was restored too](bug-governors-50.md)
+- [governors-51: a lane stood after the runbook if the backup was older than its source's recovery](bug-governors-51.md)
+- [governors-52: one governor could have any account debited after a restore](bug-governors-52.md)
+- [governors-53: a restored account spent again what it had paid to a ledger that did not answer](bug-governors-53.md)
+- [governors-54: a lost payment that was held as a claim was listed as refused](bug-governors-54.md)
+- [governors-55: a captured ledger could have one lost payment debited any number of times](bug-governors-55.md)
+- [governors-56: a lost payment under a replaced committee was debited from nobody](bug-governors-56.md)
+- [governors-57, governors-58, governors-60, governors-61: `recovery trust` took any plan, and none could be taken back](bug-governors-57.md)
+- [governors-59: replacing one ledger's entry voided the proofs about each ledger that joined after it](bug-governors-59.md)
+- [governors-62: `proof` of a transaction could replace a valid proof with a file that nobody can verify](bug-governors-62.md)
+- [governors-63: a forged cap for an asset that the ledger lacked outlasted a recovery](bug-governors-63.md)
+- [An adoption that skipped a restore's era passed over final payments (governors-69)](bug-governors-69.md)
+- [A backup that an earlier restore had abandoned paid twice (governors-70)](bug-governors-70.md)
+- [One governor could have all later refunds dropped (governors-71)](bug-governors-71.md)
+- [governors-72: a payment that a lost account had spent was refunded](bug-governors-72.md)
+- [A payment that was spent on a deferred lane was refunded (governors-76)](bug-governors-76.md)
+- [governors-77: a recovery waited for a ledger that waited for the recovery](bug-governors-77.md)
+- [governors-80 to governors-83: four gaps in the reconciliation after a restore](bug-governors-80.md)
+- [governors-81: a send that the lost history had returned left after a restore](bug-governors-81.md)
+- [governors-83: `limits debit` and `limits credit` passed over lines without a word](bug-governors-83.md)
+- [governors-90: after an adoption that skipped a restore, new messages got lost ones' outcomes](bug-governors-90.md)
+- [Three wrong answers after a restore (governors-91, governors-92, governors-93)](bug-governors-91.md)
+- [governors-94 and governors-95: the restore check began before the replica had replayed its blocks](bug-governors-94.md)
+- [governors-96: after every founder was restored from before a change of committee, no ledger could join](bug-governors-96.md)
+- [governors-100 and clients-90: a send that was in doubt in a backup was debited twice by the next restore's runbook](bug-governors-100.md)
+- [A status said that neither ledger answers, beside a healthy destination (governors-101)](bug-governors-101.md)
+- [A backup older than the retention left the lanes into its ledger dead for good (known-1)](bug-known-1.md)
+- [known-4: one step of an agent's wall clock stopped its outbound lanes](bug-known-4.md)
+- [One flipped bit in `KEY.rotation` kept a validator down for good (known-5)](bug-known-5.md)
+- [known-10: a damaged `last_signed` let an agent sign two headers for one height](bug-known-10.md)
+- [known-15: one step settled any number of sends](bug-known-15.md)
+- [known-16: a database took over ten seconds to come back from a crash](bug-known-16.md)
+- [One caller could stop a gateway's payments (known-17)](bug-known-17.md)
+- [known-18: another ledger's users filled a database's disk with messages that it refused](bug-known-18.md)
+- [known-19: the items that concern an agent or a connector](bug-known-19-database.md)
+- [The smaller stalls of the reference ledger and the host (known-19)](bug-known-19-ledger.md)
+- [known-19: the items that concern the transport and the validator](bug-known-19-net.md)
+- [known-21: after an outage, honest calls were refused as if their contract had trapped](bug-known-21.md)
+- [known-22: a transfer that a connector refused held locked value for its step](bug-known-22.md)
+- [known-23, in part: a forged announcement outlasted the recovery](bug-known-23-announcements.md)
+- [`health` missed a validator that was stuck on one source (the second item of known-23)](bug-known-23-health.md)
+- [known-23 and clients-32, in part: a stream or a client that stayed connected through a restore](bug-known-23-streams.md)
+- [Three of the holes of known-24: a database's views, its connections and a connector's messages](bug-known-24-databases.md)
+- [known-25: the exceptions to promise 5](bug-known-25.md)
+- [Lost disks forked a ledger (ledger-1, promises-1, known-2), and a leader kept a restarted replica out (ledger-2)](bug-ledger-1.md)
+- [One Byzantine replica halted its ledger with blocks that had no finality proof (ledger-3, ledger-8, stall-2)](bug-ledger-3.md)
+- [Votes of a lost history halted a recovered ledger (ledger-4, ledger-31)](bug-ledger-4.md)
+- [One intact replica could not restore the others (ledger-5, promises-4)](bug-ledger-5.md)
+- [A narrow link was taken for a dead one in the middle of each large frame (ledger-6)](bug-ledger-6.md)
+- [Damage that could be repaired halted a ledger, and a sound store was condemned (ledger-7, ledger-11, ledger-12, ledger-13)](bug-ledger-7.md)
+- [View timeouts outlasted their cause (ledger-9)](bug-ledger-9.md)
+- [A Byzantine replica filled its peers' disks and logs (ledger-10, ledger-14)](bug-ledger-10.md)
+- [`health` advised a recovery while a running replica had every block (ledger-16)](bug-ledger-16.md)
+- [A replica that had lost only its store answered from before confirmed blocks (ledger-17)](bug-ledger-17.md)
+- [`--vote-without-log` reported success for a word that was thrown away (ledger-18)](bug-ledger-18.md)
+- [The operator's word gave up blocks of a replica that answered (ledger-19)](bug-ledger-19.md)
+- [A replica ignored the word of an operator with a strict umask (ledger-30)](bug-ledger-30.md)
+- [Replacing disks during a dispute destroyed the blocks that a recovery needs (ledger-32)](bug-ledger-32.md)
+- [The lost history came back after a recovery (ledger-33, ledger-34)](bug-ledger-33.md)
+- [ledger-35: restored stores beside newer logs of votes halt a ledger, and nothing said why](bug-ledger-35.md)
+- [A damaged certificate of a snapshot condemned the whole store (ledger-36)](bug-ledger-36.md)
+- [A stranger could fill a node's disk through its log, and a full log aborted it (load-1, power-4)](bug-load-1.md)
+- [A removed founder could read a closed network for ever (load-2)](bug-load-2.md)
+- [`nodes stop` reported a running node as stopped (nodes-stop)](bug-nodes-stop.md)
+- [The operator's word followed a symbolic link, and a waiting ledger was called overloaded](bug-operators-word.md)
+- [Two wrong clocks put a ledger an hour ahead (plain-1)](bug-plain-1.md)
+- [plain-4: a reader of `/v1/evidence` missed later evidence](bug-plain-4.md)
+- [A gateway answered a burst of used nonces with 503 (plain-5)](bug-plain-5.md)
+- [plain-6: a late payment got no receipt while its lane's backlog was full](bug-plain-6.md)
+- [postgres-1, clients-2: `up` erased a live database](bug-postgres-1.md)
+- [postgres-2: a repeat confirmed a payment that the standby lacked](bug-postgres-2.md)
+- [postgres-3: the views showed a credit that a failover undid](bug-postgres-3.md)
+- [postgres-5: an application took over the login `tidewater_app`](bug-postgres-5.md)
+- [postgres-6 and database-12: one key that was not UTF-8 made every dump lose all sends](bug-postgres-6.md)
+- [postgres-7: a step that took over 30 s was repeated at the same size for ever](bug-postgres-7.md)
+- [postgres-8: the agent never reached the new primary](bug-postgres-8.md)
+- [postgres-9: a deferred constraint refused every payment, or blocked every lane](bug-postgres-9.md)
+- [postgres-10 and known-14: an error in the owner's function refused a payment, or stopped every lane](bug-postgres-10.md)
+- [postgres-11: a restored dump reordered waiting sends](bug-postgres-11.md)
+- [postgres-13 and database-2: the owner's code could hide that a step was not durable](bug-postgres-13.md)
+- [postgres-14: an error that an application did not read held up every step](bug-postgres-14.md)
+- [postgres-15 and database-7: a second `install` changed privileges](bug-postgres-15.md)
+- [postgres-16: one send that never ended stopped the pruning of all records](bug-postgres-16.md)
+- [postgres-17: a refund could name any send](bug-postgres-17.md)
+- [postgres-18, known-7 and database-11: a repeat after or beside pruning](bug-postgres-18.md)
+- [A node confirmed on top of pages that a failed sync had dropped (power-1)](bug-power-1.md)
+- [Files and folders that a power cut took away (power-5, power-3)](bug-power-5.md)
+- [An erased vote key came back after a failed sync (power-6)](bug-power-6.md)
+- [Writing a file deleted its owner's `NAME.draft` (power-7)](bug-power-7.md)
+- [A candidate could not be made again after one failed write (power-8)](bug-power-8.md)
+- [A stranger could end a replica through its metrics port (power-9)](bug-power-9.md)
+- [`up` still ended when its standard output was on a full disk (power-10)](bug-power-10.md)
+- [Unread frames of one byte were charged a 22nd of what they held (power-11)](bug-power-11.md)
+- [An upgrade had to drop every vote log (power-12)](bug-power-12.md)
+- [A replica was ready without its history (promises-2), and a slow peer kept it from pruning (ledger-15)](bug-promises-2.md)
+- [promises-8: a timeline named the wrong block](bug-promises-8.md)
+- [A state sync dropped the acknowledged messages within the retention (promises-12)](bug-promises-12.md)
+- [A replica took another replica's log of votes for its own (promises-13)](bug-promises-13.md)
+- [promises-14: a lane from a newcomer was denied until its destination had the change](bug-promises-14.md)
+- [promises-15: validators with empty disks confirmed a restored ledger, which then forked](bug-promises-15.md)
+- [promises-16: a replica without the validators' time asked for it only every 10 s](bug-promises-16.md)
+- [promises-17: a restored ledger forgot the proof of its loss, and then signed](bug-promises-17.md)
+- [promises-18: replicas with empty disks testified that their ledger had accepted nothing](bug-promises-18.md)
+- [promises-20: a validator that had once lost its log counted as lost for every later ledger](bug-promises-20.md)
+- [promises-25: a ledger that had joined after the backup was not asked as a witness](bug-promises-25.md)
+- [promises-26: a damaged log of votes passed for intact after one more restart](bug-promises-26.md)
+- [A ledger whose admission was decided was said not to exist (promises-28)](bug-promises-28.md)
+- [Python's `convictions` took a silent ledger for one without evidence](bug-python-convictions.md)
+- [Python's client failed with an infinite patience](bug-python-patience.md)
+- [safety-1: one notice crashed every replica of an honest ledger](bug-safety-1.md)
+- [An adoption skipped a true payment, or applied one twice (safety-2, known-12)](bug-safety-2.md)
+- [A refunded payment was proved delivered, and nothing froze (safety-3)](bug-safety-3.md)
+- [A forged acknowledgement destroyed messages that were never applied (safety-4, known-9)](bug-safety-4.md)
+- [A faster relayer stopped pruning, and outcomes too if it was far ahead (what was left of safety-5)](bug-safety-5.md)
+- [safety-6: two honest ledgers paused each other for good](bug-safety-6.md)
+- [safety-7: the monitor was blind on a lane that a recovery began](bug-safety-7.md)
+- [safety-8: since joins, two conflicting certificates could name nobody](bug-safety-8.md)
+- [safety-9: evidence that froze a lane was left out of the list](bug-safety-9.md)
+- [safety-11: two entries under one id made a recovery impossible](bug-safety-11.md)
+- [safety-12, agent-9: a ledger that had missed a change could prove no outcome on its lane to a newcomer](bug-safety-12.md)
+- [An upgrade replayed old blocks under new rules (safety-20, safety-21, safety-22, safety-23, safety-25, safety-26, stall-20, governors-73)](bug-safety-20.md)
+- [The second outside checker called a newcomer's contract by the name "None" (safety-24)](bug-safety-24.md)
+- [Holds and skips lost payments that they should have kept (safety-37, safety-38, safety-40, safety-41, safety-42)](bug-safety-37.md)
+- [A skipped finality proof hid all older blocks from `examine` (safety-43)](bug-safety-43.md)
+- [The simulation was too mild to find a halted ledger](bug-simulation-absences.md)
+- [A validator never voted again after an empty or old disk (stall-1, stall-11)](bug-stall-1.md)
+- [A source whose clock was ahead was stopped, not delayed (stall-3)](bug-stall-3.md)
+- [Slow HTTP/2 frames from one peer held every lane (stall-4, stall-5, stall-7, stall-8)](bug-stall-4.md)
+- [One replica held a backlog to 2 MiB/s (stall-6)](bug-stall-6.md)
+- [One address stopped a relayer without a listed key (stall-9)](bug-stall-9.md)
+- [A validator that slept through many joins could never learn of them (stall-12)](bug-stall-12.md)
+- [Anybody could evict a relayer's accepted deliveries (stall-13)](bug-stall-13.md)
+- [stall-21: a read error on one copy of `KEY.rotation` kept a validator down](bug-stall-21.md)
+- [stall-22, and the rest of agreement-3: leavers still erased keys that a recovery named](bug-stall-22.md)
+- [A link that was dead in one direction stopped a ledger for 20 s (stall-23)](bug-stall-23.md)
+- [Two stale replicas silenced a stream for good (stall-40)](bug-stall-40.md)
+- [A stranger's penalties stopped a relayer at the same address (stall-41)](bug-stall-41.md)
+- [A restored destination got its lost messages back at 2 MiB/s (stall-42)](bug-stall-42.md)
+- [A ledger made no block while its round trip was over two seconds (stall-43)](bug-stall-43.md)
+- [A peer that served nothing delayed a state sync by eight seconds (stall-44)](bug-stall-44.md)
+- [stall-50 and stall-60: a restarted leaver that no ledger served kept its key past the deadline](bug-stall-50.md)
+- [An unused rotation record passed for a later copy that could not be read](bug-unused-rotation-record.md)
+- [`up --load` ended on a slow machine](bug-up-load.md)
+- [A stranger could abort a node, or pin gigabytes in a replica or a gateway (users-1, users-3, clients-11)](bug-users-1.md)
+- [One final block that no client could decode stopped every session (users-2)](bug-users-2.md)
+- [Large honest transactions starved (users-4, users-6)](bug-users-4.md)
+- [Large notices made a backlog drain ten times more slowly (users-5)](bug-users-5.md)
+- [users-7 and known-16: lanes into a database held more than it could apply in ten seconds](bug-users-7.md)
+- [users-8: one user's transfer in flight made honest payments fail for good](bug-users-8.md)
+- [Queued calls delayed a drain, and calls and certificates delayed a restart (users-9, users-10, load-3)](bug-users-9.md)
+- [A relayer on a narrow link never delivered large notices (users-20)](bug-users-20.md)
+- [Bugs that were found, and how](bugs.md)
+- [A faster relayer stopped every outcome (the first half of safety-5)](faster-relayer.md)
+- [What we know of the open bugs that the first fixes left or caused](open-bugs.md)
