@@ -96,10 +96,6 @@ fn translate(
         ("keepalives_count", _) if let Ok(count) = value.parse::<u32>() => {
             return Ok((count > 0).then(|| format!("keepalives_retries={count}")));
         }
-        // libpq counts milliseconds, and the library seconds.
-        ("tcp_user_timeout", _) if let Ok(ms) = value.parse::<u32>() => {
-            return Ok(Some(format!("{name}={}", ms.div_ceil(1000))));
-        }
         // Every connection is to a primary, in UTF-8, and any TLS is 1.2 or later.
         ("target_session_attrs", "primary")
         | ("client_encoding" | "fallback_application_name" | "sslcompression", _)
