@@ -16,5 +16,8 @@
 | One retry budget for the session | A payment that a healthy lane has deferred once would queue behind the dead lane's backlog. |
 | A retry budget for each lane | Chosen. A lane earns 500 retries a second, and two for each final transaction. In the unit test a backlog of 5,000 costs 500 retries a second, and drains in four round trips. |
 
+**What failed.** The budget alone passed its unit test, and made the real run worse: at 3,000 payments a second the healthy lane fell from 1,500 a second to none as soon as the other was full.
+The session read new submissions only after a flush that had found nothing to send, and a steady trickle of retries left no such flush. It now reads them before each flush. `full_lane_starves_others.py` shows this.
+
 **What remains.** One account that alternates its nonces between a dead lane and a healthy one leaves a gap for each waiting payment. At 16,384 gaps its healthy payments wait too.
 A deadline closes such a gap, now that a late payment gets its receipt. For payments without one, the cure is a series of nonces for each destination, which changes what `next_nonce` means to every client.

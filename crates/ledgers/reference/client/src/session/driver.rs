@@ -159,9 +159,14 @@ impl Driver {
                     }
                 },
             }
+            let may_flush = send_from.max(flush_at) <= Instant::now();
+            if may_flush {
+                // Retries alone can fill every batch, and the inbox is not read between batches.
+                commands.extend(std::iter::from_fn(|| inbox.try_recv().ok()).take(MAX_COMMANDS));
+            }
             commands.drain(..).for_each(|command| self.on_command(command));
             self.counters.covered_weight.store(self.dispatch.covered_weight(), Relaxed);
-            if send_from <= Instant::now() && flush_at <= Instant::now() && self.flush() {
+            if may_flush && self.flush() {
                 flush_at = Instant::now() + self.dispatch.timing.batching_delay;
             }
         }
