@@ -24,6 +24,8 @@ def play(net):
     net.backup(0, "backup")
     lost = pay("frankfurt/nobody")["message"]
     need(until(lambda: status(lost).get("stage") == "refunded", 60), "the refund")
+    # The new lane will be shorter than this.
+    beyond = [pay("frankfurt/1", "--wait") for _ in range(12)][-1]["message"]
     net.restore(0, "backup")
     need(until(lambda: "backup" in net.run("health", check=False).stdout, 60), "the restore")
     net.run("recovery", "propose", "plan.toml")
@@ -40,6 +42,13 @@ def play(net):
         is_refused = (code, answer.get("type")) == (409, "/problems/number-reused")
         expect(is_refused, f"{lost}{route} gave {answer}")
     expect(status(f"{lost}@1").get("stage") == "applied", "the announcement has no id")
+
+    for command in (["status"], ["proof"], ["proof", "--aggregate"], ["proof", "--from-source"]):
+        said = net.show(*command, beyond).stderr
+        expect("the restore has lost it" in said, f"{command} denies {beyond}")
+    for route in ("", "/receipt", "/receipt?any_bytes=true", "/proof"):
+        code, answer = http(f"{net.url}/v1/messages/{beyond}{route}")
+        expect(code == 410, f"{beyond}{route} gave {answer}")
 
     new = sent["message"]
     expect(new.endswith("@1"), f"the new id {new} has no era")

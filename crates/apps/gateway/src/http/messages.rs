@@ -124,6 +124,9 @@ impl Gateway {
                 Resolution::Pruned => MessageStatus::Pruned,
             },
         };
+        if status == MessageStatus::Pending {
+            self.observer.check_may_arrive(name).await?;
+        }
         shown(name, status, MessageReceipt::bound)
     }
 

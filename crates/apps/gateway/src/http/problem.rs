@@ -133,7 +133,9 @@ impl From<Error> for Problem {
                 ProblemKind::NotFound
             }
             Error::NotApplied(_) | Error::Ledger(LedgerError::NotYet) => ProblemKind::NotYet,
-            Error::Ledger(LedgerError::Pruned) | Error::TooOld(_) => ProblemKind::Pruned,
+            Error::Ledger(LedgerError::Pruned) | Error::TooOld(_) | Error::MayBeLost(_) => {
+                ProblemKind::Pruned
+            }
             Error::NumberReused { .. } => ProblemKind::NumberReused,
             Error::Displaced(_) => ProblemKind::Displaced,
             Error::Ledger(LedgerError::Unavailable(_)) => ProblemKind::Unavailable,

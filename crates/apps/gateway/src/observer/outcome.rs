@@ -6,8 +6,8 @@ use std::time::Duration;
 use tidewater_connector::LedgerError;
 use tidewater_ledger_client::{Error, MessageStatus, check_not_reused, predates};
 use tidewater_ledger_state::BoundReceipt;
-use tidewater_protocol::{BatchWithProof, MessageName};
-use tokio::time::timeout;
+use tidewater_protocol::{BatchWithProof, Lane, MessageName};
+use tokio::time::{error::Elapsed, timeout};
 
 use crate::{Observer, observer::sent};
 
@@ -21,6 +21,10 @@ pub enum Resolution {
     /// The destination applied bytes that the source does not have under that number.
     Displaced,
     Pruned,
+}
+
+fn silent<T>(_: Elapsed) -> Result<T, Error> {
+    Err(LedgerError::Unavailable("the source does not answer".into()).into())
 }
 
 impl Observer {
@@ -59,6 +63,15 @@ impl Observer {
         Ok(if is_earlier(&status) { MessageStatus::Pending } else { status })
     }
 
+    /// Fails if the message is unapplied only because its destination has adopted a restore that lost it.
+    pub(crate) async fn check_may_arrive(&self, name: MessageName) -> Result<(), Error> {
+        let Lane { source, destination } = name.id.lane;
+        if self.tip(destination).await?.adopted.get(source.index()) <= Some(&name.era) {
+            return Ok(());
+        }
+        timeout(SOURCE_TIMEOUT, self.client.check_not_lost(name)).await.unwrap_or_else(silent)
+    }
+
     async fn compare_with_source(
         &self,
         name: MessageName,
@@ -70,7 +83,6 @@ impl Observer {
             MessageStatus::Pending => return Ok(Resolution::Pending),
             MessageStatus::Pruned => return Ok(Resolution::Pruned),
         };
-        let silent = |_| Err(LedgerError::Unavailable("the source does not answer".into()).into());
         match timeout(SOURCE_TIMEOUT, self.as_sent(name, needs_source)).await.unwrap_or_else(silent)
         {
             // Other bytes may be a stale replica's, from a history that the source has lost.

@@ -180,7 +180,7 @@ impl Observer {
                 match self.client.tip_including(message).await {
                     Ok(tip) => Some(Arc::new(tip.header().clone())),
                     Err(_) if is_settled || is_displaced => Some(from.tip.clone()),
-                    Err(error) => return Err(error),
+                    Err(error) => return self.client.unless_lost(name, Err(error)).await,
                 }
             }
             from => from.as_ref().map(|it| it.tip.clone()),

@@ -187,8 +187,16 @@ impl Client {
 
     /// Whether any recovery of `ledger` was a restore. No other recovery abandons blocks.
     pub async fn was_restored(&self, ledger: LedgerId) -> Result<bool, Error> {
-        Ok(self.ledger(ledger)?.era().await? > Era(0)
-            && self.readable_limits(ledger).await?.iter().any(|it| it.follows_a_restore()))
+        Ok(self.restored_era(ledger).await? > Era(0))
+    }
+
+    /// The era that the last restore of `ledger` began, or 0.
+    pub(crate) async fn restored_era(&self, ledger: LedgerId) -> Result<Era, Error> {
+        if self.ledger(ledger)?.era().await? == Era(0) {
+            return Ok(Era(0));
+        }
+        let lanes = self.readable_limits(ledger).await?;
+        Ok(lanes.iter().map(|it| it.restored_era()).max().unwrap_or_default())
     }
 
     /// Returns the verified receipt of another transaction that used this one's nonce. If there is

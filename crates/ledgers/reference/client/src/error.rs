@@ -54,6 +54,12 @@ pub enum Error {
         /// The message that has the number now.
         by: MessageName,
     },
+    /// The source was restored from a backup that lacks the message, if that was ever sent.
+    #[error(
+        "message {0} is not in its source's history, and never will be: that ledger was restored from a \
+         backup. If it was sent, the restore has lost it, which does not mean that it had no effect"
+    )]
+    MayBeLost(MessageName),
     /// The transaction's nonce is used, and the record of what used it has been pruned.
     #[error(
         "too old to know: nonce {0} is used, perhaps by this very transaction, and its record has \
@@ -87,9 +93,9 @@ impl Error {
                 let name = format!("ledger {}", register.ledger_name(*ledger));
                 text.replacen(&format!("ledger {ledger}"), &name, 1)
             }
-            Self::NotApplied(MessageName { id, .. }) | Self::Displaced(id) => {
-                text.replacen(&id.to_string(), &register.message_name(*id), 1)
-            }
+            Self::NotApplied(MessageName { id, .. })
+            | Self::MayBeLost(MessageName { id, .. })
+            | Self::Displaced(id) => text.replacen(&id.to_string(), &register.message_name(*id), 1),
             Self::NumberReused { asked, .. } => {
                 text.replace(&asked.id.to_string(), &register.message_name(asked.id))
             }

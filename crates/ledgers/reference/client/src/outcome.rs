@@ -136,7 +136,8 @@ impl Client {
             ReplicaError::unless(verified.message.id == id, "another message's receipt")?;
             Ok((receipt, verified))
         };
-        let found = source.ask(Route::RoundRobin, request_fn).await?;
+        let found = source.ask(Route::RoundRobin, request_fn).await;
+        let found = self.unless_lost(name, found.map_err(Error::from)).await?;
         check_not_reused(name, &found.0.batch.messages)?;
         // Nor may one replica answer while the others know that the reverse lane is frozen.
         let lanes = self.inbound(id.lane.source).await?;
@@ -212,7 +213,7 @@ impl Client {
     /// shown now. Anyone can verify it offline from the genesis.
     pub async fn prove(&self, name: impl Into<MessageName>) -> Result<OutcomeProof, Error> {
         let name = name.into();
-        let proof = self.strongest_proof(name).await?;
+        let proof = self.unless_lost(name, self.strongest_proof(name).await).await?;
         check_proof_is_of(name, &proof).map(|()| proof)
     }
 

@@ -1,6 +1,6 @@
 //! A summary of one lane's limits, as a ledger reports it to clients.
 
-use tidewater_protocol::{Budget, LedgerId, Pause, canonical};
+use tidewater_protocol::{Budget, Era, LedgerId, Pause, canonical};
 
 use super::AssetLimits;
 use crate::Loss;
@@ -25,9 +25,8 @@ pub struct LaneSummary {
 canonical!(struct LaneSummary { source, pause, next_order, budget, assets, loss });
 
 impl LaneSummary {
-    /// Whether the lane's destination has ever been restored. Only a restore skips order numbers
-    /// (limits.md, "Orders").
-    pub fn follows_a_restore(&self) -> bool {
-        self.next_order >= super::inbound::ORDERS_PER_ERA
+    /// The era that the destination's last restore began, or 0. Its orders' numbers show that.
+    pub fn restored_era(&self) -> Era {
+        Era(self.next_order / super::inbound::ORDERS_PER_ERA)
     }
 }
