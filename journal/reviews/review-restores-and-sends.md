@@ -39,6 +39,8 @@ A backup from before the agent's first step was not fenced. The default `keep_by
 | `database/soak.py` for 60 s. | It passed. |
 | 66 generated variants of a statement. | 42 were read correctly, and 24 were refused with an error. |
 
+After the fixes we repeated the runs with no store left (16,374 transfers), with four hosts and with copied folders, and the soak. The first two were now on private networks. All held.
+
 ## Runs that misled us
 
 - After one recovery two accounts differed from the record by 76.84 EUR. The load's seed showed that this was one transaction of the payer that had got no receipt, and so is not in the record. It had been delivered before the loss, and was debited once.
@@ -47,8 +49,9 @@ A backup from before the agent's first step was not fenced. The default `keep_by
 
 ## Changed checks
 
-We read the changes to existing tests that came with statements, the second copy, `keep_bytes`, the small fixes and the stages of CI.
-`send_star_random_key.py` could no longer fail, since a double send now debits twice, and it was mended. No expected failure now shows a loss beyond `keep_bytes`. The others are as strict as before.
+We read the changes to existing tests that came with statements, the second copy, `keep_bytes`, seals, the small fixes and the stages of CI.
+`send_star_random_key.py` could no longer fail, since a double send now debits twice, and it was mended. No expected failure now shows a loss beyond `keep_bytes`.
+The test of ledger-35 now expects the ledger to go on after an order, where it had expected that unaided. The others are as strict as before.
 
 ## Not tried
 
