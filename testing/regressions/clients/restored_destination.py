@@ -8,14 +8,14 @@ import sys
 import time
 from collections import Counter
 
-from common import SMALL, Cut, Net, http, shutil, until, verdict
+from common import SMALL, Cut, Net, http, roll_back, snapshot, until, verdict
 
 with Net() as net:
     assert net.up(*SMALL)
     net.down()
     data = sorted(net.host.glob("data/ledger-1-*"))[1:]
     for folder in data:
-        shutil.copytree(folder, net.root / folder.name)
+        snapshot(folder, net.root / folder.name)
     link = Cut(net, ledger=1, replica=0)
     assert net.up()
     assert until(lambda: net.json("health", check=False)["ledgers"][1]["not_ready"] == [], 60)
@@ -36,8 +36,7 @@ with Net() as net:
     try:
         net.run("nodes", "stop", "ledger/1/1..3")
         for folder in data:
-            shutil.rmtree(folder)
-            shutil.copytree(net.root / folder.name, folder)
+            roll_back(net.root / folder.name, folder)
         net.run("nodes", "start", "ledger/1/1..3")
         assert until(lambda: "was restored" in net.run("health", check=False).stdout, 60)
         time.sleep(max(0, expiry - time.time()))

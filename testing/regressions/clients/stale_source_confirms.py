@@ -9,7 +9,7 @@ Needs sdk/python on PYTHONPATH. With --control that replica stays paused.
 import os
 import traceback
 
-from common import SMALL, Net, http, shutil, signal, sys, until, verdict
+from common import SMALL, Net, http, roll_back, signal, snapshot, sys, until, verdict
 from tidewater import Client, Displaced, Key, reported_genesis
 
 sys.excepthook = lambda *error: (traceback.print_exception(*error), sys.stdout.flush(), os._exit(2))
@@ -22,7 +22,7 @@ with Net() as net:
     net.down()
     data = sorted(net.host.glob("data/ledger-0-*"))[:3]
     for folder in data:
-        shutil.copytree(folder, net.root / folder.name)
+        snapshot(folder, net.root / folder.name)
 
     # Ten payments are made, and then lost with three of london's disks. The fourth replica is paused.
     assert net.up()
@@ -34,8 +34,7 @@ with Net() as net:
     os.kill(stale, signal.SIGSTOP)
     net.run("nodes", "stop", "ledger/0/0..2")
     for folder in data:
-        shutil.rmtree(folder)
-        shutil.copytree(net.root / folder.name, folder)
+        roll_back(net.root / folder.name, folder)
     net.run("nodes", "start", "ledger/0/0..2")
     assert until(lambda: "was restored" in net.run("health", check=False).stdout, 60)
     net.run("recovery", "propose", "plan.toml")

@@ -3,7 +3,7 @@
 """No governor signs away final blocks without being shown that.
 
 As repeat_abandons_blocks.py, but both governors' scripts repeat the old order with --json, each after `recovery show`. --control: only one does."""
-from ops import CONTROL, main, need, say, shutil, time, until
+from ops import CONTROL, main, need, roll_back, say, time, until
 
 
 def play(net):
@@ -17,8 +17,7 @@ def play(net):
     time.sleep(6)
     net.run("nodes", "stop", "ledger/0/0..3")
     for it in range(3):
-        shutil.rmtree(net.host / f"data/ledger-0-{it}")
-        shutil.copytree(net.root / f"backup/{it}", net.host / f"data/ledger-0-{it}")
+        roll_back(net.root / f"backup/{it}", net.host / f"data/ledger-0-{it}")
     net.run("nodes", "start", "ledger/0/0..2")
     need(until(lambda: "backup" in net.run("health", check=False).stdout, 30), "`health` did not report the restore")
     seen = net.show("recovery", "show", "plan.toml").stdout

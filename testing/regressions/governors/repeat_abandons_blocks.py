@@ -6,7 +6,7 @@ Two governors order an ordinary recovery, which is pending for a day. Three of l
 the fourth, which has every block, is down. One governor repeats the command of that order: "repeating any step is safe".
 Then the fourth replica starts. A payment that had its receipt must still be there. --control: the command is not repeated."""
 
-from ops import CONTROL, main, need, say, shutil, time, until
+from ops import CONTROL, main, need, roll_back, say, time, until
 
 
 def play(net):
@@ -20,8 +20,7 @@ def play(net):
     time.sleep(6)
     net.run("nodes", "stop", "ledger/0/0..3")
     for it in range(3):
-        shutil.rmtree(net.host / f"data/ledger-0-{it}")
-        shutil.copytree(net.root / f"backup/{it}", net.host / f"data/ledger-0-{it}")
+        roll_back(net.root / f"backup/{it}", net.host / f"data/ledger-0-{it}")
     net.run("nodes", "start", "ledger/0/0..2")
     need(until(lambda: "backup" in net.run("health", check=False).stdout, 30), "`health` did not report the restore")
     if not CONTROL:

@@ -14,15 +14,16 @@ use crate::{THREE_LEDGERS, each, pay};
 
 const TWINS: [&str; 2] = ["ledger/0/0", "ledger/0/1"];
 
-/// Copies each twin's disk aside, or back.
-fn copy_disks(workspace: &Workspace, back: bool) {
-    let host = workspace.host();
+/// A snapshot of a whole disk keeps inodes and birth times. So do hard links to the seals.
+const SNAPSHOT: &str = r#"cp -a "$0" "$0.aside"; ln -f "$0"/engine/seal-? "$0.aside/engine""#;
+const ROLL_BACK: &str = r#"mv "$0" "$0.newer"; mv "$0.aside" "$0"
+    mv "$0"/engine/* "$0.newer/engine"; rmdir "$0/engine"; mv "$0.newer/engine" "$0""#;
+
+/// Runs a script on each twin's data folder.
+fn on_disks(workspace: &Workspace, script: &str) {
     for twin in TWINS {
-        let disk = host.data(twin.parse().unwrap());
-        let aside = disk.with_extension("aside");
-        let (from, to) = if back { (aside, disk) } else { (disk, aside) };
-        _ = std::fs::remove_dir_all(&to);
-        assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+        let disk = workspace.host().data(twin.parse().unwrap());
+        assert!(Command::new("sh").args(["-ec", script]).arg(disk).status().unwrap().success());
     }
 }
 
@@ -32,7 +33,7 @@ fn copy_disks(workspace: &Workspace, back: bool) {
 fn fork(workspace: &Workspace, roles: &[&str], others: &str) -> u64 {
     pay(workspace, 0, 1, 1, "--wait");
     workspace.run("nodes stop ledger/0/0..3");
-    copy_disks(workspace, false);
+    on_disks(workspace, SNAPSHOT);
     workspace.run("nodes start ledger/0/0..2");
     pay(workspace, 0, 1, 10, "--wait");
     let colluders = ColludingValidators::of(workspace);
@@ -47,7 +48,7 @@ fn fork(workspace: &Workspace, roles: &[&str], others: &str) -> u64 {
         .filter(|node| roles.iter().any(|it| node["name"].as_str().unwrap().starts_with(it)));
     let witnesses = Vec::from_iter(witnesses.map(|node| node["pid"].as_u64().unwrap()));
     witnesses.iter().for_each(|&pid| signal(pid, Signal::STOP));
-    copy_disks(workspace, true);
+    on_disks(workspace, ROLL_BACK);
     // Honest replicas would learn from the validators that their disks are old.
     for config in TWINS.map(|twin| workspace.host().config(twin.parse().unwrap())) {
         let text = std::fs::read_to_string(&config).unwrap();
