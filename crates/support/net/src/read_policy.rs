@@ -43,20 +43,19 @@ impl Scope {
         key: Option<VerifyingKey>,
     ) -> String {
         let name = register.ledger_name(ledger);
-        let own = format!("`readers` in [access.{name}]");
-        let (what, list) = match self {
-            Self::Public | Self::Ledger => ("its accounts, transactions and blocks".into(), own),
-            Self::LanesWith(peer) => {
+        let (what, others) = match self {
+            Self::Public | Self::Ledger => (
+                "its accounts, transactions, blocks and limits".into(),
+                "Another ledger's key goes under `readers` in that ledger's table".into(),
+            ),
+            Self::LanesWith(peer) | Self::MessagesTo(peer) => {
                 let peer = register.ledger_name(peer);
-                (format!("its payments with {peer}"), format!("{own} or [access.{peer}]"))
-            }
-            Self::MessagesTo(peer) => {
-                let peer = register.ledger_name(peer);
-                let relayers = format!("a relayer's under `relayers.{peer}` in [access.{name}]");
-                (
-                    format!("its payments with {peer}"),
-                    format!("{own} or [access.{peer}], or {relayers},"),
-                )
+                let mut others = format!("A key of {peer} goes under `readers` in [access.{peer}]");
+                if let Self::MessagesTo(_) = self {
+                    others +=
+                        &format!(", and a relayer's under `relayers.{peer}` in [access.{name}]");
+                }
+                (format!("its payments with {peer}"), others)
             }
         };
         let (whom, first) = match key {
@@ -67,8 +66,9 @@ impl Scope {
             ),
         };
         format!(
-            "ledger {name} does not show {what} to {whom}. {first}List the key under {list} in the \
-             network.toml of each of {name}'s nodes, and restart them"
+            "ledger {name} does not show {what} to {whom}. {first}List the key in the network.toml \
+             of each of {name}'s nodes, and restart them. {others}, which shows only those lanes. Only \
+             {name}'s own keys go under `readers` in [access.{name}], which shows all that it holds"
         )
     }
 }

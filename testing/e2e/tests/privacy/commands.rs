@@ -29,7 +29,7 @@ fn each_end_follows_and_proves_a_payment_with_its_own_key_and_others_are_told_wh
     }
 
     let key = workspace.run("keys show stranger/client.key")["public_key"].clone();
-    let advice = format!("{}. List the key under `readers` in [access.", key.as_str().unwrap());
+    let advice = format!("{}. List the key in the network.toml", key.as_str().unwrap());
     for line in [
         &format!("status {}", messages[0]),
         &format!("proof {}", messages[1]),
@@ -45,6 +45,14 @@ fn each_end_follows_and_proves_a_payment_with_its_own_key_and_others_are_told_wh
     ] {
         workspace.assert_fails(&format!("{line} --dir stranger"), &advice);
     }
+    // The advice must not lead a ledger to show all that it holds to a peer.
+    workspace.assert_fails("positions --dir stranger", "`readers` in that ledger's table");
+    let status = format!("status {} --dir stranger", messages[0]);
+    workspace.assert_fails(&status, "A key of london goes under `readers` in [access.london]");
+    workspace.assert_fails(
+        &status,
+        "Only frankfurt's own keys go under `readers` in [access.frankfurt]",
+    );
     workspace.assert_fails("balance london/1 --dir frankfurt", "[access.london]");
     workspace.assert_fails("balance london/1 --dir anonymous", "tidewater keys new client.key");
     workspace.wait_for("health --dir anonymous", "/margin", 1);
