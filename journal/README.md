@@ -201,6 +201,7 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [Review: an application on a PostgreSQL ledger](reviews/review-application.md) | current |
 | [Review: a hostile connector](reviews/review-connector.md) | current |
 | [Review: a captured ledger against joins, homes and outcomes](reviews/review-joins.md) | current |
+| [Review: who may read, stamped bodies and ids](reviews/review-ids-and-privacy.md) | current |
 
 ## The code itself
 
