@@ -57,7 +57,7 @@ fi
 drain='test(/^drain::/) | test(a_backlog_of_large_notices_drains)'
 # The others that hold real processes to a time.
 deadline='test(/^deadline::/) | binary(hostile_backlogs) | binary(leader_ahead)'
-deadline="($deadline | test(/^front_running::/) | test(/^public::.*_store_/)) - ($drain)"
+deadline="($deadline | test(/^front_running::/) | test(/^public::.*_the_agents_(store|memory)_/)) - ($drain)"
 # Those that start nodes, servers or databases.
 networks='package(tidewater-e2e) - binary(dependency_rules) - binary(module_cycles)'
 networks="($networks) | (package(tidewater-postgres) & kind(test)) | binary(transport) | binary(eviction) | binary(supervisor)"
@@ -76,9 +76,10 @@ python_tests() {
 }
 # The simulation reads no clock, so it runs on the processor time that the networks leave: 300 seeds,
 # 30 each with a recovery, a join, lost disks and an absence, and every later one that ever failed.
+# Linux wakes other threads on a core that runs only idle work, but not on one that runs nice work.
 simulation() {
   grep -v '^#' testing/sim/failed-seeds.txt | xargs -n 1 | awk '$1 >= 300' |
-    xargs nice -n 19 "$target/debug/tidewater-sim" 0..300 1000000..1000030 3000000..3000030 4000000..4000030 5000000..5000030
+    xargs chrt --idle 0 "$target/debug/tidewater-sim" 0..300 1000000..1000030 3000000..3000030 4000000..4000030 5000000..5000030
 }
 # This builds in a folder of its own, so that no program with planted bugs can replace one under test.
 planted_bugs() {
@@ -86,7 +87,7 @@ planted_bugs() {
   mkdir -p "$target/ci/debug/deps"
   cp -a "$target"/debug/{.fingerprint,build} "$target/ci/debug"
   cp -a "$target"/debug/deps/lib* "$target/ci/debug/deps"
-  CARGO_TARGET_DIR=$target/ci nice -n 19 testing/sim/plant-bugs 0..300
+  CARGO_TARGET_DIR=$target/ci chrt --idle 0 testing/sim/plant-bugs 0..300
 }
 network_tests() { together rust_networks python_tests simulation planted_bugs; }
 
