@@ -142,8 +142,6 @@ struct Process<'a> {
     last_signed: LastSigned,
     /// The folder of `last_signed`, which two agents on one machine share.
     folder: PathBuf,
-    /// [`Config::keep_bytes`], or its default.
-    keep_bytes: u64,
     timings: Option<File>,
     step_size: StepSize,
     slow_lanes: SlowLanes,
@@ -155,6 +153,10 @@ struct Process<'a> {
     had_damaged_file: bool,
     /// Whether it ended because `last_signed` was missing beside a used store.
     awaits_word: bool,
+}
+
+fn last_signed_file(config: &Config) -> PathBuf {
+    config.last_signed.clone().unwrap_or_else(|| config.key.with_extension("last-signed"))
 }
 
 /// One thread for each class of caller, so that none can delay another, or a step.
@@ -200,19 +202,8 @@ impl<'a> Process<'a> {
             limits: LimitsConfig { cap: rules.limits.cap.into(), budget: rules.limits.budget() },
             max_local_cost: Cost::LARGEST,
         });
-        let beside_key = || config.key.with_extension("last-signed");
-        let last_signed = config.last_signed.clone().unwrap_or_else(beside_key);
+        let last_signed = last_signed_file(config);
         let folder = last_signed.parent().unwrap_or(Path::new("")).to_owned();
-        let share = || {
-            tidewater_net::default_keep_bytes(
-                &network,
-                &contact.address,
-                &last_signed.with_extension("keep-bytes"),
-            )
-        };
-        let keep_bytes =
-            config.keep_bytes.map_or_else(share, Ok).map_err(AgentError::file(&folder))?;
-        tracing::info!(keep_bytes, "keeping the newest blocks and messages beyond the retention");
         let last_signed = LastSigned::new(last_signed);
         let append = |path| {
             File::options().create(true).append(true).open(path).map_err(AgentError::file(path))
@@ -233,7 +224,6 @@ impl<'a> Process<'a> {
             contact,
             last_signed,
             folder,
-            keep_bytes,
             timings,
             step_size,
             slow_lanes,
@@ -246,6 +236,20 @@ impl<'a> Process<'a> {
 
     fn dialer(&self) -> Dialer {
         Dialer::new(&self.agent.key).through(self.config.proxy.clone())
+    }
+
+    /// [`Config::keep_bytes`], or its default. That writes a file, so the store must have been accepted.
+    fn keep_bytes(&self) -> Result<u64, AgentError> {
+        let file = last_signed_file(self.config).with_extension("keep-bytes");
+        let share =
+            || tidewater_net::default_keep_bytes(&self.network, &self.contact.address, &file);
+        let keep_bytes = self
+            .config
+            .keep_bytes
+            .map_or_else(share, Ok)
+            .map_err(AgentError::file(&self.folder))?;
+        tracing::info!(keep_bytes, "keeping the newest blocks and messages beyond the retention");
+        Ok(keep_bytes)
     }
 
     fn open_request(&self, lease: u64) -> OpenRequest {
@@ -343,6 +347,7 @@ impl<'a> Process<'a> {
         }
         let (state, headers) = loaded?;
         self.is_own_store = true;
+        let keep_bytes = self.keep_bytes()?;
         agent.metrics.registry.set_problem(None);
 
         let ledger = AgentLedger::new(agent.clone(), &state, headers);
@@ -368,7 +373,7 @@ impl<'a> Process<'a> {
             let (held, turns) = Default::default();
             Sequencer {
                 config,
-                keep_bytes: self.keep_bytes,
+                keep_bytes,
                 checkpoint_ms,
                 lease,
                 ledger,

@@ -253,6 +253,12 @@ impl<'a> Process<'a> {
         let (listener, metrics_listener) =
             (listen(config.listen)?, config.metrics.map(listen).transpose()?);
 
+        let options = config.store_options(network, ledger_config);
+        // Both versions are checked before either directory is changed.
+        Store::check_versions(disk.clone(), options)?;
+        let votes = config.votes_folder();
+        let wal = ConsensusWal::open(&Directory::open(&votes)?)
+            .map_err(|e| FatalError::File(votes.clone(), e))?;
         let address = &contacts[usize::from(me)].address;
         let share =
             || tidewater_net::default_keep_bytes(network, address, &config.data.join("keep-bytes"));
@@ -260,12 +266,7 @@ impl<'a> Process<'a> {
         let keep_bytes =
             keep_bytes.map_err(|error| FatalError::File(config.data.clone(), error))?;
         tracing::info!(keep_bytes, "keeping the newest blocks and messages beyond the retention");
-        let options = Options { keep_bytes, ..config.store_options(network, ledger_config) };
-        // Both versions are checked before either directory is changed.
-        Store::check_versions(disk.clone(), options)?;
-        let votes = config.votes_folder();
-        let wal = ConsensusWal::open(&Directory::open(&votes)?)
-            .map_err(|e| FatalError::File(votes.clone(), e))?;
+        let options = Options { keep_bytes, ..options };
         if wal.was_damaged() {
             checksummed_file::DAMAGE.inc();
             tracing::error!(
