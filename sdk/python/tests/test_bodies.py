@@ -6,7 +6,8 @@ from typing import Any
 
 import pytest
 
-from tidewater import MessageId, VerifyError, body, decode, encode
+from tidewater import Message, MessageId, VerifyError, body, decode, encode
+from tidewater.client import _says_the_same
 
 VECTORS = json.loads((Path(__file__).parents[3] / "vectors/bodies.json").read_text())
 
@@ -24,3 +25,11 @@ def test_a_body_is_read_as_the_reference_reads_it(case: dict[str, Any]) -> None:
     unstamped = bytes.fromhex(case["valid"]["unstamped"])
     assert encode(read.unstamped()) == unstamped
     assert decode(body.Body, unstamped) == read.unstamped()
+
+
+def test_a_restored_ledgers_message_from_before_an_upgrade_is_recognised() -> None:
+    name, (ours, other) = MessageId.parse(VECTORS["id"]), VECTORS["cases"][:2]
+    meant = Message(name, bytes.fromhex(ours["bytes"]))
+    assert meant.id.era > 0
+    assert _says_the_same(Message(name, bytes.fromhex(ours["valid"]["unstamped"])), meant)
+    assert not _says_the_same(Message(name, bytes.fromhex(other["valid"]["unstamped"])), meant)

@@ -62,13 +62,13 @@ class Outcome:
 
 
 def _says_the_same(sent: Message, meant: Message) -> bool:
-    """Whether they differ only in that one has no stamp, and no restore lies between them.
+    """Whether they differ only in that one has no stamp. The caller checks the era of `sent`.
 
     `Order.body` has none, nor has a message that was sent just before an upgrade.
     """
     try:
         ours, theirs = decode(Body, meant.body), decode(Body, sent.body)
-        is_equal = ours == theirs.unstamped() or (ours.unstamped(), ours.era) == (theirs, 0)
+        is_equal = ours == theirs.unstamped() or ours.unstamped() == theirs
     except VerifyError:
         return False
     return is_equal and sent.id == meant.id
@@ -339,8 +339,8 @@ class Client:
         if isinstance(message, Message):
             is_meant = proved == message or _says_the_same(proved, message)
         else:
-            is_meant = proved.id == name and proved.id.era <= name.era <= proof.source_era()
-        require(is_meant, "WrongMessage", proved.id)
+            is_meant = proved.id == name and proved.id.era <= name.era
+        require(is_meant and name.era <= proof.source_era(), "WrongMessage", proved.id)
         return proof
 
     def read(self, message: Message | MessageId | str) -> Body:
