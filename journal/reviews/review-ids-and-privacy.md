@@ -6,11 +6,11 @@ We read these changes for ways to lose money, leak a payment or answer wrongly, 
 
 | find | how it was shown | outcome |
 | --- | --- | --- |
-| A refusal advised a leak. | London's reader, not yet listed at frankfurt, ran `positions` and `limits`. It was told to be listed in `[access.frankfurt]`, which shows all of frankfurt. `[access.london]` is enough. | reported |
-| The faucet could not use a ledger that it had supplied. | After `ledger candidate madrid` under `up` on a private network, `balance` and `send --from madrid/1` were refused. | reported |
+| A refusal advised a leak. | London's reader, not yet listed at frankfurt, ran `positions` and `limits`. It was told to be listed in `[access.frankfurt]`, which shows all of frankfurt. `[access.london]` is enough. | fixed, and tried again: it says whose key goes in which table |
+| The faucet could not use a ledger that it had supplied. | After `ledger candidate madrid` under `up` on a private network, `balance` and `send --from madrid/1` were refused. | the manual now says to list the key first |
 | A lost payment was "not yet" sent. | It was applied, lost by its source's restore, and had a number beyond the lane's new end. After the adoption, `status` and `/receipt` said that there is no such message yet. | fixed, and tried again: it is now a 410 |
-| Python called a delivered payment displaced. | Its source had once been restored under `488b43de`, and the payment was made before the upgrade. Without that restore, and with `tidewater send`, the answer was right. | reported |
-| An id that was lost before the upgrade still gets another message's outcome. | The announcement that took its number has an old body, with no era. | reported |
+| Python called a delivered payment displaced. | Its source had once been restored under `488b43de`, and the payment was made before the upgrade. Without that restore, and with `tidewater send`, the answer was right. | fixed, and tried again |
+| An id that was lost before the upgrade still gets another message's outcome. | The announcement that took its number has an old body, with no era. | open |
 | `forgery_and_recovery.py`, which CI does not run, froze nothing. | Its network had become private, and its forger had no key to read the lane that it continues. | the forger now has the relayer's key |
 
 ## What held
