@@ -73,7 +73,12 @@ def play(net):
             ),
             "a notice",
         )
+    # These small notices complete the page of the large ones, and begin the next segment.
     outlive_the_retention(net, 0, 1, first_nonce=2**52 + 2**40)
+    # A replica prunes only the messages that were confirmed before its older snapshot.
+    sent = need(until(lambda: lane("sent"), 60), "the lane's size")
+    need(until(lambda: (lane("confirmed") or 0) >= sent, 120), "the notices' confirmation")
+    outlive_the_retention(net, 0, 1, first_nonce=2**52 + 2**40 + 200)
     need(until(lambda: lane("oldest"), 120), "london did not prune")
 
     net.run("recovery", "propose", "second.toml")
