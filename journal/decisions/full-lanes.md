@@ -18,6 +18,7 @@
 
 **What failed.** The budget alone passed its unit test, and made the real run worse: at 3,000 payments a second the healthy lane fell from 1,500 a second to none as soon as the other was full.
 The session read new submissions only after a flush that had found nothing to send, and a steady trickle of retries left no such flush. It now reads them before each flush. `full_lane_starves_others.py` shows this.
+With both changes, the healthy lane carried 1,450 to 1,570 of its 1,500 a second through an outage of 200 s, in one run of the test build on four shared cores. Reading before each flush was not measured alone.
 
 **What remains.** One account that alternates its nonces between a dead lane and a healthy one leaves a gap for each waiting payment. At 16,384 gaps its healthy payments wait too.
 A deadline closes such a gap, now that a late payment gets its receipt. For payments without one, the cure is a series of nonces for each destination, which changes what `next_nonce` means to every client.
