@@ -2,6 +2,7 @@
 
 Each entry says how one bug showed, who found it, its cause, its fix, its test and its cost. The [known issues](../../docs/known-issues.md) list those that are open.
 
+- [A flood of handshakes evicted a listed key's new connection](bug-unread-hint.md)
 - [agent-1: an agent and its standby fenced each other for ever](bug-agent-1.md)
 - [agent-2: reads of the agent's store were charged to nobody](bug-agent-2.md)
 - [agent-3, postgres-12, postgres-4, known-3: a restored ledger decided again what its lost history had decided](bug-agent-3.md)

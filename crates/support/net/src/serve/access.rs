@@ -22,7 +22,8 @@ pub struct Allowance {
 /// A server's resource limits.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// The most connections of the public that are still in their handshake.
+    /// The most connections of the public that are still in their handshake. As many again may have
+    /// sent nothing yet.
     pub handshakes: usize,
     /// The allowance of the whole public together.
     pub public: Allowance,

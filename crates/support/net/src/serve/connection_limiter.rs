@@ -36,6 +36,8 @@ pub fn origin(address: IpAddr) -> IpAddr {
 /// A class of connections that share an [`Allowance`].
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum PeerClass {
+    /// The connections whose first bytes have yet to show whether they have a listed key's hint.
+    Unread,
     Handshakes,
     /// The handshakes that began with a listed key's hint.
     ListedHandshakes(VerifyingKey),
@@ -81,7 +83,9 @@ struct Group {
 impl Group {
     fn new(class: PeerClass, limits: &Limits) -> Self {
         let allowance = match class {
-            PeerClass::Handshakes => Allowance { connections: limits.handshakes, bytes: 0 },
+            PeerClass::Unread | PeerClass::Handshakes => {
+                Allowance { connections: limits.handshakes, bytes: 0 }
+            }
             PeerClass::Public => limits.public,
             PeerClass::ListedHandshakes(_) | PeerClass::Listed(_) => limits.listed,
         };

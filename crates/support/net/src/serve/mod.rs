@@ -173,8 +173,7 @@ impl Server {
         loop {
             let (socket, origin) = next_connection(&listener).await;
             while connections.try_join_next().is_some() {}
-            let (server, permit) =
-                (self.clone(), self.limiter.admit(origin, PeerClass::Handshakes));
+            let (server, permit) = (self.clone(), self.limiter.admit(origin, PeerClass::Unread));
             connections.spawn(async move {
                 let ended = server.connection(socket, origin, permit, admits_public).await;
                 tracing::trace!(%origin, ?ended, "a connection ended");
@@ -195,9 +194,8 @@ impl Server {
         let deadline = Instant::now() + HANDSHAKE;
         let hinted =
             unless_evicted(&permit, timeout_at(deadline, self.hinted_key(&socket))).await???;
-        if let Some(key) = hinted {
-            permit = self.limiter.admit(origin, PeerClass::ListedHandshakes(key));
-        }
+        let class = hinted.map_or(PeerClass::Handshakes, PeerClass::ListedHandshakes);
+        permit = self.limiter.admit(origin, class);
         let served = async {
             let stream = timeout_at(deadline, self.handshake(socket, origin, hinted)).await??;
             self.serve_connection(stream, origin, &permit, admits_public).await
