@@ -260,3 +260,17 @@ A second reader found them as strict about what they claim, but noted that this 
 `a_forgery_freezes_its_lane_on_a_ledger_that_gained_the_newcomer_by_a_recovery` once ended in its set-up, at a load average of over 300: the forged delivery was not seen to be applied in 180 s. **The cause is not known.**
 By reading, the likeliest is a stale header of the source, on which the forgery gets the number of the true notice. The set-up now takes only a forgery that follows the notice, and prints the lanes if that is not applied. The limit and the checks are unchanged.
 Our first change also offered the forgery again. A second reader found that this could hide a dropped delivery, so it is offered once, as before.
+
+## The first whole run with backups, stamped bodies and private ledgers
+
+That run of `8ec34bf3` had its data in memory, and other work beside it. Of 1,843 Rust tests up to the drains, 13 failed.
+
+| failed | cause | change |
+| --- | --- | --- |
+| Two upgrades of an earlier release's network | The default of `keep_bytes` was written into a store that was then refused. | The product. |
+| A listed key beside a flood of handshakes | [A race](../bugs/bug-unread-hint.md), by reading. | The product. |
+| The oracle of answers | It did not know `backup` and `restore`. | Its list. |
+| Three forks and two stale replicas | They needed copied logs to pass for intact, which seals now prevent. | Their set-ups roll whole disks back. |
+| `last-replica.sh`, `skipped_restore_pruned.py` | Their set-ups raced with pruning. | They wait for the events. |
+| A stranger who reads an agent's memory | One call missed its 6 s at a load average near 700. No other cause was found. | It runs with the other deadlines, with the same limits. |
+| `quiet-restart.py` | One poll of `/v1/health` in its set-up got no answer. The script allows 5 s, and the gateway's own timeouts add up to more. Why that reading was slow was not shown. | The poll is repeated. Its limits on the restart are the same. |
