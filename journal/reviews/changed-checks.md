@@ -274,3 +274,6 @@ That run of `8ec34bf3` had its data in memory, and other work beside it. Of 1,84
 | `last-replica.sh`, `skipped_restore_pruned.py` | Their set-ups raced with pruning. | They wait for the events. |
 | A stranger who reads an agent's memory | One call missed its 6 s at a load average near 700. No other cause was found. | It runs with the other deadlines, with the same limits. |
 | `quiet-restart.py` | One poll of `/v1/health` in its set-up got no answer. The script allows 5 s, and the gateway's own timeouts add up to more. Why that reading was slow was not shown. | The poll is repeated. Its limits on the restart are the same. |
+
+A second reader found each of those checks as strict. It noted that the two floods now have less load beside them, after a failure whose cause is unproven, and that they needed their twins' weight.
+It also noted that no deterministic test covers the race of handshakes.
