@@ -48,3 +48,18 @@ Every run of both commits missed the main job's limits on cores and latency, and
 
 The table at the top compares it with `3dea7f5b`. The drain took 320,000 messages a second, where that commit took about 270,000 in `outage-short.toml` above. Much earlier commits recovered in 11 to 15 s,
 on other machines. The harness raises the budgets for this scenario, so it does not test the bound on queued fuel at its default.
+
+## Backups, stamped bodies, private ledgers and the new SQL send
+
+Release builds of `488b43de` and `e04f08c7`, in three alternating runs with seed 4701, on a 32-core AMD EPYC without AVX-512. All twelve audits were clean, and every run missed a limit.
+The host took cores away in the first two runs of `488b43de` and the first of `e04f08c7`, so only the last pair is quiet. The bench's networks are open, so privacy's own cost is not in these figures.
+
+| | `488b43de` | `e04f08c7` |
+| --- | --- | --- |
+| `main-job.toml`: p99 from send to receipt, in ms | 444, 274, 136 | 339, 166, 126 |
+| its cores | 21.4, 21.8, 18.6 | 21.2, 21.1, 18.5 |
+| `postgres.toml`: applied, a second | 18,771, 17,551, 18,965 | 16,796, 17,876, 17,686 |
+| its p99, in s | 17.9, 23.9, 8.7 | 27.7, 20.9, 22.3 |
+| its cores | 24.2, 23.4, 25.0 | 25.3, 26.0, 25.7 |
+
+The main job shows no difference. **The databases carry about 6% less, in more cores.** The changes were not timed one by one. The likeliest cause is the send's new calls of `debit`, `account` and the gate.
