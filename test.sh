@@ -68,7 +68,19 @@ rust_pure() { rust_cores=$cores rust_tests --filterset "not (($networks) | ($dea
 rust_documentation() { cargo test --quiet --workspace --all-features --locked --doc; }
 pure_tests() { together rust_pure rust_documentation; }
 
-rust_networks() { rust_tests --filterset "($networks) - ($deadline) - ($drain)"; }
+# So many networks at once saturate one disk, so their data goes into memory if that has room for it.
+rust_networks() {
+  local needed_kib=$((48 << 20)) shared_kib free_kib
+  shared_kib=$(df --output=avail /dev/shm | tail --lines 1) || shared_kib=0
+  free_kib=$(awk '/^MemAvailable/ { print $2 }' /proc/meminfo)
+  if [ -z "${TMPDIR:-}" ] && ((shared_kib > needed_kib && free_kib > needed_kib)); then
+    TMPDIR=$(mktemp --directory /dev/shm/twXXX)
+    export TMPDIR
+    trap 'rm -rf "$TMPDIR"' EXIT
+    chmod 1777 "$TMPDIR"
+  fi
+  rust_tests --filterset "($networks) - ($deadline) - ($drain)"
+}
 # These share the machine's ports, so they run one after another.
 python_tests() {
   sdk/python/test.sh
@@ -109,8 +121,8 @@ drain_tests() { rust_tests --filterset "$drain"; }
 KEEP_GOING=0 stage build
 stage pure_tests
 if [ $# = 0 ]; then
-  stage network_tests
-  stage deadline_tests
   stage drain_tests
+  stage deadline_tests
+  stage network_tests
 fi
 finish

@@ -42,3 +42,9 @@ No deadline became an expected failure. The two floods were not played without t
 One of three audits of `hostile-users.toml` failed with "did not hold still for its balances". We infer that a replica took a throttled user's request after the two quiet seconds that the audit waits for.
 No wait is long enough for certain, and an empty mempool says nothing about requests that are yet to be read. So the audit now notices that a lane moved while it read, and reads on, up to five times.
 `the_audit_waits_for_a_hostile_users_last_messages` sends for longer than the first wait. The scenario itself was not played again, and its load [still does not wait](../bugs/bug-checks-3.md) for its attackers to start.
+
+## The disk under twenty networks
+
+A whole run with its data on disk failed in one set-up, before any fault. `up` took 12 s to write 200 keys and 63 s to prepare PostgreSQL, where the whole test takes 16 s with its data in memory.
+The tests of `network_tests` kill processes and not the machine, so a sync that reaches the disk shows them nothing more. They now keep their data in memory where there is room, with the same limits.
+The cost is that they no longer meet slow syncs by chance: `TMPDIR=/tmp` brings those back. The drains, the deadlines and the outside checker stay on disk, and now run before that stage.
