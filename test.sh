@@ -68,17 +68,23 @@ rust_pure() { rust_cores=$cores rust_tests --filterset "not (($networks) | ($dea
 rust_documentation() { cargo test --quiet --workspace --all-features --locked --doc; }
 pure_tests() { together rust_pure rust_documentation; }
 
-# So many networks at once saturate one disk, so their data goes into memory if that has room for it.
-rust_networks() {
+# Many networks at once saturate one disk. This puts a job's data into memory, if that has room for it
+# and lets the tests load the libraries that they build there.
+prefer_memory() {
   local needed_kib=$((48 << 20)) shared_kib free_kib
   shared_kib=$(df --output=avail /dev/shm | tail --lines 1) || shared_kib=0
   free_kib=$(awk '/^MemAvailable/ { print $2 }' /proc/meminfo)
-  if [ -z "${TMPDIR:-}" ] && ((shared_kib > needed_kib && free_kib > needed_kib)); then
+  if [ -z "${TMPDIR:-}" ] && ((shared_kib > needed_kib && free_kib > needed_kib)) &&
+    ! grep --quiet " /dev/shm .*noexec" /proc/mounts; then
     TMPDIR=$(mktemp --directory /dev/shm/twXXX)
     export TMPDIR
     trap 'rm -rf "$TMPDIR"' EXIT
     chmod 1777 "$TMPDIR"
   fi
+}
+
+rust_networks() {
+  prefer_memory
   rust_tests --filterset "($networks) - ($deadline) - ($drain)"
 }
 # These share the machine's ports, so they run one after another.
@@ -104,10 +110,14 @@ planted_bugs() {
 network_tests() { together rust_networks python_tests simulation planted_bugs; }
 
 rust_deadlines() {
+  prefer_memory
   if has_many_cores; then rust_cores=$((cores * 3 / 4)); fi
   rust_tests --filterset "$deadline"
 }
-gateway() { crates/apps/gateway/test.sh; }
+gateway() {
+  prefer_memory
+  crates/apps/gateway/test.sh
+}
 checker() {
   # The first call installs its libraries, which the second could not reach from its namespace.
   testing/checker/run --help >/dev/null

@@ -47,4 +47,9 @@ No wait is long enough for certain, and an empty mempool says nothing about requ
 
 A whole run with its data on disk failed in one set-up, before any fault. `up` took 12 s to write 200 keys and 63 s to prepare PostgreSQL, where the whole test takes 16 s with its data in memory.
 The tests of `network_tests` kill processes and not the machine, so a sync that reaches the disk shows them nothing more. They now keep their data in memory where there is room, with the same limits.
-The cost is that they no longer meet slow syncs by chance: `TMPDIR=/tmp` brings those back. The drains, the deadlines and the outside checker stay on disk, and now run before that stage.
+The cost is that they no longer meet slow syncs by chance: `TMPDIR=/tmp` brings those back. A second reader adds that they no longer meet reused inodes, or read a scrubbed file from a device.
+In the same minutes `runbook_restore.py` failed for a database, because `health` did not report the restore in time. We take the disk for the cause, but did not show it.
+
+Two more runs left the deadlines on disk. In one, `lost_races.py` missed its 10 s with 13.3, while the disk wrote 130 MB and 9,000 requests a second, and some task waited for it 94% of the time.
+In the other the queued calls took 12.0 s, of which 6.2 s were each replica's processor time, so that test has little margin.
+That stage's tests also share the disk, so they are in memory too, and their times no longer include a device's syncs. The drains and the outside checker stay on disk.
