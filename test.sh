@@ -30,6 +30,7 @@ testing/install "${missing[@]}"
 PATH=$PATH:$target/tools/bin
 command -v cargo-nextest >/dev/null || cargo install --quiet --locked --root "$target/tools" cargo-nextest@0.9.143
 testing/regressions/venv.sh
+crates/ledgers/evm/contracts/tools/install.sh >/dev/null
 
 # The cores that the Rust tests divide by their weights, which are in .config/nextest.toml.
 # The rest is left to the jobs beside them.
@@ -66,7 +67,8 @@ build() { rust_tests --no-run; }
 
 rust_pure() { rust_cores=$cores rust_tests --filterset "not (($networks) | ($deadline) | ($drain))"; }
 rust_documentation() { cargo test --quiet --workspace --all-features --locked --doc; }
-pure_tests() { together rust_pure rust_documentation; }
+contracts() { crates/ledgers/evm/contracts/test.sh; }
+pure_tests() { together rust_pure rust_documentation contracts; }
 
 # Many networks at once saturate one disk. This puts a job's data into memory, if that has room for it
 # and lets the tests load the libraries that they build there.
@@ -94,20 +96,30 @@ python_tests() {
 }
 # The simulation reads no clock, so it runs on the processor time that the networks leave: 300 seeds,
 # 30 each with a recovery, a join, lost disks and an absence, and every later one that ever failed.
+# Further seeds run under rules 2, among them 300 with restores.
 # Linux wakes other threads on a core that runs only idle work, but not on one that runs nice work.
 simulation() {
   grep -v '^#' testing/sim/failed-seeds.txt | xargs -n 1 | awk '$1 >= 300' |
-    xargs chrt --idle 0 "$target/debug/tidewater-sim" 0..300 1000000..1000030 3000000..3000030 4000000..4000030 5000000..5000030
+    xargs chrt --idle 0 "$target/debug/tidewater-sim" 0..300 1000000..1000030 3000000..3000030 4000000..4000030 5000000..5000030 || return
+  for rules in 2 switch; do
+    chrt --idle 0 "$target/debug/tidewater-sim" --rules "$rules" 0..60 1000000..1000008 3000000..3000008 \
+      1000000000..1000000006 2000000000..2000000008 || return
+  done
+  chrt --idle 0 "$target/debug/tidewater-sim" --rules 2 8000000..8000020
+  chrt --idle 0 "$target/debug/tidewater-sim" --rules 2 9000000..9000020 10000000..10000300
 }
-# This builds in a folder of its own, so that no program with planted bugs can replace one under test.
-planted_bugs() {
+planted_bugs() { chrt --idle 0 testing/sim/plant-bugs 0..300; }
+next_release() { chrt --idle 0 testing/next-release/build; }
+# These build in a folder of their own, so that no altered program can replace one under test.
+altered_copies() {
   rm -rf "$target/ci/debug"
   mkdir -p "$target/ci/debug/deps"
   cp -a "$target"/debug/{.fingerprint,build} "$target/ci/debug"
   cp -a "$target"/debug/deps/lib* "$target/ci/debug/deps"
-  CARGO_TARGET_DIR=$target/ci chrt --idle 0 testing/sim/plant-bugs 0..300
+  export CARGO_TARGET_DIR=$target/ci
+  together planted_bugs next_release
 }
-network_tests() { together rust_networks python_tests simulation planted_bugs; }
+network_tests() { together rust_networks python_tests simulation altered_copies; }
 
 rust_deadlines() {
   prefer_memory
@@ -126,6 +138,12 @@ checker() {
 # Nothing else runs meanwhile, and the weights of these never add up to more cores than there are.
 deadline_tests() { together rust_deadlines gateway checker; }
 
+rolling_upgrade() {
+  prefer_memory
+  TIDEWATER_BIN=${TIDEWATER_BIN:-$target/debug/tidewater} testing/isolate testing/regressions/.venv/bin/python \
+    testing/next-release/rolling_upgrade.py "$target/ci/debug/tidewater-next"
+}
+
 drain_tests() { rust_tests --filterset "$drain"; }
 
 KEEP_GOING=0 stage build
@@ -134,5 +152,6 @@ if [ $# = 0 ]; then
   stage drain_tests
   stage deadline_tests
   stage network_tests
+  stage rolling_upgrade
 fi
 finish

@@ -52,6 +52,58 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [Review: backups, restores, SQL sends and statements](reviews/review-restores-and-sends.md) | current |
 | [Attacking rules 2 on paper](reviews/signed-bytes-2-review.md) | current |
 
+## Rules 2, many ledgers, outages and sets of payments
+
+| entry | status |
+| --- | --- |
+| [Building the committees of rules 2, and the switch](decisions/building-the-committees-of-rules-2.md) | current |
+| [A change of committee among 100 validators](decisions/changes-among-many.md) | current |
+| [Each destination checks what it has accepted](decisions/checkpoint-audit.md) | current |
+| [Draining a backlog: flow control and the executor](decisions/drain.md) | current |
+| [An archive for each inbound lane](decisions/inbox-archive.md) | current |
+| [The last known losses around restores](decisions/last-losses.md) | current |
+| [Relayers of many lanes](decisions/many-lanes.md) | current |
+| [Validators of many sources](decisions/many-sources.md) | current |
+| [The Python verifiers: two forms, native pairings and one outside checker](decisions/python-verifier-under-two-rules.md) | current |
+| [Building the checkpoints of rules 2](decisions/rows-in-one-type.md) | current |
+| [Sets of payments, runs of outcomes, and packed keys](decisions/sql-sets.md) | current |
+| [Windows that follow the destination, and queues that the disk bounds](decisions/windows.md) | current |
+| [What the work on many ledgers and on drains gained](measurements/wide-and-drains.md) | current |
+| [Review: sets, windows and drains](reviews/review-sets-windows-and-drains.md) | current |
+| [Checking rules 2 from outside](reviews/rules-2-from-outside.md) | current |
+
+## EVM chains, keys, leaving and the target
+
+| entry | status |
+| --- | --- |
+| [Five failures when keys, leaving and the EVM first met the whole suite](bugs/bug-checks-after-keys.md) | current |
+| [Finding a node that has moved](decisions/address-records.md) | current |
+| [Building key revisions](decisions/building-key-revisions.md) | current |
+| [Closing lanes, and leaving](decisions/closing-and-leaving.md) | current |
+| [Three losses of a database](decisions/database-losses.md) | current |
+| [The contracts for EVM chains](decisions/evm-contracts.md) | current |
+| [Reaching an EVM chain: logs, nonces, couriers and the local chain](decisions/evm-couriers.md) | current |
+| [Full load over HTTP](decisions/http-batches.md) | current |
+| [The replica's speed: what limits a drain, a round and the capacity](decisions/replica-speed.md) | current |
+| [Rolling upgrades](decisions/rolling-upgrades.md) | current |
+| [Sealers replay the chain into the ordinary host](decisions/sealers.md) | current |
+| [Cold sends, and the copies of a step](decisions/sql-cold-sends-and-drains.md) | current |
+| [A wide network that is short of processor time](decisions/wide-overload.md) | current |
+| [What each role costs from 6 to 128 ledgers](measurements/cost-by-width.md) | current |
+| [`target.toml` on many machines](measurements/target-on-many-machines.md) | current |
+| [Review of the EVM ledger](reviews/evm.md) | current |
+| [A second review of new keys and leaving](reviews/keys-and-leaving.md) | current |
+| [A home for each rule](decisions/a-home-for-each-rule.md) | current |
+| [Keeping a chain's contracts and its host in agreement](decisions/evm-agreement.md) | current |
+| [Defaults that a chain can keep up with](decisions/evm-capacity.md) | current |
+| [The gaps that key revisions left](decisions/gaps-of-key-revisions.md) | current |
+| [The cost of a sharded relayer](decisions/sharded-relayers.md) | current |
+| [Planners for governors, and restores in the simulation](decisions/simulating-restores.md) | current |
+| [Each feature through each interface](measurements/features.md) | current |
+| [The check with every kind of ledger](reviews/every-kind.md) | current |
+| [Four hosts, from the documents alone](reviews/new-operator.md) | current |
+| [Review of key revisions, leaving, batches and a round of speed work](reviews/review-keys-and-leaving.md) | current |
+
 ## Votes and certificates
 
 | entry | status |

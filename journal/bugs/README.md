@@ -261,6 +261,8 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [users-8: one user's transfer in flight made honest payments fail for good](bug-users-8.md)
 - [Queued calls delayed a drain, and calls and certificates delayed a restart (users-9, users-10, load-3)](bug-users-9.md)
 - [A relayer on a narrow link never delivered large notices (users-20)](bug-users-20.md)
+- [Five failures when keys, leaving and the EVM first met the whole suite](bug-checks-after-keys.md)
+- [A session without receipts, a stream that stays behind, and a measure that blamed a validator](bug-sessions-and-streams.md)
 - [Bugs that were found, and how](bugs.md)
 - [A faster relayer stopped every outcome (the first half of safety-5)](faster-relayer.md)
 - [What we know of the open bugs that the first fixes left or caused](open-bugs.md)

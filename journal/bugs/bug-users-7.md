@@ -6,7 +6,7 @@
 
 **Cause.** Every ledger started with budgets that were sized for the reference ledger, and a lane could queue 2,048 s of its budget.
 
-**Fix.** A lane into a connector ledger has a [window](../../docs/reference/ledger.md#lanes-into-a-database) of unacknowledged cost. Beyond half of it the budget stops refilling, and beyond all of it senders are told to try later. So the lanes run at the rate at which the database acknowledges.
+**Fix.** A lane into a connector ledger has a [window](../../docs/reference/ledger.md#windows) of unacknowledged cost. Beyond half of it the budget stops refilling, and beyond all of it senders are told to try later. So the lanes run at the rate at which the database acknowledges.
 
 **Tests.** The two of `host/windows.rs`, `accounts_within_their_budgets_do_not_make_the_lanes_to_a_database_fall_behind` and `load/database-drain.py`. Without the window the last two had 1,231,782 and 223,444 messages waiting. Both check the size of the backlog and the time, but CI excuses the script's time.
 

@@ -49,3 +49,17 @@ restart the store before they ask.
 
 A test on four replicas then found a real fault. A restored replica whose lane had no full page on disk looked for one
 when a proof needed the archive, and took its store for damaged.
+
+## Later: a bound while a committee sits
+
+The archive was pruned only at a change of committee, so it grew for as long as one sat.
+
+| option | why not |
+| --- | --- |
+| Let old votes cease to be evidence, and sign without a proof | It weakens accountability |
+| Renew the epoch by a timer | An agreement and a handover of every ledger, only to free a disk |
+| Prune below the oldest checkpoint that any validator reports | One absent or lying validator holds everything |
+| **Keep a week, and for each absent validator its reported checkpoint and the day after its last answer** | Chosen |
+
+A validator that returns with a copy of its log that is more than a week old now abstains. Safety does not depend on what is kept.
+An agent prunes only a prefix of its trees, so its archive still grows while a validator is absent.

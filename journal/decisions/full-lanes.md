@@ -22,3 +22,4 @@ With both changes, the healthy lane carried 1,450 to 1,570 of its 1,500 a second
 
 **What remains.** One account that alternates its nonces between a dead lane and a healthy one leaves a gap for each waiting payment. At 16,384 gaps its healthy payments wait too.
 A deadline closes such a gap, now that a late payment gets its receipt. For payments without one, the cure is a series of nonces for each destination, which changes what `next_nonce` means to every client.
+`an_account_pays_a_healthy_ledger_between_its_payments_on_a_full_lane` is expected to fail. Reserving growing runs of nonces in the wallet was weighed and not built: each wallet that ends would leave a gap for each destination, and a second signer would take the reserved ones.

@@ -5,7 +5,7 @@ Five rounds of fixes ([clients-41](../bugs/bug-clients-41.md), [database-48](../
 
 **Decision.** `tidewater.pay` returns one number and calls the owner's `debit`, so any number of evaluations has as many debits as sends. The twelve functions of the search are deleted.
 A function with a random key could still pay twice, with two debits. So a second new send under one `statement_timestamp()` fails unless it declares a batch. The flag cannot be avoided, since a double evaluation looks exactly like a batch.
-`ledger.pay` declares one, because its callers already send batches. A row-returning function that gives it a random key is therefore no longer stopped: it pays twice, and is debited twice.
+`ledger.pay` at first declared one, because its callers already sent batches. That was wrong: a row-returning function that gave it a random key paid twice. Batches now have [a function of their own](sql-sets.md).
 
 `debit` must return the account. An `update` that matches no row is the commonest mistake in such a function, and a `void` hook would let it create money.
 

@@ -13,7 +13,7 @@ import tempfile
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from . import falsified
+from . import falsified, vectors
 from .checks import CHECKS, tally
 from .history import History
 from .mixed.history import MixedHistory
@@ -50,6 +50,8 @@ def cell(found):
 
 def main():
     asked = options()
+    if wrong := list(vectors.disagreements()):
+        sys.exit("\n".join(wrong))
     folder = asked.recheck or Path(tempfile.mkdtemp(prefix="tidewater-checker-", dir="/var/tmp"))
     logging.disable(logging.ERROR)  # grpclib complains of each connection that a fault broke
     for name in [] if asked.recheck else asked.plays:

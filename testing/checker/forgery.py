@@ -9,6 +9,7 @@ from nacl.signing import SigningKey
 
 from .formats import (
     NOTICE,
+    Batch,
     Certificate,
     Excerpt,
     Group,
@@ -16,34 +17,41 @@ from .formats import (
     Order,
     blob,
     body_bytes,
-    checkpoint_bytes,
     digest,
+    path_bytes,
+    served_checkpoint,
     tagged,
 )
 from .genesis import secret
-from .verification import FIELD, leaves_of, walk
+from .rows import with_outbound
+from .verification import FIELD, batch_message, bls_message, leaves_of, walk
 
 
 def stolen_key(folder, seat):
     return PrivateKey.from_bytes(secret(folder / f"net/hosts/local/keys/validator-{seat}.vote.key"))
 
 
+def alone(checkpoint):
+    """The path of a checkpoint in a batch of its own."""
+    return Batch(1, 0, ()) if checkpoint.rows else ()
+
+
 def sign(key, checkpoint):
-    return PopSchemeMPL.sign(key, tagged("checkpoint", checkpoint_bytes(checkpoint)))
+    return PopSchemeMPL.sign(key, bls_message(alone(checkpoint), checkpoint))
 
 
 def certify(checkpoint, keys, claimed, seats):
     """A certificate that `keys` signed, whose bitmap shows the first `claimed` of the `seats`."""
     signature = PopSchemeMPL.aggregate([sign(key, checkpoint) for key in keys])
-    return Certificate(checkpoint, bitmap(claimed, seats), bytes(signature))
+    return Certificate(checkpoint, bitmap(claimed, seats), bytes(signature), alone(checkpoint))
 
 
 def certify_in_batch(checkpoint, keys, claimed, seats):
     """The same with Ed25519 batch votes, as in deliveries. The `keys` sign in turn for the `claimed` seats."""
-    signed = tagged("batch-vote", digest(b"\0" + tagged("checkpoint", checkpoint_bytes(checkpoint))))
+    signed = batch_message(alone(checkpoint), checkpoint)
     signatures = [SigningKey(tagged("batch-key", bytes(key))).sign(signed).signature for key in keys]
     votes = tuple(zip(range(claimed), itertools.cycle(signatures)))
-    return Certificate(checkpoint, bitmap(claimed, seats), (Group((), votes),))
+    return Certificate(checkpoint, bitmap(claimed, seats), (Group(alone(checkpoint), votes),))
 
 
 def bitmap(claimed, seats):
@@ -77,11 +85,12 @@ def invent(checkpoint, destination, first, count, before=None):
     excerpt.left.extend(frontier_after(before) if before else (os.urandom(32) for _ in range(first.bit_count())))
     root = walk(leaves_of(excerpt), first, size, iter(excerpt.left), any_hashes(excerpt.right))
     outbound[destination] = Head(size, root)
-    return checkpoint._replace(outbound=tuple(outbound)), excerpt
+    return with_outbound(checkpoint, outbound), excerpt
 
 
 def vote_bytes(key, seat, checkpoint):
-    return checkpoint_bytes(checkpoint) + pack(">HB", seat, 0) + decompress(bytes(sign(key, checkpoint)))
+    batch = path_bytes(alone(checkpoint)) if checkpoint.rows else b""
+    return served_checkpoint(checkpoint) + pack(">H", seat) + batch + b"\0" + decompress(bytes(sign(key, checkpoint)))
 
 
 def decompress(compact):

@@ -1,40 +1,79 @@
-"""The bytes of docs/reference/protocol.md and docs/reference/ledger.md. Reads and writes them, and believes none."""
+"""The bytes of protocol.md, protocol-2.md and ledger.md in docs/reference. Reads and writes them.
+
+It checks that a row is under its root, and believes nothing.
+"""
 
 from collections import namedtuple
-from hashlib import sha256
 from struct import pack
 
-Head = namedtuple("Head", "size root")
+from . import rows
+from .committees import ACTIVE, Asset, Change, Committee, Entry, Member, Register, Step, signers_bytes
+from .hashing import blob, digest, listed, tagged
+from .rows import NUMBERS_IN_AN_ERA, Head, LogHead
+
 Header = namedtuple(
     "Header",
     "network ledger height parent time_ms block entries era epoch committee next outbound applied adopted settled"
-    " cut digest",
+    " cut digest rows path history logs log_heads",
+    defaults=[None] * 6,
 )
 Finality = namedtuple("Finality", "header approvals")
-Checkpoint = namedtuple(
-    "Checkpoint", "network source height time_ms block era epoch committee outbound applied adopted next"
-)
-Vote = namedtuple("Vote", "checkpoint seat signature")
+
+
+class Checkpoint(
+    namedtuple(
+        "Checkpoint",
+        "network source height time_ms block era epoch committee outbound applied adopted next rows path",
+        defaults=[None, None],
+    )
+):
+    """Two are equal if their signed bytes are, whichever rows came with them."""
+
+    def signed(self):
+        return (
+            (*self[:8], self.outbound[self.source], len(self.outbound), self.next, self.rows) if self.rows else self[:]
+        )
+
+    def __eq__(self, other):
+        return isinstance(other, Checkpoint) and self.signed() == other.signed()
+
+    def __ne__(self, other):
+        return not self == other
+
+    def __hash__(self):
+        return hash(self.signed())
+
+
 # The signature of a vote or a certificate is the bytes of a BLS point, or else a tuple of groups.
+# Under rules 2 a BLS point has a `batch`, and that is also the type of a group's path.
+Vote = namedtuple("Vote", "checkpoint seat signature batch", defaults=[None])
+Certificate = namedtuple("Certificate", "checkpoint bitmap signature batch", defaults=[None])
 Group = namedtuple("Group", "path signatures")
-Certificate = namedtuple("Certificate", "checkpoint bitmap signature")
+Batch = namedtuple("Batch", "count index path")
 Excerpt = namedtuple("Excerpt", "source destination first packed left right")
 Delivery = namedtuple("Delivery", "certificate excerpt")
-Member = namedtuple("Member", "key batch_key possession identity")
 Handover = namedtuple("Handover", "certificate next")
-Recovery = namedtuple("Recovery", "source era epoch committee addresses approvals")
+Recovery = namedtuple("Recovery", "source era epoch committee addresses approvals signed")
 RecoveryProof = namedtuple("RecoveryProof", "order finality")
-Chain = namedtuple("Chain", "recovery handovers")
+Chain = namedtuple("Chain", "recovery handovers admission", defaults=[()])
+# `receipt` is the source's if there is an `inclusion`, and otherwise the destination's.
+Proof = namedtuple("Proof", "kind admission chain signed excerpt receipt refund inclusion", defaults=[None] * 3)
 Adoption = namedtuple("Adoption", "destination proof resumption approvals")
 Evidence = namedtuple("Evidence", "first second clash details committee")
 Report = namedtuple("Report", "epoch committee proposals wanted_attempt prepare precommit commit")
 Order = namedtuple("Order", "destination to expires_ms kind asset amount data")
 Transaction = namedtuple("Transaction", "ledger account nonce key deadline_ms orders signature")
 Body = namedtuple("Body", "sender to expires_ms kind of asset amount data")
-Outline = namedtuple("Outline", "parent height time_ms cut greetings ids transaction_bytes size fields")
+Outline = namedtuple("Outline", "parent height time_ms cut seed greetings ids transaction_bytes size fields")
 Outcome = namedtuple("Outcome", "account nonce id verdict detail")
 Applied = namedtuple("Applied", "source start end certified head refusals replies burned answers", defaults=[{}])
 Settled = namedtuple("Settled", "destination start end head reason")
+Passed = namedtuple("Passed", "source start end")
+Adopted = namedtuple("Adopted", "source era head")
+LaneState = namedtuple("LaneState", "source state")
+Listed = namedtuple("Listed", "destination start end")
+EraKnown = namedtuple("EraKnown", "source era answers_end")
+HandedOver = namedtuple("HandedOver", "epoch committee")
 Convicted = namedtuple("Convicted", "source evidence")
 Frozen = namedtuple("Frozen", "source")
 Acknowledged = namedtuple("Acknowledged", "source certified count")
@@ -44,12 +83,11 @@ TRANSFER, NOTICE, CALL, REFUND = range(4)
 REPEATED_REFUSAL = 6
 ACCEPTED, DEPLOYED, OPENED, REJECTED = range(4)
 SET, PAUSE, RESUME, PAY_OUT_WITHOUT_CLAIM, SET_BUDGET, SET_SHARES, PAY_OUT, DISMISS = range(8)
+CLOSE = 16
 OVER_CAP, SUSPENDED = 8, 9
+SENT, SETTLED, CERTIFIED, FROM_SOURCE = range(4)
+MARKER, MAGIC = b"\xffTWRULES\0\2", b"\xffTWPROOF\0\2"
 PAGE = 16384  # the most leaves in one adoption
-
-
-def digest(data):
-    return sha256(data).digest()
 
 
 def flip(data, at=-1):
@@ -58,17 +96,44 @@ def flip(data, at=-1):
     return bytes(data)
 
 
-def tagged(name, data, version="/1"):
-    version = "/2" if name in ("header", "checkpoint") else version
-    tag = f"tidewater/{name}{version}".encode()
-    return digest(bytes([len(tag)]) + tag + data)
-
-
 class Reader:
-    """One method for each type of the documents."""
+    """One method for each type of the documents. Without `rules` it reads what nodes serve, which says its form."""
 
-    def __init__(self, data):
-        self.data, self.at = data, 0
+    def __init__(self, data, rules=None):
+        self.data, self.at, self.rules, self.table, self.newest_part = data, 0, rules, (), 1
+
+    def skip(self, prefix):
+        return self.data[self.at : self.at + len(prefix)] == prefix and self.take(len(prefix))
+
+    def under(self, rules, item):
+        if rules not in (1, 2):
+            raise ValueError(f"unknown rules {rules}")
+        outer, self.rules = self.rules, rules
+        value, self.rules = item(), outer
+        return value
+
+    def marked(self, item):
+        return self.under(self.rules or (2 if self.skip(MARKER) else 1), item)
+
+    def any(self, item):
+        return self.part(self.u8() if self.rules == 2 else 1, item)
+
+    def part(self, rules, item):
+        self.newest_part = max(self.newest_part, rules)
+        return self.under(rules, item)
+
+    def file(self, content, item):
+        value = self.under(rules := 2 if self.skip(MAGIC + bytes([content])) else 1, item)
+        if rules != self.newest_part:
+            raise ValueError("a new file of old parts")
+        return value
+
+    def raw(self, item):
+        start, _ = self.at, item()
+        return self.data[start : self.at]
+
+    def rest(self):
+        return self.take(len(self.data) - self.at)
 
     def take(self, count):
         start, self.at = self.at, self.at + count
@@ -126,27 +191,119 @@ class Reader:
     def lanes(self):
         return self.many(self.head), self.many(self.head), self.many(self.u64)
 
-    def finality(self):
-        start = self.at
-        fields = (self.hash(), self.u16(), self.u64(), self.hash(), self.u64(), self.hash(), self.head(), self.u64())
-        fields += (self.u64(), self.hash(), self.maybe(self.hash), *self.lanes(), self.many(self.u64), self.u8())
-        return Finality(Header(*fields, tagged("header", self.data[start : self.at])), self.approvals())
+    def signatures(self):
+        """The revision's number before them decides nothing (rule 5.12)."""
+        self.number(4)
+        return self.approvals()
 
-    def checkpoint(self):
+    def header_with_lists(self):
+        fields = (self.hash(), self.u16(), self.u64(), self.hash(), self.u64(), self.hash(), self.head(), self.u64())
+        fields += (self.u64(), self.hash(), self.maybe(self.hash), *self.lanes(), self.many(self.u64), self.flag())
+        return Header(*fields)
+
+    def flag(self):
+        return self.choice(lambda: 0, lambda: 1)
+
+    def whole_header(self):
+        header, history = self.header_with_lists(), self.hash()
+        heads = self.many(lambda: LogHead(self.u8(), self.u64(), self.hash()))
+        if heads[-1:] == (LogHead(),) or len(heads) > len(header.settled):
+            raise ValueError("a header's logs are padded")
+        heads += (LogHead(),) * (len(header.settled) - len(heads))
+        return header._replace(history=history, logs=rows.logs_root(header.settled, heads), log_heads=heads)
+
+    def header_with_roots(self):
+        c, parent, entries = self.checkpoint_with_root(), self.hash(), self.head()
+        logs, history, cut = self.hash(), self.hash(), self.flag()
+        start = *c[:3], parent, c.time_ms, c.block, entries, c.era, c.epoch, c.committee, c.next
+        return Header(*start, c.outbound, c.applied, c.adopted, c.adopted, cut, rows=c.rows, history=history, logs=logs)
+
+    def checkpoint_with_lists(self):
         fields = (self.hash(), self.u16(), self.u64(), self.u64(), self.hash(), self.u64(), self.u64(), self.hash())
         return Checkpoint(*fields, *self.lanes(), self.maybe(self.hash))
 
+    def checkpoint_with_root(self):
+        rules, network, source, (era, height) = (
+            self.u16(),
+            self.hash(),
+            self.u16(),
+            divmod(self.u64(), NUMBERS_IN_AN_ERA),
+        )
+        time_ms, epoch, committee, following, block = self.u64(), self.u64(), self.hash(), self.hash(), self.hash()
+        trail, count, root = self.head(), self.u16(), self.hash()
+        if rules != 2 or era >= 1 << 23 or not source < count <= 1024:
+            raise ValueError("a checkpoint is out of its bounds")
+        lanes = rows.only(count, source, trail), (None,) * count, (None,) * count
+        following = following if any(following) else None
+        return Checkpoint(network, source, height, time_ms, block, era, epoch, committee, *lanes, following, root)
+
+    def in_its_form(self, old, new, whole):
+        """A header or a checkpoint. After its marker a node gives all the rows, or the roots and at most one row."""
+        if self.rules or not self.skip(MARKER):
+            return new() if self.rules == 2 else old()
+        if self.flag():
+            return (signed := whole())._replace(rows=rows.root(signed))
+        return self.perhaps_opened(new())
+
+    def opened(self, value):
+        """A header or a checkpoint, or what begins with one, and under rules 2 the row that follows."""
+        if not isinstance(value, (Header, Checkpoint)):
+            return type(value)(self.opened(value[0]), *value[1:])
+        if not value.rows:
+            return value
+        return rows.opened(value, self.u16(), self.head(), self.head(), self.u64(), self.many(self.hash))
+
+    def perhaps_opened(self, value):
+        return self.opened(value) if self.flag() else value
+
+    def header(self):
+        header = self.in_its_form(self.header_with_lists, self.header_with_roots, self.whole_header)
+        return header._replace(digest=header_digest(header))
+
+    def finality(self):
+        header = self.header()
+        return Finality(header, self.signatures() if header.rows else self.approvals())
+
+    def checkpoint(self):
+        return self.in_its_form(self.checkpoint_with_lists, self.checkpoint_with_root, self.checkpoint_with_lists)
+
     def vote(self):
         checkpoint, seat = self.checkpoint(), self.u16()
-        batch = lambda: (Group(self.batch_path(), ((seat, self.take(64)),)),)
-        return Vote(checkpoint, seat, self.choice(lambda: self.take(192), batch))
+        batch = checkpoint.rows and self.batch()
+        group = lambda: (Group(batch or self.batch_path(), ((seat, self.take(64)),)),)
+        return Vote(checkpoint, seat, self.choice(lambda: self.take(192), group), batch)
 
     def batch_path(self):
-        return self.many(lambda: (self.u8(), self.hash()))
+        return self.many(lambda: (self.flag(), self.hash()))
+
+    def batch(self):
+        return Batch(self.u16(), self.u16(), self.many(self.hash))
 
     def certificate(self):
-        groups = lambda: self.many(lambda: Group(self.batch_path(), self.approvals()))
-        return Certificate(self.checkpoint(), self.blob(), self.choice(lambda: self.take(96), groups))
+        checkpoint = self.checkpoint()
+        if not checkpoint.rows:
+            groups = lambda: self.many(lambda: Group(self.batch_path(), self.approvals()))
+            return Certificate(checkpoint, self.blob(), self.choice(lambda: self.take(96), groups))
+        aggregate = lambda: dict(signature=self.take(96), bitmap=self.blob(), batch=self.batch())
+        groups = lambda: dict(bitmap=None, signature=self.many(lambda: Group(self.batch(), self.approvals())))
+        return Certificate(checkpoint, **self.choice(aggregate, groups))
+
+    def tabled(self):
+        """A delivery or an acknowledgement whose signatures are in its block's table."""
+        group = lambda: Group(self.batch(), self.picked())
+        certificate = lambda: self.opened(Certificate(self.checkpoint(), None, self.many(group)))
+        return self.choice(lambda: Delivery(certificate(), self.excerpt()), certificate)
+
+    def picked(self):
+        """The signatures that a group takes from its block's table."""
+        entry, picks = self.u16(), self.blob()
+        votes, bits = self.table[entry] if entry < len(self.table) else None, int.from_bytes(picks, "little")
+        if votes is None or len(picks) != (len(votes) + 7) // 8 or bits >> len(votes):
+            raise ValueError("votes that are in no table")
+        return tuple(vote for at, vote in enumerate(votes) if bits >> at & 1)
+
+    def acknowledgement(self):
+        return self.opened(self.certificate())
 
     def path(self):
         return self.many(self.hash), self.many(self.hash)
@@ -155,55 +312,117 @@ class Reader:
         return Excerpt(self.u16(), self.u16(), self.u64(), self.blob(), *self.path())
 
     def delivery(self):
-        return Delivery(self.certificate(), self.excerpt())
+        return self.marked(lambda: Delivery(self.acknowledgement(), self.excerpt()))
 
     def message_proof(self):
-        return self.chain(), self.delivery()
+        return self.chain(), *self.any(self.delivery)
 
     def outcome_proof(self):
-        """A settled message's proof, its receipt and its refund."""
-        if self.take(2) != b"\3\1":
-            raise ValueError("not a settled message's proof of version 3")
-        refund = lambda: (self.excerpt(), self.receipt())
-        return self.message_proof(), self.receipt(), self.maybe(refund)
+        receipt = lambda: self.any(self.receipt)
+        sent = lambda: (None, self.any(lambda: self.opened(self.finality())), self.excerpt())
+        settled = lambda: (*self.message_proof(), receipt(), self.maybe(lambda: (self.excerpt(), receipt())))
 
-    def certified_proof(self):
-        if self.take(2) != b"\3\2":
-            raise ValueError("not a certified message's proof of version 3")
-        return self.message_proof()
+        def proof():
+            if self.rules == 1 and self.u8() != 3:
+                raise ValueError("not a proof of version 3")
+            admission, start = self.admission_alone() if self.rules == 2 else (), self.at
+            parts = self.choice(sent, settled, self.message_proof, self.source_receipt)
+            if self.rules == 1 and self.at < len(self.data):
+                admission = self.changes()
+            return Proof(self.data[start], admission, *parts)
+
+        return self.file(6, proof)
+
+    def source_receipt(self):
+        start = self.chain(), self.any(self.acknowledgement), self.excerpt()
+        untagged = lambda: (self.finality(), self.u64(), b"\x08" + self.raw(self.settled), self.path())
+        return *start, self.any(self.receipt) if self.rules == 2 else untagged(), None, self.path()
+
+    def text(self):
+        return self.blob().decode()
+
+    def member(self):
+        return Member(self.take(48), self.hash(), self.take(96), self.hash())
+
+    def register(self, standing=b""):
+        def entry():
+            start = self.text(), self.u8(), self.many(self.hash), self.many(self.hash), self.u16()
+            limits = tuple(map(self.number, (8, 4) if self.rules == 1 else (8, 4, 4, 4, 4, 1)))
+            if start[1] > self.rules or self.take(len(standing)) != standing:
+                raise ValueError("an unknown kind of ledger, or a standing that nobody changed")
+            return Entry(*start, limits)
+
+        return Register(self.many(entry), self.many(lambda: Asset(self.text(), self.u16(), self.u8())))
 
     def committee(self):
-        """The members. No play has a join, so a committee that adds to the register is an error."""
-        members = self.many(lambda: Member(self.take(48), self.hash(), self.take(96), self.hash()))
-        self.empty_lists(2, "a ledger or an asset that nobody added")
-        return members
+        if self.rules == 1:
+            return Committee(1, self.many(self.member), self.register())
+        return Committee(self.u16(), self.many(self.member), self.register(ACTIVE))
 
-    def empty_lists(self, count, complaint):
-        if any(self.take(4 * count)):
-            raise ValueError(complaint)
+    def signers(self):
+        if self.rules == 1:
+            return self.committee()
+        head = self.take(102)
+        return Committee(int.from_bytes(head[:2]), self.many(self.member), stated_head=head)
+
+    def successor(self):
+        if self.rules == 1:
+            return self.committee()
+        step = Step(self.take(102), self.many(lambda: self.choice(self.u16, self.member)), self.register())
+        self.no_revisions()
+        return step
+
+    def no_revisions(self):
+        if self.rules == 2 and self.number(4):
+            raise ValueError("a revision or a standing that nobody signed")
 
     def addresses(self):
-        """Each member's number, and where it listens."""
-        validators = self.many(lambda: (self.u16(), self.blob()))
-        self.empty_lists(1, "the addresses of a ledger that nobody added")
-        return validators
+        """The bytes that say where members and replicas listen."""
+        return self.raw(lambda: (self.many(lambda: (self.u16(), self.blob())), self.many(lambda: self.many(self.blob))))
+
+    def genesis(self):
+        """The network's id, its founders, its register and the least size of a committee."""
+        network = self.hash()
+        self.rules = self.data[self.at + 1] or 1
+        committee, _ = self.committee(), self.addresses()
+        register, least, _ = self.register() if self.rules == 1 else committee.register, self.u16(), self.take(16)
+        return network, committee, register, least
 
     def committee_change(self):
-        proposal = self.u64(), self.hash(), self.committee(), self.addresses()
-        return proposal, self.take(4), self.blob(), self.take(96)
+        proposal = self.marked(lambda: (self.u64(), self.hash(), self.successor(), self.addresses()))
+        return Change(
+            *proposal, self.number(4) if isinstance(proposal[2], Committee) else 0, self.blob(), self.take(96)
+        )
+
+    def changes(self):
+        return self.many(lambda: self.any(self.committee_change) if self.rules else self.committee_change())
 
     def handover(self):
-        return Handover(self.certificate(), self.committee())
+        return self.marked(lambda: Handover(self.any(self.certificate), self.successor()))
 
     def recovery(self):
-        return Recovery(self.u16(), self.u64(), self.u64(), self.committee(), self.addresses(), self.approvals())
+        """`signed` is what its digest covers after the network."""
+        start, term = self.at, (self.u16(), self.u64(), self.u64())
+        if self.rules == 1:
+            committee, addresses, approvals = self.committee(), self.addresses(), self.approvals()
+            named = committee.digest + addresses
+        else:
+            named, approvals = self.take(102 + 32 + 32), self.signatures()
+            committee, addresses = self.committee(), self.addresses()
+        return Recovery(*term, committee, addresses, approvals, self.data[start : start + 18] + named)
 
     def recovery_proof(self):
-        return RecoveryProof(self.recovery(), self.finality())
+        return RecoveryProof(self.marked(self.recovery), self.finality())
 
     def chain(self):
-        self.empty_lists(1, "an admission for a ledger of genesis")
-        return Chain(self.maybe(self.recovery_proof), self.many(self.handover))
+        admission, _ = self.changes(), self.no_revisions()
+        recovery = self.maybe(lambda: self.any(self.recovery_proof))
+        return Chain(recovery, self.many(lambda: self.any(self.handover)), admission)
+
+    def admission_alone(self):
+        if any((chain := self.chain())[:2]):
+            raise ValueError("a needless recovery or handover")
+        return chain.admission
 
     def rotation_reply(self):
         """An undecided member's report. Any other reply gives None."""
@@ -215,14 +434,23 @@ class Reader:
         return reply if isinstance(reply, Report) else None
 
     def evidence(self):
-        return Evidence(*self.conflict(), self.maybe(self.committee))
+        conflict = self.under(2, self.conflict)
+        rules = max(rows.rules_of(attestation[0]) for attestation in conflict[:2])
+        return Evidence(*conflict, self.under(rules, lambda: self.maybe(lambda: self.any(self.signers))))
 
     def offline_evidence(self):
         """The evidence, as yet without a committee, and the chain that leads to one."""
-        return Evidence(*self.conflict(), None), self.chain()
+        return self.file(3, lambda: (Evidence(*self.conflict(), None), self.chain(), self.no_revisions()))[:2]
+
+    def attestation(self):
+        is_new, kind = divmod(self.u8(), 4)
+        if is_new >= self.rules or kind == 3:
+            raise ValueError("an unknown kind of attestation")
+        signed = self.part(1 + is_new, (self.vote, self.certificate, self.finality)[kind])
+        return self.perhaps_opened(signed) if is_new else signed
 
     def conflict(self):
-        first, second = (self.choice(self.vote, self.certificate, self.finality) for _ in range(2))
+        first, second = self.attestation(), self.attestation()
 
         def diverge():
             return "diverge", (self.u16(), self.u64(), [(self.hash(), self.many(self.hash)) for _ in range(2)])
@@ -239,20 +467,49 @@ class Reader:
         return first, second, *clash
 
     def submission(self):
+        if self.skip(b"\xff\0\2"):
+            return read("payload", self.blob(), 2)
+        if self.skip(b"\xfb"):
+            return self.under(2, self.tabled)
+        if self.skip(b"\xfe"):  # A recovery: its order, its signatures and its detail.
+            return self.take(184), self.signatures(), self.blob()
+        return self.under(1, self.payload)
+
+    def identified_submission(self):
+        """A submission and its id, which covers the signatures that it takes from a table."""
+        start, item = self.at, self.submission()
+        if isinstance(item, Delivery):
+            return item, delivery_id(*item)
+        data = self.data[start : self.at]
+        if data[0] == 0xFB:
+            (peer,) = rows.leaves(item.checkpoint)
+            data = enveloped(item.checkpoint, b"\1" + acknowledgement_bytes(item, peer))
+        return item, tagged("submission", data)
+
+    def payload(self):
+        """No check reads an order, a confirmation or a closed lane's page, and rules 2 give their length."""
+        limit_order = lambda: (self.u16(), self.u16(), self.u64(), self.limit_change(), self.approvals())
         return self.choice(
             self.delivery,
-            self.certificate,
+            self.acknowledgement,
             self.handover,
             self.evidence,
             self.committee_change,
             lambda: (self.recovery(), self.maybe(lambda: (self.finality(), self.approvals()))),
-            lambda: Adoption(self.u16(), self.recovery_proof(), self.resumption(), self.approvals()),
+            self.adoption,
             self.finality,
-            lambda: (self.u16(), self.u16(), self.u64(), self.limit_change(), self.approvals()),
+            limit_order if self.rules == 1 else self.rest,
             self.recovery_proof,
-            self.confirmation,
+            self.confirmation if self.rules == 1 else self.rest,
             self.reconciliation,
+            *([self.rest] if self.rules == 2 else []),
         )
+
+    def adoption(self):
+        destination, proof = self.u16(), self.recovery_proof()
+        if self.rules == 2:
+            proof = proof._replace(finality=self.perhaps_opened(proof.finality))
+        return Adoption(destination, proof, self.resumption(), self.approvals())
 
     def reconciliation(self):
         """A restored ledger's order, and the number and the two lists of one of its pages."""
@@ -272,6 +529,8 @@ class Reader:
 
     def limit_change(self):
         """Its kind, and its details. Those of a pay-out are its claim, asset, account and amount."""
+        if self.skip(bytes([CLOSE])):
+            return CLOSE, self.u64()
         cap, payment = self.value, lambda: (self.number(4), self.address(), self.number(16))
         budget, share = lambda: (self.u64(), self.u64()), lambda: (self.u64(), self.u16(), self.u64())
         shares, pay_out = lambda: self.many(share), lambda: (self.u64(), *payment())
@@ -311,41 +570,56 @@ class Reader:
 
     def block(self):
         """Its submissions, and an outline of the whole. Transactions are too many to keep, but for their ids."""
-        parent, height, _view, time_ms, cut = self.hash(), self.u64(), self.u64(), self.u64(), self.u8()
-        if cut & ~1 != 2:
+        parent, height, _view, time_ms, flags = self.hash(), self.u64(), self.u64(), self.u64(), self.u8()
+        if flags & ~5 != 2:
             raise ValueError("a block without a seed")
-        cut, _seed = cut & 1, self.hash()
-        greetings, fields = self.many(self.u64), self.data[: self.at]
+        cut, seed = flags & 1, self.hash()
+        greetings, fields = self.many(self.u64), self.data[:56] + bytes([flags & 3]) + self.data[57 : self.at]
+        self.table = self.many(self.approvals) if flags & 4 else None
         ids, submissions, transaction_bytes = [], [], 0
         for _ in range(self.number(4)):
-            start, item = self.at, self.choice(self.transaction, self.submission)
-            data = self.data[start + 1 : self.at]
-            if isinstance(item, Transaction):
+            if self.flag():
+                item, id = self.identified_submission()
+                ids.append(b"\1" + id)
+                submissions.append(item)
+            else:
+                data = self.raw(self.transaction)
                 ids.append(b"\0" + digest(data))
                 transaction_bytes += len(data)
-            else:
-                ids.append(b"\1" + (delivery_id(*item) if isinstance(item, Delivery) else tagged("submission", data)))
-                submissions.append(item)
-        return submissions, Outline(parent, height, time_ms, cut, greetings, ids, transaction_bytes, self.at, fields)
+        sizes = transaction_bytes, self.at
+        return submissions, Outline(parent, height, time_ms, cut, seed, greetings, ids, *sizes, fields)
 
     def entry(self):
+        if self.skip(bytes([16])):
+            return Passed(self.u16(), *self.span())
+        if self.skip(bytes([17])):
+            return Adopted(self.u16(), self.u64(), self.head())
+        if self.skip(bytes([18])):
+            return LaneState(self.u16(), self.u8())
+        if self.skip(bytes([20])):
+            return Listed(self.u16(), *self.span())
+        if self.skip(bytes([21])):
+            return EraKnown(self.u16(), self.u64(), self.u64())
         return self.choice(
             self.outcome,
             self.applied,
-            lambda: (self.u64(), self.hash()),
+            lambda: HandedOver(self.u64(), self.hash()),
             lambda: (self.u16(), self.u64()),
             lambda: Convicted(self.u16(), self.hash()),
             lambda: Frozen(self.u16()),
             lambda: Acknowledged(self.u16(), self.u64(), self.u64()),
             lambda: LimitsChanged(self.u16(), self.u64(), *self.limit_change()),
-            lambda: Settled(self.u16(), self.u64(), self.u64(), self.head(), self.maybe(self.u8)),
+            self.settled,
         )
 
+    def settled(self):
+        return Settled(self.u16(), self.u64(), self.u64(), self.head(), self.maybe(self.u8))
+
     def receipt(self):
-        """Its finality proof, index, entry as bytes, and path."""
-        finality, index, start = self.finality(), self.u64(), self.at
-        self.entry()
-        return finality, index, self.data[start : self.at], self.path()
+        """Its finality proof, index, salt and entry as bytes, and path."""
+        finality, index = self.finality(), self.u64()
+        salt = self.take(16 if finality.header.rows else 0)
+        return finality, index, salt + self.raw(self.entry), self.path()
 
     def outcome(self):
         start = self.u64(), self.u64(), self.hash(), self.u8()
@@ -356,7 +630,7 @@ class Reader:
     def rejection(self):
         """Its bytes, with its tag."""
         start = self.at
-        sizes = 4 + 16, 2, 0, 2 + 4 + 16, 8 + 8, 0, 0
+        sizes = 4 + 16, 2, 0, 2 + 4 + 16, 8 + 8, 0, 0, 2
         self.choice(*(lambda size=size: self.take(size) for size in sizes))
         return bytes(self.data[start : self.at])
 
@@ -371,12 +645,22 @@ class Reader:
         return Applied(*start, refusals, replies, self.many(lambda: (self.u64(), self.number(4))), answers)
 
 
-def read(kind, data):
-    reader = Reader(data)
+def read(kind, data, rules=None):
+    reader = Reader(data, rules)
     value = getattr(reader, kind)()
     if reader.at != len(reader.data):
         raise ValueError(f"bytes trail a {kind}")
     return value
+
+
+def entry_under(header, data):
+    """The entry of a leaf, which under rules 2 begins with a salt."""
+    return read("entry", data[16:] if header.rows else data)
+
+
+def unsalted(reply):
+    """The bytes of the entry in a replica's answer."""
+    return reply.entry[16:] if reply.finality.startswith(MARKER) else reply.entry
 
 
 def bodies(excerpt):
@@ -389,17 +673,8 @@ def checkpoint_of(proof):
     h = proof[0] if not isinstance(proof, Header) else proof
     if isinstance(h, Checkpoint):
         return h
-    lanes = h.outbound, h.applied, h.adopted
-    return Checkpoint(h.network, h.ledger, h.height, h.time_ms, h.digest, h.era, h.epoch, h.committee, *lanes, h.next)
-
-
-def blob(data):
-    return pack(">I", len(data)) + data
-
-
-def listed(items):
-    items = list(items)
-    return pack(">I", len(items)) + b"".join(items)
+    rest = h.outbound, h.applied, h.adopted, h.next, h.rows, h.path
+    return Checkpoint(h.network, h.ledger, h.height, h.time_ms, h.digest, h.era, h.epoch, h.committee, *rest)
 
 
 def optional(data):
@@ -412,48 +687,87 @@ def lanes_bytes(c):
 
 
 def checkpoint_bytes(c):
-    return pack(">32sHQQ32sQQ32s", *c[:8]) + lanes_bytes(c) + optional(c.next)
+    """What is signed."""
+    if not c.rows:
+        return pack(">32sHQQ32sQQ32s", *c[:8]) + lanes_bytes(c) + optional(c.next)
+    start = pack(">H32sHQQQ", 2, c.network, c.source, rows.signed_height(c), c.time_ms, c.epoch)
+    trail = pack(">Q32sH", *c.outbound[c.source], len(c.outbound))
+    return start + c.committee + (c.next or bytes(32)) + c.block + trail + c.rows
 
 
-def header_bytes(h):
+def checkpoint_digest(c):
+    return tagged("checkpoint", checkpoint_bytes(c), 1 + rows.rules_of(c))
+
+
+def served_checkpoint(c):
+    """What a node sends: under rules 2, with all its rows or with none."""
+    if not c.rows:
+        return checkpoint_bytes(c)
+    if all(c.applied):
+        return MARKER + b"\1" + checkpoint_bytes(c._replace(rows=None))
+    return MARKER + b"\0" + checkpoint_bytes(c) + b"\0"
+
+
+def served_header(h):
     fixed = pack(">32sHQ32sQ32sQ32sQQ32s", *h[:6], *h.entries, h.era, h.epoch, h.committee)
-    return fixed + optional(h.next) + lanes_bytes(h) + listed(pack(">Q", end) for end in h.settled) + bytes([h.cut])
+    lists = fixed + optional(h.next) + lanes_bytes(h) + listed(pack(">Q", end) for end in h.settled) + bytes([h.cut])
+    heads = list(h.log_heads or ())
+    while heads[-1:] == [LogHead()]:
+        heads.pop()
+    return MARKER + b"\1" + lists + h.history + listed(pack(">BQ32s", *it) for it in heads) if h.rows else lists
+
+
+def header_digest(h):
+    if not h.rows:
+        return tagged("header", served_header(h), 2)
+    start = checkpoint_bytes(checkpoint_of(h)._replace(block=h.block))
+    return tagged("header", start + h.parent + pack(">Q32s", *h.entries) + h.logs + h.history + bytes([h.cut]), 3)
+
+
+def path_bytes(path):
+    if isinstance(path, Batch):
+        return pack(">HH", path.count, path.index) + listed(path.path)
+    return listed(pack(">B32s", *step) for step in path)
 
 
 def signature_bytes(signature):
     if isinstance(signature, bytes):
         return b"\0" + signature
-    return b"\1" + listed(
-        listed(pack(">B32s", *step) for step in path) + listed(pack(">H64s", *vote) for vote in votes)
-        for path, votes in signature
-    )
+    groups = (path_bytes(path) + listed(pack(">H64s", *vote) for vote in votes) for path, votes in signature)
+    return b"\1" + listed(groups)
 
 
 def certificate_bytes(certificate):
-    return checkpoint_bytes(certificate.checkpoint) + blob(certificate.bitmap) + signature_bytes(certificate.signature)
+    checkpoint, bitmap, signature, batch = certificate
+    if not checkpoint.rows:
+        return checkpoint_bytes(checkpoint) + blob(bitmap) + signature_bytes(signature)
+    end = blob(bitmap) + path_bytes(batch) if batch else b""
+    return checkpoint_bytes(checkpoint) + signature_bytes(signature) + end
+
+
+def enveloped(checkpoint, payload):
+    """A submission in the form of its checkpoint."""
+    return b"\xff\0\2" + blob(payload) if checkpoint.rows else payload
+
+
+def acknowledgement_bytes(certificate, peer):
+    return certificate_bytes(certificate) + rows.opening_bytes(certificate.checkpoint, peer)
 
 
 def delivery_submission(certificate, e):
     excerpt = pack(">HHQ", *e[:3]) + blob(e.packed) + listed(e.left) + listed(e.right)
-    return b"\0" + certificate_bytes(certificate) + excerpt
+    return enveloped(certificate.checkpoint, b"\0" + acknowledgement_bytes(certificate, e.destination) + excerpt)
 
 
 def delivery_id(certificate, e):
-    span = pack(">HHQQ", *e[:3], e.first + sum(1 for _ in bodies(e)))
-    return tagged("delivery", certificate_bytes(certificate) + span + listed(e.left) + listed(e.right))
-
-
-def committee_bytes(committee):
-    return listed(m.key + m.batch_key + m.possession + m.identity for m in committee) + listed([]) + listed([])
-
-
-def addresses_bytes(addresses):
-    return listed(pack(">H", number) + blob(endpoint) for number, endpoint in addresses) + listed([])
+    span = pack(">HHQQ", *e[:3], e.first + sum(1 for _ in bodies(e))) + listed(e.left) + listed(e.right)
+    return tagged("delivery", acknowledgement_bytes(certificate, e.destination) + span)
 
 
 def same_height_submission(first, second, committee):
-    certificates = b"\1" + certificate_bytes(first) + b"\1" + certificate_bytes(second)
-    return b"\3" + certificates + b"\0" + optional(committee_bytes(committee))
+    attestation = lambda it: (b"\5%b\0" if it.checkpoint.rows else b"\1%b") % certificate_bytes(it)
+    evidence = attestation(first) + attestation(second) + b"\0" + optional(signers_bytes(committee))
+    return enveloped(first.checkpoint, b"\3" + evidence)
 
 
 def address_bytes(address):
@@ -507,3 +821,10 @@ def order_bytes(order):
 def body_bytes(sender, order):
     hops = b"\4" if order.kind == CALL else b""
     return b"\1" + address_bytes(sender) + addressed(order) + numbers(order) + hops + order.data
+
+
+def signed_transaction(network, start, key, action, deadline_ms=None):
+    """`start` is the bytes of the ledger, the account and the nonce."""
+    deadline = None if deadline_ms is None else pack(">Q", deadline_ms)
+    unsigned = start + bytes(key.verify_key) + optional(deadline) + action
+    return unsigned + key.sign(b"\0" + tagged("transaction", network + unsigned, 2)).signature

@@ -5,30 +5,39 @@ from collections import namedtuple
 from decimal import Decimal
 from struct import pack
 
-from .formats import Member, committee_bytes, listed, tagged
+from .committees import LIMITS_OF_A_KIND, Asset, Committee, Entry, Member, Register, register_bytes, signers_bytes
+from .formats import read
+from .hashing import tagged
 
-Genesis = namedtuple("Genesis", "network committee ledgers assets opening_balance peers min_committee limits units")
+Genesis = namedtuple(
+    "Genesis",
+    "network committee register min_committee ledgers may_grow assets opening_balance peers limits units",
+    defaults=[None] * 5,
+)
 Ledger = namedtuple("Ledger", "replicas governors governor_quorum accounts")
 Peer = namedtuple("Peer", "name address identity")
 
 
-def text(string):
-    return pack(">I", len(string)) + string.encode()
+def entry_of(ledger, told, file):
+    """A ledger's entry in the register."""
+    kind = ["reference", "connector"].index(told["kind"])
+    limits = told.get("max_clock_skew_ms", file["parameters"]["max_clock_skew_ms"]), told["max_payload"]
+    if file.get("rules", 1) > 1:
+        usual = zip(("max_fuel", "max_unconfirmed", "window_ms", "prompt_acks"), LIMITS_OF_A_KIND[kind])
+        limits += tuple(told.get("limits", {}).get(*pair) for pair in usual)
+    return Entry(told["name"], kind, tuple(ledger.replicas), tuple(ledger.governors), ledger.governor_quorum, limits)
 
 
-def ledger_info(ledger, entry, rules):
-    """The bytes of a ledger's entry in the register."""
-    skew_ms = entry.get("max_clock_skew_ms", rules["max_clock_skew_ms"])
-    kind = ["reference", "connector"].index(entry["kind"])
-    keys = listed(ledger.replicas) + listed(ledger.governors)
-    numbers = pack(">HQI", ledger.governor_quorum, skew_ms, entry["max_payload"])
-    return text(entry["name"]) + bytes([kind]) + keys + numbers
+def decode(data):
+    """From the bytes that a gateway or the vectors give. Ledgers may join such a network."""
+    network, committee, register, least = read("genesis", data)
+    return Genesis(network, committee, register, least, register.ledgers, may_grow=True)
 
 
 def load(path):
     file, unhex = tomllib.loads(path.read_text()), bytes.fromhex
     peers = [Peer(v["name"], v["address"], unhex(v["identity"])) for v in file["validators"]]
-    committee = tuple(
+    members = tuple(
         Member(unhex(v["key"]), unhex(v["batch_key"]), unhex(v["possession"]), peer.identity)
         for peer, v in zip(peers, file["validators"])
     )
@@ -38,16 +47,20 @@ def load(path):
         peers += [Peer(f"ledger/{number}/{i}", r["address"], keys[i]) for i, r in enumerate(ledger["replicas"])]
         ledgers.append(Ledger(keys, [*map(unhex, ledger["governors"])], ledger["governor_quorum"], ledger["accounts"]))
     rules = file["parameters"]
-    minimum = rules.get("min_committee", (len(committee) - 1) // 3 * 3 + 1)
-    named = committee_bytes(committee)
-    named += listed(ledger_info(*pair, rules) for pair in zip(ledgers, file["ledgers"]))
-    named += listed(text(it["name"]) + pack(">HB", it["home"], it["decimals"]) for it in file["assets"])
-    named += pack(">HQQ", minimum, rules["handover_deadline_ms"], rules["recovery_delay_ms"])
-    network = tagged("network", named, version="/2")
+    minimum = rules.get("min_committee", (len(members) - 1) // 3 * 3 + 1)
+    entries = tuple(entry_of(*pair, file) for pair in zip(ledgers, file["ledgers"]))
+    register = Register(entries, tuple(Asset(it["name"], it["home"], it["decimals"]) for it in file["assets"]))
+    numbers = pack(">HQQ", minimum, rules["handover_deadline_ms"], rules["recovery_delay_ms"])
+    if file.get("rules", 1) == 1:
+        committee = Committee(1, members)
+        network = tagged("network", signers_bytes(committee) + register_bytes(register) + numbers, 2)
+    else:
+        committee = Committee(file["rules"], members, register)
+        network = tagged("network", committee.digest + numbers, 3)
     peers = {peer.name: peer for peer in peers}
     units = [(it["name"], it["decimals"]) for it in file["assets"]]
     opening, limits = rules["opening_balance"], rules["limits"]
-    return Genesis(network, committee, ledgers, len(units), opening, peers, minimum, limits, units)
+    return Genesis(network, committee, register, minimum, ledgers, False, len(units), opening, peers, limits, units)
 
 
 def newcomer(path):

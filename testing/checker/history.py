@@ -2,9 +2,11 @@
 
 from bisect import bisect_right
 from collections import defaultdict, namedtuple
+from contextlib import suppress
 
 from . import genesis, record
 from .api import METHODS, full_name, pb
+from .committees import switched
 from .formats import (
     ACCEPTED,
     Applied,
@@ -12,11 +14,12 @@ from .formats import (
     Delivery,
     Outcome,
     bodies,
-    checkpoint_bytes,
     digest,
+    entry_under,
     read,
 )  # fmt: skip
-from .verification import committee_digest
+from .rows import signed_height
+from .verification import terms_of
 
 Block = namedtuple("Block", "finality leaves entries submissions outline")
 Answer = namedtuple("Answer", "time node ledger request reply")
@@ -41,7 +44,7 @@ class History:
         self.scenes = {scene: time for time, scene, _ in self.notes["scene"]}
         _, self.timed, self.rate = self.notes["began"][0]
         self.stolen = {key for _, keys in self.notes["stolen"] for key in keys}
-        self.forged = {checkpoint for _, checkpoint in self.notes["forged"]}
+        self.forged = {read("checkpoint", data) for _, data in self.notes["forged"]}
         self.impostors = {name for _, names in self.notes["impostors"] for name in names}
         self.accounts = {(ledger, account) for _, ledger, accounts, _ in self.notes["moved in"] for account in accounts}
         self.contracts = {ledger: contract for _, ledger, _, contract in self.notes["moved in"]}
@@ -49,8 +52,9 @@ class History:
 
     def on_block(self, _time, node, data):
         reply = pb.FinalBlock.FromString(data)
-        leaves, entries = [digest(b"\0" + e) for e in reply.entries], [read("entry", e) for e in reply.entries]
-        block = Block(read("finality", reply.finality), leaves, entries, *read("block", reply.block))
+        finality, leaves = read("finality", reply.finality), [digest(b"\0" + data) for data in reply.entries]
+        entries = [entry_under(finality.header, data) for data in reply.entries]
+        block = Block(finality, leaves, entries, *read("block", reply.block))
         self.chains[ledger_of(node)].append(block)
 
     def on_announced(self, time, node, finality):
@@ -91,7 +95,7 @@ class History:
 
     def is_forged(self, arrival):
         """Whether it came under a checkpoint for which the checker itself used a quorum's keys."""
-        return bool(arrival.delivery) and checkpoint_bytes(arrival.delivery.certificate.checkpoint) in self.forged
+        return bool(arrival.delivery) and arrival.delivery.certificate.checkpoint in self.forged
 
     def header(self, ledger, height):
         chain = self.chains[ledger]
@@ -135,10 +139,15 @@ class History:
 
     def committees(self):
         """Every committee that sat, by its digest."""
-        chains = self.handovers().values()
-        later = [handover.next for chain in chains for handover in chain.handovers]
-        later += [chain.recovery.order.committee for chain in chains if chain.recovery]
-        return {committee_digest(committee): committee for committee in (self.genesis.committee, *later)}
+        found = {self.genesis.committee.digest: self.genesis.committee}
+        if self.genesis.committee.rules == 1:  # After a recovery, no chain has an earlier switch.
+            later = switched(self.genesis.committee, self.genesis)
+            found[later.digest] = later
+        for ledger, chain in self.handovers().items():
+            with suppress(ValueError):  # A check of its own reports a broken chain.
+                for *_, committee in terms_of(chain, ledger, self.genesis):
+                    found[committee.digest] = committee
+        return found
 
     def terms(self):
         """The source, era, epoch and committee of every final header."""
@@ -157,7 +166,7 @@ def carrier(entry, block):
     """The delivery in a block from which an entry's messages came."""
     for delivery in (item for item in block.submissions if isinstance(item, Delivery)):
         checkpoint, excerpt = delivery.certificate.checkpoint, delivery.excerpt
-        named = (excerpt.source, checkpoint.height) == (entry.source, entry.certified)
+        named = (excerpt.source, signed_height(checkpoint)) == (entry.source, entry.certified)
         if named and entry.head in checkpoint.outbound and excerpt.first <= entry.start:
             if entry.end <= excerpt.first + sum(1 for _ in bodies(excerpt)):
                 return delivery

@@ -53,12 +53,14 @@ class Network:
         self.validators = [f"validator/{seat}" for seat in range(size.validators)]
         self.relayers = [f"relayer/{index}" for index in range(3)]
 
-    async def create(self):
+    async def create(self, rules=None):
         first, nodes = free_ports(), self.replicas + self.validators + self.relayers
         self.ports = iter(range(first + 2 * len(nodes), first + PORTS, 2))
         host = f'name = "local"\naddress = "127.0.0.1"\nfirst_port = {first}\nnodes = {nodes}'
-        rules = f"open = true\naccounts = {self.size.accounts}\n[parameters]\nrecovery_delay_ms = 0"
-        (self.folder / "topology.toml").write_text(f"{rules}\n[[host]]\n{host}\n")
+        settings = f"rules = {rules}\n" if rules else ""
+        settings += f"open = true\naccounts = {self.size.accounts}\n[parameters]\nrecovery_delay_ms = 0"
+        settings += "\n[parameters.limits]\nbytes_per_s = 4_194_304\nfuel_per_s = 8_000_000"  # What the plays exceed.
+        (self.folder / "topology.toml").write_text(f"{settings}\n[[host]]\n{host}\n")
         await self.command("init", self.folder / "topology.toml")
         await self.list_clients("customers", "watchers")
         shutil.copy(self.folder / "net/network.toml", self.folder / "record/network.toml")

@@ -1,4 +1,4 @@
-"""The faults of four plays on reference ledgers. Times are in beats, which last a second at full size."""
+"""The faults of five plays on reference ledgers. Times are in beats, which last a second at full size."""
 
 import asyncio
 import json
@@ -8,9 +8,10 @@ from functools import partial
 from . import forgery
 from .actors.byzantine_relayer import cursor_at, offer
 from .actors.invalid_proposals import offer_void_proposals
-from .formats import PAGE, checkpoint_bytes, checkpoint_of, read, same_height_submission
+from .formats import PAGE, checkpoint_of, read, same_height_submission, served_checkpoint
 from .mixed.play import Mixed
-from .verification import committee_digest, quorum, tolerated
+from .rows import with_outbound
+from .verification import quorum, tolerated
 
 Size = namedtuple("Size", "ledgers validators accounts load errands beat deadline timed")
 FULL = Size(ledgers=6, validators=40, accounts=2_000_000, load=20_000, errands=25, beat=1, deadline=115, timed=True)
@@ -18,6 +19,8 @@ SMALL = Size(ledgers=3, validators=7, accounts=3_000, load=200, errands=15, beat
 
 
 class Play:
+    rules = None  # Those of genesis, if they are not the default.
+
     def __init__(self, network, customers):
         self.network, self.customers, self.size = network, customers, network.size
         self.faulty = network.validators[: tolerated(self.size.validators)]
@@ -147,13 +150,16 @@ class Fork(Play):
         # The second forgery is too long for one page of an adoption.
         await asyncio.gather(self.forge(keys, 1, 2, ahead=20), self.forge(keys, 1, 0, ahead=20, count=PAGE + 500))
         net.resume(*net.relayers)
-        for ledger in self.customers.ledgers:
-            while not await self.frozen(ledger) >= {0, 1} - {ledger}:
-                await self.beats(0.5)
+        await self.freezing(0, 1)
         await self.beats(5)
         await self.recover(net.validators[:traitors])
         await self.haunt(keys, source=2, destination=0)
         await self.beats(8)
+
+    async def freezing(self, *sources):
+        for ledger in self.customers.ledgers:
+            while not await self.frozen(ledger) >= {*sources} - {ledger}:
+                await self.beats(0.5)
 
     async def frozen(self, ledger):
         return {lane.source for lane in (await self.customers.insist(ledger, "Status")).inbound if lane.frozen}
@@ -168,15 +174,15 @@ class Fork(Play):
             if not (reply := await links[0].ask("Lookup", **latest)) or not reply.certificate:
                 continue
             true = read("certificate", reply.certificate).checkpoint
-            longer = tuple(head._replace(size=head.size + 1000 * ahead) for head in true.outbound)
-            later = true._replace(height=true.height + ahead, outbound=longer)
+            longer = (head and head._replace(size=head.size + 1000 * ahead) for head in true.outbound)
+            later = with_outbound(true._replace(height=true.height + ahead), longer)
             last = dict(destination=destination, sequences=dict(start=cursor - 1, end=cursor), size=cursor)
             if not (reply := await self.customers.links[source][0].ask("ReadMessages", **last)):
                 continue
             false, excerpt = forgery.invent(later, destination, cursor, count, read("excerpt", reply.batch))
             certify = forgery.certify_in_batch if ahead else forgery.certify
             certificate = certify(false, keys, len(keys), self.size.validators)
-            record("forged", checkpoint_bytes(false))
+            record("forged", served_checkpoint(false))
             await asyncio.gather(*(offer(link.peer, record, "quorum", certificate, excerpt) for link in links))
             await asyncio.sleep(0.5)
             if ahead and (await cursor_at(links[0], source) or 0) >= cursor + count:
@@ -185,7 +191,9 @@ class Fork(Play):
     async def haunt(self, keys, source, destination):
         """The replaced committee tries to deliver, in its own epoch and in the new one, and to freeze a lane anew."""
         present, seats = checkpoint_of(await self.customers.header(source)), self.size.validators
-        past = present._replace(era=0, epoch=0, committee=committee_digest(self.network.genesis.committee))
+        founders = self.network.genesis.committee
+        past = present._replace(era=0, epoch=0, committee=founders.digest)
+        past = past._replace(rows=None) if founders.rules == 1 else past
         for link in self.customers.links[destination]:
             for checkpoint in (past, past._replace(era=present.era, epoch=present.epoch), present):
                 cursor = await cursor_at(link, source) or 0
@@ -193,7 +201,7 @@ class Fork(Play):
                 certificate = forgery.certify(false, keys, len(keys), seats)
                 await offer(link.peer, self.network.record, "replaced committee", certificate, excerpt)
             twins = (forgery.certify(c, keys, len(keys), seats) for c in (past, past._replace(block=bytes(32))))
-            await link.ask("Submit", submission=same_height_submission(*twins, self.network.genesis.committee))
+            await link.ask("Submit", submission=same_height_submission(*twins, founders))
 
     async def recover(self, traitors):
         net, plan = self.network, self.network.folder / "plan.toml"
@@ -213,6 +221,68 @@ class Fork(Play):
 
         for step in ("order", "adopt"):
             await asyncio.gather(*(govern(step, ledger) for ledger in self.customers.ledgers))
+
+
+class Switch(Fork):
+    """A network goes from rules 1 to rules 2 while nodes crash, and a quorum's keys forge in each form.
+
+    Ledger 2 is down during the switch. It returns under rules 1, and applies an old forgery from a source of rules 2.
+    """
+
+    rules = 1
+
+    async def run(self):
+        net, traitors = self.network, quorum(self.size.validators)
+        self.steal(traitors)
+        keys = [forgery.stolen_key(net.folder, seat) for seat in range(traitors)]
+        await self.beats(5)
+        net.back_up("ledger/1/1")
+        net.kill(*replicas(2), *self.faulty)
+        net.start("ledger/1/1")
+        await self.switch()
+
+        # With f validators dead, nothing is certified until the one without its log signs again.
+        net.restore("ledger/1/1")
+        net.wipe(self.last, "ledger/0/1")
+        net.start("ledger/1/1", self.last, "ledger/0/1")
+        await self.delivering(0, 1)
+        await self.lasting(1, net.kill, net.start, *net.validators[len(self.faulty) :], *net.relayers)
+        net.start(*self.faulty)
+        await self.delivering(1, 0)
+
+        net.pause(*net.relayers)
+        net.start(*replicas(2))
+        await asyncio.sleep(1)
+        await asyncio.gather(self.forge(keys, 0, 2, ahead=5000), self.forge(keys, 1, 0, ahead=20, count=PAGE + 500))
+        if (await self.customers.header(2)).rows:
+            raise RuntimeError("ledger 2 switched without a relayer")
+        net.resume(*net.relayers)
+        await self.freezing(0, 1)
+        await self.switching(2)
+        await self.beats(5)
+        await self.recover(net.validators[:traitors])
+        await self.haunt(keys, source=2, destination=0)
+        await self.beats(8)
+
+    async def switch(self):
+        net, proposal = self.network, self.network.folder / "switch.toml"
+        await net.command("committee", "propose", proposal, "--rules", 2, "--without", 2, "--except", *self.faulty)
+        keys = [net.host / f"keys/validator-{seat}.vote.key" for seat in range(len(self.faulty), self.size.validators)]
+        crashes = self.lasting(2, net.kill, net.start, "ledger/0/2", "relayer/0", "relayer/1")
+        await asyncio.gather(net.command("committee", "approve", proposal, "--key", *keys), crashes)
+        net.record("rotated", [])
+        await self.switching(0, 1)
+
+    async def switching(self, *ledgers):
+        for ledger in ledgers:
+            while not (await self.customers.header(ledger)).rows:
+                await self.beats(0.5)
+
+    async def delivering(self, source, destination):
+        """Waits for the lane to apply a message that is sent from now on."""
+        sent = (await self.customers.header(source)).outbound[destination].size
+        while (await self.customers.header(destination)).applied[source].size <= sent:
+            await self.beats(0.5)
 
 
 class Repairs(Play):
@@ -290,4 +360,4 @@ def replicas(ledger):
     return [f"ledger/{ledger}/{index}" for index in range(4)]
 
 
-PLAYS = {"liars": Liars, "outage": Outage, "fork": Fork, "repairs": Repairs, "mixed": Mixed}
+PLAYS = {"liars": Liars, "outage": Outage, "fork": Fork, "repairs": Repairs, "switch": Switch, "mixed": Mixed}

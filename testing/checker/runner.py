@@ -41,7 +41,7 @@ async def acknowledged(link):
 
 async def scenes(play, network, seed):
     yield "starting"
-    await network.create()
+    await network.create(play.rules)
     customers, size = Clients(network, seed), network.size
     play = play(network, customers)
     network.close_to_the_public(*play.closed())

@@ -1,4 +1,4 @@
-"""The rules of docs/reference/protocol.md for trees, finality, certificates, handovers and evidence.
+"""The rules of protocol.md and protocol-2.md for trees, finality, certificates, handovers and evidence.
 
 Whatever breaks a rule raises ValueError. Ed25519 is libsodium's, which is stricter than ZIP-215.
 """
@@ -10,18 +10,10 @@ from blspy import G1Element, G2Element, PopSchemeMPL
 from nacl.exceptions import CryptoError
 from nacl.signing import VerifyKey
 
-from .formats import (
-    Certificate,
-    Finality,
-    Vote,
-    addresses_bytes,
-    bodies,
-    checkpoint_bytes,
-    checkpoint_of,
-    committee_bytes,
-    digest,
-    tagged,
-)
+from . import committees
+from .formats import Batch, Certificate, Finality, Vote, bodies, checkpoint_digest, checkpoint_of
+from .hashing import climb, digest, tagged
+from .rows import rules_of
 
 POSSESSION = b"BLS_POP_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_"
 FIELD = 0x1A0111EA397FE69A4B1BA7B6434BACD764774B84F38512BF6730D2A0F6B0F6241EABFFFEB153FFFFB9FEFFFFFFFFAAAB
@@ -32,9 +24,13 @@ def require(condition, complaint):
         raise ValueError(complaint)
 
 
-def one_lane_each(genesis, signed):
-    lengths = {len(signed.outbound), len(signed.applied), len(signed.adopted)}
-    require(lengths == {len(genesis.ledgers)}, "not one lane for each ledger")
+def one_lane_each(genesis, signed, committee=None):
+    """Without its committee, it may have more lanes than genesis only where ledgers may join."""
+    count = committees.ledger_count(committee or genesis.committee, genesis)
+    if genesis.may_grow and not committee:
+        count = max(count, len(signed.outbound), signed[1] + 1)
+    lists = signed.outbound, signed.applied, signed.adopted, getattr(signed, "settled", signed.adopted)
+    require(set(map(len, lists)) == {count}, "not one lane for each ledger")
 
 
 def tolerated(signers):
@@ -119,11 +115,6 @@ def check_finality(finality, genesis):
     return check_approvals(finality.approvals, keys, quorum(len(keys)), header.digest)
 
 
-@cache
-def committee_digest(committee):
-    return tagged("committee", committee_bytes(committee), version="/2")
-
-
 point = cache(G1Element.from_bytes)
 
 
@@ -138,15 +129,29 @@ def check_committee(committee):
         )
 
 
-def check_batch_votes(groups, message, seats, committee):
+def batch_message(path, checkpoint):
+    """What a validator signs to vote for the batch in which `checkpoint` has this path."""
+    root = digest(b"\0" + checkpoint_digest(checkpoint))
+    if isinstance(path, Batch):
+        require(path.count <= 1024, "a batch is too large")
+        return tagged("batch-vote", pack(">H", path.count) + climb(root, path.index, path.count, path.path), 2)
+    require(len(path) <= 6, "a long path")
+    for is_left, sibling in path:
+        root = digest(b"\1" + (sibling + root if is_left else root + sibling))
+    return tagged("batch-vote", root)
+
+
+def bls_message(batch, checkpoint):
+    return batch_message(batch, checkpoint) if checkpoint.rows else checkpoint_digest(checkpoint)
+
+
+def check_batch_votes(groups, checkpoint, seats, committee):
     require(sorted(seat for group in groups for seat, _ in group.signatures) == seats, "other signers than it names")
     for path, signatures in groups:
-        require(signatures and len(path) <= 6, "an empty group or a long path")
-        root = digest(b"\0" + message)
-        for is_left, sibling in path:
-            root = digest(b"\1" + (sibling + root if is_left else root + sibling))
+        require(signatures and (not checkpoint.rows or sorted(signatures) == [*signatures]), "an empty or mixed group")
+        message = batch_message(path, checkpoint)
         for seat, signature in signatures:
-            require(signed_by(committee[seat].batch_key, tagged("batch-vote", root), signature), "a bad signature")
+            require(signed_by(committee[seat].batch_key, message, signature), "a bad signature")
 
 
 def compress(full):
@@ -154,72 +159,137 @@ def compress(full):
     return bytes([full[0] | 0x80 | 0x20 * (2 * (imaginary or real) > FIELD)]) + full[1:96]
 
 
+def seats_in(bitmap, committee):
+    require(len(bitmap) == (len(committee) + 7) // 8, "the bitmap has the wrong length")
+    return [seat for seat in range(8 * len(bitmap)) if bitmap[seat // 8] >> seat % 8 & 1]
+
+
+def check_seats(seats, needed, committee):
+    require(len(seats) >= needed, f"{len(seats)} signers are too few")
+    require(seats[-1] < len(committee), "no such seat")
+
+
+@cache
+def check_aggregate(seats, committee, message, signature):
+    keys = [point(committee[seat].key) for seat in seats]
+    require(PopSchemeMPL.fast_aggregate_verify(keys, message, G2Element.from_bytes(signature)), "a bad signature")
+
+
 @cache
 def check_signers(proof, committee):
     """The seats that signed a vote or a certificate."""
-    require(proof.checkpoint.committee == committee_digest(committee), "another committee's checkpoint")
-    check_committee(committee)
-    if isinstance(proof, Vote):
+    checkpoint, is_vote = proof.checkpoint, isinstance(proof, Vote)
+    require(committee and checkpoint.committee == committee.digest, "another committee's checkpoint")
+    require(rules_of(checkpoint) == committee.rules, "a checkpoint in another form than its committee's")
+    check_committee(committee.members)
+    if is_vote:
         seats = [proof.seat]
+    elif proof.bitmap is None:
+        seats = sorted({seat for group in proof.signature for seat, _ in group.signatures})
     else:
-        require(len(proof.bitmap) == (len(committee) + 7) // 8, "the bitmap has the wrong length")
-        seats = [seat for seat in range(8 * len(proof.bitmap)) if proof.bitmap[seat // 8] >> seat % 8 & 1]
-        require(len(seats) >= quorum(len(committee)), f"{len(seats)} signers are too few")
-    require(seats[-1] < len(committee), "no such seat")
-    message = tagged("checkpoint", checkpoint_bytes(proof.checkpoint))
-    if not isinstance(proof.signature, bytes):
-        check_batch_votes(proof.signature, message, seats, committee)
-        return frozenset(seats)
-    keys = [point(committee[seat].key) for seat in seats]
-    signature = compress(proof.signature) if isinstance(proof, Vote) else proof.signature
-    require(PopSchemeMPL.fast_aggregate_verify(keys, message, G2Element.from_bytes(signature)), "a bad signature")
+        seats = seats_in(proof.bitmap, committee)
+    check_seats(seats, 1 if is_vote else quorum(len(committee)), committee)
+    if isinstance(proof.signature, bytes):
+        signature = compress(proof.signature) if is_vote else proof.signature
+        check_aggregate(tuple(seats), committee, bls_message(proof.batch, checkpoint), signature)
+    else:
+        check_batch_votes(proof.signature, checkpoint, seats, committee)
     return frozenset(seats)
+
+
+def check_eligible(committee, genesis):
+    require(committee.rules <= 2, "unknown rules")
+    require(len(committee) >= genesis.min_committee, "a committee is too small")
+    check_committee(committee.members)
+    return committee
 
 
 def check_recovery(proof, source, genesis):
     order, header, ledger = proof.order, proof.finality.header, genesis.ledgers[source]
-    term = source, order.era, order.epoch, committee_digest(order.committee)
+    committee = order.committee
+    term = source, order.era, order.epoch, committee.digest, committee.rules
     require(order.source == source and order.era > 0, "no recovery of this source")
-    require((header.ledger, header.era, header.epoch, header.committee) == term, "a header of another term")
+    require((header.ledger, header.era, header.epoch, header.committee, rules_of(header)) == term, "another term's")
     check_finality(proof.finality, genesis)
-    addresses = addresses_bytes(order.addresses)
-    signed = tagged("recovery", genesis.network + pack(">HQQ32s", *term) + addresses, version="/2")
+    one_lane_each(genesis, header, committee)
+    if committee.rules > 1:
+        named = committee.head + tagged("addresses", order.addresses)
+        require(order.signed[18:].startswith(named), "the order names another committee or other addresses")
+    signed = tagged("recovery", genesis.network + order.signed, 1 + committee.rules)
     check_approvals(order.approvals, ledger.governors, max(2, ledger.governor_quorum), signed)
-    require(len(order.committee) >= genesis.min_committee, "the recovery's committee is too small")
-    check_committee(order.committee)
-    return order.era, order.epoch, order.committee
+    return order.era, order.epoch, check_eligible(committee, genesis)
 
 
-def follow(chain, source, genesis):
-    """The era, epoch and committee that a source's recovery and handovers lead to."""
-    first = check_recovery(chain.recovery, source, genesis) if chain.recovery else (0, 0, genesis.committee)
+def check_change(change, committee, genesis):
+    """The committee that it installs."""
+    require(change.current == committee.digest, "a change of another committee")
+    require(change.attempt == 0, "commit votes of a later attempt")
+    installed, seats = committees.successor(committee, change.next, genesis), seats_in(change.bitmap, committee)
+    proposal = committees.proposal_digest(genesis.network, change.epoch, change.current, installed, change.addresses)
+    check_committee(committee.members)
+    check_seats(seats, quorum(len(committee)), committee)
+    check_aggregate(tuple(seats), committee, tagged("commit", proposal + bytes(4)), change.signature)
+    return check_eligible(installed, genesis)
+
+
+def admit(changes, genesis):
+    """The committee to which these changes lead, and genesis with its ledgers."""
+    committee = genesis.committee
+    for epoch, change in enumerate(changes):
+        require(change.epoch == epoch, "a change out of turn")
+        committee = check_change(change, committee, genesis)
+    return committee, genesis._replace(ledgers=committees.whole_register(committee, genesis).ledgers)
+
+
+def terms_of(chain, source, genesis):
+    """The era, epoch and committee at each step of a source's admission, recovery and handovers."""
+    committee, genesis = admit(chain.admission, genesis)
+    require(source < len(genesis.ledgers), "a source without an admission")
+    first = check_recovery(chain.recovery, source, genesis) if chain.recovery else (0, len(chain.admission), committee)
     (era, epoch, committee), began = first, -1
+    yield first
     for handover in chain.handovers:
         last = handover.certificate.checkpoint
         require((last.network, last.source) == (genesis.network, source), "another source's handover")
-        one_lane_each(genesis, last)
+        one_lane_each(genesis, last, committee)
         require((last.era, last.epoch) == (era, epoch) and last.height > began, "a handover out of turn")
         require(isinstance(handover.certificate.signature, bytes), "a handover without an aggregate")
         check_signers(handover.certificate, committee)
-        require(last.next == committee_digest(handover.next), "the handover names another committee")
-        require(len(handover.next) >= genesis.min_committee, "the next committee is too small")
-        check_committee(handover.next)
-        epoch, committee, began = last.epoch + 1, handover.next, last.height
-    return era, epoch, committee
+        committee = committees.successor(committee, handover.next, genesis)
+        require(last.next == committee.digest, "the handover names another committee")
+        epoch, began = last.epoch + 1, last.height
+        yield era, epoch, check_eligible(committee, genesis)
+
+
+def follow(chain, source, genesis):
+    """The era, epoch and committee that a source's chain leads to."""
+    *_, last = terms_of(chain, source, genesis)
+    return last
+
+
+def check_certified(chain, certificate, source, genesis):
+    checkpoint, (era, epoch, committee) = certificate.checkpoint, follow(chain, source, genesis)
+    term = genesis.network, source, era, epoch
+    require((*checkpoint[:2], checkpoint.era, checkpoint.epoch) == term, "another term's")
+    one_lane_each(genesis, checkpoint, committee)
+    require(all(checkpoint.height > h.certificate.checkpoint.height for h in chain.handovers), "before the handover")
+    check_signers(certificate, committee)
+
+
+def head_in(heads, peer):
+    require(peer < len(heads) and heads[peer], "no row of that lane")
+    return heads[peer]
 
 
 def check_message(chain, certificate, excerpt, genesis):
-    checkpoint, (era, epoch, committee) = certificate.checkpoint, follow(chain, excerpt.source, genesis)
-    term = genesis.network, excerpt.source, era, epoch
-    require((*checkpoint[:2], checkpoint.era, checkpoint.epoch) == term, "another term's")
-    one_lane_each(genesis, checkpoint)
-    require(all(checkpoint.height > h.certificate.checkpoint.height for h in chain.handovers), "before the handover")
-    check_signers(certificate, committee)
-    head = checkpoint.outbound[excerpt.destination]
+    check_certified(chain, certificate, excerpt.source, genesis)
+    head = head_in(certificate.checkpoint.outbound, excerpt.destination)
     check_range(leaves_of(excerpt), excerpt.first, head, excerpt.left, excerpt.right)
 
 
 def check_clash(evidence, a, b):
+    lane = evidence.details[0] if evidence.clash == "diverge" else evidence.details
+    require(lane not in (None, a.source) or a.path is b.path is None, "a needless row")
     if evidence.clash == "height":
         return require(a.height == b.height and a != b, "no clash")
     require(a.height < b.height, "no clash")
@@ -229,8 +299,8 @@ def check_clash(evidence, a, b):
         return require(a.time_ms > b.time_ms, "no clash")
     if evidence.clash == "epochs":
         return require(a.epoch > b.epoch or a.epoch == b.epoch and a.committee != b.committee, "no clash")
-    lane = evidence.details if evidence.clash in ("shrank", "applied") else evidence.details[0]
-    require(lane < min(len(a.outbound), len(b.outbound)), "no such lane")
+    for checkpoint in a, b:
+        head_in(checkpoint.applied if evidence.clash == "applied" else checkpoint.outbound, lane)
     if evidence.clash == "applied":
         old, new = ((it.adopted[lane], it.applied[lane].size) for it in (a, b))
         return require(old > new or (old == new and a.applied[lane] != b.applied[lane]), "no clash")
@@ -240,6 +310,23 @@ def check_clash(evidence, a, b):
     require(prefixes[0][0] != prefixes[1][0], "no clash")
     for checkpoint, (root, proof) in zip((a, b), prefixes):
         check_prefix(size, root, checkpoint.outbound[lane], proof)
+
+
+def by_validators(evidence):
+    """Its votes and certificates, with that of the earlier epoch first."""
+    signed = (proof for proof in (evidence.first, evidence.second) if not isinstance(proof, Finality))
+    return sorted(signed, key=lambda proof: proof.checkpoint.epoch)
+
+
+def guilty_offline(evidence, chain, genesis, terms=None):
+    """The same as `guilty`, under the committee to which `chain` leads from genesis."""
+    if signed := by_validators(evidence):
+        accused = signed[0].checkpoint
+        era, epoch, committee = follow(chain, accused.source, genesis)
+        require((era, epoch) == (accused.era, accused.epoch), "a chain to another term")
+        evidence = evidence._replace(committee=committee)
+    require(signed or not any(chain[:2]), "a needless chain")
+    return guilty(evidence, admit(chain.admission, genesis)[1], terms)
 
 
 def guilty(evidence, genesis, terms):
@@ -257,11 +344,16 @@ def guilty(evidence, genesis, terms):
     if len(replicas) == 2:
         require(evidence.committee is None, "a needless committee")
         return {genesis.ledgers[a.source].replicas[index] for index in set.intersection(*replicas)}
-    committee = evidence.committee or ()
-    signed = [proof for proof in both if not isinstance(proof, Finality)]
-    claimed = {(a.source, a.era, proof.checkpoint.epoch, committee_digest(committee)) for proof in signed}
-    require(len(claimed) == 1 and claimed <= terms, "a committee that did not sit in that epoch")
-    seats = frozenset.intersection(*(check_signers(proof, committee) for proof in signed))
+    require(committee := evidence.committee, "no committee")
+    signed, seats = by_validators(evidence), frozenset(range(len(committee)))
+    for proof in signed:
+        if later := proof.checkpoint.epoch - signed[0].checkpoint.epoch:
+            require(later == committee.rules == 1, "two epochs that no switch pairs")
+            committee = committees.switched(committee, genesis)
+        term = a.source, a.era, proof.checkpoint.epoch, committee.digest
+        require(terms is None or term in terms, "a committee that did not sit in that epoch")
+        one_lane_each(genesis, proof.checkpoint, committee)
+        seats &= check_signers(proof, committee)
     if replicas:
         require(isinstance(signed[0], Certificate), "a vote against a finality proof")
         return set()

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Makes .venv, in which the scripts of this folder and of ../outside-checker run.
+# Makes .venv, in which the scripts of this folder and of ../checker/chaos run.
 set -euo pipefail
 cd "$(dirname "$0")"
 

@@ -39,12 +39,16 @@ pub fn with_client<T>(
     work: impl AsyncFnOnce(&NetworkDir, &Client) -> Result<T>,
 ) -> Result<T> {
     let dir = dir_arg.open()?;
+    let ring = dir.network().ring_path().unwrap_or_default();
+    dir.network().load_ring(&ring)?;
     block_on(async {
         if HAS_MISSED_NEWCOMER.load(Relaxed) {
             // If this fails, the newcomer may be missed again, and `confirm_denial` says why.
             _ = confirm_register(dir.network(), dir.dialer()).await;
         }
         let client = Client::new(&discover(dir.network(), dir.dialer()).await, dir.dialer());
+        // The file only spares later commands a search, and the folder may be read-only.
+        _ = dir.network().save_ring(&ring);
         let dir = dir.latest();
         names::set_register(dir.network().register());
         match work(&dir, &client).await {

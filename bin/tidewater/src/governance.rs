@@ -12,8 +12,9 @@ use tidewater_aggregator::{
 use tidewater_connector::{Destination, Handovers, LedgerError, Source, SubmitResult, connect_all};
 use tidewater_deploy::NetworkDir;
 use tidewater_gateway::Observer;
+use tidewater_host::Route;
 use tidewater_net::{Dialer, Network};
-use tidewater_protocol::{Epoch, Genesis, LedgerId, LossProof, Submission};
+use tidewater_protocol::{Epoch, Genesis, LedgerId, LedgerKind, LossProof, Submission};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::{NETWORK_DOWN_HINT, POLL_INTERVAL, retry, seconds};
@@ -161,11 +162,22 @@ impl GovernanceClient {
         let (deadline, name) = (Instant::now() + wait.timeout, names::ledger(ledger));
         // The reason is one replica's text.
         let plain = |why: String| why.replace(char::is_control, "");
+        let is_evm = self.network.ledger(ledger).is_some_and(|it| it.kind == LedgerKind::Evm);
+        let needs_owner = is_evm && Route::of(&order) == Ok(Route::Action);
+        let mut has_told = !needs_owner;
         loop {
             match self.submit(ledger, order.clone()).await {
                 SubmitResult::Redundant => return Ok(()),
                 SubmitResult::Invalid(why) => return Err(OrderError::Void(name, plain(why))),
                 SubmitResult::Undecided(why) => return Err(OrderError::Refused(name, plain(why))),
+                SubmitResult::Accepted if !std::mem::replace(&mut has_told, true) => {
+                    eprintln!(
+                        "Waiting for the chain's owner, who runs `tidewater evm actions {name}`."
+                    );
+                }
+                _ if needs_owner && Instant::now() >= deadline => {
+                    return Err(OrderError::Unapproved(name));
+                }
                 _ if Instant::now() >= deadline => return Err(OrderError::TimedOut(name)),
                 _ => sleep(POLL_INTERVAL).await,
             }
@@ -184,6 +196,10 @@ pub enum OrderError {
     Refused(String, String),
     #[error("cannot tell whether ledger {0} has executed the order: it still may")]
     TimedOut(String),
+    #[error(
+        "cannot tell whether ledger {0} has executed the order: it does once its chain's owner has approved what `tidewater evm actions {0}` lists"
+    )]
+    Unapproved(String),
 }
 
 impl OrderError {

@@ -33,6 +33,8 @@ pub enum HostLedger {
     Database,
     /// The agent of a third party's connector.
     Connector,
+    /// The sealers of an EVM chain.
+    Sealers,
 }
 
 impl HostLedgersArg {
@@ -46,6 +48,7 @@ impl HostLedgersArg {
                 Kind::Reference => HostLedger::Replicas(Vec::new()),
                 Kind::Postgres => HostLedger::Database,
                 Kind::Connector => HostLedger::Connector,
+                Kind::Evm => HostLedger::Sealers,
             });
             if let HostLedger::Replicas(replicas) = ledger {
                 replicas.push((index, Config::load(&host.config(name))?));

@@ -9,6 +9,8 @@ mod committee_change;
 mod connection;
 mod consent;
 mod deadline;
+mod era_recovery;
+mod evm_ledger;
 mod governance;
 mod host_ledgers;
 mod http_listener;
@@ -21,7 +23,9 @@ mod network_dir;
 mod placement;
 mod query_target;
 mod register_change;
+mod revision_file;
 mod sender;
+mod signing_keys;
 mod table;
 mod undecided;
 

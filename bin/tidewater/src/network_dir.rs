@@ -15,11 +15,20 @@ pub struct NetworkDirArg {
     /// The network's directory, which holds network.toml
     #[arg(long, env = "TIDEWATER_DIR", default_value = DEFAULT_DIR, global = true, display_order = 99)]
     pub dir: PathBuf,
+
+    #[arg(skip)]
+    governor: Option<PathBuf>,
 }
 
 impl NetworkDirArg {
+    /// The same directory, for a command that has a governor's `key`. That key may read its private
+    /// ledger, so the command calls with it if the directory has no other.
+    pub fn for_governor(&self, key: Option<&PathBuf>) -> Self {
+        Self { dir: self.dir.clone(), governor: key.cloned() }
+    }
+
     pub fn open(&self) -> Result<NetworkDir> {
-        let dir = NetworkDir::open(&self.dir)?;
+        let dir = NetworkDir::open_for(&self.dir, self.governor.as_deref())?;
         names::set_register(dir.network().register());
         Ok(dir)
     }

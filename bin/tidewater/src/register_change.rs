@@ -121,7 +121,7 @@ impl fmt::Display for RegisterDiff {
                 info.kind,
                 info.max_payload,
                 info.max_clock_skew_ms,
-                info.governor_quorum
+                ledger.governor_quorum
             )?;
             for replica in &ledger.replicas {
                 writeln!(f, "  replica   {}  {}", replica.identity, replica.address)?;

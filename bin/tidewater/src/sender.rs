@@ -8,6 +8,8 @@
 //! A transaction expires when the command stops waiting for it, so none takes effect long after its
 //! sender gave up. Sending the same bytes after the deadline yields a receipt in either case.
 
+mod evm;
+
 use std::fmt;
 use std::fs::{File, TryLockError};
 use std::os::unix::fs::OpenOptionsExt;
@@ -25,7 +27,7 @@ use tidewater_ledger_state::{
     TransactionResult, restored_era_of,
 };
 use tidewater_net::keyfile;
-use tidewater_protocol::SigningKey;
+use tidewater_protocol::{LedgerId, SigningKey};
 use tokio::time::timeout;
 
 use crate::address::Address;
@@ -40,7 +42,7 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(clap::Args)]
 pub struct Sender {
     /// The account that signs, as LEDGER/ADDRESS [default for `send` on a local network: account 0
-    /// of the first reference ledger that is not the destination]
+    /// of the first reference or EVM ledger that is not the destination]
     #[arg(long, value_name = "ACCOUNT", display_order = 0)]
     pub from: Option<String>,
 
@@ -102,7 +104,11 @@ impl Sender {
             None => faucet_key(dir, from)
                 .map_err(|why| anyhow!("{why}. Name the account's key with --key"))?,
         };
-        let _lock = if self.nonce.is_none() { self.lock_account(from, dir).await } else { None };
+        let _lock = if self.nonce.is_none() {
+            self.lock_account(ledger, &account, dir).await
+        } else {
+            None
+        };
         let wallet = async || client.wallet(ledger, account, key.clone()).await;
         let wallet = retry(self.timeout, is_transient, wallet).await;
         let mut wallet = wallet.map_err(|error| self.unsent(error))?;
@@ -192,8 +198,13 @@ impl Sender {
     /// Takes a file lock that serializes this machine's commands for one account. Otherwise they
     /// would race for each nonce, and every loser would wait for a block. That race is safe, and any
     /// user can occupy the lock's name, so a command that cannot take it goes on without.
-    async fn lock_account(&self, from: Address, dir: &NetworkDir) -> Option<File> {
-        let (Address { ledger, account }, network) = (from, dir.network().id());
+    async fn lock_account(
+        &self,
+        ledger: LedgerId,
+        account: &dyn fmt::Display,
+        dir: &NetworkDir,
+    ) -> Option<File> {
+        let network = dir.network().id();
         let name = format!("tidewater-{network:.16}-{ledger}-{account}.lock");
         let path = std::env::temp_dir().join(name);
         // The folder is shared, and opening another user's FIFO would otherwise block.

@@ -7,6 +7,7 @@ ledger's application. Both keep everything in one database, in the folder TIDEWA
 import os
 import sqlite3
 import sys
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from functools import partial
@@ -28,6 +29,7 @@ CREATE TABLE IF NOT EXISTS sends (
 CREATE INDEX IF NOT EXISTS sends_by_state ON sends (state, destination, sequence);
 CREATE TABLE IF NOT EXISTS records (log INTEGER, position INTEGER, data BLOB, PRIMARY KEY (log, position));
 CREATE TABLE IF NOT EXISTS agent (id INTEGER PRIMARY KEY, lease INTEGER, last_result BLOB);
+CREATE TABLE IF NOT EXISTS restoring (id INTEGER PRIMARY KEY);
 INSERT OR IGNORE INTO agent VALUES (1, 0, x'');
 """
 
@@ -80,6 +82,8 @@ def send(sender, destination, recipient, asset, amount, data=""):
         sys.exit("A transfer needs an asset, and an amount in minor units.")
     sender = sender.encode()
     with transaction() as db:
+        if db.execute("SELECT 1 FROM restoring").fetchone():
+            sys.exit("The ledger was restored, and takes no send until its lost payments are debited.")
         if not has_account(db, sender) or get_balance(db, sender, asset) < int(amount or 0):
             sys.exit("The sender has no account, or too small a balance.")
         if asset:
@@ -113,6 +117,11 @@ def check_lease(db, lease, context):
         context.abort(grpc.StatusCode.ABORTED, "another agent has the lease")
 
 
+def set_restoring(db: sqlite3.Connection, is_restoring: bool) -> None:
+    """While the table has a row, `send` fails, so that no account spends a lost payment's value again."""
+    db.execute("INSERT OR IGNORE INTO restoring VALUES (1)" if is_restoring else "DELETE FROM restoring")
+
+
 class Connector(connector_pb2_grpc.ConnectorServicer):
     """The four calls. Any exception rolls back and fails the call, after which the agent calls Open."""
 
@@ -141,14 +150,18 @@ class Connector(connector_pb2_grpc.ConnectorServicer):
                 for sender, asset, amount in db.execute(update, [item.send]).fetchall():
                     if asset:
                         add_to_balance(db, sender, asset, int(amount))
+            known = {name for name in {it.recipient for it in request.effects} if has_account(db, name)}
+            totals: Counter[tuple[bytes, str]] = Counter()
             for index, effect in enumerate(request.effects):
-                if not has_account(db, effect.recipient):
+                if effect.recipient not in known:
                     result.refusals.add(index=index, reason=pb.REFUSAL_REASON_UNKNOWN_RECIPIENT)
                 elif effect.kind == pb.EFFECT_KIND_NOTICE:
                     notice = [effect.recipient, effect.source, effect.sender, effect.data]
                     db.execute("INSERT INTO notices VALUES (?, ?, ?, ?)", notice)
                 else:  # A transfer, a refund and a pay-out are all credits.
-                    add_to_balance(db, effect.recipient, effect.asset, int(effect.amount))
+                    totals[effect.recipient, effect.asset] += int(effect.amount)
+            for (account, asset), total in totals.items():  # A busy account is written once in a step.
+                add_to_balance(db, account, asset, total)
             # Outcomes move no value: a refused transfer's amount comes back in a refund effect.
             sql = "UPDATE sends SET state = ? WHERE state = 'numbered' AND destination = ? AND sequence BETWEEN ? AND ?"
             for item in request.refused:
@@ -158,7 +171,8 @@ class Connector(connector_pb2_grpc.ConnectorServicer):
             for take in request.takes:
                 columns = ["id", "destination", "sender", "recipient", "asset", "amount", "data"]
                 query = f"SELECT {','.join(columns)} FROM sends WHERE state = 'waiting' AND destination = ?"
-                rows = db.execute(query + " ORDER BY id LIMIT ?", [take.destination, take.max_sends])
+                # No waiting send has a sequence, and naming it lets the index give the order.
+                rows = db.execute(query + " ORDER BY sequence, id LIMIT ?", [take.destination, take.max_sends])
                 for row in list(up_to_bytes(rows, take.max_bytes)):
                     db.execute("UPDATE sends SET state = 'taken' WHERE id = ?", [row[0]])
                     result.sends.add(**dict(zip(columns, row, strict=True)))
@@ -168,12 +182,15 @@ class Connector(connector_pb2_grpc.ConnectorServicer):
                 db.execute("UPDATE sends SET state = ? WHERE id = ?", [state, item.send])
             for item in request.lost:
                 add_to_balance(db, item.sender, item.asset, -int(item.amount))
+            set_restoring(db, request.is_restoring)
             db.execute("UPDATE agent SET last_result = ?", [result.SerializeToString()])
             return result
 
     def Poll(self, request, context):
-        with transaction(write=False) as db:
+        with transaction(write=request.is_restoring) as db:
             check_lease(db, request.lease, context)
+            if request.is_restoring:
+                set_restoring(db, True)
             rows = db.execute("SELECT DISTINCT destination FROM sends WHERE state = 'waiting' LIMIT 1024")
             return pb.PollReply(destinations=[name for (name,) in rows])
 

@@ -118,13 +118,20 @@ def test_a_refusal_cannot_be_cut_from_a_receipt(
         victim.wait(refused[0])
 
 
-def test_no_byte_of_a_receipt_can_be_changed(client: Client, receipts: list[Any]) -> None:
+def test_no_byte_that_a_receipt_proves_can_change(client: Client, receipts: list[Any]) -> None:
     true = bytes.fromhex(receipts[0]["receipt"])
+    receipt = decode(Receipt, true)
+    revisions = []
     for at in range(len(true)):
-        with pytest.raises(VerifyError):
-            decode(Receipt, true[:at] + bytes([true[at] ^ 1]) + true[at + 1 :]).verify(
-                client.genesis, 1
-            )
+        try:
+            changed = decode(Receipt, true[:at] + bytes([true[at] ^ 1]) + true[at + 1 :])
+            changed.verify(client.genesis, 1)
+        except VerifyError:
+            continue
+        # Rule 5.12: nobody signs the revision's number, which only chooses an error.
+        revisions.append(changed.signed_header.revision)
+        assert replace(changed, signed_header=replace(changed.signed_header, revision=0)) == receipt
+    assert revisions == [1 << 24, 1 << 16, 1 << 8, 1]
 
 
 def test_one_messages_receipt_does_not_serve_for_another(

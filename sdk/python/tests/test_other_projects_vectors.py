@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from tidewater import VerifyError, ed25519
+from tidewater import VerifyError, bls, ed25519
 from tidewater.tree import TreeHead, verify_consistency
 
 FOLDER = Path(os.environ.get("TIDEWATER_VECTORS", ""))
@@ -46,3 +46,18 @@ def test_consistency_proofs_agree_with_certificate_transparency() -> None:
             assert case["wantErr"], file
         else:
             assert not case["wantErr"], file
+
+
+@pytest.mark.parametrize("suite", ["verify", "fast_aggregate_verify"])
+def test_bls_signatures_get_ethereums_verdict(suite: str) -> None:
+    files = sorted(FOLDER.glob(f"ethereum-bls12-381/{suite}/*.json"))
+    assert files
+    for file in files:
+        case = json.loads(file.read_text())
+        given = case["input"]
+        texts = given["pubkeys"] if "pubkeys" in given else [given["pubkey"]]
+        message, signature, *keys = (
+            bytes.fromhex(text[2:]) for text in (given["message"], given["signature"], *texts)
+        )
+        is_valid = all(map(bls.is_key, keys)) and bls._is_valid(tuple(keys), message, signature)
+        assert is_valid == case["output"], file

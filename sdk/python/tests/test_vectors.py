@@ -24,14 +24,17 @@ from tidewater import (
     encode,
     read_evidence_file,
 )
-from tidewater.checkpoint import Certificate
+from tidewater.certificate import Acknowledgement
+from tidewater.committee import Committee1
 from tidewater.committee_change import ApprovedProposal, CommitteeChange, read_anchors
 from tidewater.delivery import Delivery
-from tidewater.genesis import Committee
+from tidewater.encoding import U8, U16, Reader
 from tidewater.governance import LimitOrder, Reconciliation
-from tidewater.handover import Handover, RecoveryProof
+from tidewater.handover import Handover
 from tidewater.light_client import Adoption
+from tidewater.recovery import RecoveryProof
 from tidewater.tree import RangeProof, TreeHead, verify_consistency
+from tidewater.verify_error import require
 
 VECTORS = Path(__file__).parents[3] / "vectors"
 
@@ -187,35 +190,50 @@ def test_rival_changes_name_whom_the_reference_names(case: Any) -> None:
 @pytest.mark.parametrize("case", vectors("anchors")["cases"], ids=lambda case: case["about"])
 def test_changes_may_begin_at_a_trust_anchor(case: Any) -> None:
     anchor = vectors("anchors")
-    committee = decode(Committee, bytes.fromhex(anchor["committee"]))
+    committee = decode(Committee1, bytes.fromhex(anchor["committee"]))
     genesis = GENESIS.trusting((anchor["epoch"], committee))
     agree(case, lambda data: {"names": list(read_evidence_file(data).verify(genesis).names)})
 
 
 def submit(client: LightClient, sent: int, now_ms: int, submission: bytes) -> object:
-    tag, data, outcome = submission[0], submission[1:], "Accepted"
-    applied = list[int]()
-    if tag == 0:
-        delivery = decode(Delivery, data)
-        client.verify_time(delivery.certificate, now_ms)
-        before = client.cursor
-        idle = "Gap" if delivery.batch.first > before else "AlreadyApplied"
-        applied = [message.id.sequence for message in client.deliver(delivery)]
-        outcome = "Applied" if client.cursor > before else idle
-    elif tag == 1:
-        client.verify_time(decode(Certificate, data), now_ms)
-        client.acknowledge(decode(Certificate, data), sent)
-    elif tag == 2:
-        handover = decode(Handover, data)
-        client.verify_time(handover.certificate, now_ms)
-        client.apply_handover(handover)
-    elif tag == 3:
-        client.hear(decode(Evidence, data))
-    elif tag == 9:
-        client.end_era(decode(RecoveryProof, data))
-    else:
-        assert tag == 6
-        client.adopt(decode(Adoption, data))
+    reader, outcome, applied = Reader(submission), "Accepted", list[int]()
+    if reader.skip(b"\xff"):
+        rules, payload = reader.read(U16), reader.read(bytes)
+        reader.finish()
+        # Rule 1.2: a ledger under rules 1 decodes a change and the end of an era of rules 2.
+        is_decoded = rules <= client.rules or (rules == 2 and payload[0] in (4, 9))
+        require(is_decoded, "RulesAhead", rules)
+        require(rules >= 2, "Malformed", rules)
+        reader = Reader(payload, rules)
+    layouts = {
+        0: Delivery,
+        1: Acknowledgement,
+        2: Handover,
+        3: Evidence,
+        4: CommitteeChange,
+        6: Adoption,
+        9: RecoveryProof,
+    }
+    item = reader.read(layouts[reader.read(U8)])
+    reader.finish()
+    if isinstance(item, Acknowledgement | Handover):
+        client.verify_time(item.certificate, now_ms)
+    match item:
+        case Delivery():
+            before = client.cursor
+            idle = "Gap" if item.batch.first > before else "AlreadyApplied"
+            applied = [message.id.sequence for message in client.deliver(item)]
+            outcome = "Applied" if client.cursor > before else idle
+        case Acknowledgement():
+            client.acknowledge(item, sent)
+        case Handover():
+            client.apply_handover(item)
+        case Evidence():
+            client.hear(item)
+        case RecoveryProof():
+            client.end_era(item)
+        case Adoption():
+            client.adopt(item)
     state = {key: getattr(client, key) for key in ("cursor", "acknowledged", "frozen")}
     state |= {"applied": applied, "root": client.applied.root.hex()}
     return {

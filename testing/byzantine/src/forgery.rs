@@ -21,11 +21,12 @@ pub const BODY: Body = Body {
 
 /// The forged checkpoint at the same height as `truth`.
 pub fn checkpoint(truth: &Checkpoint) -> Checkpoint {
-    let lanes = (0..=u16::MAX).map(LedgerId).zip(&truth.outbound);
-    let forge = |(destination, head): (LedgerId, &TreeHead)| {
-        if destination == truth.source { *head } else { head_of(&excerpt(truth, destination)) }
+    let forge = |(destination, head)| {
+        if destination == truth.source { head } else { head_of(&excerpt(truth, destination)) }
     };
-    Checkpoint { outbound: lanes.map(forge).collect(), ..truth.clone() }
+    let mut forged = truth.clone();
+    forged.edit_rows(|rows| rows.outbound = truth.lanes().map(forge).collect());
+    forged
 }
 
 /// The forged message to `destination`, proved under the forged checkpoint for `truth`. It has the
@@ -58,7 +59,7 @@ pub async fn continuation(
         forged = BatchWithProof::build(&tree, forged.messages, tree.size())?;
     }
     let mut checkpoint = truth.clone();
-    checkpoint.outbound[destination.index()] = head_of(&forged);
+    checkpoint.edit_rows(|rows| rows.outbound[destination.index()] = head_of(&forged));
     Some((checkpoint, forged))
 }
 

@@ -19,8 +19,9 @@ from grpclib.server import Server
 
 from .. import forgery, genesis
 from ..api import METHODS, Link, pb, prove_identity
-from ..formats import checkpoint_bytes, checkpoint_of, header_bytes, listed, read, tagged
+from ..formats import checkpoint_of, header_digest, listed, read, served_header
 from ..record import Recorder
+from ..rows import with_outbound
 
 
 class ByzantineNode:
@@ -52,14 +53,15 @@ class ByzantineNode:
         key = forgery.stolen_key(self.folder, self.number)
         signed = ([true, false], [false], [false._replace(height=false.height + 1000)], [])[self.number % 4]
         votes = [forgery.vote_bytes(key, self.number, checkpoint) for checkpoint in signed]
-        garbage = [checkpoint_bytes(true) + pack(">HB", self.number, 0) + forgery.vote_bytes(key, 0, false)[-192:]]
+        garbage = [forgery.vote_bytes(key, self.number, true)[:-192] + forgery.vote_bytes(key, 0, false)[-192:]]
         self.latest["Validator/Votes"] = pb.VoteBatch(votes=votes or garbage + [os.urandom(99)])
 
     def as_replica(self, true, false):
-        header = header_bytes(true._replace(height=true.height + 50, outbound=false.outbound, cut=1))
-        signature = self.identity.sign(tagged("header", header))
+        header = with_outbound(true._replace(height=true.height + 50, cut=1), false.outbound)
+        signature = self.identity.sign(header_digest(header))
         approvals = listed(pack(">H", index) + signature for index in range(3))
-        self.latest["Relay/Checkpoints"] = pb.CheckpointUpdate(height=true.height + 50, finality=header + approvals)
+        finality = served_header(header) + bytes(4 if header.rows else 0) + approvals
+        self.latest["Relay/Checkpoints"] = pb.CheckpointUpdate(height=true.height + 50, finality=finality)
 
 
 async def main(folder, names):

@@ -24,21 +24,15 @@ from ..formats import (
     digest,
     flip,
     listed,
-    optional,
     order_bytes,
     read,
     signature_bytes,
-    tagged,
+    signed_transaction,
+    unsalted,
 )
 
 NOBODY = NEVER = 1 << 50
 MOST_FUEL = 1_000_000
-
-
-def signed_transaction(network, start, key, action, deadline_ms=None):
-    """`start` is the bytes of the ledger, the account and the nonce."""
-    unsigned = start + bytes(key.verify_key) + optional(deadline_ms and pack(">Q", deadline_ms)) + action
-    return unsigned + key.sign(b"\0" + tagged("transaction", network + unsigned, "/2")).signature
 
 
 async def http_request(port, path, content=""):
@@ -84,9 +78,9 @@ class Clients:
             await meanwhile(wait)
             reply = await random.choice(self.links[ledger]).ask("Lookup", **subject)
             if reply and reply.held == HERE:
-                self.receipts.append((ledger, subject, reply.entry))
-                self.probes.append(asyncio.create_task(self.probe(ledger, subject, reply.entry)))
-                return read("entry", reply.entry)
+                self.receipts.append((ledger, subject, unsalted(reply)))
+                self.probes.append(asyncio.create_task(self.probe(ledger, subject, unsalted(reply))))
+                return read("entry", unsalted(reply))
 
     async def probe(self, ledger, subject, entry):
         """Asks the gateway, once and at once, for the receipt that a replica has just given."""
@@ -286,8 +280,8 @@ class Clients:
     async def verify_offline(self, file):
         """Shows `tidewater verify` a proof as it is, and then with a bit of its message or its signature flipped."""
         true = file.read_bytes()
-        certificate, excerpt = read("outcome_proof", true)[0][1]
-        ends = dict(message=excerpt.packed, signature=signature_bytes(certificate.signature))
+        proof = read("outcome_proof", true)
+        ends = dict(message=proof.excerpt.packed, signature=signature_bytes(proof.signed.signature))
         places = {part: true.index(data) + len(data) - 1 for part, data in ends.items()}
         for part, data in [(None, true), *((part, flip(true, at)) for part, at in places.items())]:
             file.write_bytes(data)

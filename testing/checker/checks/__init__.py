@@ -6,6 +6,7 @@ from . import (
     balances,
     budgets,
     durability,
+    forms,
     gateway,
     lanes,
     limits,
@@ -62,6 +63,8 @@ CHECKS = [
     lanes.an_adoption_reopens_exactly_what_was_forged,
     balances.a_source_learns_only_true_outcomes,
     *mixed.CHECKS,
+    forms.a_header_has_the_form_of_its_committees_rules,
+    forms.a_lane_log_leaves_out_no_event_and_no_number,
 ]
 
 

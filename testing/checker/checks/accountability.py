@@ -12,7 +12,7 @@ def conflicting_certificates_name_the_guilty(history, tally):
     seats = len(history.genesis.committee)
     needed, evidence = 2 * verification.quorum(seats) - seats, history.evidence()
     guilty = partial(verification.guilty, genesis=history.genesis, terms=history.terms())
-    for source in sorted({read("checkpoint", forged).source for forged in history.forged}):
+    for source in sorted({forged.source for forged in history.forged}):
         for ledger in history.ledgers:
             about = [e for held, e in evidence if held == ledger and checkpoint_of(e.first).source == source]
             named = max((len(tally.verify("evidence", guilty, e) or ()) for e in about), default=0)
@@ -49,7 +49,7 @@ def honest_validators_sign_only_what_is_final(history, tally):
 
 
 def only_a_convicted_source_is_frozen(history, tally):
-    convicted = {read("checkpoint", forged).source for forged in history.forged}
+    convicted = {forged.source for forged in history.forged}
     for ledger, chain in history.chains.items():
         frozen, ever = set(), set()
         for block in chain:
@@ -71,7 +71,7 @@ def committees_change_by_handover(history, tally):
             f"the handovers of ledger {ledger}", verification.follow, chain, ledger, history.genesis
         ):
             (era, epoch, committee), tip = term, history.tip(ledger)
-            seated = (tip.era, tip.epoch, tip.committee) == (era, epoch, verification.committee_digest(committee))
+            seated = (tip.era, tip.epoch, tip.committee) == (era, epoch, committee.digest)
             tally.expect(seated, "ledger", ledger, "has a committee that its handovers do not lead to")
             stayed = left & {history.name_of(member) for member in committee}
             tally.expect(epoch == len(history.notes["rotated"]) and not stayed, "ledger", ledger, "is in epoch", epoch)
@@ -83,8 +83,7 @@ def exported_evidence_needs_only_genesis(history, tally):
 
     def verify(data):
         evidence, chain = read("offline_evidence", data)
-        *_, committee = verification.follow(chain, checkpoint_of(evidence.first).source, genesis)
-        return evidence[:2], verification.guilty(evidence._replace(committee=committee), genesis, terms)
+        return evidence[:2], verification.guilty_offline(evidence, chain, genesis, terms)
 
     for item in (item for page in answers(history, tally, "evidence") for item in page.told["items"]):
         if verified := tally.verify(f"evidence {item['id']}", verify, bytes.fromhex(item["evidence"])):

@@ -41,7 +41,7 @@ def transactions_count_once_and_only_if_signed(history, tally):
             used.add(name)
             if name[:2] in history.accounts and tally.expect(outcome.id in sent, name, "was never sent"):
                 ours, data = sent[outcome.id], history.sent[outcome.id]
-                message = b"\0" + tagged("transaction", history.genesis.network + data[:-64], version="/2")
+                message = b"\0" + tagged("transaction", history.genesis.network + data[:-64], version=2)
                 signed = ours[:3] == name and verification.signed_by(keys[name[:2]], message, ours.signature)
                 tally.expect(signed, name, "counted, though its account did not sign it")
                 overdrawn = any(order.amount >= 1 << 60 for order in ours.orders)

@@ -2,7 +2,8 @@
 
 from .. import verification
 from ..api import HERE, NOT_YET
-from ..formats import Acknowledged, Applied, Outcome, digest, read
+from ..formats import Acknowledged, Applied, Outcome, digest, read, unsalted
+from ..rows import NUMBERS_IN_AN_ERA, signed_height
 
 
 def each_ledger_has_one_final_chain(history, tally):
@@ -28,7 +29,7 @@ def receipts_prove_what_the_ledger_keeps(history, tally):
         if reply.held != HERE:
             continue
         name = f"{node}'s receipt for {' '.join(str(request).split())}"
-        finality, entry = read("finality", reply.finality), read("entry", reply.entry)
+        finality, entry = read("finality", reply.finality), read("entry", unsalted(reply))
         header, leaf = finality.header, digest(b"\0" + reply.entry)
         tally.verify(name, verification.check_finality, finality, history.genesis)
         tally.verify(name, verification.check_range, [leaf], reply.index, header.entries, *read("path", reply.path))
@@ -47,7 +48,7 @@ def receipts_prove_what_the_ledger_keeps(history, tally):
     kept = set()
     for _, node, ledger, request, reply in history.at_rest("Lookup"):
         tally.expect(reply.held != NOT_YET, node, "denies its ledger's receipt for", *str(request).split())
-        if reply.held == HERE and read("entry", reply.entry) not in forged:
+        if reply.held == HERE and read("entry", unsalted(reply)) not in forged:
             kept.add((ledger, request.SerializeToString()))
     for ledger, request in {(a.ledger, a.request.SerializeToString()) for a in history.at_rest("Lookup")}:
         tally.expect((ledger, request) in kept, "no replica of", ledger, "has a true receipt for", request.hex())
@@ -63,7 +64,7 @@ def nothing_is_confirmed_before_it_is_kept(history, tally):
         newest[node] = height
     for ledger, chain in history.chains.items():
         for entry in (entry for block in chain for entry in block.entries if isinstance(entry, Acknowledged)):
-            final = history.header(entry.source, entry.certified)
-            forged = any(read("checkpoint", data)[1:3] == entry[:2] for data in history.forged)
-            durable = final and entry.count <= final.applied[ledger].size
+            final = history.header(entry.source, entry.certified % NUMBERS_IN_AN_ERA)
+            forged = any((it.source, signed_height(it)) == entry[:2] for it in history.forged)
+            durable = final and signed_height(final) == entry.certified and entry.count <= final.applied[ledger].size
             tally.expect(durable or forged, "ledger", ledger, "took", entry, "before that was on disk")

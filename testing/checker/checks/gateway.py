@@ -4,7 +4,7 @@ import json
 from collections import namedtuple
 
 from .. import verification
-from ..formats import ACCEPTED, OPENED, Outcome, digest, read
+from ..formats import ACCEPTED, OPENED, Outcome, digest, entry_under, read
 
 OUTCOMES = ("accepted", "deployed", "opened", "failed", "removed")
 
@@ -38,7 +38,8 @@ def check_receipt(history, tally, name, told, true, entry, header):
         tally.expect(told[field] == value, name, f"has a receipt with the {field}", told[field], "and not", value)
     if receipt := tally.verify(f"the receipt of {name}", read, "receipt", bytes.fromhex(told["receipt"])):
         finality, index, data, path = receipt
-        tally.expect((finality.header, read("entry", data)) == (header, entry), name, "has another's receipt")
+        shown = finality.header, entry_under(finality.header, data)
+        tally.expect(shown == (header, entry), name, "has another's receipt")
         tally.verify(f"the receipt of {name}", verification.check_finality, finality, history.genesis)
         tally.verify(
             f"the receipt of {name}", verification.check_range, [digest(b"\0" + data)], index, header.entries, *path

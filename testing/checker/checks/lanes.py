@@ -5,9 +5,11 @@ from ..actors.byzantine_relayer import INVALID, VALID
 from ..api import REFUSED, TAKEN
 from ..formats import (
     ACCEPTED,
+    CERTIFIED,
     PAGE,
     SET,
     SET_BUDGET,
+    SETTLED,
     Adoption,
     Applied,
     Frozen,
@@ -16,6 +18,7 @@ from ..formats import (
     bodies,
     checkpoint_of,
     digest,
+    entry_under,
     read,
 )
 from .gateway import answers
@@ -108,12 +111,13 @@ def invalid_deliveries_are_never_taken(history, tally):
 
 def a_message_proof_needs_only_genesis(history, tally):
     for _, name, data in history.notes["proof"]:
-        (chain, (certificate, excerpt)), (finality, index, entry, path), *_ = read("outcome_proof", data)
+        kind, _, chain, certificate, excerpt, (finality, index, entry, path), *_ = read("outcome_proof", data)
+        tally.expect(kind == SETTLED, "the proof of", name, "does not have its destination's receipt")
         run, body = history.arrival(*name)
         tally.expect(excerpt[:3] == name and [*bodies(excerpt)] == [body], "the proof of", name, "is another's")
         tally.verify(f"the proof of {name}", verification.check_message, chain, certificate, excerpt, history.genesis)
         header = finality.header
-        is_its_own = (header, read("entry", entry)) == (run.block.finality.header, run.entry)
+        is_its_own = (header.digest, entry_under(header, entry)) == (run.block.finality.header.digest, run.entry)
         tally.expect(is_its_own, "the proof of", name, "has another's receipt")
         tally.verify(f"the receipt of {name}", verification.check_finality, finality, history.genesis)
         tally.verify(
@@ -130,9 +134,9 @@ def any_message_can_be_proved_with_one_aggregate(history, tally):
     """Deliveries carry batch votes, so the validators make these BLS votes only because the gateway asks."""
     for answer in answers(history, tally, "aggregate"):
         name, data = answer.subject, bytes.fromhex(answer.told["proof"])
-        if proof := tally.verify(f"the aggregate proof of {name}", read, "certified_proof", data):
-            chain, (certificate, excerpt) = proof
-            is_its_own = excerpt[:3] == name and [*bodies(excerpt)] == [history.arrival(*name)[1]]
+        if proof := tally.verify(f"the aggregate proof of {name}", read, "outcome_proof", data):
+            kind, _, chain, certificate, excerpt, *_ = proof
+            is_its_own = kind == CERTIFIED and excerpt[:3] == name and [*bodies(excerpt)] == [history.arrival(*name)[1]]
             tally.expect(is_its_own, "the aggregate proof of", name, "is another's")
             tally.expect(isinstance(certificate.signature, bytes), "the proof of", name, "is no aggregate")
             tally.verify(

@@ -8,7 +8,7 @@ import json
 from collections import Counter, defaultdict
 
 from ..api import TAKEN
-from ..formats import ACCEPTED, NOTICE, TRANSFER, digest, read, refuses
+from ..formats import ACCEPTED, NOTICE, TRANSFER, digest, entry_under, read, refuses
 from ..mixed import ACCOUNTS, ASSETS, DATABASES, EUR, LEDGERS, MILES, NEW_CAP, NEWCOMER, Payment, is_new
 from ..mixed.history import minor, receipt_in
 from ..verification import check_approvals, check_range, leaves_of, quorum, require, walk
@@ -99,7 +99,7 @@ def a_repeat_gets_the_first_answer(history, tally):
             finality, index, event, path = receipt_in(body)
             tally.verify(payment.reference, check_signed, history, payment.source, finality)
             tally.verify(payment.reference, check_range, [digest(b"\0" + event)], index, finality.header.entries, *path)
-            outcome, first = read("entry", event), history.answers[payment.reference].outcome
+            outcome, first = entry_under(finality.header, event), history.answers[payment.reference].outcome
             tally.expect(outcome == first and outcome.id == digest(transaction), payment.reference, "got", outcome)
 
 

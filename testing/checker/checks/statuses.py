@@ -5,6 +5,7 @@ from collections import namedtuple
 from .. import verification
 from ..formats import DISMISS, PAY_OUT, SUSPENDED, Acknowledged, Applied, LimitsChanged, Outcome, read
 from ..genesis import decimal
+from ..rows import NUMBERS_IN_AN_ERA
 from .fault_model import out_between, times
 from .gateway import answers, check_message_receipt, check_transaction_receipt, origins
 
@@ -92,7 +93,8 @@ def acknowledgement(history, source, destination, sequence, applied):
     """The first that covers a message. One certified below the height that applied it was about a forgery."""
     for block in history.chains[source]:
         for entry in (entry for entry in block.entries if isinstance(entry, Acknowledged)):
-            if entry.source == destination and entry.count > sequence and entry.certified >= applied:
+            number = entry.certified % NUMBERS_IN_AN_ERA
+            if entry.source == destination and entry.count > sequence and number >= applied:
                 return block.finality.header
 
 

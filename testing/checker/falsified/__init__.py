@@ -1,6 +1,6 @@
 """Proof that each check can fail: ways to falsify a true record, each of which its check must notice."""
 
-from . import blocks, budgets, evidence_and_accounts, gateway, limits, liveness, mixed
+from . import blocks, budgets, evidence_and_accounts, forms, gateway, limits, liveness, mixed
 from .registry import FALSIFICATIONS, unnoticed
 
 __all__ = [
@@ -8,6 +8,7 @@ __all__ = [
     "blocks",
     "budgets",
     "evidence_and_accounts",
+    "forms",
     "gateway",
     "limits",
     "liveness",

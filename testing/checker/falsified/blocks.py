@@ -3,6 +3,7 @@
 from ..api import HERE, TAKEN
 from ..checks import durability, lanes, trail
 from ..formats import Acknowledged, Adoption, Delivery, flip
+from ..verification import quorum
 from .registry import a_run, an_order, caught_by, swap
 
 
@@ -13,8 +14,11 @@ def recertify(history, **fields):
 
 @caught_by(lanes.only_certified_final_messages_are_applied)
 def a_signer_is_missing(history):
-    bitmap = a_run(history).delivery.certificate.bitmap
-    recertify(history, bitmap=bytes([bitmap[0] & bitmap[0] - 1]) + bitmap[1:])
+    _, bitmap, groups, _ = a_run(history).delivery.certificate
+    if bitmap:
+        return recertify(history, bitmap=bytes([bitmap[0] & bitmap[0] - 1]) + bitmap[1:])
+    singly = tuple(group._replace(signatures=(vote,)) for group in groups for vote in group.signatures)
+    recertify(history, signature=singly[: quorum(len(history.genesis.committee)) - 1])
 
 
 @caught_by(lanes.only_certified_final_messages_are_applied)
@@ -153,7 +157,7 @@ def an_outcome_has_no_transaction(history):
 @caught_by(trail.the_trail_lists_each_checkpoint)
 def a_cut_with_news_is_no_checkpoint(history):
     chain = history.chains[0]
-    chain[:] = [block._replace(outline=block.outline._replace(cut=1)) for block in chain]
+    chain[:] = [block._replace(outline=block.outline._replace(cut=1, greetings=(1,))) for block in chain]
 
 
 @caught_by(trail.the_trail_lists_each_checkpoint)

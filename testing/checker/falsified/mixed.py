@@ -5,8 +5,9 @@ from decimal import Decimal
 
 from ..api import TAKEN
 from ..checks import mixed as checks
-from ..formats import Applied, flip, read
+from ..formats import flip
 from ..mixed import DATABASES, JPY, NEWCOMER, Payment
+from ..mixed.history import runs_in
 from .registry import caught_by, swap
 
 
@@ -33,8 +34,8 @@ def a_commit(history):
 
 
 def a_block_that_applied(history):
-    applies = lambda events: any(isinstance(it := read("entry", e), Applied) and it.end > it.start for e in events)
-    return first(history, "events", lambda ledger, _, events: ledger in DATABASES and applies(events))
+    applies = lambda *block: any(run.end > run.start for run in runs_in(*block))
+    return first(history, "events", lambda ledger, *block: ledger in DATABASES and applies(*block))
 
 
 @noticed_by(checks.the_mixed_network_keeps_running)

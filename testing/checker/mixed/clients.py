@@ -12,8 +12,8 @@ from struct import pack
 import psycopg
 from psycopg.rows import dict_row
 
-from ..actors.clients import http_request, signed_transaction
-from ..formats import NOTICE, TRANSFER, Order, listed, order_bytes
+from ..actors.clients import http_request
+from ..formats import NOTICE, TRANSFER, Order, listed, order_bytes, signed_transaction
 from . import ACCOUNTS, ASSETS, DATABASES, DECIMALS, EUR, JPY, LEDGERS, MILES, NEWCOMER, USD, Payment
 
 LONG_AGO = datetime.datetime(2001, 1, 1, tzinfo=datetime.UTC)

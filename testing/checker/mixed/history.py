@@ -5,7 +5,7 @@ from collections import defaultdict, namedtuple
 from decimal import Decimal
 
 from .. import genesis, record
-from ..formats import ACCEPTED, NOTICE, TRANSFER, Applied, bodies, read
+from ..formats import ACCEPTED, NOTICE, TRANSFER, Applied, bodies, entry_under, read
 from . import ASSETS, DECIMALS, Payment
 
 # `reason` is None for a message that took effect. `answer` is its refusal's number on the reverse lane.
@@ -36,8 +36,8 @@ class MixedHistory:
         self.tables = {(ledger, view): table for _, ledger, view, table in notes["table"]}
         self.headers = {ledger: read("finality", finality).header for _, ledger, finality, _ in notes["events"]}
         self.runs, outcomes = defaultdict(list), {}
-        for _, ledger, _, events in notes["events"]:
-            for run in (event for data in events if isinstance(event := read("entry", data), Applied)):
+        for _, ledger, finality, events in notes["events"]:
+            for run in runs_in(finality, events):
                 self.runs[run.source, ledger].append(run)
                 outcomes |= {(run.source, ledger, n): (reason, run.answers.get(n)) for n, reason, _ in run.refusals}
 
@@ -58,7 +58,8 @@ class MixedHistory:
             self.note_answer(time, batch, purpose == "pay" and ids is not None, ids, None)
         for time, batch, _, code, body in notes["http answer"]:
             if code == 200:
-                outcome = read("entry", receipt_in(body)[2])
+                finality, _, event, _ = receipt_in(body)
+                outcome = entry_under(finality.header, event)
                 self.note_answer(time, batch, outcome.verdict == ACCEPTED, None, outcome)
         self.confirmed = [p for answer in self.answers.values() if answer.is_confirmed for p in answer.payments]
         self.sends = {row["key"]: row for (_, view), table in self.tables.items() if view == "sends" for row in table}
@@ -79,6 +80,11 @@ class MixedHistory:
     def delivered_transfers(self):
         sent = ((payment, self.message_of(payment)) for payment in self.confirmed if payment.asset is not None)
         return [payment for payment, message in sent if message and message.reason is None]
+
+
+def runs_in(finality, events):
+    header = read("finality", finality).header
+    return [event for data in events if isinstance(event := entry_under(header, data), Applied)]
 
 
 def receipt_in(body):

@@ -6,12 +6,12 @@ use driver::{SMALL, Workspace, eventually};
 use tidewater_connector::replicas::Stub;
 use tidewater_ledger_rpc::LedgerStub;
 use tidewater_ledger_rpc::pb::{self, lookup_request::Subject};
-use tidewater_ledger_state::{Block, Item, LedgerEvent, Receipt, events_head};
+use tidewater_ledger_state::{Block, EventSalt, Item, Receipt, TransactionEvent};
 use tidewater_net::tonic::Code;
 use tidewater_net::{Dialer, Network};
 use tidewater_protocol::{
-    Bytes, ConsistencyProof, Decode, Encode, Epoch, EpochState, Era, Header, LedgerId, Recovery,
-    RecoveryProof, SignedHeader, Submission,
+    Bytes, ConsistencyProof, Decode, Encode, Epoch, EpochState, Era, Header, LedgerId, MemoryTree,
+    Recovery, RecoveryProof, SignedHeader, Submission, Versioned,
 };
 use tokio::runtime::Runtime;
 
@@ -54,16 +54,21 @@ fn streams_lead_from_the_past_into_the_present_without_a_gap() {
     });
     let mut blocks = runtime.block_on(follow).unwrap().into_inner();
     let mut relay = client.relay();
-    let subscribe = relay.checkpoints(pb::CheckpointsRequest { with_messages: true });
+    let subscribe =
+        relay.checkpoints(pb::CheckpointsRequest { with_messages: true, ..Default::default() });
     let mut checkpoints = runtime.block_on(subscribe).unwrap().into_inner();
     (0..3).for_each(|_| pay(&workspace));
 
     let mut parent = None;
     while parent.as_ref().is_none_or(|parent: &Header| parent.outbound[1].size < 4) {
         let block = runtime.block_on(blocks.message()).unwrap().unwrap();
-        let (header, entries) =
-            (header(&block.finality), block.entries.iter().map(read::<LedgerEvent>));
-        assert_eq!(events_head(&Vec::from_iter(entries)), header.entries);
+        let header = header(&block.finality);
+        let leaves = block.entries.iter().map(|entry| {
+            let (salt, event) =
+                EventSalt::split::<TransactionEvent>(header.rules(), entry.clone()).unwrap();
+            salt.leaf(header.rules(), &event).unwrap()
+        });
+        assert_eq!(MemoryTree::from_iter(leaves).head(), header.entries);
         assert!(parent.map_or(header.height.0 == 1, |parent| parent.digest() == header.parent));
         parent = Some(header);
     }
@@ -101,9 +106,9 @@ fn a_replica_proves_what_happened_and_survives_questions_about_what_never_could(
             .await
             .unwrap()
             .into_inner();
-        let (finality, entry, path) =
-            (read(&found.finality), read(&found.entry), read(&found.path));
-        Receipt { signed_header: finality, index: found.index, event: entry, path }
+        let (signed_header, path) = (read::<SignedHeader>(&found.finality), read(&found.path));
+        let (salt, event) = EventSalt::split(signed_header.rules(), found.entry.clone()).unwrap();
+        Receipt { signed_header, index: found.index, salt, event, path }
             .verify(network.genesis())
             .unwrap();
 
@@ -165,7 +170,7 @@ fn a_replica_proves_what_happened_and_survives_questions_about_what_never_could(
         let junk = (0..9).map(|tag| pb::SubmitRequest {
             tag,
             submission: vec![tag as u8; 40].into(),
-            bundle: vec![],
+            ..Default::default()
         });
         let mut verdicts =
             client.relay().submit(futures::stream::iter(junk)).await.unwrap().into_inner();
@@ -187,6 +192,8 @@ fn a_ledger_brings_a_recoverys_finality_back_into_its_books_unasked() {
     let (genesis, ledger) = (network.genesis(), LedgerId(0));
     let faucet = workspace.network_dir().faucet().unwrap();
     let mut recovery = Recovery {
+        revision: 0,
+        jumped: Default::default(),
         source: ledger,
         era: Era(1),
         epoch: Epoch(0),
@@ -194,14 +201,14 @@ fn a_ledger_brings_a_recoverys_finality_back_into_its_books_unasked() {
         addresses: genesis.addresses.clone(),
         approvals: Vec::new(),
     };
-    for index in 0..genesis.register.ledgers()[0].governor_quorum {
+    for index in 0..genesis.register.ledgers()[0].first_keys.governor_quorum {
         recovery.approve(genesis.network, index, &faucet.governor(ledger, index));
     }
     runtime.block_on(async {
         let mut ledger_api = client.ledger();
 let follow = ledger_api.follow(pb::FollowRequest { from_height: 0, with_blocks: true, before_gap: false, or_lane_from: None });
         let mut blocks = follow.await.unwrap().into_inner();
-        let request = pb::SubmitRequest { tag: 0, submission: Submission::Recovery { recovery, lost: None }.to_bytes(), bundle: vec![] };
+        let request = pb::SubmitRequest { tag: 0, submission: Submission::Recovery { recovery, lost: None }.to_bytes(), ..Default::default() };
         let mut verdicts = client.relay().submit(futures::stream::iter([request])).await.unwrap().into_inner();
         assert_eq!(verdicts.message().await.unwrap().unwrap().result(), pb::SubmitResult::Accepted);
 

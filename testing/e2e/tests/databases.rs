@@ -106,6 +106,11 @@ fn the_audit_fails_on_each_tampered_table() {
         let output = psql.args([url, "-XAtc", sql]).output().unwrap();
         assert!(output.status.success(), "{sql}: {}", String::from_utf8_lossy(&output.stderr));
     };
+    assert!(audit().0);
+    // The tamperings change single rows.
+    run("insert into tidewater_private.received
+         select e.*, b.at from tidewater_private.received_batches b, unnest(b.effects) e where e.index is not null;
+         delete from tidewater_private.received_batches");
     let copy = |table: &str| format!("ledger_private.\"copy of {table}\"");
     for table in TABLES {
         run(&format!("create table {} as table {table}", copy(table)));

@@ -76,6 +76,13 @@ fn the_relay_and_its_support_crates_import_no_ledger_and_no_application_even_in_
 }
 
 #[test]
+fn the_support_crates_import_only_each_other_even_in_tests() {
+    let is_support = |path: &Path| path.starts_with("crates/support");
+    assert!(workspace().iter().any(|it| is_support(&it.path) && !it.dependencies.is_empty()));
+    forbid(|from, to| is_support(from) && !is_support(&to.path));
+}
+
+#[test]
 fn nothing_that_ships_imports_test_code() {
     forbid(|from, to| ships(from) && !to.is_dev && !ships(&to.path));
 }

@@ -87,11 +87,13 @@ fn the_built_in_load_uses_every_lane_of_a_mixed_network() {
 fn a_missing_server_or_an_unknown_kind_is_explained_before_anything_is_created() {
     let workspace = Workspace::new();
     let error = |line: &str| {
-        let output = workspace.command(line).env("TIDEWATER_POSTGRES_BIN", "/nowhere").output();
+        let programs = [("TIDEWATER_POSTGRES_BIN", "/nowhere"), ("TIDEWATER_ANVIL", "/nowhere")];
+        let output = workspace.command(line).envs(programs).output();
         String::from_utf8(output.unwrap().stderr).unwrap()
     };
     assert!(error("up --kinds postgres").contains("apt-get install postgresql"));
-    assert!(error("up --kinds evm").contains("cannot connect an EVM chain"));
+    assert!(error("up --kinds evm").contains("npm install --global @foundry-rs/anvil"));
+    assert!(error("up --kinds solana").contains("is not a kind of ledger"));
     assert!(!workspace.path(".tidewater").exists());
 }
 

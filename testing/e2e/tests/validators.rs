@@ -56,8 +56,12 @@ fn pay(workspace: &Workspace) {
 }
 
 fn metrics(address: SocketAddr) -> String {
+    get(address, "/metrics")
+}
+
+fn get(address: SocketAddr, path: &str) -> String {
     let (mut connection, mut reply) = (TcpStream::connect(address).unwrap(), String::new());
-    connection.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+    connection.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).unwrap();
     connection.read_to_string(&mut reply).unwrap();
     reply
 }
@@ -165,4 +169,12 @@ fn a_validator_without_the_record_of_its_keys_votes_signs_only_checkpoints() {
     fs::copy(record(1), record(0)).unwrap();
     let said = complaint();
     assert!(said.contains("cannot use") && said.contains("vote.key.rotation"), "{said}");
+}
+
+#[test]
+fn the_validators_of_idle_ledgers_with_one_replica_each_become_ready() {
+    let workspace = Workspace::new();
+    let _up = workspace.up(&format!("{SMALL} --replicas 1"));
+    let address = workspace.host().metrics(VICTIM.parse().unwrap()).unwrap();
+    eventually(|| get(address, "/readyz").ends_with("\r\nready\n"));
 }

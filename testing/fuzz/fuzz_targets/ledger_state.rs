@@ -11,7 +11,11 @@ use tidewater_ledger_state::{
     Transaction, TransactionVerifier, Verifier, netting,
 };
 use tidewater_protocol::testing::{Testnet, replica_key};
-use tidewater_protocol::{Decode, Encode, Height, LedgerId, NetworkId, Submission};
+use tidewater_protocol::{Encode, Height, LedgerId, NetworkId, Submission};
+
+use crate::edits::{altered, canonical};
+
+mod edits;
 
 const HERE: LedgerId = LedgerId(0);
 const THERE: LedgerId = LedgerId(1);
@@ -81,19 +85,6 @@ fn execute(block: &Block) -> LedgerState {
     let restored = LedgerState::restore(CONFIG.clone(), state.snapshot()).unwrap();
     assert_eq!(restored.snapshot(), state.snapshot());
     state
-}
-
-/// Each three bytes name a place, and the bits to flip there.
-fn altered(valid: &[u8], edits: &[u8]) -> Bytes {
-    let mut bytes = valid.to_vec();
-    for &[high, low, change] in edits.as_chunks().0 {
-        bytes[usize::from(u16::from_be_bytes([high, low])) % valid.len()] ^= change;
-    }
-    bytes.into()
-}
-
-fn canonical<T: Decode + Encode>(bytes: Bytes) -> Option<T> {
-    T::from_bytes(bytes.clone()).ok().inspect(|value| assert_eq!(value.to_bytes(), bytes))
 }
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {

@@ -5,6 +5,7 @@
 
 pub mod audit;
 pub mod bench;
+pub mod chain;
 pub mod commands;
 pub mod database;
 pub mod faults;

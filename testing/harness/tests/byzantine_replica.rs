@@ -75,6 +75,7 @@ refusing! {
     claim(pb::ClaimRequest) -> pb::ClaimReply;
     evidence(pb::EvidenceRequest) -> pb::EvidenceReply;
     trusted_certificates(pb::TrustedCertificatesRequest) -> pb::TrustedCertificatesReply;
+    read_lanes(pb::ReadLanesRequest) -> pb::ReadLanesReply;
     past_certificates(pb::PastCertificatesRequest) -> pb::PastCertificatesReply;
     chain_link(pb::ChainLinkRequest) -> pb::ChainLinkReply;
     outcome(pb::OutcomeRequest) -> pb::OutcomeReply;
@@ -107,10 +108,12 @@ async fn no_vote_appears_for_a_block_without_a_valid_finality_proof() {
         outbound: vec![TreeHead::empty(); 2],
         applied: vec![TreeHead::empty(); 2],
         settled: vec![0; 2],
+        form: tidewater_protocol::HeaderForm::first(network.genesis().committee.rules()),
         adopted: vec![Era(0); 2],
         is_checkpoint: true,
     };
     let signed = |height, signers: &[(u16, &SigningKey)]| SignedHeader {
+        revision: 0,
         signatures: signers.iter().map(|(index, key)| (*index, header(height).sign(key))).collect(),
         header: header(height),
     };
@@ -122,7 +125,7 @@ async fn no_vote_appears_for_a_block_without_a_valid_finality_proof() {
         signed(3, &[(0, own), (1, second)]),
         signed(4, &[(0, own), (0, own), (0, own)]),
         signed(5, &[(0, own), (1, own), (2, own)]),
-        SignedHeader { header: header(6), ..truth.clone() },
+        SignedHeader { revision: 0, header: header(6), ..truth.clone() },
         truth.clone(),
     ] {
         claims.try_send(claim).unwrap();
@@ -154,7 +157,7 @@ async fn no_vote_appears_for_a_block_without_a_valid_finality_proof() {
     // A new listener is sent the highest vote, so one on any of the lies would show, however late.
     tokio::select! {
         _ = servers => unreachable!(),
-        stopped = tidewater_validator::run(config, |_, ledger| sources[ledger.index()].clone()) => panic!("{stopped:?}"),
+        stopped = tidewater_validator::run(config, |_, ledger, _| sources[ledger.index()].clone()) => panic!("{stopped:?}"),
         () = tokio::time::sleep(Duration::from_secs(120)) => panic!("the final block got no vote"),
         vote = first_vote => assert_eq!(vote.checkpoint, truth.header.checkpoint()),
     }

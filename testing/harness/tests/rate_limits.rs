@@ -21,6 +21,7 @@ fn network(ledgers: u16) -> Network {
         ..LedgerEntry::new(info, std::iter::repeat("127.0.0.1:1".into()))
     });
     let description = NetworkFile {
+        rules: Default::default(),
         earlier_changes: Vec::new(),
         addresses: Default::default(),
         access: None,
@@ -123,8 +124,22 @@ fn no_shipped_scenarios_honest_load_meets_a_rate_limit() {
 
 #[test]
 fn the_default_budgets_carry_the_main_job() {
-    let given = GovernorSettings { budget: Budget::default(), shares: Vec::new() };
-    assert_eq!(play(main_job_under_abuse(), &given, &[], 0).0, 0);
+    assert_eq!(play(main_job_under_abuse(), &GovernorSettings::default(), &[], 0).0, 0);
+}
+
+#[test]
+fn the_default_budgets_carry_20_000_ordinary_messages_a_second_on_one_lane() {
+    let phase = "phase = [{ seconds = 600, rate = 20_000, from = [0], to = [1] }]";
+    let scenario: Scenario = format!("network.default_limits = true\n{phase}").parse().unwrap();
+    let usual = settings(&scenario);
+    assert_eq!(usual, GovernorSettings::default());
+    assert_eq!(play(scenario, &usual, &[], 0).0, 0);
+    // Governors would provide four times the load.
+    let ample = settings(&phase.parse().unwrap());
+    assert!(ample.budget.bytes_per_s / 4 < usual.budget.bytes_per_s, "{ample:?}");
+    assert!(ample.budget.fuel_per_s / 4 < usual.budget.fuel_per_s, "{ample:?}");
+    assert!(ample.budget.fuel_per_s < ample.budget.bytes_per_s, "its calls queue without a bound");
+    assert_eq!(ample.lane_limit, usual.lane_limit);
 }
 
 #[test]

@@ -79,7 +79,11 @@ fn what_means_nothing_on_a_database_is_a_mistake() {
         format!("{network}{PHASE}[[fault]]\nat = 1\n{keys}\nwho = ['{who}']")
     };
     let cases = [
-        (after_a_phase("[network]\nkinds = ['postgres', 'evm']"), "EVM"),
+        (fault("do = 'kill'\ndisk = 'empty'", "chain/0").replace("postgres", "evm"), "no restore"),
+        (
+            fault("do = 'partition'", "chain/0").replace("postgres", "evm"),
+            "only through its sealers",
+        ),
         (after_a_phase("[network]\nkinds = ['connector']"), "third party"),
         (
             after_a_phase("[network]\nledgers = 2\nkinds = ['postgres', 'postgres', 'postgres']"),

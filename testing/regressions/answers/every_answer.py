@@ -14,6 +14,8 @@
 #   arguments: pruned
 # test: every_answer::is_true_across_a_join
 #   arguments: join
+# test: every_answer::is_true_across_a_revision_of_keys
+#   arguments: revised
 """Every HTTP route and every reading command gives a true answer or cannot tell, and none goes back on an earlier one.
 
 The argument names a case. A network that has its quorums must also tell: see oracle.py.
@@ -231,7 +233,24 @@ def join():
     oracle.ask("while the newcomer is down")
 
 
-CASES = {it.__name__: it for it in (healthy, stale, lying, pruned, backfill, join)}
+def revised():
+    start()
+    oracle = paid()
+    for ledger in (0, 1):
+        file, keys = f"{ledger}.revision", [net.host / f"keys/ledger-{ledger}-{it}.identity.key.next" for it in range(4)]
+        changes = [f"{it}={net.json('keys', 'new', key)['public_key']}" for it, key in enumerate(keys)]
+        net.run("keys", "propose", file, "--ledger", ledger, "--replica", *changes)
+        net.run("keys", "sign", file, *net.governors(ledger))
+    oracle.truth["epoch"] = [0, 1]
+    net.change("--revision", "0.revision", "1.revision")
+    oracle.ask("during a revision")
+    for ledger in (0, 1):
+        net.run("keys", "submit", f"{ledger}.revision")
+    oracle.pay("applied")
+    oracle.ask("after a revision", must_tell=True)
+
+
+CASES = {it.__name__: it for it in (healthy, stale, lying, pruned, backfill, join, revised)}
 CASES |= {"source-down": lambda: down(0), "destination-down": lambda: down(1)}
 
 with Net() as net:

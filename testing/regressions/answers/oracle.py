@@ -27,10 +27,12 @@ NEVER = 999_999_999  # No message, account or nonce gets this number.
 
 # The commands that tell nothing of a payment, a lane or a ledger's state.
 NOT_READING = """up, explorer, send transfer, send notice, send call, deploy, undeploy, init, backup, restore, upgrade, replica, agent, validator, relayer, database,
-bench, load, audit, completions, limits set, limits budget, limits share, limits pause, limits resume, limits pay-out, limits dismiss,
-limits skip, limits debit, limits credit, limits approve, keys new, keys show, keys open, keys export, keys host, nodes stop, nodes start,
+bench, load, audit, completions, limits set, limits budget, limits queue, limits window, limits share, limits pause, limits resume, limits open, limits pay-out, limits dismiss,
+limits close, limits skip, limits debit, limits credit, limits approve, keys new, keys show, keys open, keys export, keys host, nodes stop, nodes start,
 committee candidate, committee propose, committee approve, ledger candidate, evidence make, evidence verify, recovery propose,
-recovery show, recovery order, recovery adopt, recovery reconcile, recovery trust, postgres install, postgres agent, postgres prune,
+keys list, keys propose, keys review, keys sign, keys accept, keys submit,
+recovery show, recovery order, recovery adopt, recovery reconcile, recovery statement, recovery trust, postgres install, postgres agent, postgres prune,
+evm deploy, evm show, evm actions, evm approve, evm key, evm sealer, evm courier, evm chain,
 connector check"""
 
 DENIAL = re.compile(r"there is no |is not final yet|has not been applied|has recorded no|no evidence")
@@ -103,6 +105,9 @@ class Oracle:
         else:
             status, body = answer.status, answer.read()
             body = body if raw and status == 200 else json.loads(body)
+        if template == "/v1/batches" and status == 200:
+            body = body["results"][0]["receipt"] or body["results"][0]["problem"]
+            status = body.get("status", 200)
         connection.close()
         self.last.said = f"{path}: {status} {body}"
         if status == 503 or status == 410 and self.may_be_pruned:
@@ -295,6 +300,7 @@ class Oracle:
         yield lambda: self.route("/v1/faucet/transfers", post=transfer), accepted, denied
         yield lambda: self.route("/v1/faucet/accounts", post={"ledger": 1, "key": self.net.account(0, 23).key.public.hex()}), funds, denied
         yield lambda: self.route("/v1/transactions", post={"transaction": encode(signed).hex()}), repeated, denied
+        yield lambda: self.route("/v1/batches", post={"transactions": [encode(signed).hex()]}), repeated, denied
 
     def check(self, question):
         """Asks once. Returns what was said if it left something untold."""

@@ -30,8 +30,19 @@ with Net() as net:
 
     def refused_for_a_full_lane():
         text = urlopen(f"http://{metrics}/metrics").read().decode()
-        return sum(map(int, re.findall(r'rate_limited_total{reason="Backlog"} (\d+)', text)))
+        return sum(map(int, re.findall(r'rate_limited_total{reason="Window"} (\d+)', text)))
 
+    net.run(
+        "limits",
+        "budget",
+        "0/2",
+        "--bytes-per-s",
+        4 << 20,
+        "--fuel-per-s",
+        8_000_000,
+        *net.governors(2),
+    )
+    net.run("limits", "window", "0/2", "--always-binds", "true", *net.governors(2))
     (net.root / "load.toml").write_text(LOAD)
     net.spawn("load", "load.toml", "--record", "/dev/null", "--seed", "8810", name="load")
     assert until(sent_to_frankfurt, 120), "the load did not begin"

@@ -8,22 +8,22 @@ from bank import *
 with Bank() as net:
     london = net.db[0]
     sql(london.owner, """create schema bank;
-        create function bank.pay(key text, memo text, out id bigint, out text text) language sql
-        as $$ select tidewater.pay(key, '0', 'frankfurt', '7', 'EUR', 1, memo, batch => true), memo $$""")
+        create function bank.request(key text, memo text) returns tidewater.request language sql
+        as $$ select tidewater.request(key, '0', 'frankfurt', '7', 'EUR', 1, memo) $$""")
     rows = lambda json: f"(select * from jsonb_each_text('{json}')) o" if CONTROL else f"(select (jsonb_each_text('{json}')).*) o"
     failed = []
 
-    def batch(name, url, query):
+    def batch(name, url, query, schema="tidewater"):
         try:
-            need(len(set(sql(url, query))) == 2, name)
+            need(len(set(sql(url, f"select id from {schema}.pay_many(array({query})) where id is not null"))) == 2, name)
         except psycopg.errors.CardinalityViolation as error:
             print(f"{name}: {str(error).splitlines()[0]}")
             failed.append(name)
 
-    batch("rows from JSON", london.owner, "select p.* from " + rows('{"a": "x", "b": "y"}') + ", bank.pay(o.key, o.value) p")
+    batch("rows from JSON", london.owner, "select bank.request(o.key, o.value) from " + rows('{"a": "x", "b": "y"}'))
     memo = "thanks" if CONTROL else "thanks :)).*"
-    batch("a payer's memo", london.owner, f"select p.* from (values ('c', 'rent'), ('d', '{memo}')) o(key, memo), bank.pay(o.key, o.memo) p")
+    batch("a payer's memo", london.owner, f"select bank.request(o.key, o.memo) from (values ('c', 'rent'), ('d', '{memo}')) o(key, memo)")
     sql(london.owner, "create function bank.statement(account text) returns table (amount numeric) language sql as 'select 1.0'")
-    batch("ledger.pay beside a function named statement", london.app,
-          "select ledger.pay(key, '0', 'frankfurt', '7', 'EUR', 1) from " + rows('{"e": "x", "f": "y"}'))
+    batch("ledger.pay_many beside a function named statement", london.app,
+          "select tidewater.request(key, '0', 'frankfurt', '7', 'EUR', 1) from " + rows('{"e": "x", "f": "y"}'), "ledger")
     verdict(not failed, f"correct batches fail: {failed}")

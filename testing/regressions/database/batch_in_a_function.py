@@ -7,10 +7,11 @@ from bank import *
 with Bank() as net:
     london = net.db[0]
     sql(london.owner, f"""create schema bank;
-        create function bank.pay(key text, memo text, out id bigint, out text text) language sql
-        as $$ select tidewater.pay(key, '0', 'frankfurt', '7', 'EUR', 1, memo, batch => true), memo $$;
+        create function bank.request(key text, memo text) returns tidewater.request language sql
+        as $$ select tidewater.request(key, '0', 'frankfurt', '7', 'EUR', 1, memo) $$;
         create function bank.batch(orders jsonb, out sent bigint) language plpgsql as $$ begin
-            select count(p.id) into sent from (select (jsonb_each_text(orders)).*) o, bank.pay(o.key, {"" if CONTROL else "'invoice ' || "}o.value) p;
+            select count(p.id) into sent from tidewater.pay_many(array(
+                select bank.request(o.key, {"" if CONTROL else "'invoice ' || "}o.value) from (select (jsonb_each_text(orders)).*) o)) p;
         end $$""")
     try:
         sent = one(london.owner, """select bank.batch('{"a": "1", "b": "2"}')""")

@@ -1,27 +1,22 @@
-# test: a_batch_may_send_from_its_loop_too
+# test: a_batch_may_have_a_notice_for_each_payment
 #   bug: clients-55
-"""clients-55: a batch of sends fails if anything else sends while it runs, although it calls `send` from one place.
+"""clients-55: a batch of sends fails if it has notices between its payments.
 
-The owner's function pays each row of a batch, and tells each payee by a notice. `--control` has ten rows, which PL/pgSQL fetches at once.
+The owner's function pays each row of a batch, and tells each payee by a notice. `--control` has ten rows.
 """
 
 from bank import *
 
 PAY = """
-create function ledger.payroll(count integer) returns void language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
-declare
-    sent record;
+create function ledger.payroll(count integer) returns bigint language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
 begin
-    for sent in select id from generate_series(1, count) n, tidewater.pay(n::text, '0', 'frankfurt', '7', 'EUR', 1, batch => true) id loop
-        perform ledger.notify('advice ' || sent.id, '0', 'frankfurt', '7', 'Your pay is on its way');
-    end loop;
+    return (select count(id) from tidewater.pay_many(array(
+        select unnest(array[tidewater.request(n::text, '0', 'frankfurt', '7', 'EUR', 1),
+                            tidewater.request('advice ' || n, '0', 'frankfurt', '7', null, null, 'Your pay is on its way')])
+        from generate_series(1, count) n)));
 end $$"""
 
 with Bank("postgres,reference") as net:
-    london, error = net.db[0], None
+    london, count = net.db[0], 10 if CONTROL else 11
     sql(london.owner, PAY)
-    try:
-        sql(london.app, "select ledger.payroll(%s::int)", 10 if CONTROL else 11)
-    except psycopg.errors.CardinalityViolation as it:
-        print(error := it)
-    verdict(not error, "a batch with one call of send failed as if it had two")
+    verdict(one(london.app, "select ledger.payroll(%s::int)", count) == 2 * count, "a batch with one call of send failed as if it had two")

@@ -1,5 +1,5 @@
-# test: open::a_function_that_gives_the_example_ledger_a_random_key_pays_once_under_a_star
-#   fails with: BUG: one call paid twice
+# test: a_function_that_gives_the_example_ledger_a_random_key_pays_once_under_a_star
+#   bug: clients-41
 """P107: `select (f()).*` pays at most once, also if `f` calls `ledger.pay` with a key of its own.
 
 --control writes `select * from f()`.

@@ -11,11 +11,12 @@ with Bank() as net:
         create table bank.orders as select generate_series(1, 3) as id, '7' as payee;
         create function bank.row_of(i int) returns bank.orders language sql stable as $$ select * from bank.orders where id = i $$;
         create function bank.find(i int) returns bank.orders language sql stable as $$ select {body} $$;
-        create function bank.pay(i int, out id bigint, out recipient text) language plpgsql as $$ begin
-            select s, o.payee into id, recipient from bank.find(i) o, tidewater.pay(i::text, '0', 'frankfurt', o.payee, null, null, batch => true) s;
+        create function bank.pay() returns setof tidewater.result language plpgsql as $$ begin
+            return query select * from tidewater.pay_many(array(
+                select tidewater.request(i.id::text, '0', 'frankfurt', o.payee, null, null) from bank.orders i, bank.find(i.id) o));
         end $$""")
     try:
-        sent = sql(london.owner, "select p.id from bank.orders o, bank.pay(o.id) p")
+        sent = sql(london.owner, "select id from bank.pay() where id is not null")
     except psycopg.errors.CardinalityViolation as error:
         sent = print(str(error).splitlines()[0]) or []
     verdict(len(sent) == 3, "a correct batch fails for the body of a function that is not running")

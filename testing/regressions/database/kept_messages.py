@@ -27,8 +27,8 @@ with Bank() as net:
     opening = balance(frankfurt, "7")
     sql(
         london.app,
-        "select ledger.pay(n::text, '0', "
-        "'frankfurt', '7', 'EUR', 1) from generate_series(1, 600) n",
+        "select id from ledger.pay_many(array(select tidewater.request(n::text, '0', "
+        "'frankfurt', '7', 'EUR', 1) from generate_series(1, 600) n))",
     )
     need(ended(london, 60), "the sends did not end")
 

@@ -8,7 +8,7 @@ with Bank() as net:
     with psycopg.connect(net.db[0].app, autocommit=True) as db:
         db.execute(f"set standard_conforming_strings = {'on' if CONTROL else 'off'}")
         try:
-            ids = db.execute("select ledger.pay(n::text, '0', 'frankfurt', '7', 'EUR', 1) from generate_series(1, 3) n").fetchall()
+            ids = db.execute("select id from ledger.pay_many(array(select tidewater.request(n::text, '0', 'frankfurt', '7', 'EUR', 1) from generate_series(1, 3) n)) where id is not null").fetchall()
         except psycopg.errors.InvalidRegularExpression as error:
             ids = print(error) or []
-    verdict(len(ids) == 3, "a correct batch of ledger.pay fails for a setting of its session")
+    verdict(len(ids) == 3, "a correct set fails for a setting of its session")

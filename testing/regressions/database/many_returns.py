@@ -24,7 +24,7 @@ with Bank() as net:
     london, frankfurt = net.db
     sql(london.owner, "select ledger.deposit('{0}', 'EUR', 1e26)")
     sql(london.owner, OWNER)
-    sql(london.app, "select ledger.pay(n::text, '0', 'frankfurt', '7', 'EUR', 1e22) from generate_series(1, %s::int) n", COUNT)
+    sql(london.app, "select id from ledger.pay_many(array(select tidewater.request(n::text, '0', 'frankfurt', '7', 'EUR', 1e22) from generate_series(1, %s::int) n))", COUNT)
     time.sleep(2)
     began = time.time()
     pay(frankfurt, "to the sender", "london", "0")

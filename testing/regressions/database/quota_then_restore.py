@@ -16,11 +16,11 @@ with Bank() as net:
     backup = Server(net, "backup", london.port)
     backup.copy_of(london.root, standby=False)
     pay(london, "early", "frankfurt", amount=1), need(ended(london, 60), "a payment")
-    sql(london.app, """select ledger.notify('junk', '0', 'frankfurt', 'nobody', repeat('x', 20000));
-                       select ledger.pay('rent', '0', 'frankfurt', '7', 'EUR', 500, 'rent')""")
+    sql(london.app, """select id from ledger.pay_many(array[tidewater.request('junk', '0', 'frankfurt', 'nobody', null, null, repeat('x', 20000)),
+                                                            tidewater.request('rent', '0', 'frankfurt', '7', 'EUR', 500, 'rent')])""")
     need(ended(london, 60), "the rent")
     pay(london, "late", "frankfurt", amount=2), need(ended(london, 60), "a payment")
-    sql(london.app, "select ledger.notify(n::text, '0', 'frankfurt', 'nobody', repeat('x', 500000)) from generate_series(1, 220) n")
+    sql(london.app, "select id from ledger.pay_many(array(select tidewater.request(n::text, '0', 'frankfurt', 'nobody', null, null, repeat('x', 500000)) from generate_series(1, 220) n))")
     need(ended(london, 200), "the notices did not end")
     gone = "select from tidewater_private.received r where reference = 'rent' and not exists (select from tidewater_private.records where log = 3 and position = r.step)"
     print("the rent's step is deleted:", bool(sql(frankfurt.owner, gone)))

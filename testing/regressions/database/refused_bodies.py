@@ -18,7 +18,7 @@ with Bank() as net:
     CONTROL or sql(frankfurt.owner, "insert into tidewater_private.quotas values ('london', 10000000)")
     pay(london, "honest", "frankfurt")
     need(ended(london, 60), "the first payment")
-    sql(london.app, "select ledger.notify(n::text, '0', 'frankfurt', 'nobody', repeat('x', 500000)) from generate_series(1, 300) n")
+    sql(london.app, "select id from ledger.pay_many(array(select tidewater.request(n::text, '0', 'frankfurt', 'nobody', null, null, repeat('x', 500000)) from generate_series(1, 300) n))")
     need(ended(london, 240), "the notices did not end")
     need(one(london.app, "select count(*) from tidewater.sends where status = 'refused'") == 300, "the notices were not refused")
     kept = one(frankfurt.owner, """select (select sum(octet_length(reference)) from tidewater_private.received)

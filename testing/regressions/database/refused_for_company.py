@@ -22,7 +22,7 @@ with Bank() as net:
     sql(frankfurt.owner, OWNER)
     began = time.time()
     for first, last in [(n, n) for n in range(10)] if CONTROL else [(0, 9)]:
-        sql(london.app, "select ledger.pay(n::text, '0', 'frankfurt', '7', 'EUR', 1) from generate_series(%s::int, %s::int) n", first, last)
+        sql(london.app, "select id from ledger.pay_many(array(select tidewater.request(n::text, '0', 'frankfurt', '7', 'EUR', 1) from generate_series(%s::int, %s::int) n))", first, last)
         need(ended(london, 120), "the sends did not end")
     rows = sql(frankfurt.app, "select refusal, detail, count(*) from tidewater.received group by 1, 2")
     print(f"after {time.time() - began:.0f} s: {rows}")

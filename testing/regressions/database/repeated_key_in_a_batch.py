@@ -10,9 +10,9 @@ from bank import *
 with Bank() as net:
     keys = "('a'), ('b'), ('a')" if CONTROL else "('a'), ('a'), ('b')"
     try:
-        rows = sql(net.db[0].owner, f"select s.* from (values {keys}) v(k), lateral tidewater.pay(k, '0', 'frankfurt', '7', 'EUR', 1, batch => true) s")
+        rows = sql(net.db[0].owner, f"select id from tidewater.pay_many(array(select tidewater.request(k, '0', 'frankfurt', '7', 'EUR', 1) from (values {keys}) v(k)))")
     except psycopg.errors.CardinalityViolation as error:
         rows = None
         print(error)
     print(rows)
-    verdict(rows is not None and len(set(rows)) == 2, "a repeated key in one statement failed, instead of returning the first id")
+    verdict(rows is not None and len(set(rows)) == 2 and (None,) not in rows, "a repeated key in one statement failed, instead of returning the first id")

@@ -21,7 +21,7 @@ with Bank() as net:
     sql(london.owner, "select ledger.deposit('{0}', 'EUR', 1e26)")
     sql(london.owner, OWNER)
     for first, last in [(n, n) for n in range(40)] if CONTROL else [(0, 39)]:  # Each is over the cap.
-        sql(london.app, "select ledger.pay(n::text, '0', 'frankfurt', '7', 'EUR', 1e22) from generate_series(%s::int, %s::int) n", first, last)
+        sql(london.app, "select id from ledger.pay_many(array(select tidewater.request(n::text, '0', 'frankfurt', '7', 'EUR', 1e22) from generate_series(%s::int, %s::int) n))", first, last)
         need(ended(london), "the sends did not end")
     need(one(london.app, "select count(*) from tidewater.sends where status = 'returned'") == 40, "the sends were not returned")
     credited = lambda: int(one(london.owner, "select coalesce(sum(total), 0) / 1e22 from ledger_private.credited"))

@@ -17,7 +17,7 @@ with Bank() as net:
     london, frankfurt = net.db
     sql(london.owner, "select ledger.deposit('{0}', 'EUR', 1e26)"), sql(london.owner, SLOW)
     payer, to, amount = (frankfurt, "london", 1) if CONTROL else (london, "frankfurt", 10**22)
-    sql(payer.app, "select ledger.pay(n::text, '0', %s, '7', 'EUR', %s::numeric) from generate_series(1, 2048) n", to, amount)
+    sql(payer.app, "select id from ledger.pay_many(array(select tidewater.request(n::text, '0', %s, '7', 'EUR', %s::numeric) from generate_series(1, 2048) n))", to, amount)
     need(until(lambda: sql(london.root, "select from pg_stat_activity where wait_event = 'PgSleep'"), 60), "the function was not called")
     pay(london, "outward", "frankfurt", sender="5")
     began = time.time()

@@ -16,8 +16,9 @@ from bank import Bank, Server, balance, ended, need, program, sql, try_pay, unti
 
 KIND = [*sys.argv[1:], "base"][0]
 ACCOUNTS = [f"a{it}" for it in range(8)]
-SPEND = """select ledger.pay(a || '/' || n, a, 'frankfurt', '7', 'EUR', 1)
-           from unnest(%s::text[]) a, generate_series(1, 300) n"""
+SPEND = """select id from ledger.pay_many(array(
+    select tidewater.request(a || '/' || n, a, 'frankfurt', '7', 'EUR', 1)
+    from unnest(%s::text[]) a, generate_series(1, 300) n))"""
 
 
 def spend_again():

@@ -1,5 +1,4 @@
-# test: open::an_adoption_that_signs_nothing_fails
-#   fails with: BUG: adopt signed nothing
+# test: an_adoption_that_signs_nothing_fails
 """P94: `recovery adopt` must fail if its only source is silent, so that nothing is signed."""
 
 from ops import main, need, until

@@ -41,9 +41,12 @@ def play(net):
     net.adopt("third.toml", 0, "frankfurt")
     need(net.pays("frankfurt", "london"), "the lanes")
     say("too much before the order:", total() - opening)
-    (net.root / "statement").write_text(report["claimed"])
+    net.show("recovery", "statement", "london/frankfurt", "statement")
+    if (net.root / "statement").read_text() != report["claimed"]:
+        return ["the exported statement is not that of the claims"]
     need(net.show("limits", "debit", "london/frankfurt", "--statement", "statement", *net.governors(0)).returncode == 0, "the order")
     time.sleep(2), net.show("positions")
+    need(net.json("recovery", "statement", "london/frankfurt", "again")["payments"] == 0, "the debited payments are exported again")
     return [f"`limits debit` took effect for all 20 payments, and the ledgers still hold {total() - opening} too much"] * (total() != opening)
 
 

@@ -22,6 +22,9 @@ def play(net):
     net.run("limits", "dismiss", "frankfurt/london", "--claim", 0, "--through", 0, *net.governors(0))
     need(until(lambda: stage() == "resolved", 60), "the dismissal")
     net.run("limits", "set", "frankfurt/london", "--asset", "EUR", "--cap", 1000000, *net.governors(0))
+    other = net.json("send", "transfer", "--from", "london/3", "--to", "frankfurt/nobody", "--amount", 7)["message"]
+    other_stage = lambda: net.json("status", other, check=False).get("stage")
+    need(until(lambda: other_stage() == "refunded", 60), "another payment's refund")
     CONTROL and net.backup(1, "backup")
     need(net.pays("frankfurt", "london", 60), "a payment to lose")
 
@@ -33,7 +36,8 @@ def play(net):
     need(net.money("london/2") == opening - 500, "the sender was credited")
     found = need(until(stage, 60), "`status`")
     say("its stage is", found)
-    return ["a payment whose refund was dismissed is called refunded"] * (found == "refunded")
+    are_known = until(lambda: (stage(), other_stage()) == ("resolved", "refunded"), 30)
+    return ["a payment whose refund was dismissed is called refunded"] * (found == "refunded") + ["a closed claim hides a refund's stage"] * (not are_known)
 
 
 main(play)

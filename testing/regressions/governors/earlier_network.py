@@ -4,16 +4,22 @@
 # test: an_earlier_releases_quiet_network_is_upgraded_and_its_laggard_agrees
 #   arguments: quiet
 #   bug: safety-23, safety-26
-# test: a_network_of_488b43de_is_upgraded_with_payments_in_its_lanes
+# test: a_network_of_488b43de_is_upgraded_and_switched_with_payments_in_its_lanes
 #   arguments: unprepared earlier_network_488b43de.tar.xz
-"""Upgrades the data that 3dea7f5b or 488b43de left: `earlier_network.py busy|quiet|unprepared [ARCHIVE]`. `make_earlier_network.py` describes it.
+# test: a_network_of_488b43de_with_a_join_and_a_restore_survives_a_killed_upgrade
+#   arguments: eventful earlier_network_488b43de_eventful.tar.xz
+# test: a_network_of_3dea7f5b_with_a_join_and_restores_survives_a_killed_upgrade
+#   arguments: eventful earlier_network_3dea7f5b_eventful.tar.xz
+"""Upgrades the data that 3dea7f5b or 488b43de left: `earlier_network.py busy|quiet|unprepared|eventful [ARCHIVE]`. `make_earlier_network.py` describes it.
 
 busy: every node and `upgrade` refuse, and change nothing. quiet: the network goes on, with its balances, its proof and its laggard.
-unprepared: blocks and steps that sent the old bodies are replayed, and the bodies in the lanes keep their outcomes."""
-import hashlib, re, subprocess, sys, tomllib
+unprepared: blocks and steps that sent the old bodies are replayed, and the bodies in the lanes keep their outcomes.
+eventful: the same after a join, a restore and evidence, and the upgrade is killed again and again.
+The last three then switch to rules 2, with payments in both lanes."""
+import hashlib, itertools, os, re, signal, subprocess, sys, tomllib
 from decimal import Decimal
 from pathlib import Path
-from ops import main, need, until
+from ops import BIN, main, need, until
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "database"))
 from bank import Server, sql
@@ -89,11 +95,18 @@ def quiet(net, url, expect):
     net.run("nodes", "stop", "ledger/0/0")
     done = net.show("limits", "pause", "frankfurt/london", *net.governors(0))
     expect(done.returncode == 0, "london stops when one replica does")
+    net.run("limits", "resume", "frankfurt/london", *net.governors(0))
+    net.run("limits", "resume", "london/frankfurt", *net.governors(1))
+    switch(net, url, expect, "--except", "ledger/0/0")
 
 
 def unprepared(net, url, expect):
     done = net.show("replica", "--config", net.host / "ledger-0-0.toml", timeout=60)
     expect(done.returncode != 0 and "`tidewater upgrade`" in done.stderr, "a replica does not say what to do")
+    resume(net, url, expect)
+
+
+def resume(net, url, expect):
     if net.show("upgrade").returncode != 0:
         return expect(False, "the upgrade is refused")
     net.run("postgres", "install", "--database", url, "--checked")
@@ -109,15 +122,59 @@ def unprepared(net, url, expect):
     expect(until(lambda: statuses() == [("delivered",), ("refused",), ("delivered",)], 120), "frankfurt's outcomes are wrong")
     new = net.json("send", "transfer", "--from", "london/1", "--to", "frankfurt/1", "--amount", 1, "--wait")["message"]
     # The last old body, whose refund has a new one.
-    old = f"0/1/{int(new.rpartition('/')[2]) - 1}"
+    old = re.sub(r"(?<=^0/1/)\d+", lambda it: str(int(it[0]) - 1), new)
     expect(net.json("proof", old, check=False).get("outcome") == "failed and refunded", "an old payment's refund has no proof")
+    switch(net, url, expect)
+    expect(net.json("proof", old, check=False).get("outcome") == "failed and refunded", "an old refund has no proof under rules 2")
+
+
+def eventful(net, url, expect):
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", net.root / "kill.so", Path(__file__).with_name("kill_at_sync.c")], check=True)
+    for kills in itertools.count():
+        killer = {"LD_PRELOAD": str(net.root / "kill.so"), "KILL_AT_SYNC": str(1 + kills**2)}
+        if subprocess.run([BIN, "upgrade"], cwd=net.root, env=os.environ | killer).returncode != -signal.SIGKILL:
+            break
+    need(kills > 2, "the kills")
+    resume(net, url, expect)
+    expect(net.money("london/4") == net.money("london/5") and net.pays("london", "madrid", 120), "the newcomer's payment was lost, or its lane waits")
+    expect(net.show("evidence", "verify", net.dir / "old.evidence").returncode == 0, "evidence no longer verifies")
+    expect(net.json("evidence", "list")["evidence"], "the ledgers have lost their evidence")
+    for file in net.dir.glob("*.proof"):
+        expect(net.show("verify", file).returncode == 0, f"{file.name} no longer verifies")
+    [(backlog,)] = sql(url, "select count(*) from tidewater.sends where key like 'hurry-%%'")
+    expect(net.money("london/8") == net.money("london/5") + backlog, "frankfurt's backlog was not credited exactly once")
+
+
+def switch(net, url, expect, *flags):
+    def pay(key):
+        sql(url, f"select tidewater.pay('{key}', '0', 'london', '7', 'EUR', 1::numeric, '')")
+        return net.json("send", "transfer", "--from", "london/6", "--to", "frankfurt/1", "--amount", 1)["message"]
+
+    opening = net.money("london/7")
+    net.run("committee", "propose", "switch.toml", "--rules", 2, *flags)
+    net.run("nodes", "stop", "relayer/0")
+    sent = [pay("before")]
+    keys = [net.vote_key(it["name"].split("/")[1]) for it in net.json("committee", "show")["members"]]
+    net.run("committee", "approve", "switch.toml", "--key", *keys)
+    net.run("nodes", "start", "relayer/0")
+    expect(net.settled() and net.json("committee", "show")["rules"] == 2, "the network does not switch")
+    sent.append(pay("after"))
+    expect(until(lambda: net.money("london/7") == opening + 2, 120), "a payment across the switch was not credited")
+    statuses = lambda: sql(url, "select status from tidewater.sends where key in ('before', 'after')")
+    expect(until(lambda: statuses() == [("delivered",)] * 2, 120), "frankfurt's outcomes across the switch are wrong")
+    for number, message in enumerate(sent):
+        is_proved = lambda: net.json("proof", message, check=False).get("outcome") == "delivered"
+        expect(until(is_proved, 120), f"{message} was not delivered")
+        net.run("proof", message, "-o", f"{number}.proof")
+    for file in (net.dir / "paid.proof", "0.proof", "1.proof"):
+        expect(net.show("verify", file).returncode == 0, f"{file} does not verify after the switch")
 
 
 def play(net):
     net.servers, bugs = [], []
     server = Server(net, "postgres")
     try:
-        {"busy": busy, "quiet": quiet, "unprepared": unprepared}[MOMENT](net, unpack(net, server), lambda holds, words: holds or bugs.append(words))
+        {"busy": busy, "quiet": quiet, "unprepared": unprepared, "eventful": eventful}[MOMENT](net, unpack(net, server), lambda holds, words: holds or bugs.append(words))
     finally:
         server.crash()
     return bugs

@@ -1,16 +1,21 @@
 # test: a_ledger_can_join_after_every_ledger_was_restored_from_before_a_change
 #   bug: governors-96
 # test: a_joined_ledger_is_found_after_every_founder_was_restored_from_before_it
+#   arguments: --joined-before --rules-1
+#   bug: governors-96
+# test: restored_founders_show_a_lost_join_without_any_validator
 #   arguments: --joined-before
 #   bug: governors-96
 """Both founders are restored by the runbook from backups that are older than a change of committee, so no founder has that change.
 A ledger that joins later starts all the same, and the commands find it.
 
---joined-before: the lost change is the one that admitted that ledger. --control: frankfurt's backup is newer than the change."""
+--joined-before: the lost change is the one that admitted that ledger. --control: frankfurt's backup is newer than the change.
+--rules-1: no recovery carries the change, so only the validators show it."""
 
 from ops import CONTROL, main, need, sys, until
 
 JOINED_BEFORE = "--joined-before" in sys.argv
+RULES = 1 if "--rules-1" in sys.argv else 2
 
 
 def play(net):
@@ -24,7 +29,7 @@ def play(net):
 
     is_found = lambda: until(lambda: net.run("balance", "madrid/0", check=False).returncode == 0, 60)
     founders_pay = lambda: net.pays("london", "frankfurt", 60) and net.pays("frankfurt", "london", 60)
-    net.start()
+    net.start("--rules", RULES)
     net.backup(0, "backup-0"), CONTROL or net.backup(1, "backup-1")
     need(until(founders_pay, 120), "the ledgers' return from their backups")
     if JOINED_BEFORE:
@@ -45,7 +50,7 @@ def play(net):
             need(until(lambda: any(it["unadopted_era"] and it["source"] == 1 for it in net.json("lanes")["lanes"]), 60), "the new era")
             net.run("nodes", "stop", "validator/0..3")
             said = net.json("recovery", "reconcile", plan, "--key", net.key(ledger, 0), check=False)
-            if [it["stage"] for it in said["lanes"] if it["lane"] == "2/1"] != ["unanswered"]:
+            if [it["stage"] for it in said["lanes"] if it["lane"] == "2/1"] != ["unanswered" if RULES == 1 else "signed"]:
                 return [f"while no validator shows the join, `reconcile` passes over madrid's lane: {said}"]
             net.run("nodes", "start", "validator/0..3")
             need(is_found(), "the validators' return")

@@ -16,7 +16,7 @@ def play(net):
     for ledger in (0, 1):
         net.order("plan.toml", ledger)
     for ledger, source in ((0, "frankfurt"), (1, "london")):
-        need(until(lambda: "has adopted" in net.adopt("plan.toml", ledger, source).stdout, 30), "the adoption")
+        need(until(lambda: "has adopted" in net.adopt("plan.toml", ledger, source, run=net.show).stdout, 30), "the adoption")
     need(net.settled(), "the recovery did not settle")
 
     (folder := net.root / "madrid").mkdir()

@@ -23,7 +23,7 @@ def play(net):
     net.start("--recovery-delay", 1)
     CONTROL or net.backup(0, "backup-0")
     net.run("recovery", "propose", "earlier.toml"), net.order("earlier.toml", 1)
-    need(until(lambda: "has adopted" in net.adopt("earlier.toml", 0, "frankfurt").stdout, 30), "the adoption")
+    need(until(lambda: "has adopted" in net.adopt("earlier.toml", 0, "frankfurt", run=net.show).stdout, 30), "the adoption")
     CONTROL and net.backup(0, "backup-0")
     need(net.pays("frankfurt", "london") and net.pays("london", "frankfurt"), "the payments"), time.sleep(2)
     said = runbook(net, 0)

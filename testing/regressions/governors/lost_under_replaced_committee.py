@@ -28,7 +28,7 @@ def replace(net, plan, leaver, joiner, signers):
     net.run("recovery", "trust", plan, "--key", *map(net.vote_key, signers))
     net.order(plan, 0), net.order(plan, 1)
     for it in (0, 1):
-        need(until(lambda: "has adopted" in net.adopt(plan, it, net.names[1 - it]).stdout, 30), "the adoption")
+        need(until(lambda: "has adopted" in net.adopt(plan, it, net.names[1 - it], run=net.show).stdout, 30), "the adoption")
     need(net.settled(), "the recovery"), time.sleep(2)
 
 

@@ -5,7 +5,10 @@ The archive has the network at two moments. frankfurt's database is a dump, and 
 busy: london has refused a payment as OverCap, and frankfurt has made payments, since their last snapshots.
 quiet: the changelog's steps were followed. ledger/0/3 has a store from before the first payment, and has no snapshot.
 
-With --unprepared, for 488b43de, it has one moment: both ledgers have paid, been refused and refunded since london's snapshot, and each has a payment in its lane."""
+With --unprepared, for 488b43de, it has one moment: both ledgers have paid, been refused and refunded since london's snapshot, and each has a payment in its lane.
+With --eventful, for 488b43de too, a validator has also equivocated, madrid has joined, and london has been restored from a backup.
+With --eventful --first, for 3dea7f5b, frankfurt has been restored too, more proofs are kept, and the steps of upgrade.md were followed.
+That release has no reconciliation, so london's lost payment stays undebited. $TIDEWATER_BIN must lie beside the earlier harness."""
 import re, shutil, subprocess, sys, time
 from pathlib import Path
 from ops import main, need, until
@@ -13,6 +16,8 @@ from upgrade import OLD, await_snapshot, contest_a_change, idle_agent, pay, pay_
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "database"))
 from bank import Db, program
+
+FIRST = "--first" in sys.argv
 
 
 def save(net, name):
@@ -70,9 +75,79 @@ def unprepared(net):
     return archive(net, "unprepared")
 
 
+def eventful(net):
+    insist = lambda *args: until(lambda: net.run(*args, check=False).returncode == 0, 90) or net.run(*args)
+    use(OLD)
+    need(net.up("--kinds", "reference,postgres", "--ledgers", 2, "--validators", 4, "--relayers", 1, "--accounts", 200, "--checkpoint-ms", 100), "up")
+    net.run("ledger", "candidate", "madrid", "--accounts", 100)
+    net.change("--add-ledger", "madrid.ledger")
+    need(until(lambda: net.run("balance", "madrid/0", check=False).returncode == 0, 90) and net.settled(), "the join")
+    for lane, ledger in (("london/madrid", 2), ("madrid/london", 0)):
+        net.run("limits", "set", lane, "--cap", 1000, *net.governors(ledger)), net.run("limits", "resume", lane, *net.governors(ledger))
+    need(until(lambda: pay(net, "london/4", "madrid/4", 50, "--wait"), 60), "a payment to madrid")
+    if FIRST:
+        restore_frankfurt(net, insist)
+        prove(net, "london/1", "frankfurt/1", "paid.proof")
+    net.backup(0, "backup")
+    need(until(lambda: net.pays("london", "frankfurt"), 90), "london's return")
+    if not FIRST:
+        prove(net, "london/1", "frankfurt/1", "paid.proof")
+    net.restore(0, "backup")
+    need(until(lambda: "backup" in net.run("health", check=False).stdout, 60), "the report of the restore")
+    insist("recovery", "propose", "plan.toml")
+    net.order("plan.toml", 0, run=insist), FIRST or net.reconcile("plan.toml", 0, run=insist)
+    for ledger in (1, 2):
+        net.adopt("plan.toml", ledger, "london", run=insist)
+    pay_from_frankfurt(net, "paid", "2", 1), pay_from_frankfurt(net, "refused", "nobody", 5)
+    need(until(lambda: net.pays("london", "frankfurt") and net.pays("london", "madrid"), 90), "payments after the restore")
+    if FIRST:
+        for source, to in (("london/9", "frankfurt/9"), ("london/9", "madrid/9"), ("madrid/9", "london/9")):
+            prove(net, source, to, net.dir / f"{source}-{to}.proof".replace("/", "-"))
+    liar = net.attacker("validator", 3, "equivocate", [3])
+    pieces = need(until(lambda: net.pays("london", "frankfurt") and net.json("evidence", "list")["evidence"], 90), "evidence")
+    net.run("evidence", "export", pieces[0]["id"], "-o", net.dir / "old.evidence")
+    liar.kill(), liar.wait(), net.run("nodes", "start", "validator/3")
+    net.run("nodes", "stop", "relayer/0")
+    need(pay(net, "london/1", "frankfurt/1", 90) and pay(net, "london/1", "frankfurt/nobody", 4) and pay(net, "madrid/4", "london/4", 50), "the payments that wait")
+    pay_from_frankfurt(net, "waits", "3", 2), time.sleep(2)
+    if FIRST:
+        # Blocks that were made meanwhile would only enlarge the archive.
+        net.run("nodes", "stop", "ledger/0/0..3", "ledger/2/0..3"), idle_agent(net, "8")
+        for ledger, name in ((0, "london"), (2, "madrid")):
+            net.run("nodes", "start", f"ledger/{ledger}/0..3"), await_snapshot(net, ledger, name, "frankfurt/1", "--deadline", "@1")
+    save(net, "eventful")
+    return archive(net, "eventful")
+
+
+def prove(net, source, to, file):
+    paid = net.json("send", "transfer", "--from", source, "--to", to, "--amount", 2, "--wait")["message"]
+    net.run("proof", paid, "-o", file)
+
+
+def restore_frankfurt(net, insist):
+    def while_stopped(*command):
+        net.run("nodes", "stop", "ledger/1/0", "database/1"), time.sleep(2)
+        subprocess.run(command, check=True)
+        net.run("nodes", "start", "database/1", "ledger/1/0")
+
+    data, copy = f"{net.host}/data/database-1/", f"{net.root}/database/"
+    while_stopped("rsync", "-a", data, copy)
+    need(until(lambda: net.pays("london", "frankfurt"), 90), "frankfurt's return")
+    while_stopped("rsync", "-aI", "--delete", copy, data)
+    need(until(lambda: "backup" in net.run("health", check=False).stdout, 60), "the report of frankfurt's restore")
+    insist("recovery", "propose", "frankfurt.toml")
+    net.order("frankfurt.toml", 1, run=insist)
+    for ledger in (0, 2):
+        net.adopt("frankfurt.toml", ledger, "frankfurt", run=insist)
+    need(until(lambda: net.pays("london", "frankfurt"), 90), "a payment after frankfurt's restore")
+
+
 def archive(net, *moments):
-    subprocess.run(["tar", "-I", "xz -9", "--owner=0", "--group=0", "-cf", Path(sys.argv[1]).resolve(), "-C", net.root, *moments], check=True)
+    # The replicas' copies of a file compress to one if they are neighbours.
+    paths = sorted((it for moment in moments for it in (net.root / moment).rglob("*")), key=lambda it: (it.name * it.is_file(), it))
+    names = [it.relative_to(net.root) for it in paths]
+    subprocess.run(["tar", "-I", "xz -9", "--owner=0", "--group=0", "-cf", Path(sys.argv[1]).resolve(), "-C", net.root, "--no-recursion", *names], check=True)
     return []
 
 
-main(unprepared if "--unprepared" in sys.argv else play)
+main(unprepared if "--unprepared" in sys.argv else eventful if "--eventful" in sys.argv else play)

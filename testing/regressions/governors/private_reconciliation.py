@@ -1,7 +1,8 @@
 # test: a_private_ledger_is_reconciled_with_only_its_own_keys
 """London is restored, and debits its lost payments to a reference ledger and to a database again.
 
-Each ledger's governors call with a key of their own, which may read no other ledger's blocks.
+Each ledger's governors have only the network file and their keys, which may read no other ledger's
+blocks.
 """
 
 import random
@@ -22,10 +23,10 @@ def start(net):
     )
     net.run("init", "topology.toml")
     need(net.up(), "up")
-    for ledger, name in enumerate(NAMES):
+    for name in [*NAMES, "reader"]:
         (net.root / name).mkdir()
         shutil.copy(net.dir / "network.toml", net.root / name)
-        shutil.copy(net.key(ledger, 2), net.root / name / "client.key")
+    shutil.copy(net.key(0, 2), net.root / "reader/client.key")
 
 
 def play(net):
@@ -42,7 +43,7 @@ def play(net):
     net.restore(0, "backup")
     need(until(lambda: "backup" in net.run("health", check=False).stdout, 60), "no restore")
     refused = net.run(
-        "recovery", "examine", "frankfurt", "--from", "new-york", "--dir", "london", check=False
+        "recovery", "examine", "frankfurt", "--from", "new-york", "--dir", "reader", check=False
     )
     need("[access.frankfurt]" in refused.stderr, "london may read frankfurt's blocks")
 
@@ -51,6 +52,7 @@ def play(net):
     net.reconcile("plan.toml", 0, run=at("london"))
     for ledger in (1, 2):
         net.adopt("plan.toml", ledger, "london", run=at(NAMES[ledger]))
+    at("frankfurt")("limits", "set", "london/frankfurt", "--cap", 5000, *net.governors(1))
     bugs = [f"no payment arrives at {to}" for to in NAMES[1:] if not net.pays("london", to, 120)]
     return bugs + ["the lost payments were not debited once"] * (net.money("london/1") != paid)
 

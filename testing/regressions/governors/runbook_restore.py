@@ -3,10 +3,15 @@
 #   bug: governors-45
 # test: the_runbook_restores_a_database_from_before_the_retention_a_change_and_a_join
 #   arguments: postgres
+# test: the_runbook_restores_a_reference_ledger_from_before_a_switch_and_then_a_join
+#   arguments: reference switch-first
+# test: the_runbook_restores_a_database_from_before_a_join_and_then_a_switch
+#   arguments: postgres switch-last
 """The runbook for a restore, to the letter and under load, from a backup that is older than the retention, a change of committee and a join.
 
 Afterwards every lane moves, nothing was paid or refunded twice, the sums agree, and whatever was in doubt has been listed and resolved.
-Usage: runbook_restore.py reference|postgres. --control: nothing is pruned. Needs pynacl, and for `postgres` psycopg and PostgreSQL."""
+Usage: runbook_restore.py reference|postgres [switch-first|switch-last], where the backup is of rules 1 and the switch comes before or after the join.
+--control: nothing is pruned. Needs pynacl, and for `postgres` psycopg and PostgreSQL."""
 
 import collections
 import random
@@ -18,6 +23,7 @@ from load import ACCOUNTS, Gateway, Load, minor, tagged, u
 from ops import CONTROL, is_free, main, need, say, subprocess, sys, time, until
 
 IS_DATABASE, RETENTION_S, NAMES = "postgres" in sys.argv, 600 if CONTROL else 5, ["london", "frankfurt", "madrid"]
+SWITCH = next((it for it in sys.argv if it in ("switch-first", "switch-last")), None)
 
 
 class Bank(Load):
@@ -78,11 +84,17 @@ def start(net):
     first = next(it for it in random.sample(range(2000, 7000, 125), 40) if all(map(is_free, range(it, it + 125))))
     london = "'ledger/0/0', 'database/0'" if IS_DATABASE else "'ledger/0/0..3'"
     (net.root / "topology.toml").write_text(
-        f"open = true\naccounts = 200\nretention_s = {RETENTION_S}\n[parameters]\ncheckpoint_ms = 100\nsnapshot_ms = 1000\n[parameters.limits]\ncap = {10**12}\nbytes_per_s = {64 << 20}\n"
+        "rules = 1\n" * bool(SWITCH)
+        + f"open = true\naccounts = 200\nretention_s = {RETENTION_S}\n[parameters]\ncheckpoint_ms = 100\nsnapshot_ms = 1000\n[parameters.limits]\ncap = {10**12}\nbytes_per_s = {64 << 20}\n"
         + "[ledger.0]\nkind = 'postgres'\n" * IS_DATABASE
         + f"[[host]]\nname = 'local'\naddress = '127.0.0.1'\nfirst_port = {first}\nnodes = [{london}, 'ledger/1/0..3', 'validator/0..3', 'relayer/0']\n")
     net.run("init", "topology.toml")
     need(net.up(), "up")
+
+
+def switch(net):
+    net.change("--rules", 2, name="switch.toml")
+    need(net.settled(), "the switch did not settle")
 
 
 def lane(net, source, destination):
@@ -135,6 +147,7 @@ def play(net):
         net.backup(0, "backup")
     say("the backup is made")
 
+    SWITCH == "switch-first" and switch(net)
     # One change replaces a validator, whose key is erased, and admits madrid.
     net.run("committee", "candidate", "validator/4"), net.run("ledger", "candidate", "madrid", "--accounts", 100)
     net.change("--remove", "validator/0", "--add", "validator-4.member", "--add-ledger", "madrid.ledger")
@@ -145,6 +158,7 @@ def play(net):
     need(until(lambda: net.run("send", "transfer", "--from", "frankfurt/99", "--to", "madrid/99", "--amount", 9, "--wait", check=False).returncode == 0, 30), "a lane to madrid")
     time.sleep(2)
     load.add(2, opening=0)
+    SWITCH == "switch-last" and switch(net)
     time.sleep(4)
     CONTROL or say("frankfurt has pruned:", outlive_the_retention(net, 1, 2, insists=False))
     time.sleep(4)

@@ -1,5 +1,4 @@
-# test: open::a_validator_that_is_seated_after_every_ledger_was_restored_votes
-#   fails with: seated after every ledger lost a change never votes
+# test: a_validator_that_is_seated_after_every_ledger_was_restored_votes
 #   bug: governors-110
 """Both founders are restored by the runbook from backups that are older than a change of committee. A validator that is seated later must vote.
 

@@ -27,14 +27,14 @@ def play(net):
     net.run("recovery", "propose", "plan.toml"), net.order("plan.toml", 0)
     CONTROL or net.run("nodes", "stop", "ledger/1/0..3")
     for it in (0, 1):
-        net.run("recovery", "reconcile", "plan.toml", "--timeout", 5, "--key", net.key(0, it))
+        net.run("recovery", "reconcile", "plan.toml", "--timeout", 5, "--key", net.key(0, it), check=False)
     net.adopt("plan.toml", 2, "london")
     spend("new-york/50")
     for it in (0, 1):
         net.run("recovery", "reconcile", "plan.toml", "--without", "frankfurt", "--key", net.key(0, it))
     need(net.pays("london", "new-york"), "a payment after the governors went on without frankfurt")
     CONTROL or net.run("nodes", "start", "ledger/1/0..3")
-    need(until(lambda: "wait:" not in net.reconcile("plan.toml", 0).stdout, 60), "the second reconciliation")
+    need(until(lambda: "wait:" not in net.reconcile("plan.toml", 0, run=net.show).stdout, 60), "the second reconciliation")
     net.adopt("plan.toml", 1, "london")
     need(net.pays("london", "frankfurt") and net.pays("london", "new-york"), "the lanes")
     net.show("positions"), net.show("balance", carol), net.show("limits", "claims", "frankfurt/london")

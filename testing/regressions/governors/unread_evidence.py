@@ -13,7 +13,7 @@ def play(net):
     net.run("recovery", "propose", "plan.toml", "--override")
     need("validator/3" in net.show("recovery", "show", "plan.toml").stdout, "`recovery show`")
     net.order("plan.toml", 0, net.show)
-    is_adopted = until(lambda: "has adopted" in net.adopt("plan.toml", 1, "london").stdout, 120)
+    is_adopted = until(lambda: "has adopted" in net.adopt("plan.toml", 1, "london", run=net.show).stdout, 120)
     return ["one silent ledger blocked the recovery"] * (not is_adopted or not net.pays("london", "frankfurt", 120))
 
 

@@ -59,14 +59,14 @@ def pay_from_frankfurt(net, key, to, amount=1):
         db.execute("select ledger.pay(%s, '0', 'london', %s, 'EUR', %s::numeric, '')", [key, to, amount])
 
 
-def idle_agent(net):
+def idle_agent(net, payee="4"):
     since_snapshot = lambda: sql(net, "select count(*) from tidewater_private.records where log = 0")[0][0]
     if "--hurry" not in sys.argv:
         return time.sleep(600)
     for _ in range(3000):
         if 480 <= since_snapshot() < 500:
             break
-        pay_from_frankfurt(net, f"hurry-{time.time()}", "4"), time.sleep(0.05)
+        pay_from_frankfurt(net, f"hurry-{time.time()}", payee), time.sleep(0.05)
     need(until(lambda: since_snapshot() < 100, 90), "the agent's snapshot")
 
 

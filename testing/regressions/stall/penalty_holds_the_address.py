@@ -14,11 +14,7 @@ LOCAL, CONNECTIONS = "127.0.0.2" if "--control" in sys.argv else "127.0.0.1", 20
 
 
 def junk(validators):
-    certified, size = certificate(validators, 0, 1)
-    first = size - 1
-    batch = struct.pack(">HHQI", 0, 1, first, 4) + bytes(4)
-    proof = struct.pack(">I", first.bit_count()) + bytes(32 * first.bit_count()) + bytes(4)
-    return nested(2, b"\0" + certified + batch + proof)
+    return junk_delivery(validators, 1)
 
 
 def stranger(file, replica):

@@ -13,13 +13,14 @@ use anyhow::{Result, bail};
 use commonware_runtime::deterministic::Context;
 use commonware_runtime::{Handle, Spawner, Supervisor};
 use futures::FutureExt;
+use tidewater_ledger_node::Replica;
 use tidewater_ledger_store::Fault;
 
 use crate::net::Name;
 use crate::nodes;
 use crate::rng::SimRng;
 use crate::storage::{Drive, DriveId};
-use crate::world::{Setup, World};
+use crate::world::{REVISED_LEDGER, Setup, World};
 
 /// The interval at which the machines are polled. A stopped node's last task has ended by the next
 /// poll.
@@ -184,6 +185,11 @@ impl Cluster {
         match &mut self.machine(name).power {
             Power::OffUntil(end) if *end <= world.now() => self.start(name),
             Power::OffUntil(_) => {}
+            Power::On { .. } if learns_new_keys(&world, name) => {
+                world.note("restarts with new keys", name);
+                world.revised.lock().insert(name);
+                self.stop(name, POLL_INTERVAL);
+            }
             Power::On { life, may_fail } => match life.now_or_never() {
                 None => {}
                 Some(Ok(Err(failure))) if *may_fail && nodes::is_disk_failure(&failure) => {
@@ -230,4 +236,16 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         self.world.replicas.lock().clear();
     }
+}
+
+/// Whether a running replica now learns that its ledger's keys have been revised. That takes a moment if
+/// it has executed the revision, and longer if only another replica has.
+fn learns_new_keys(world: &World, name: Name) -> bool {
+    if !name.is_replica_of(REVISED_LEDGER) || world.revised.lock().contains(&name) {
+        return false;
+    }
+    let has_executed = |it: &Replica| !it.state().relay_state().genesis().ring.is_empty();
+    let replicas = world.replicas.lock();
+    replicas.values().any(has_executed)
+        && world.rng.percent(if replicas.get(&name).is_some_and(has_executed) { 4 } else { 1 })
 }

@@ -17,12 +17,16 @@ impl Counters {
     pub(crate) fn add(&mut self, event: &'static str, times: u64) {
         *self.0.entry(event).or_default() += times;
     }
+
+    pub(crate) fn merge(&mut self, other: Self) {
+        other.0.into_iter().for_each(|(event, times)| self.add(event, times));
+    }
 }
 
 impl Sum for Counters {
     fn sum<I: Iterator<Item = Self>>(tallies: I) -> Self {
         let mut all = Self::default();
-        tallies.flat_map(|counters| counters.0).for_each(|(event, times)| all.add(event, times));
+        tallies.for_each(|counters| all.merge(counters));
         all
     }
 }

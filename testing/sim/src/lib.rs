@@ -7,6 +7,8 @@
 //! packets. The `scenarios` inject faults, `attack` holds the Byzantine nodes, and `invariants`
 //! checks the promises.
 //!
+//! `restores` plays a smaller model, in which whole ledgers go back to their backups.
+//!
 //! The simulation says nothing about speed, TLS or gRPC. `tidewater bench` plays faults against
 //! real processes.
 
@@ -16,6 +18,7 @@ mod counters;
 mod invariants;
 mod net;
 mod nodes;
+mod restores;
 mod rng;
 mod scenarios;
 mod storage;
@@ -29,6 +32,7 @@ use commonware_runtime::deterministic::Runner;
 
 pub use counters::Counters;
 pub use scenarios::Scenario;
+pub use world::{RULES, SimRules};
 
 /// The result of a run in which every invariant held.
 #[derive(Debug, PartialEq, Eq)]
@@ -36,7 +40,7 @@ pub struct Report {
     /// What happened, and how often.
     pub counters: Counters,
     /// A hash of every step that every task took, and of everything that the consensus engines
-    /// wrote.
+    /// wrote. For a scenario without tasks, it is a hash of the ledgers' last headers.
     pub fingerprint: String,
 }
 
@@ -45,8 +49,11 @@ pub fn run(seed: u64) -> Result<Report> {
     let play = || {
         Runner::seeded(seed).start(async |context| {
             let auditor = context.auditor();
-            let counters = Scenario::of(seed).play(context, seed).await?;
-            Ok(Report { counters, fingerprint: auditor.state() })
+            let (counters, headers) = Scenario::of(seed).play(context, seed).await?;
+            Ok(Report {
+                counters,
+                fingerprint: headers.map_or_else(|| auditor.state(), |it| it.to_string()),
+            })
         })
     };
     catch_unwind(play).unwrap_or_else(|_| Err(anyhow!("a node panicked")))

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use rayon::prelude::*;
-use tidewater_sim::{Counters, Scenario, run};
+use tidewater_sim::{Counters, RULES, Scenario, SimRules, run};
 use tracing_subscriber::EnvFilter;
 
 /// Runs Tidewater's deterministic simulation. Set RUST_LOG=info to see a seed's events.
@@ -17,6 +17,9 @@ struct Arguments {
     /// Stop at the first seed that fails.
     #[arg(long)]
     fail_fast: bool,
+    /// The rules under which the seeds run.
+    #[arg(long, value_enum, default_value_t)]
+    rules: SimRules,
 }
 
 fn seeds(text: &str) -> anyhow::Result<Range<u64>> {
@@ -27,7 +30,8 @@ fn seeds(text: &str) -> anyhow::Result<Range<u64>> {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, fail_fast } = Arguments::parse();
+    let Arguments { seeds, fail_fast, rules } = Arguments::parse();
+    RULES.get_or_init(|| rules);
     let seeds = Vec::from_iter(seeds.into_iter().flatten());
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("off"));
     tracing_subscriber::fmt().without_time().with_env_filter(filter).init();

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
@@ -13,9 +13,10 @@ use parking_lot::Mutex;
 use tidewater_ledger_node::Replica;
 use tidewater_ledger_state::LedgerConfig;
 use tidewater_ledger_store::Options;
-use tidewater_protocol::testing::{Testnet, adding, committee, ledger_info};
+use tidewater_protocol::testing::{Testnet, adding, endorse, ledger_info, revise, spare_key};
 use tidewater_protocol::{
-    Admission, AssetInfo, Checkpoint, Committee, Epoch, Genesis, LedgerId, SigningKey, Submission,
+    Admission, AppliedChange, AssetInfo, Checkpoint, Committee, CommitteeChange, Decode, Encode,
+    Epoch, Genesis, LedgerId, Rules, SigningKey, Submission,
 };
 
 use crate::Counters;
@@ -36,23 +37,66 @@ pub const STAYING: std::ops::Range<u16> = 0..37;
 pub const LEAVING: std::ops::Range<u16> = 37..40;
 pub const JOINING: std::ops::Range<u16> = 40..43;
 
+/// The rules under which every seed of this process runs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum SimRules {
+    /// Rules 1 throughout.
+    #[default]
+    #[value(name = "1")]
+    One,
+    /// Rules 2 from genesis.
+    #[value(name = "2")]
+    Two,
+    /// Rules 1, and a switch to rules 2 wherever a scenario would replace validators.
+    Switch,
+}
+
+/// The process's rules. They can be set only before its first seed runs.
+pub static RULES: OnceLock<SimRules> = OnceLock::new();
+
+pub fn rules() -> SimRules {
+    *RULES.get_or_init(SimRules::default)
+}
+
 // Made once for all seeds, since 40 proofs of possession take long to check.
 pub static NETWORK: LazyLock<Testnet> = LazyLock::new(|| {
-    let mut network = Testnet::new(40, LEDGERS.len() as u16);
+    let mut network = match rules() {
+        SimRules::Two => Testnet::under(Rules::TWO, 40, LEDGERS.len() as u16),
+        _ => Testnet::new(40, LEDGERS.len() as u16),
+    };
     network.genesis.recovery_delay_ms = 500;
     network
 });
-pub static SUCCESSORS: LazyLock<Committee> = LazyLock::new(|| committee(JOINING.chain(STAYING)));
+pub static SUCCESSORS: LazyLock<Committee> = LazyLock::new(|| match rules() {
+    SimRules::Switch => NETWORK.switched(&NETWORK.genesis.committee),
+    _ => NETWORK.committee(JOINING.chain(STAYING)),
+});
 
 /// The successors, with the newcomer and its asset in their register.
 pub static ADMITTING: LazyLock<Committee> = LazyLock::new(|| {
     let asset = AssetInfo { name: "CHF".into(), home: NEWCOMER, decimals: 2 };
-    adding(&SUCCESSORS, &[ledger_info(NEWCOMER)], &[asset])
+    adding(&NETWORK.committee(JOINING.chain(STAYING)), &[ledger_info(NEWCOMER)], &[asset])
 });
 /// Genesis with that register, for the invariants and for connections to the newcomer.
 pub static JOINED: LazyLock<Genesis> = LazyLock::new(|| NETWORK.genesis.at(&ADMITTING));
-static ADMISSION: LazyLock<Admission> = LazyLock::new(|| {
-    Admission(vec![NETWORK.change(Epoch(0), &NETWORK.genesis.committee, &ADMITTING)])
+static ADMISSION: LazyLock<Admission<AppliedChange>> = LazyLock::new(|| {
+    NETWORK.admission([NETWORK.change(Epoch(0), &NETWORK.genesis.committee, &ADMITTING)])
+});
+
+/// The ledger whose keys are replaced in some scenarios.
+pub const REVISED_LEDGER: LedgerId = LedgerId(0);
+/// Its replicas that get new keys. Every quorum has one of them, and one that keeps its key.
+pub const REKEYED: std::ops::Range<u16> = 0..2;
+/// Genesis with that revision.
+pub static REVISED: LazyLock<Genesis> = LazyLock::new(|| {
+    let revisions = revise(&NETWORK.genesis, REVISED_LEDGER, |terms| {
+        REKEYED.for_each(|it| terms.keys.replicas[usize::from(it)] = spare_key(it).verifying_key());
+    });
+    NETWORK.genesis.revised(&revisions).expect("the governors have signed")
+});
+/// The founders' endorsement of that revision, and the committee that it installs.
+pub static ENDORSEMENT: LazyLock<(CommitteeChange, Committee)> = LazyLock::new(|| {
+    endorse(REVISED.network, Epoch(0), &REVISED.committee, REVISED.ring.revisions(REVISED_LEDGER))
 });
 
 /// The key of each ledger's one account.
@@ -119,6 +163,8 @@ pub struct World {
     /// Each validator's record of the committee agreement. It is kept beside the key, so it
     /// survives a lost data disk.
     pub rotation_files: Mutex<BTreeMap<Name, bytes::Bytes>>,
+    /// The replicas that run with the keys of [`REVISED`].
+    pub revised: Mutex<BTreeSet<Name>>,
     /// Whether the corrupt validators keep their votes on handovers to themselves.
     pub withholds_handovers: AtomicBool,
     /// What each Byzantine replica does in place of forging, if anything.
@@ -141,6 +187,7 @@ impl World {
             signed: Mutex::default(),
             invalid_submissions: Mutex::default(),
             rotation_files: Mutex::default(),
+            revised: Mutex::default(),
             withholds_handovers: AtomicBool::default(),
             stall: Mutex::default(),
             counters: Mutex::default(),
@@ -162,6 +209,8 @@ impl World {
 
     /// Uploads to all of a ledger's replicas.
     pub fn submit(&self, from: Name, ledger: LedgerId, submission: Submission) {
+        // Its bytes hold fewer rows than its sender may have had at hand.
+        let submission = Submission::from_bytes(submission.to_bytes()).unwrap_or(submission);
         self.post(from, |to| to.is_replica_of(ledger), Packet::Submission(submission));
     }
 
@@ -191,8 +240,8 @@ impl World {
             for (checkpoint, votes) in
                 cast.iter().filter(|(it, _)| it.source == source).rev().take(3)
             {
-                let Checkpoint { height, epoch, applied, .. } = checkpoint;
-                tracing::info!(%source, %height, %epoch, ?applied, votes = votes.len());
+                let Checkpoint { height, epoch, rows, .. } = checkpoint;
+                tracing::info!(%source, %height, %epoch, ?rows, votes = votes.len());
             }
         }
     }

@@ -104,3 +104,35 @@ fn no_byzantine_replica_halts_its_ledger_during_an_absence_of_any_length() {
         assert!(counters.of(event) > 0, "there were no {event}");
     }
 }
+
+#[test]
+fn restores_of_both_kinds_of_ledger_create_no_money_lose_none_and_change_no_answer() {
+    let counters = pass(Scenario::RESTORE_SEEDS.take(60));
+    for event in [
+        "restores of a reference ledger",
+        "restores of a database",
+        "reconciliations of a reference ledger",
+        "reconciliations of a database",
+        "adoptions that skip an era",
+        "deferrals",
+        "statements",
+        "lost payments that a reconciliation listed",
+        "lost payments that only a draft had",
+        "lost payments that an owner debited",
+        "lost payments that became claims",
+        "waiting sends that had been delivered",
+        "waiting sends in doubt",
+        "claims that were paid",
+        "messages that were confirmed before a restore",
+        "valid deliveries from a lost history",
+    ] {
+        assert!(counters.of(event) > 0, "there were no {event}");
+    }
+}
+
+#[test]
+fn a_seed_with_restores_replays_exactly() {
+    let [once, again, other] = [0, 0, 1].map(|it| run(Scenario::RESTORE_SEEDS.start + it).unwrap());
+    assert_eq!(once, again);
+    assert_ne!(once.fingerprint, other.fingerprint);
+}

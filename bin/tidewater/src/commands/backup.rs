@@ -55,6 +55,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
             }
             HostLedger::Database => FOR_A_DATABASE,
             HostLedger::Connector => FOR_A_CONNECTOR,
+            HostLedger::Sealers => "its chain keeps its data, and its sealers' stores are caches",
         };
         notes.push(format!("Ledger {} is not in this backup: {reason}.", names::ledger(id)));
         not_copied.push(json!({ "ledger": id, "reason": reason }));

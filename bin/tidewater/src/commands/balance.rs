@@ -1,13 +1,18 @@
-//! `tidewater balance`: an account's balances, as f + 1 replicas report them.
+//! `tidewater balance`: an account's balances, as f + 1 replicas report them, or on an EVM ledger
+//! as its node does for the newest final block.
 
 use std::process::ExitCode;
 
 use serde_json::json;
 use tidewater_cli::Output;
+use tidewater_deploy::NetworkDir;
+use tidewater_evm::Tokens;
 use tidewater_ledger_client::Error;
+use tidewater_protocol::Register;
 
 use crate::address::Address;
 use crate::connection::with_client;
+use crate::evm_ledger::{self, EvmAccount};
 use crate::network_dir::NetworkDirArg;
 use crate::table::{Table, comma_separated};
 
@@ -22,6 +27,9 @@ pub struct Args {
 
 pub fn run(Args { account, dir_arg }: Args, out: Output) -> anyhow::Result<ExitCode> {
     with_client(&dir_arg, async |dir, client| {
+        if let Some(account) = EvmAccount::parse(&account, dir)? {
+            return on_chain(dir, account, out).await.map(|()| ExitCode::SUCCESS);
+        }
         let (account, register) =
             (Address::parse(&account, dir.network())?, dir.network().register());
         let found = client.account(account.ledger, account.account).await;
@@ -42,13 +50,7 @@ pub fn run(Args { account, dir_arg }: Args, out: Output) -> anyhow::Result<ExitC
             unnamed.all(|balance| *balance == 0),
             "cannot tell whether the list is whole: {account} holds an asset whose admission could not be read"
         );
-        let mut table = Table::new(["asset".into(), format!("held by {account}")]);
-        for (asset, &balance) in register.asset_ids().zip(&found.balances) {
-            table.row([
-                register.asset_name(asset),
-                format!("{:#}", register.decimal(asset, balance)),
-            ]);
-        }
+        let table = table(register, &account, &found.balances);
         let debts = register.asset_ids().zip(&found.debts).filter(|(_, debt)| **debt > 0);
         let debts = String::from_iter(debts.map(|(asset, debt)| {
             let debt = register.money(asset, *debt);
@@ -65,4 +67,21 @@ pub fn run(Args { account, dir_arg }: Args, out: Output) -> anyhow::Result<ExitC
         out.result(&result, text)?;
         Ok(ExitCode::SUCCESS)
     })
+}
+
+async fn on_chain(dir: &NetworkDir, account: EvmAccount, out: Output) -> anyhow::Result<()> {
+    let (node, register) =
+        (evm_ledger::connect(dir, account.ledger).await?, dir.network().register());
+    let tokens = Tokens::read(&node, register.asset_count()).await?;
+    let balances = tokens.balances(account.address, Some(node.final_block().await?.number)).await?;
+    let result = json!({ "account": account, "balances": register.balances(&balances) });
+    out.result(&result, table(register, &account, &balances))
+}
+
+fn table(register: &Register, account: &dyn std::fmt::Display, balances: &[u128]) -> Table {
+    let mut table = Table::new(["asset".into(), format!("held by {account}")]);
+    for (asset, &balance) in register.asset_ids().zip(balances) {
+        table.row([register.asset_name(asset), format!("{:#}", register.decimal(asset, balance))]);
+    }
+    table
 }

@@ -116,7 +116,10 @@ async fn list(dir: &NetworkDir, dir_arg: &NetworkDirArg, out: Output) -> Result<
         let height = height.map_or("-".into(), |it| it.to_string());
         let cells = [format!("{id:.16}"), source, epoch.to_string(), height];
         table.row(cells.into_iter().chain([
-            offence.to_string(),
+            format!(
+                "{offence}{}",
+                if summary.rests_on_retired_key { " (retired key)" } else { "" }
+            ),
             offender_names(summary),
             effect.into(),
             comma_separated(held_by.iter().copied().map(names::ledger)),
@@ -146,7 +149,7 @@ async fn list(dir: &NetworkDir, dir_arg: &NetworkDirArg, out: Output) -> Result<
     if !unchecked.is_empty() {
         let ids = comma_separated(unchecked.iter().map(|id| format!("{id:.16}")));
         text += &format!(
-            "\nNot verified, for lack of time or of a valid chain to the committee: {ids}. `evidence export` verifies evidence with no time limit."
+            "\nNot verified, for lack of time or of a valid chain to the committee, or since it rests on a retired key and only one ledger holds it: {ids}. `evidence export` verifies evidence with no time limit."
         );
     }
     out.result(&json!({ "evidence": rows, "unchecked": unchecked, "silent": record.silent }), text)
@@ -197,7 +200,9 @@ fn read_certificate(
         certificate_in(&proof.proof).with_context(|| format!("{file} holds no certificate"))?;
     // A source's receipt may begin with a later ledger's admission, which continues this one's.
     let admission = Admission::of(genesis, certificate.checkpoint.source, &chain.admission.0);
-    let chain = Chain { admission: admission.unwrap_or_default(), ..chain.clone() };
+    let mut keys = proof.keys.clone();
+    keys.retain(|it| it.terms().is_ok_and(|terms| terms.ledger == certificate.checkpoint.source));
+    let chain = Chain { admission: admission.unwrap_or_default(), keys, ..chain.clone() };
     Ok((certificate.clone(), Some((chain, batch.clone()))))
 }
 
@@ -256,7 +261,8 @@ fn write(
 }
 
 fn verify(files: &[PathBuf], network: &Network, out: Output) -> Result<()> {
-    let genesis = anchored_genesis(network);
+    let ring = network.load_ring(&network.ring_path().unwrap_or_default())?;
+    let genesis = Genesis { ring, ..(*anchored_genesis(network)).clone() };
     let verify_file = |path: &Path| {
         let file = path.display();
         let bytes = std::fs::read(path).with_context(|| format!("cannot read {file}"))?;
@@ -284,6 +290,9 @@ fn describe(summary: &EvidenceSummary) -> String {
         "Evidence {id:.16} is valid: {kind} contradict each other.\n\
          They show {clash}, {place}.{anchor}\n"
     );
+    if summary.rests_on_retired_key {
+        text += "It rests on a retired key. Whoever holds that key could have made it since, and no ledger that knows of the revision takes it.\n";
+    }
     if summary.offence != Offence::Dispute {
         let mut table = Table::new(["offender", "key"]).left_aligned();
         let offender_names = summary.validators.iter().chain(&summary.replicas);
@@ -299,6 +308,9 @@ fn describe(summary: &EvidenceSummary) -> String {
         Offence::GuiltyCommittee => "That is more faulty validators than the committee tolerates",
     };
     match source {
+        Some(source) if summary.rests_on_retired_key => format!(
+            "{text}It has frozen ledger {source}'s lanes only where it was recorded before the revision.\n"
+        ),
         Some(source) => format!(
             "{text}{reason}. This freezes ledger {source}'s lanes until a governance recovery.\n"
         ),

@@ -17,16 +17,18 @@ use tidewater_gateway::{
     Health, LaneHealth, LedgerHealth, OutgoingCommittee, Reach, ReplicaCondition,
 };
 use tidewater_net::NodeName;
-use tidewater_protocol::LedgerId;
+use tidewater_protocol::{LedgerId, LedgerKind};
 
 use super::lane_history;
 use crate::connection::{NETWORK_DOWN_HINT, with_observer};
 use crate::names;
 use crate::network_dir::NetworkDirArg;
-use crate::table::comma_separated;
+use crate::table::abridged;
 
 /// A lane is late if its oldest message has waited longer than the 10 s of promise 4.
 const LATE_MS: u64 = 10_000;
+/// The most ledgers whose history is shown.
+const MAX_REACHES: usize = 8;
 const READINESS_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
@@ -52,10 +54,11 @@ pub fn run(Args { lane, dir_arg }: Args, out: Output) -> Result<ExitCode> {
     }
     with_observer(&dir_arg, async |network, observer| {
         let (health, reach) = join(observer.health(), observer.reach()).await;
-        let is_reference =
-            |it: &&LedgerHealth| network.register().is_reference(LedgerId(it.ledger));
+        let has_replicas = |it: &&LedgerHealth| {
+            network.ledger(LedgerId(it.ledger)).is_some_and(|it| it.kind != LedgerKind::Connector)
+        };
         let (replicated, with_agents): (Vec<_>, Vec<_>) =
-            health.ledgers.iter().partition(is_reference);
+            health.ledgers.iter().partition(has_replicas);
         let agents = Vec::from_iter(with_agents.into_iter().filter_map(|it| agent(it, &dir_arg)));
         ensure!(
             health.ledgers.iter().any(|it| it.height.is_some()) || !health.conditions.is_empty(),
@@ -86,11 +89,13 @@ pub fn run(Args { lane, dir_arg }: Args, out: Output) -> Result<ExitCode> {
 
 /// How many more validators can be lost before some lane stands still.
 fn least_margin(health: &Health) -> i64 {
-    health.source_margins.iter().copied().fold(health.margin, i64::min)
+    let present = health.source_margins.iter().zip(&health.ledgers).filter(|(_, it)| !it.gone);
+    present.map(|(margin, _)| *margin).fold(health.margin, i64::min)
 }
 
 fn committee(health: &Health) -> Vec<String> {
     let Health { validators, quorum, source_margins, outgoing, ledgers, .. } = health;
+    let ledgers = &Vec::from_iter(ledgers.iter().filter(|it| !it.gone).cloned());
     let margin = least_margin(health);
     let voters = |it: &LedgerHealth| {
         quorum.saturating_add_signed(source_margins[usize::from(it.ledger)] as isize)
@@ -105,7 +110,7 @@ fn committee(health: &Health) -> Vec<String> {
         _ if stalled.len() < ledgers.len() => {
             format!(
                 "the lanes from {} are stalled until {} more can vote",
-                comma_separated(stalled),
+                abridged(stalled),
                 -margin
             )
         }
@@ -118,7 +123,7 @@ fn committee(health: &Health) -> Vec<String> {
     });
     let count =
         format!("{voting} of {all} validators are voting, and {quorum} must: {margin_text}.");
-    let lists = [line("Silent", comma_separated(silent)), line("Behind", comma_separated(behind))];
+    let lists = [line("Silent", abridged(silent)), line("Behind", abridged(behind))];
     let outgoing = outgoing.iter().map(|OutgoingCommittee { epoch, ledgers, margin, silent }| {
         let state = match margin {
             0.. => format!("can lose {margin} more"),
@@ -126,19 +131,28 @@ fn committee(health: &Health) -> Vec<String> {
         };
         format!(
             "The committee of epoch {epoch} has yet to hand over ledger {}, and {state}. Its silent members: {}.",
-            comma_separated(ledgers.iter().map(|it| names::ledger(*it))),
-            comma_separated(silent)
+            abridged(ledgers.iter().map(|it| names::ledger(*it))),
+            abridged(silent)
         )
     });
     [count].into_iter().chain(lists.into_iter().flatten()).chain(outgoing).collect()
 }
 
 fn history(reach: &[Reach]) -> Option<String> {
-    let ages = reach.iter().map(|Reach { ledger, height, age_ms }| {
+    let mut reach = reach.to_vec();
+    if reach.len() > MAX_REACHES {
+        reach.sort_by_key(|it| it.age_ms);
+    }
+    let heading = if reach.len() > MAX_REACHES {
+        "The shortest histories reach back"
+    } else {
+        "History reaches back"
+    };
+    let ages = reach.iter().take(MAX_REACHES).map(|Reach { ledger, height, age_ms }| {
         let age = HumanDuration(Duration::from_millis(*age_ms));
         format!("{} {age} (to block {height})", names::ledger(*ledger))
     });
-    line("History reaches back", comma_separated(ages))
+    line(heading, abridged(ages))
 }
 
 fn recoveries(health: &Health) -> impl Iterator<Item = String> {
@@ -179,32 +193,44 @@ fn replica_margin(
         _ => "has too few replicas".to_owned(),
     };
     let names = not_ready.iter().map(|replica| format!("ledger/{ledger}/{replica}"));
-    line(&format!("Ledger {name} {margin_text}. Not ready"), comma_separated(names))
+    line(&format!("Ledger {name} {margin_text}. Not ready"), abridged(names))
 }
 
-fn problems(Health { ledgers, lanes, unknown_ledgers, .. }: &Health) -> Vec<String> {
-    let down = ledgers.iter().filter(|it| !it.live).map(|it| &it.name);
+fn problems(Health { ledgers, lanes, unknown_ledgers, rules, .. }: &Health) -> Vec<String> {
+    let lanes = &Vec::from_iter(lanes.iter().filter(|it| !it.closed).cloned());
+    let down = ledgers.iter().filter(|it| !it.live && !it.gone).map(|it| &it.name);
+    let behind =
+        ledgers.iter().filter(|it| it.rules.is_some_and(|it| it < *rules)).map(|it| &it.name);
+    let unswitched = format!("Ledgers that have not switched to rules {rules}, whose lanes wait");
     let paused = lanes.iter().filter_map(|it| {
         Some(format!("{} ({})", names::lane(it.source, it.destination), it.paused.as_ref()?.reason))
     });
+    let unclosed = lanes
+        .iter()
+        .filter(|it| it.sent.is_some() && !it.closing && ledgers[usize::from(it.destination)].gone);
+    let unclosed = unclosed.map(|it| names::lane(it.destination, it.source));
     let unadopted = lanes.iter().filter(|it| it.unadopted_era.is_some());
     let unadopted = unadopted.map(|it| names::lane(it.source, it.destination));
     let late = lanes.iter().filter(|it| it.paused.is_none()).filter_map(|it| {
+        let lags = [it.source, it.destination].map(|end| ledgers[usize::from(end)].finality_lag_ms);
+        let late_ms = lags.into_iter().fold(LATE_MS, u64::saturating_add);
         let waited = match it.oldest_ms {
-            Some(waited) if waited > LATE_MS => format!("{} s", waited / 1000),
+            Some(waited) if waited > late_ms => format!("{} s", waited / 1000),
             None if it.backlog > Some(0) => "age unknown".to_owned(),
             _ => return None,
         };
         Some(format!("{} ({waited})", names::lane(it.source, it.destination)))
     });
     let lines = [
-        line("Ledgers that are unreachable or produce no blocks", comma_separated(down)),
-        line("Lanes whose destination has not yet adopted a recovery", comma_separated(unadopted)),
+        line("Ledgers that are unreachable or produce no blocks", abridged(down)),
+        line("Lanes whose destination has not yet adopted a recovery", abridged(unadopted)),
         (*unknown_ledgers > 0).then(|| {
             format!("Cannot tell the health of {unknown_ledgers} more ledgers, whose admission could not be read.")
         }),
-        line("Paused lanes", comma_separated(paused)),
-        line("Late lanes", comma_separated(late)),
+        line(&unswitched, abridged(behind)),
+        line("Lanes from ledgers that are gone, which `tidewater limits close` ends", abridged(unclosed)),
+        line("Paused lanes", abridged(paused)),
+        line("Late lanes", abridged(late)),
     ];
     let gone = lanes.iter().filter_map(|it| {
         Some(format!("The {}.", it.gone?.explain(&names::lane(it.source, it.destination))))
@@ -243,7 +269,7 @@ fn frozen(lanes: &[LaneHealth]) -> Vec<String> {
         let cause = lane.freeze.as_ref().map_or(unnamed, |freeze| &freeze.cause);
         by_cause.entry(cause).or_default().push(names::lane(lane.source, lane.destination));
     }
-    let line = |(cause, lanes)| format!("Frozen lanes: {}, by {cause}.", comma_separated(lanes));
+    let line = |(cause, lanes)| format!("Frozen lanes: {}, by {cause}.", abridged(lanes));
     by_cause.into_iter().map(line).collect()
 }
 
@@ -251,7 +277,7 @@ fn frozen(lanes: &[LaneHealth]) -> Vec<String> {
 /// never set the exit code.
 fn conditions(Health { conditions, ledgers, .. }: &Health) -> Vec<String> {
     let names = |holds: fn(&ReplicaCondition) -> bool| {
-        comma_separated(conditions.iter().filter(|it| holds(it)).map(|it| &it.name))
+        abridged(conditions.iter().filter(|it| holds(it)).map(|it| &it.name))
     };
     let restored = ledgers.iter().filter(|it| !it.live).filter_map(|LedgerHealth { ledger, .. }| {
         let own = conditions.iter().filter(|it| it.ledger == *ledger);
@@ -266,7 +292,7 @@ fn conditions(Health { conditions, ledgers, .. }: &Health) -> Vec<String> {
         let others = ledgers.iter().filter(|it| !it.live && it.ledger != *ledger);
         let others = line(
             " If validators have lost their votes too, the order also waits for these ledgers' replicas",
-            comma_separated(others.map(|it| names::ledger(it.ledger))),
+            abridged(others.map(|it| names::ledger(it.ledger))),
         ).unwrap_or_default();
         let ledger = names::ledger(*ledger);
         Some(format!(
@@ -277,7 +303,7 @@ fn conditions(Health { conditions, ledgers, .. }: &Health) -> Vec<String> {
     });
     let without_witnesses = ledgers.iter().filter_map(|LedgerHealth { ledger, .. }| {
         let waiting = conditions.iter().find(|it| it.ledger == *ledger && !it.awaits_ledgers.is_empty())?;
-        let silent = comma_separated(waiting.awaits_ledgers.iter().map(|it| names::ledger(*it)));
+        let silent = abridged(waiting.awaits_ledgers.iter().map(|it| names::ledger(*it)));
         Some(format!(
             "Ledger {} cannot tell whether its data is current: too many validators have lost their votes, and \
              these ledgers have not said what they accepted from it: {silent}. Start them, or the validators \
@@ -299,7 +325,7 @@ fn conditions(Health { conditions, ledgers, .. }: &Health) -> Vec<String> {
     });
     let without_blocks = ledgers.iter().filter(|it| !it.live).filter_map(|LedgerHealth { ledger, .. }| {
         let lacking = conditions.iter().filter(|it| it.ledger == *ledger && it.lacks_voted_block);
-        let lacking = Some(comma_separated(lacking.map(|it| &it.name))).filter(|it| !it.is_empty())?;
+        let lacking = Some(abridged(lacking.map(|it| &it.name))).filter(|it| !it.is_empty())?;
         Some(format!(
             "Ledger {} waits for a block that these replicas voted to finalize, and that their stores have lost: {lacking}. \
              Start a replica or a copy that has the newer data. Only if there is none, its governors order a \
@@ -317,12 +343,14 @@ fn conditions(Health { conditions, ledgers, .. }: &Health) -> Vec<String> {
             it.clock_error_ms.unsigned_abs().saturating_add(500) / 1000
         )
     });
+    let unserved = ledgers.iter().filter(|it| it.relayers == Some(0)).map(|it| &it.name);
     let lines = [
+        line("Ledgers that no relayer serves, so that nothing reaches them", abridged(unserved)),
         line(
             "Waiting for a quorum of validators to confirm their data",
             names(|it| it.awaits_validators),
         ),
-        line("Wrong clocks, for which the validators' time is used", comma_separated(clocks)),
+        line("Wrong clocks, for which the validators' time is used", abridged(clocks)),
         line("Rebuilding a damaged store", names(|it| it.repairing)),
         line("Fetching history, so replace no other disk yet", names(|it| it.backfilling)),
         line(

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tidewater_cli::Output;
 use tidewater_deploy::{JoiningLedger, Kind, LedgerPlan, NetworkDir, Placement, ReplicaSettings};
+use tidewater_evm::{Anvil, ChainFile};
 use tidewater_net::versioned_toml;
 use tidewater_protocol::{LedgerId, VerifyingKey};
 
@@ -37,7 +38,7 @@ enum Subcommand {
 struct CandidateArgs {
     /// A ledger name that has never been used, like madrid
     name: String,
-    /// Its kind: reference, postgres or connector
+    /// Its kind: reference, postgres, evm or connector
     #[arg(long, default_value_t)]
     kind: Kind,
     /// For postgres, the agent's URL of your own database [default: a new server that `up` runs]
@@ -46,6 +47,9 @@ struct CandidateArgs {
     /// For connector, its Unix socket: absolute, or relative to the host's directory
     #[arg(long, value_name = "PATH", required_if_eq("kind", "connector"))]
     socket: Option<PathBuf>,
+    /// For evm, a chain file that names your own chain [default: a new chain that `up` runs]
+    #[arg(long, value_name = "FILE")]
+    chain: Option<PathBuf>,
     /// The number that it will have [default: the next free one]
     #[arg(long)]
     number: Option<u16>,
@@ -86,6 +90,12 @@ fn candidate(args: CandidateArgs, dir: &NetworkDir, out: Output) -> Result<()> {
     let CandidateArgs { kind, database, socket, .. } = args;
     ensure!(database.is_none() || kind == Kind::Postgres, "--database goes with --kind postgres");
     ensure!(socket.is_none() || kind == Kind::Connector, "--socket goes with --kind connector");
+    ensure!(args.chain.is_none() || kind == Kind::Evm, "--chain goes with --kind evm");
+    let chain = args.chain.as_deref().map(ChainFile::load).transpose()?;
+    let is_undeployed = chain.as_ref().is_some_and(|it| it.contracts.is_none());
+    if kind == Kind::Evm && chain.is_none() {
+        Anvil::find()?;
+    }
     let (host, register) = (dir.own_host_or_new()?, dir.network().register());
     ensure!(register.find_ledger(&name).is_none(), "there is a ledger {name} already");
     let path = args.out.unwrap_or_else(|| format!("{name}.ledger").into());
@@ -108,7 +118,7 @@ fn candidate(args: CandidateArgs, dir: &NetworkDir, out: Output) -> Result<()> {
     // A ledger without an address is a trial on this machine, like those of `up`.
     let is_local = args.address.is_empty();
     let placements = match is_local {
-        true if kind != Kind::Reference => JoiningLedger::local_placements(1)?,
+        true if !kind.has_replicas() => JoiningLedger::local_placements(1)?,
         true => JoiningLedger::local_placements(DEFAULT_REPLICAS)?,
         false => args.address,
     };
@@ -116,6 +126,7 @@ fn candidate(args: CandidateArgs, dir: &NetworkDir, out: Output) -> Result<()> {
         kind,
         database,
         socket,
+        chain,
         single_copy: is_local,
         governors,
         governor_quorum,
@@ -141,6 +152,8 @@ fn candidate(args: CandidateArgs, dir: &NetworkDir, out: Output) -> Result<()> {
             format!("{text}\n  tidewater {}", arguments.display())
         }),
     };
+    let deploy = format!("First deploy its contracts, with `tidewater evm deploy {id}`.\n");
+    let start = if is_undeployed { deploy + &start } else { start };
     let text = format!(
         "Created {name}, which will be ledger {id}. Its secret keys are in {}.\n{start}\n\
          They wait until the committee has admitted it. Give {file} to whoever proposes that, for `--add-ledger`.",

@@ -9,6 +9,7 @@ mod connector;
 mod database;
 mod deploy;
 mod evidence;
+mod evm;
 mod explorer;
 mod harness;
 mod health;
@@ -91,6 +92,8 @@ pub enum Command {
     Upgrade(upgrade::Args),
     /// Set up and prune a PostgreSQL database that is a ledger
     Postgres(postgres::Args),
+    /// Deploy the contracts of an EVM chain that is a ledger, and run its sealers
+    Evm(evm::Args),
     /// Check a connector that you wrote for your own kind of ledger
     Connector(connector::Args),
     /// Run one replica of a ledger
@@ -141,6 +144,7 @@ impl Command {
             Self::Restore(args) => restore::run(args, out),
             Self::Upgrade(args) => upgrade::run(args, out),
             Self::Postgres(args) => postgres::run(args, out),
+            Self::Evm(args) => evm::run(args, out),
             Self::Connector(args) => connector::run(args, out),
             Self::Replica(args) => replica::run(args, out),
             Self::Agent(args) => agent::run(args),

@@ -31,7 +31,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Subcommand {
-    /// Kill nodes, as a crash would, and leave them down
+    /// Kill nodes, as a crash would, and leave them down. A local chain is saved first
     Stop(NodeNames),
     /// Restart stopped nodes from their stored data
     Start(NodeNames),
@@ -39,8 +39,8 @@ enum Subcommand {
 
 #[derive(clap::Args)]
 struct NodeNames {
-    /// The nodes, like validator/0..12, ledger/2/1, ledger/0..5/3, relayer/0 or database/1. A
-    /// range a..b includes both ends
+    /// The nodes, like validator/0..12, ledger/2/1, ledger/0..5/3, relayer/0, database/1 or chain/1.
+    /// A range a..b includes both ends
     #[arg(required = true)]
     names: Vec<Names>,
 }

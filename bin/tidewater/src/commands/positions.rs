@@ -9,22 +9,28 @@ use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
+use indicatif::HumanCount;
 use serde::Serialize;
 use serde_json::json;
 use tidewater_cli::Output;
 use tidewater_ledger_client::{Client, Error};
 use tidewater_ledger_state::limits::{AssetLimits, LaneSummary};
-use tidewater_protocol::{AssetId, Decimal, Header, LedgerId, Register};
+use tidewater_protocol::{AssetId, Decimal, Header, LedgerId, Pause, Register};
 
 use crate::connection::{NETWORK_DOWN_HINT, with_client};
 use crate::network_dir::NetworkDirArg;
-use crate::table::{Table, comma_separated};
+use crate::table::{MAX_ROWS, Table, comma_separated};
 
 /// The exit code when two ends disagree, or a ledger does not answer.
 const INCOMPLETE: u8 = 3;
+/// How many positions are shown of a network that has too many for a table.
+const LARGEST_POSITIONS: usize = 20;
 
 #[derive(clap::Args)]
 pub struct Args {
+    /// Show only this ledger's positions
+    ledger: Option<String>,
+
     /// Print every pair and asset as CSV
     #[arg(long, conflicts_with = "json")]
     csv: bool,
@@ -51,8 +57,9 @@ struct Position {
     room: Decimal,
     /// The value that one end has credited and the other never sent, or that vanished on the way.
     disputed: Decimal,
-    /// Whether the two ends' totals and lanes are consistent.
-    agreed: bool,
+    /// Whether the two ends' totals and lanes are consistent. `None` if one end has closed the lanes and
+    /// the other does not answer, so that the figures are those of one end alone.
+    agreed: Option<bool>,
 }
 
 const COLUMNS: [&str; 10] = [
@@ -73,13 +80,18 @@ impl Position {
         let Self { in_flight_from_debtor: out, in_flight_from_creditor: back, .. } = *self;
         let amounts = [self.owed, out, back, self.in_suspense, self.room, self.disputed].map(show);
         let names = [&self.debtor, &self.creditor, &self.asset].map(String::clone);
-        let agreed = if self.agreed { "yes" } else { "no" };
+        let agreed = self.agreed.map_or("closed", |agreed| if agreed { "yes" } else { "no" });
         names.into_iter().chain(amounts).chain([agreed.into()]).collect()
+    }
+
+    fn is_disputed(&self) -> bool {
+        self.agreed == Some(false)
     }
 
     fn is_empty(&self) -> bool {
         let Self { in_flight_from_debtor: out, in_flight_from_creditor: back, .. } = *self;
-        self.agreed && [self.owed, out, back, self.in_suspense].iter().all(|it| it.minor == 0)
+        !self.is_disputed()
+            && [self.owed, out, back, self.in_suspense].iter().all(|it| it.minor == 0)
     }
 }
 
@@ -144,8 +156,31 @@ fn position(register: &Register, a: &Reading, b: &Reading, asset: AssetId) -> Op
         in_suspense: decimal(out.limits.suspense.saturating_add(back.limits.suspense)),
         room: decimal(out.limits.room()),
         disputed: decimal(disputed),
-        agreed: disputed == 0 && !has_diverged(a, b) && !has_diverged(b, a),
+        agreed: Some(disputed == 0 && !has_diverged(a, b) && !has_diverged(b, a)),
     })
+}
+
+/// The positions of a closed `lane` into `own`, by that ledger's books alone.
+fn closed_positions(register: &Register, own: LedgerId, lane: &LaneSummary) -> Vec<Position> {
+    let position = |(asset, limits): (AssetId, &AssetLimits)| {
+        let owed = limits.sent().saturating_sub_unsigned(limits.received);
+        let ends = if owed < 0 { [lane.source, own] } else { [own, lane.source] };
+        let [debtor, creditor] = ends.map(|it| register.ledger_name(it));
+        let zero = register.decimal(asset, 0);
+        Position {
+            debtor,
+            creditor,
+            asset: register.asset_name(asset),
+            owed: register.decimal(asset, owed.unsigned_abs()),
+            in_flight_from_debtor: zero,
+            in_flight_from_creditor: zero,
+            in_suspense: register.decimal(asset, limits.suspense),
+            room: zero,
+            disputed: zero,
+            agreed: None,
+        }
+    };
+    register.asset_ids().zip(&lane.assets).map(position).collect()
 }
 
 /// Reads all `ledgers` in four rounds. Returns the readings, the ledgers that gave none, and the
@@ -180,17 +215,35 @@ async fn read(client: &Client, ledgers: &[LedgerId]) -> (Vec<Reading>, Vec<Ledge
 pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     with_client(&args.dir_arg, async |dir, client| {
         let register = dir.network().register();
-        let (readings, silent, refusals) =
+        let only = args.ledger.map(|it| register.parse_ledger(&it)).transpose()?;
+        let (readings, mut silent, refusals) =
             read(client, &Vec::from_iter(register.ledger_ids())).await;
         ensure!(!readings.is_empty() || refusals.is_empty(), "{}", refusals.join("\n"));
         ensure!(!readings.is_empty(), "no ledger answers. {NETWORK_DOWN_HINT}");
         let mut positions = Vec::new();
         for (index, a) in readings.iter().enumerate() {
-            for b in &readings[index + 1..] {
+            let is_wanted =
+                |b: &&Reading| only.is_none_or(|it| [a.after.ledger, b.after.ledger].contains(&it));
+            for b in readings[index + 1..].iter().filter(is_wanted) {
                 positions
                     .extend(register.asset_ids().filter_map(|it| position(register, a, b, it)));
             }
         }
+        let is_closed = |lane: &LaneSummary| lane.pause == Some(Pause::Closed);
+        let lanes =
+            || readings.iter().flat_map(|it| it.second.iter().map(|lane| (it.after.ledger, lane)));
+        for (own, lane) in lanes().filter(|(_, it)| is_closed(it) && silent.contains(&it.source)) {
+            if only.is_none_or(|it| [own, lane.source].contains(&it)) {
+                positions.extend(closed_positions(register, own, lane));
+            }
+        }
+        // Nothing is left out for a ledger with which all who dealt with it have closed their lanes.
+        silent.retain(|peer| {
+            let from_peer = || lanes().map(|(_, lane)| lane).filter(|it| it.source == *peer);
+            let is_shown =
+                |it: &LaneSummary| is_closed(it) || !it.assets.iter().any(AssetLimits::has_moved);
+            !(from_peer().any(is_closed) && from_peer().all(is_shown))
+        });
         let silent = Vec::from_iter(silent.into_iter().map(|it| register.ledger_name(it)));
         let mut warnings = warnings(&positions, &silent);
         warnings.extend(refusals);
@@ -204,25 +257,35 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
             let rows = positions.iter().map(|it| it.cells(|it| it.to_string()).join(","));
             Vec::from_iter([COLUMNS.join(",")].into_iter().chain(rows)).join("\n")
         } else {
-            format!("{}\n{}", table(&positions), warnings.join("\n"))
+            format!("{}\n{}", table(&positions, only.is_some()), warnings.join("\n"))
         };
         out.result(&json!({ "positions": positions, "silent": silent }), text)?;
         Ok(if warnings.is_empty() { ExitCode::SUCCESS } else { ExitCode::from(INCOMPLETE) })
     })
 }
 
-fn table(positions: &[Position]) -> String {
+fn table(positions: &[Position], is_of_one_ledger: bool) -> String {
     let mut table = Table::new(COLUMNS.map(|column| column.replace('_', " ")));
-    let mut open = positions.iter().filter(|it| !it.is_empty()).peekable();
-    if open.peek().is_none() {
+    let (mut open, mut note) =
+        (Vec::from_iter(positions.iter().filter(|it| !it.is_empty())), String::new());
+    if open.is_empty() {
         return "Among the ledgers that answered, nothing is owed or in flight.\n".into();
     }
-    open.for_each(|position| table.row(position.cells(|it| format!("{it:#}"))));
-    table.to_string()
+    if open.len() > MAX_ROWS && !is_of_one_ledger {
+        note = format!(
+            "Of {} open positions, these are disputed or the largest. `tidewater positions LEDGER` shows \
+             all of one ledger's, and `--csv` all.\n",
+            HumanCount(open.len() as u64)
+        );
+        open.sort_by_key(|it| (!it.is_disputed(), std::cmp::Reverse(it.owed.minor)));
+        open.truncate(LARGEST_POSITIONS);
+    }
+    open.iter().for_each(|position| table.row(position.cells(|it| format!("{it:#}"))));
+    format!("{table}{note}")
 }
 
 fn warnings(positions: &[Position], silent: &[String]) -> Vec<String> {
-    let disagreeing = positions.iter().filter(|it| !it.agreed);
+    let disagreeing = positions.iter().filter(|it| it.is_disputed());
     let mut warnings = Vec::from_iter(disagreeing.map(|it| {
         let (first, second) = ((&it.debtor).min(&it.creditor), (&it.debtor).max(&it.creditor));
         format!("Ledgers {first} and {second} disagree about what was sent between them. Do not settle until that is explained.")

@@ -14,7 +14,7 @@ use tidewater_connector::LedgerError;
 use tidewater_deploy::NetworkDir;
 use tidewater_gateway::Observer;
 use tidewater_ledger_client::{Client, Error, TransactionId, check_proof_is_of};
-use tidewater_ledger_state::{OutcomeProof, ProvenOutcome};
+use tidewater_ledger_state::{OutcomeProof, ProvenOutcome, VerifiedOutcome};
 use tidewater_protocol::{Decode, Encode, MessageName, WithAdmission};
 
 use super::verify::transaction_outcome;
@@ -70,17 +70,14 @@ async fn for_transaction(
     ensure!(!args.aggregate, "the committee signs for messages, not for transactions");
     let path =
         args.out.clone().unwrap_or_else(|| format!("{id:.16}.proof").replace('/', "-").into());
-    let receipt = client.transaction_by_id(id).await.map_err(|error| match error {
+    let proof = client.proof_file(|| client.transaction_by_id(id)).await.map_err(|error| match error {
             Error::Ledger(LedgerError::NotYet) => anyhow!(
                 "transaction {} is not final yet. Send the same bytes again, as `send` advised, and sign no new one: after its deadline, that yields a receipt of its failure", names::transaction(id)
             ),
             error => error.into(),
         })?;
     let (_, outcome, _) =
-        transaction_outcome(&receipt).context("the receipt is for something else")?;
-    let proof = dir.network().with_admission(&receipt, id.ledger);
-    let verifier = proof.genesis_for(&anchored_genesis(dir.network()), &[id.ledger])?;
-    receipt.verify(&verifier).context("cannot read the decisions that admitted its ledger")?;
+        transaction_outcome(&proof.proof).context("the receipt is for something else")?;
     let roots = roots_of_trust(dir.network(), proof.admission.is_anchored(dir.network().genesis()));
     let (proof, result) = (proof.to_bytes(), json!({ "transaction": id.to_string() }));
     write(&path, (&proof, &roots), outcome, result, &args.dir_arg, out)
@@ -97,25 +94,25 @@ async fn for_message(
         .out
         .clone()
         .unwrap_or_else(|| format!("{}.proof", args.target).replace('/', "-").into());
-    let proof = if args.aggregate {
-        Observer::new(dir.network(), dir.dialer()).prove_with_aggregate(message).await
-    } else if args.from_source {
-        let found = client.source_receipt(message).await;
-        ensure!(
-            !matches!(found, Err(Error::Ledger(LedgerError::NotYet))),
-            "the source cannot tell the outcome of message {message} yet"
-        );
-        found.map(|(receipt, _)| OutcomeProof::FromSource(receipt))
-    } else {
-        client.prove(message).await
+    let read = async || {
+        if args.aggregate {
+            Observer::new(&dir.network().latest(), dir.dialer()).prove_with_aggregate(message).await
+        } else if args.from_source {
+            Ok(OutcomeProof::FromSource(client.source_receipt(message).await?.0))
+        } else {
+            client.prove(message).await
+        }
     };
-    let proof = proof.map_err(|error| match error {
+    let proof = client.proof_file(read).await.map_err(|error| match error {
+        Error::Ledger(LedgerError::NotYet) if args.from_source => {
+            anyhow!("the source cannot tell the outcome of message {message} yet")
+        }
         Error::Ledger(LedgerError::NotYet) => {
             anyhow!("there is no message {} yet", names::message(message))
         }
         error => error.into(),
     })?;
-    let outcome = proof.verify(&anchored_genesis(dir.network()))?.outcome;
+    let outcome = verify_offline(&proof, dir)?.outcome;
     // A proof that shows more may be the last one: its ledgers may be down, or have pruned.
     let is_weaker_on_purpose = args.out.is_some() && (args.aggregate || args.from_source);
     if let Some(saved) = saved_outcome(&path, message, dir).filter(|_| !is_weaker_on_purpose) {
@@ -125,10 +122,6 @@ async fn for_message(
             path.display()
         );
     }
-    let newest = message.id.lane.source.max(message.id.lane.destination);
-    let proof = dir.network().with_admission(proof, newest);
-    let verifier = proof.genesis_for(&anchored_genesis(dir.network()), &proof.proof.ledgers())?;
-    proof.proof.verify(&verifier).context("cannot read the decisions that admitted its ledgers")?;
     let roots = roots_of_trust(dir.network(), is_anchored(&proof, dir.network().genesis()));
     write(
         &path,
@@ -140,11 +133,16 @@ async fn for_message(
     )
 }
 
+fn verify_offline(file: &WithAdmission<OutcomeProof>, dir: &NetworkDir) -> Result<VerifiedOutcome> {
+    let roots = anchored_genesis(dir.network()).with_first_keys();
+    Ok(file.proof.verify(&file.genesis_for(&roots, &file.proof.ledgers())?)?)
+}
+
 /// What the file at `path` proves of `message`, if anything.
 fn saved_outcome(path: &Path, message: MessageName, dir: &NetworkDir) -> Option<ProvenOutcome> {
     let bytes = path.is_file().then(|| std::fs::read(path).ok())??;
     let saved = WithAdmission::<OutcomeProof>::from_bytes(bytes.into()).ok()?;
-    let proven = saved.proof.verify(&anchored_genesis(dir.network())).ok()?;
+    let proven = verify_offline(&saved, dir).ok()?;
     (proven.message.id == message.id && check_proof_is_of(message, &saved.proof).is_ok())
         .then_some(proven.outcome)
 }

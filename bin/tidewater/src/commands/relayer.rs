@@ -30,9 +30,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         None => Config::new(args.network.unwrap_or_default()),
     };
     block_on_threads(THREADS, async {
-        let dialer = config.dialer()?.with_cores_per_ledger(CORES_PER_LEDGER);
-        tidewater_relayer::run(config, |network| {
-            connect_all(network, &dialer.clone().with_addresses_of(network), rand::random())
+        tidewater_relayer::run(config, |network, dialer| {
+            let dialer = dialer.clone().with_cores_per_ledger(CORES_PER_LEDGER);
+            connect_all(network, &dialer, rand::random())
         })
         .await?;
         Ok(ExitCode::SUCCESS)

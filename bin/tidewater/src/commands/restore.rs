@@ -75,6 +75,9 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
             }
             HostLedger::Database => FOR_A_DATABASE,
             HostLedger::Connector => FOR_A_CONNECTOR,
+            HostLedger::Sealers => {
+                "its sealers rebuild their stores from its chain, which has no restore"
+            }
         };
         lines.push(format!("Ledger {name} is unchanged: {reason}."));
         not_restored.push(json!({ "ledger": ledger, "reason": reason }));
@@ -98,10 +101,13 @@ fn restore(
     stores: &[PathBuf],
     arg: &HostLedgersArg,
 ) -> Result<Restored> {
-    let (_, config) = replicas.first().ok_or(CopyError::NoStore)?;
-    let dialer =
-        Dialer::new(&keyfile::read_signing_key(&config.key)?).through(config.proxy.clone());
+    let (_, config) = replicas.first().cloned().ok_or(CopyError::NoStore)?;
+    let key = keyfile::read_node_keys(&config.key)?.remove(0);
     let copies = LedgerCopies::new(replicas, stores)?;
+    let dialer = config.address_book(copies.network(), &key)?.dialer();
+    // A running replica must be noticed, even if this host has not learned its present key.
+    tidewater_aggregator::follow_keys(copies.network(), &dialer);
+    let dialer = dialer.following(copies.network());
     let running = block_on(async { Ok(ask_replicas(copies.network(), &dialer, ledger).await) })?;
     copies.restore(stores, &running).map_err(|error| match error {
         CopyError::Running(indexes) => {

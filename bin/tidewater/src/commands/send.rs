@@ -9,18 +9,20 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use serde_json::json;
+use serde_json::{Value, json};
 use tidewater_cli::Output;
 use tidewater_deploy::NetworkDir;
 use tidewater_gateway::{MessageReceipt, Stage};
+use tidewater_ledger_client::Client;
 use tidewater_ledger_state::{Action, Body, MAX_DATA, Payload, SendRequest};
-use tidewater_protocol::{Bytes, LedgerId, LedgerKind};
+use tidewater_protocol::{Bytes, Height, LedgerId, LedgerKind, Message};
 
-use crate::connection::{seconds, with_client};
+use crate::connection::{retry, seconds, with_client};
+use crate::evm_ledger::EvmAccount;
 use crate::message_outcome::MessageOutcome;
 use crate::names;
 use crate::network_dir::NetworkDirArg;
-use crate::sender::Sender;
+use crate::sender::{Sender, Sent, is_transient};
 use crate::undecided::Undecided;
 
 #[derive(clap::Args)]
@@ -68,7 +70,7 @@ enum Kind {
     },
 }
 
-const CALL_HELP: &str = "Every ledger starts with the contract in crates/ledgers/reference/contracts/netting.wat, under the \
+const CALL_HELP: &str = "Every reference ledger starts with the contract in crates/ledgers/reference/contracts/netting.wat, under the \
 first number after its funded accounts. `--hex 0100000000000000fa` declares a debt of 250 to it, and \
 `--hex 02` asks for the total, which comes back as a notice.";
 
@@ -132,9 +134,54 @@ fn default_sender(dir: &NetworkDir, destination: LedgerId) -> Option<String> {
     dir.faucet().ok()?;
     let network = dir.network();
     let is_funded = |id| {
-        network.ledger(id).is_some_and(|it| it.kind == LedgerKind::Reference && it.accounts > 0)
+        network.ledger(id).is_some_and(|it| it.kind != LedgerKind::Connector && it.accounts > 0)
     };
     network.ledgers().find(|id| *id != destination && is_funded(*id)).map(|id| format!("{id}/0"))
+}
+
+/// A message that is final on its source.
+struct FinalMessage {
+    from: Value,
+    transaction: String,
+    nonce: u64,
+    height: Height,
+    message: Message,
+}
+
+async fn send(
+    sender: &Sender,
+    dir: &NetworkDir,
+    client: &Client,
+    order: SendRequest,
+) -> Result<FinalMessage> {
+    let on_chain = sender.from.as_ref().map(|it| EvmAccount::parse(it, dir)).transpose()?.flatten();
+    let source =
+        on_chain.map_or_else(|| sender.account(dir).map(|it| it.ledger), |it| Ok(it.ledger))?;
+    ensure!(
+        order.destination != source,
+        "messages go between ledgers: choose a recipient outside ledger {}",
+        names::ledger(source)
+    );
+    if let Some(from) = on_chain {
+        let sent = sender.send_on_chain(dir, from, &order).await?;
+        // `status` and `proof` know of the message only once the sealers have signed its block.
+        _ = retry(sender.timeout, is_transient, async || {
+            client.tip_including(sent.message.id).await
+        })
+        .await;
+        let (from, transaction) = (json!(from), sent.transaction.to_string());
+        return Ok(FinalMessage {
+            from,
+            transaction,
+            nonce: sent.nonce,
+            height: sent.height,
+            message: sent.message,
+        });
+    }
+    let from = json!(sender.account(dir)?);
+    let Sent { id, nonce, accepted } = sender.send(dir, client, Action::Send(vec![order])).await?;
+    let message = accepted.messages.into_iter().next().context("the ledger sent no message")?;
+    Ok(FinalMessage { from, transaction: id.to_string(), nonce, height: accepted.height, message })
 }
 
 pub fn run(args: Args, out: Output) -> Result<ExitCode> {
@@ -155,20 +202,17 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         let expires_ms = expires_in
             .map(|span| now.saturating_add(span).as_millis().try_into().unwrap_or(u64::MAX));
         let granted = if let Payload::Call { fuel, .. } = payload { fuel } else { 0 };
-        let (destination, to) = register.parse_account(&to)?;
+        let (destination, to) = match EvmAccount::parse(&to, dir)? {
+            Some(account) => (account.ledger, account.in_message()),
+            None => register.parse_account(&to)?,
+        };
         let order = SendRequest { destination, to, expires_ms, payload };
         sender.from = sender.from.or_else(|| default_sender(dir, destination));
-        let from = sender.account(dir)?;
-        let source = names::ledger(from.ledger);
-        ensure!(
-            destination != from.ledger,
-            "messages go between ledgers: choose a recipient outside ledger {source}"
-        );
 
         let began = Instant::now();
-        let sent = sender.send(dir, client, Action::Send(vec![order])).await?;
-        let (height, message) = (sent.accepted.height, sent.accepted.messages.first());
-        let bytes = message.context("the ledger sent no message")?;
+        let sent = send(&sender, dir, client, order).await?;
+        let (height, bytes) = (sent.height, &sent.message);
+        let source = names::ledger(bytes.id.lane.source);
         let id = bytes.id.in_era(Body::era(&bytes.body));
         let message = names::message(id);
         let next = |command| args.dir_arg.suggest(&format!("{command} {message}"));
@@ -203,9 +247,9 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         let stage = outcome.as_ref().map_or(Stage::Final, MessageOutcome::stage);
         let result = json!({
             "message": id,
-            "from": from,
+            "from": sent.from,
             "stage": stage,
-            "transaction": sent.id.to_string(),
+            "transaction": sent.transaction,
             "nonce": sent.nonce,
             "height": height,
             "receipt": outcome,

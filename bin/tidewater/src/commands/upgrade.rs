@@ -112,6 +112,7 @@ fn check(host: &Host, name: NodeName, network: &Network, args: &Args) -> Result<
                 tidewater_ledger_node::Config::load(&host.config(name))?.check_upgrade()?;
             checked.is_earlier().then(|| Checked::Replica(checked.into()))
         }
+        NodeName::Replica(..) if host.kind(name) == Kind::Evm => None,
         NodeName::Replica(ledger, _) => {
             Some(Checked::Agent(check_agent(host, name, ledger, args)?))
         }
@@ -131,7 +132,7 @@ fn check(host: &Host, name: NodeName, network: &Network, args: &Args) -> Result<
             }
             is_earlier.then_some(Checked::Database(ledger))
         }
-        NodeName::Relayer(_) => None,
+        NodeName::Relayer(_) | NodeName::Chain(_) => None,
     })
 }
 

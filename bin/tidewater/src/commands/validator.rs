@@ -20,9 +20,11 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let config = Config::load(&args.config)?;
-    let (dialer, salt) = (config.dialer()?.with_cores_per_ledger(CORES_PER_LEDGER), rand::random());
+    let salt = rand::random();
     block_on(async {
-        tidewater_validator::run(config, |network, ledger| {
+        tidewater_validator::run(config, |network, ledger, dialer| {
+            let dialer = dialer.clone().with_cores_per_ledger(CORES_PER_LEDGER);
+            let dialer = dialer.with_fan_out(network.ledgers().len());
             Arc::new(GrpcLedger::new(Replicas::of(network, ledger, &dialer, salt)))
         })
         .await?;

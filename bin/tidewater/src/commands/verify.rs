@@ -8,7 +8,7 @@
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tidewater_aggregator::anchored_genesis;
 use tidewater_cli::Output;
@@ -20,14 +20,17 @@ use tidewater_ledger_state::{
 };
 use tidewater_net::Network;
 use tidewater_protocol::{
-    BatchWithProof, Bytes, Certificate, Chain, Committee, Decode, Era, Genesis, Register,
-    WithAdmission,
+    Admission, BatchWithProof, Bytes, Certificate, Chain, Decode, Era, Genesis, Register,
+    SignedHeader, VerifyError, WithAdmission, check_file_rules,
 };
 
+use crate::connection::with_client;
+use crate::governance::GovernanceClient;
 use crate::message_text::describe_message;
 use crate::names;
 use crate::network_dir::NetworkDirArg;
 use crate::query_target::parse_transaction;
+use crate::signing_keys::SigningKeys;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -97,16 +100,27 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let network = args.dir_arg.network(args.network.as_deref())?;
     let file = args.file.display();
     let bytes = std::fs::read(&args.file).with_context(|| format!("cannot read {file}"))?;
+    check_file_rules(&bytes).with_context(|| format!("{file} needs a later release"))?;
     let bytes = Bytes::from(bytes);
-    let roots = anchored_genesis(&network);
-    if let Ok(receipt) = WithAdmission::<Receipt>::from_bytes(bytes.clone()) {
+    let roots = anchored_genesis(&network).with_first_keys();
+    // A receipt may also have been saved as a node or a gateway served it.
+    let as_served = |_| {
+        Receipt::from_bytes(bytes.clone()).map(|proof| WithAdmission::new(proof, Admission::NONE))
+    };
+    if let Ok(receipt) = WithAdmission::<Receipt>::from_bytes(bytes.clone()).or_else(as_served) {
         let is_anchored = receipt.admission.is_anchored(&roots);
         let invalid = || proves_nothing(&args.file, &network, is_anchored);
         let ledger = receipt.proof.signed_header.header.ledger;
-        let genesis = receipt.genesis_for(&roots, &[ledger]).with_context(invalid)?;
+        let mut genesis = receipt.genesis_for(&roots, &[ledger]).with_context(invalid)?;
+        if receipt.keys.is_empty() && receipt.proof.verify(&genesis).is_err() {
+            let signed = &receipt.proof.signed_header;
+            genesis = keys_of_served(signed, genesis, &network, &args)?;
+        }
         receipt.proof.verify(&genesis).with_context(invalid)?;
         names::set_register(&genesis.register);
-        return report_transaction(&receipt.proof, is_anchored, &args, out);
+        let keys =
+            SigningKeys::of(&network, &genesis, &[ledger], |it| receipt.proof.verify(it).is_ok())?;
+        return report_transaction(&receipt.proof, is_anchored, &keys, &args, out);
     }
     ensure!(args.transaction.is_none(), "{file} is not a transaction's receipt");
     let proof = WithAdmission::<OutcomeProof>::from_bytes(bytes)
@@ -120,13 +134,17 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
 
     // The proof's own committee names the ledgers and assets that were added since genesis,
     // unless one ledger's governors installed it.
-    let committee = certifying_committee(&proof, network.genesis());
+    let with_keys = if genesis.ring.is_empty() { roots } else { genesis.clone() };
+    let committee =
+        &certificate_in(&proof).map_or(&Chain::EMPTY, |(_, chain, _)| chain).resolve(&with_keys)?;
     let is_recovered = matches!(&attester, Attester::Committee(it) if it.checkpoint().era > Era(0));
     let size = |register: &Register| register.ledger_count() + register.asset_count();
     let certified = genesis.at(committee).register;
     let is_newer = !is_recovered && size(&certified) > size(&genesis.register);
     let register = if is_newer { certified } else { genesis.register.clone() };
     names::set_register(&register);
+    let keys =
+        SigningKeys::of(&network, &genesis, &proof.ledgers(), |it| proof.verify(it).is_ok())?;
 
     let (checkpoint, signers, attestation) = match &attester {
         Attester::Committee(certified) => {
@@ -169,7 +187,10 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     if is_anchored {
         text += RESTS_ON_ANCHOR;
     }
+    text += &keys.note();
     let result = json!({
+        "revisions": keys.revisions,
+        "rests_on_retired_key": !keys.retired.is_empty(),
         "outcome": outcome.to_string(),
         "reason": reason.map(|reason| reason.to_string()),
         "network": checkpoint.network,
@@ -187,10 +208,33 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     Ok(if is_accepted { ExitCode::SUCCESS } else { ExitCode::from(OTHER_OUTCOME) })
 }
 
-/// The committee that a verified proof's chain of handovers leads to.
-fn certifying_committee<'a>(proof: &'a OutcomeProof, genesis: &'a Genesis) -> &'a Committee {
-    let successor = certificate_in(proof).and_then(|(_, chain, _)| chain.committees().last());
-    successor.unwrap_or(&genesis.committee)
+/// Returns `genesis` with the newest revision whose keys have `signed` the header of a receipt as it was
+/// served, which has no proof of them. Without `--network`, the ledgers are asked for one that the folder lacks.
+/// The caller must still verify the receipt.
+fn keys_of_served(
+    signed: &SignedHeader,
+    mut genesis: Genesis,
+    network: &Network,
+    args: &Args,
+) -> Result<Genesis> {
+    let ledger = signed.header.ledger;
+    let known = network.load_ring(&network.ring_path().unwrap_or_default())?;
+    genesis.take_endorsed([known.revisions(ledger)]);
+    let mut verified = signed.verify_since(&genesis, 0);
+    if matches!(verified, Err(VerifyError::RevisionAhead { .. })) && args.network.is_none() {
+        let found =
+            with_client(&args.dir_arg, async |dir, _| GovernanceClient::of(dir).chain().await)?;
+        genesis.take_endorsed([found.ring().revisions(ledger)]);
+        verified = signed.verify_since(&genesis, 0);
+    }
+    match verified {
+        Ok(header) => Ok(genesis.at_revision(ledger, header.revision())),
+        Err(error @ VerifyError::RevisionAhead { .. }) => bail!(
+            "cannot tell whether {} is valid ({error}). `tidewater proof` writes a file that has its keys",
+            args.file.display()
+        ),
+        Err(_) => Ok(genesis),
+    }
 }
 
 /// A proof's certificate, if it has one, with the chain that leads to it and the message under it.
@@ -243,6 +287,7 @@ pub fn transaction_outcome(
 fn report_transaction(
     verified: &Receipt,
     is_anchored: bool,
+    keys: &SigningKeys,
     args: &Args,
     out: Output,
 ) -> Result<ExitCode> {
@@ -260,8 +305,11 @@ fn report_transaction(
         names::ledger(header.ledger),
         header.height,
         header.network,
-    ) + if is_anchored { RESTS_ON_ANCHOR } else { "" };
+    ) + if is_anchored { RESTS_ON_ANCHOR } else { "" }
+        + &keys.note();
     let result = json!({
+        "revisions": keys.revisions,
+        "rests_on_retired_key": !keys.retired.is_empty(),
         "rests_on_anchor": is_anchored,
         "transaction": id.to_string(),
         "outcome": outcome,

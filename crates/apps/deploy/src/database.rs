@@ -17,7 +17,6 @@ use crate::error::{At, Error, Result};
 use crate::files;
 use crate::host::Host;
 use crate::layout::url_file;
-use crate::supervisor::{Launch, Supervisor};
 
 /// Opens the accounts "0" to `$1` - 1, and those that `$2` names.
 const OPEN: &str = "insert into ledger_private.accounts
@@ -82,9 +81,9 @@ impl Host {
         work: impl Future<Output = T> + Send,
     ) -> Result<T> {
         let server = self.database(ledger)?;
-        self.with_server(NodeName::Database(ledger), &server, async {
+        self.with_process(NodeName::Database(ledger), &server.command(), async {
             server.connect(Login::Superuser).await?;
-            Ok(work.await)
+            Ok::<_, Error>(work.await)
         })
     }
 
@@ -103,33 +102,7 @@ impl Host {
             // At the end of the file it could fall into a table.
             files::write(&config, format!("{}\n{text}", crate::node_config::SINGLE_COPY))?;
         }
-        self.with_server(NodeName::Database(ledger), &server, server.set_up())
-    }
-
-    /// Runs a server for as long as `work` takes.
-    fn with_server<T: Send>(
-        &self,
-        name: NodeName,
-        server: &LocalServer,
-        work: impl Future<Output = std::result::Result<T, tidewater_postgres::Error>> + Send,
-    ) -> Result<T> {
-        let (supervisor, command) = (Supervisor::new()?, server.command());
-        let args = command.get_args().map(Into::into).collect();
-        let program = command.get_program().into();
-        supervisor.start(name, Launch { program, args, log: self.log(name) })?;
-
-        // The caller may be in a runtime already, so this one gets a thread of its own.
-        let run = || {
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-            runtime.map(|it| it.block_on(work))
-        };
-        let ended = std::thread::scope(|scope| scope.spawn(run).join());
-        ended.expect("the thread does not panic").at(self.data(name))?.map_err(|error| {
-            supervisor
-                .unexpected_exits()
-                .first()
-                .map_or(error.into(), |exit| Error::Invalid(exit.to_string()))
-        })
+        self.with_process(NodeName::Database(ledger), &server.command(), server.set_up())
     }
 
     pub(crate) fn write_missing_url_file(&self, ledger: LedgerId) -> Result<()> {
@@ -140,7 +113,7 @@ impl Host {
         }
     }
 
-    /// The path of the file that allows a database to be created once.
+    /// The path of the file that allows a database or a chain to be created once.
     pub(crate) fn first_start_marker(&self, name: NodeName) -> PathBuf {
         self.config(name).with_extension("first-start")
     }
@@ -159,7 +132,7 @@ impl Host {
             fs::remove_dir_all(&draft).at(&draft)?;
         }
         let server = LocalServer::create(&draft, address)?;
-        self.with_server(name, &server, set_up(&server, network, ledger, entry))?;
+        self.with_process(name, &server.command(), set_up(&server, network, ledger, entry))?;
         files::rename_folder(&draft, &data)
     }
 }

@@ -29,6 +29,9 @@ pub enum Error {
     #[error(transparent)]
     Postgres(#[from] tidewater_postgres::Error),
 
+    #[error(transparent)]
+    Evm(#[from] tidewater_evm::Error),
+
     #[error("there is no network in {}: start one with `tidewater up`, or name its directory with --dir", .0.display())]
     NoNetwork(PathBuf),
 

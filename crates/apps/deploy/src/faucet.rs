@@ -8,11 +8,13 @@
 use std::path::Path;
 
 use rayon::prelude::*;
+use tidewater_evm::AccountKey;
 use tidewater_net::keyfile;
 use tidewater_protocol::{Digest, LedgerId, SigningKey};
 
 use crate::error::Result;
 use crate::files;
+use crate::topology::Kind;
 
 const SEED_FILE: &str = "seed.key";
 
@@ -42,6 +44,11 @@ impl Faucet {
         SigningKey::from_seed(self.seed(ledger, account))
     }
 
+    /// The key of an EVM ledger's genesis account.
+    pub fn evm_key(&self, ledger: LedgerId, account: u64) -> AccountKey {
+        AccountKey::from_seed(self.seed(ledger, account))
+    }
+
     /// The seed of a genesis account's key.
     pub fn seed(&self, ledger: LedgerId, account: u64) -> [u8; 32] {
         self.derive("tidewater/faucet/account", ledger, account)
@@ -59,8 +66,12 @@ impl Faucet {
     }
 
     /// The concatenated public keys of a ledger's first `count` accounts, derived in parallel.
-    pub(crate) fn public_keys(&self, ledger: LedgerId, count: u64) -> Vec<u8> {
-        let public = |account| self.key(ledger, account as u64).verifying_key().0;
+    /// Those of an EVM ledger are addresses, padded with leading zeros.
+    pub fn public_keys(&self, kind: Kind, ledger: LedgerId, count: u64) -> Vec<u8> {
+        let public = |account| match kind {
+            Kind::Evm => self.evm_key(ledger, account as u64).address().into_word().0,
+            _ => self.key(ledger, account as u64).verifying_key().0,
+        };
         (0..count as usize).into_par_iter().map(public).collect::<Vec<_>>().into_flattened()
     }
 

@@ -13,8 +13,9 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use serde::Deserialize;
+use tidewater_evm::ChainFile;
 use tidewater_net::ValidatorEntry;
-use tidewater_net::{NodeName, Proxy};
+use tidewater_net::{NodeName, Proxy, Shard};
 use tidewater_protocol::LedgerId;
 
 use crate::error::{At, Error, Result};
@@ -39,11 +40,12 @@ pub struct HostLock {
     _lock: File,
 }
 
-/// The keys of a configuration that tell a replica from the two kinds of agent.
+/// The keys of a configuration that tell a replica from a sealer and the two kinds of agent.
 #[derive(Deserialize)]
 struct Storage {
     data: Option<PathBuf>,
     connector: Option<PathBuf>,
+    evm: Option<toml::Table>,
 }
 
 #[derive(Deserialize)]
@@ -84,7 +86,7 @@ impl Host {
         let stored = names(self.folder.join("data"))
             .filter_map(|it| it.file_name().to_str()?.replace('-', "/").parse().ok());
         self.nodes().into_iter().chain(stored).any(
-            |name| matches!(name, NodeName::Replica(id, _) | NodeName::Database(id) if id == ledger),
+            |name| matches!(name, NodeName::Replica(id, _) | NodeName::Database(id) | NodeName::Chain(id) if id == ledger),
         )
     }
 
@@ -127,6 +129,7 @@ impl Host {
     /// The kind of ledger that a replica or an agent runs, according to its configuration.
     pub fn kind(&self, name: NodeName) -> Kind {
         match files::read_toml(&self.config(name)) {
+            Ok(Storage { evm: Some(_), .. }) => Kind::Evm,
             Ok(Storage { connector: Some(_), .. }) => Kind::Connector,
             Ok(Storage { data: None, .. }) => Kind::Postgres,
             _ => Kind::Reference,
@@ -138,10 +141,13 @@ impl Host {
         Some(self.folder.join(files::read_toml::<Storage>(&self.config(name)).ok()?.connector?))
     }
 
-    /// A node's role: replica, agent, validator, relayer or database.
+    /// A node's role: replica, agent, sealer, validator, relayer, database or chain.
     pub fn role(&self, name: NodeName) -> &'static str {
-        let is_agent = matches!(name, NodeName::Replica(..)) && self.kind(name) != Kind::Reference;
-        if is_agent { "agent" } else { role(name) }
+        match matches!(name, NodeName::Replica(..)).then(|| self.kind(name)) {
+            Some(Kind::Postgres | Kind::Connector) => "agent",
+            Some(Kind::Evm) => "sealer",
+            Some(Kind::Reference) | None => role(name),
+        }
     }
 
     /// The command line that runs a node with `binary`.
@@ -150,6 +156,9 @@ impl Host {
         if let (NodeName::Replica(ledger, _), Kind::Postgres) = (name, self.kind(name)) {
             args.insert(0, "postgres".into());
             args.extend(["--url-file".into(), self.url_file(ledger).into()]);
+        }
+        if matches!(self.role(name), "sealer" | "chain") {
+            args.insert(0, "evm".into());
         }
         Launch { program: binary.into(), args, log: self.log(name) }
     }
@@ -163,6 +172,11 @@ impl Host {
         settings: ReplicaSettings,
     ) -> Result<()> {
         let text = match name {
+            NodeName::Replica(id, _) if plan.kind == Kind::Evm => {
+                let chain_file = ChainFile::path(&self.folder, id);
+                plan.chain.iter().try_for_each(|chain| chain.save(&chain_file))?;
+                node_config::sealer_text(name, id, placement, settings)
+            }
             NodeName::Replica(id, _) if plan.kind != Kind::Reference => {
                 plan.database
                     .iter()
@@ -177,6 +191,13 @@ impl Host {
             _ => node_config::text(name, placement, settings),
         };
         files::write(&self.config(name), text)
+    }
+
+    /// Adds its share of the destinations to a relayer's new configuration.
+    pub(crate) fn set_shard(&self, relayer: NodeName, shard: Shard) -> Result<()> {
+        let config = self.config(relayer);
+        let text = fs::read_to_string(&config).at(&config)?;
+        files::write(&config, format!("{text}shard = {shard}\n"))
     }
 
     /// Configures a node to reach `others` through a proxy, from its next start.

@@ -31,10 +31,11 @@ pub struct HostRunner {
 }
 
 impl HostRunner {
-    /// Creates the host's databases if they are new, and starts all its nodes with `binary`.
+    /// Creates the host's databases and chains if they are new, and starts all its nodes with `binary`.
     pub fn start(host: Host, network: &Network, binary: &Path) -> Result<Self> {
         let _lock = host.lock()?;
         host.create_databases(network)?;
+        host.create_chains(network)?;
         let run = host.run_folder();
         if run.exists() {
             fs::remove_dir_all(&run).at(&run)?;

@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::Path;
 
+use tidewater_evm::ChainFile;
 use tidewater_net::{
-    LedgerAccess, LedgerEntry, Network, NetworkFile, NodeName, ReplicaEntry, ValidatorEntry,
+    LedgerAccess, LedgerEntry, Network, NetworkFile, NodeName, ReplicaEntry, Shard, ValidatorEntry,
     durable_file, keyfile,
 };
 use tidewater_protocol::{Digest, LedgerId, MAX_LEDGERS, VerifyingKey};
@@ -33,6 +34,9 @@ pub fn init(topology: &Topology, folder: &Path) -> Result<NetworkDir> {
             "the recovery delay must be shorter than the handover deadline, or validators could erase keys that a pending recovery needs".into(),
         ));
     }
+    if topology.rules.is_first() && topology.ledgers.values().any(|it| it.kind == Kind::Evm) {
+        return Err(Error::Invalid("an EVM ledger needs rules 2 or later".into()));
+    }
     let _lock = clear(folder)?;
     let faucet = Faucet::create(&folder.join(FAUCET_FOLDER))?;
 
@@ -56,7 +60,7 @@ pub fn init(topology: &Topology, folder: &Path) -> Result<NetworkDir> {
                     drop(validators.insert(name, keys.member(name, &placement.address)?))
                 }
                 NodeName::Relayer(_) => relayers.push(keys.identity(name)?),
-                NodeName::Database(_) => {}
+                NodeName::Database(_) | NodeName::Chain(_) => {}
             }
         }
     }
@@ -66,6 +70,7 @@ pub fn init(topology: &Topology, folder: &Path) -> Result<NetworkDir> {
         create_ledger(topology, id, own.map(|(_, info)| info.clone()).collect(), &faucet, folder)
     };
     let network = Network::new(NetworkFile {
+        rules: topology.rules,
         earlier_changes: Vec::new(),
         addresses: Default::default(),
         relayers,
@@ -165,17 +170,18 @@ fn create_ledger(
 ) -> Result<LedgerEntry> {
     let plan = topology.ledger(id);
     let share = topology.accounts.div_ceil(topology.ledger_ids().len() as u64);
-    let share = plan.accounts.unwrap_or(share);
-    let has_keys = plan.kind == Kind::Reference;
+    let share = plan.accounts.unwrap_or(plan.kind.funded_accounts(share));
+    let has_keys = plan.kind.has_replicas();
     let keys = match &plan.account_keys {
         _ if !has_keys => Vec::new(),
         Some(file) => fs::read(file).at(file)?,
-        None => faucet.public_keys(id, share),
+        None => faucet.public_keys(plan.kind, id, share),
     };
     let (accounts, []) = keys.as_chunks::<{ size_of::<VerifyingKey>() }>() else {
         return Err(Error::Invalid(format!("ledger {id}'s account keys are not 32 bytes each")));
     };
     files::write(&Network::keys_path(&folder.join(NETWORK_FILE), id), &keys)?;
+    plan.chain.iter().try_for_each(|chain| chain.save(&ChainFile::path(folder, id)))?;
 
     let create_governor = |index| {
         let key = faucet.governor(id, index);
@@ -187,7 +193,8 @@ fn create_ledger(
         None => (0..Faucet::GOVERNORS).map(create_governor).collect::<Result<_>>()?,
     };
     let mut addresses = plan.addresses;
-    if topology.ledger_name(id) == "frankfurt" && plan.account_keys.is_none() && share > 0 {
+    let takes_names = plan.kind != Kind::Evm && plan.account_keys.is_none();
+    if topology.ledger_name(id) == "frankfurt" && takes_names && share > 0 {
         addresses.entry(EXAMPLE_IBAN.parse().expect("an IBAN is short")).or_insert(0);
     }
     let majority = u16::try_from(governors.len() / 2 + 1).unwrap_or(u16::MAX);
@@ -195,10 +202,11 @@ fn create_ledger(
         name: topology.ledger_name(id),
         kind: plan.kind.registered(),
         max_clock_skew_ms: plan.max_clock_skew_ms,
+        limits: plan.limits.or(plan.kind.limits()),
         accounts: if has_keys { accounts.len() as u64 } else { share },
         keys_digest: Digest::of(&keys),
         addresses,
-        max_payload: plan.max_payload.unwrap_or(LedgerEntry::MAX_PAYLOAD),
+        max_payload: plan.max_payload.unwrap_or(plan.kind.max_payload()),
         governor_quorum: plan.governor_quorum.unwrap_or(majority),
         governors,
         replicas,
@@ -233,7 +241,17 @@ fn write_host_files(
             placement,
             settings,
         )?;
-        if let NodeName::Database(_) = name {
+        if let NodeName::Relayer(index) = name {
+            let nodes = topology.hosts.iter().flat_map(|it| it.nodes.keys());
+            let relayers = nodes.filter(|it| matches!(it, NodeName::Relayer(_))).count() as u16;
+            let shard = Shard::by_default(index, relayers, network.ledgers().len() as u16);
+            shard.into_iter().try_for_each(|shard| host.set_shard(name, shard))?;
+        }
+        let is_sealer = ledger.is_some_and(|id| topology.ledger(id).kind == Kind::Evm);
+        if is_sealer && plan.public_keys.is_none() {
+            host.create_account_keys(name)?;
+        }
+        if let NodeName::Database(_) | NodeName::Chain(_) = name {
             files::write(&host.first_start_marker(name), "")?;
         }
         if let Some(ledger) = ledger {

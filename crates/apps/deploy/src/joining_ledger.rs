@@ -68,7 +68,7 @@ impl JoiningLedger {
         if dir.network().ledger(id).is_some() || host.holds_ledger(id) {
             return Err(Error::Invalid(format!("there is a ledger {id} already")));
         }
-        let (kind, has_replicas) = (self.plan.kind, self.plan.kind == Kind::Reference);
+        let (kind, has_replicas) = (self.plan.kind, self.plan.kind.has_replicas());
         if !has_replicas && names.len() != 1 {
             return Err(Error::Invalid(format!("a {kind} ledger has one agent: give one address")));
         }
@@ -90,7 +90,8 @@ impl JoiningLedger {
                 self.accounts
             },
             keys_digest: Digest::of(&account_keys),
-            max_payload: self.plan.max_payload.unwrap_or(LedgerEntry::MAX_PAYLOAD),
+            limits: self.plan.limits.or(self.plan.kind.limits()),
+            max_payload: self.plan.max_payload.unwrap_or(kind.max_payload()),
             max_clock_skew_ms: Some(self.plan.max_clock_skew_ms.unwrap_or(default_skew_ms)),
             governor_quorum: self.plan.governor_quorum.unwrap_or(governors.len() as u16 / 2 + 1),
             governors,
@@ -107,6 +108,14 @@ impl JoiningLedger {
             host.write_missing_url_file(id)?;
             host.configure(name, &self.plan, placement, self.settings)?;
         }
+        if kind == Kind::Evm {
+            self.nodes().try_for_each(|(name, _)| host.create_account_keys(name))?;
+        }
+        if kind == Kind::Evm && self.plan.chain.is_none() {
+            let (name, placement) = (NodeName::Chain(id), &Self::local_placements(1)?[0]);
+            host.create_chain(dir.network(), id, self.placements.len() as u16, placement.listen)?;
+            host.configure(name, &self.plan, placement, self.settings)?;
+        }
         self.nodes()
             .try_for_each(|(name, it)| host.configure(name, &self.plan, it, self.settings))?;
         Ok(entry)
@@ -115,7 +124,9 @@ impl JoiningLedger {
     fn account_keys(&self, dir: &NetworkDir) -> Result<Vec<u8>> {
         let keys = match &self.plan.account_keys {
             Some(file) => fs::read(file).at(file)?,
-            None => faucet(dir, "its accounts")?.public_keys(self.id, self.accounts),
+            None => {
+                faucet(dir, "its accounts")?.public_keys(self.plan.kind, self.id, self.accounts)
+            }
         };
         match keys.len() % size_of::<VerifyingKey>() {
             0 => Ok(keys),

@@ -23,6 +23,7 @@ pub fn role(name: NodeName) -> &'static str {
         NodeName::Validator(_) => "validator",
         NodeName::Relayer(_) => "relayer",
         NodeName::Database(_) => "database",
+        NodeName::Chain(_) => "chain",
     }
 }
 
@@ -47,6 +48,16 @@ pub fn identity_file(name: NodeName) -> String {
 /// The path of the file with the URL of an agent's database, relative to its host's directory.
 pub fn url_file(ledger: LedgerId) -> String {
     format!("keys/{}.url", file_stem(NodeName::Replica(ledger, 0)))
+}
+
+/// The path of the key of a sealer's account, or of a local chain's owner, relative to its host's directory.
+pub fn account_file(name: NodeName) -> String {
+    format!("keys/{}.account.key", file_stem(name))
+}
+
+/// The path of the key of the account from which a sealer's courier delivers.
+pub fn courier_file(name: NodeName) -> String {
+    format!("keys/{}.courier.key", file_stem(name))
 }
 
 /// The path of a validator's vote key, relative to its host's directory.

@@ -5,6 +5,7 @@
 //! secrets. A [`Supervisor`] starts and signals processes, and a [`HostRunner`] restarts those of
 //! one host. Nothing here connects to another machine.
 
+mod chain;
 mod database;
 mod error;
 mod faucet;
@@ -21,6 +22,7 @@ mod node_keys;
 mod ports;
 mod process_tree;
 mod supervisor;
+mod temporary_process;
 mod topology;
 
 pub use error::{Error, Result};
@@ -36,5 +38,5 @@ pub use node_keys::PublicKeys;
 pub use process_tree::children;
 pub use supervisor::{Exit, Launch, Supervisor};
 pub use topology::{
-    AssetPlan, HostPlan, Kind, LOCAL, LedgerPlan, Names, Placement, Shape, Topology,
+    AssetPlan, DEFAULT_RULES, HostPlan, Kind, LOCAL, LedgerPlan, Names, Placement, Shape, Topology,
 };

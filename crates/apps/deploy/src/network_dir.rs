@@ -9,6 +9,7 @@
 
 use std::path::{Path, PathBuf};
 
+use tidewater_connector::AddressBook;
 use tidewater_net::{Dialer, Network, keyfile};
 
 use crate::error::{At, Error, Result};
@@ -34,21 +35,33 @@ impl NetworkDir {
 
     /// Reads and validates the network file in `folder`.
     pub fn open(folder: impl AsRef<Path>) -> Result<Self> {
-        let folder = folder.as_ref();
+        Self::open_for(folder.as_ref(), None)
+    }
+
+    /// Like [`open`](Self::open). If `folder` has no key to call with, the one in the file `caller`
+    /// is used.
+    pub fn open_for(folder: &Path, caller: Option<&Path>) -> Result<Self> {
         if !Self::exists(folder) {
             return Err(Error::NoNetwork(folder.into()));
         }
         let network = Network::load(folder.join(NETWORK_FILE))?;
         let key = match folder.join(CLIENT_KEY) {
             own if !is_absent(&own) => Some(keyfile::read_signing_key(&own)?),
-            _ => Faucet::open(&folder.join(FAUCET_FOLDER)).ok().map(|faucet| faucet.client()),
+            _ => match Faucet::open(&folder.join(FAUCET_FOLDER)) {
+                Ok(faucet) => Some(faucet.client()),
+                Err(_) => caller.map(keyfile::read_signing_key).transpose()?,
+            },
         };
         let dialer = key.as_ref().map(Dialer::new).unwrap_or_default().with_addresses_of(&network);
-        Ok(Self { folder: std::path::absolute(folder).at(folder)?, network, dialer })
+        let folder = std::path::absolute(folder).at(folder)?;
+        let file = folder.join(format!("network-{:.16}.addresses", network.id()));
+        let dialer = AddressBook::of_client(&network, dialer, file).dialer();
+        Ok(Self { folder, network, dialer })
     }
 
     /// A dialer that authenticates with the directory's `client.key`, or else with the faucet's
-    /// client key. With neither, it is unauthenticated.
+    /// client key. With neither, it has the [caller's](Self::open_for) key, if any. It follows the
+    /// nodes that move.
     pub fn dialer(&self) -> &Dialer {
         &self.dialer
     }

@@ -1,11 +1,13 @@
 //! Generates each node's TOML configuration. Its paths are relative, so that a host's directory can
 //! be moved.
 
+use tidewater_evm::ChainFile;
 use tidewater_net::{NodeName, versioned_toml};
 use tidewater_protocol::LedgerId;
 
 use crate::layout::{
-    NETWORK_FILE, data_folder, file_stem, identity_file, role, timings_file, url_file, vote_file,
+    NETWORK_FILE, account_file, courier_file, data_folder, file_stem, identity_file, role,
+    timings_file, url_file, vote_file,
 };
 use crate::topology::{LedgerPlan, Placement};
 
@@ -50,6 +52,10 @@ pub fn text(name: NodeName, placement: &Placement, settings: ReplicaSettings) ->
             quoted("listen", &placement.listen),
         ]),
         NodeName::Relayer(_) => lines.push(quoted("identity_key", &identity_file(name))),
+        NodeName::Chain(ledger) => {
+            lines.extend([format!("ledger = {}", ledger.0), quoted("listen", &placement.listen)]);
+            return lines.join("\n") + "\n";
+        }
         NodeName::Database(_) => {
             lines.push(quoted("listen", &placement.listen));
             return lines.join("\n") + "\n";
@@ -89,6 +95,21 @@ pub fn agent_text(
     lines.extend(settings.keep_bytes.map(|bytes| format!("keep_bytes = {bytes}")));
     lines.extend(settings.timings.then(|| quoted("timings", &timings_file(name))));
     lines.join("\n") + "\n"
+}
+
+/// The configuration of one of an EVM ledger's sealers: a replica's, and its ways to the chain.
+pub fn sealer_text(
+    name: NodeName,
+    ledger: LedgerId,
+    placement: &Placement,
+    settings: ReplicaSettings,
+) -> String {
+    let lines = [
+        quoted("evm.chain", &ChainFile::path("".as_ref(), ledger).display()),
+        quoted("evm.account_key", &account_file(name)),
+        quoted("evm.courier_key", &courier_file(name)),
+    ];
+    text(name, placement, settings).replacen(role(name), "evm sealer", 1) + &lines.join("\n") + "\n"
 }
 
 fn quoted(key: &str, value: &dyn std::fmt::Display) -> String {

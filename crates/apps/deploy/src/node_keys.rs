@@ -42,7 +42,10 @@ impl PublicKeys {
         files::folder(host)?;
         files::private_folder(&host.join("keys"))?;
         let mut keys = BTreeMap::new();
-        for name in names.into_iter().filter(|name| !matches!(name, NodeName::Database(_))) {
+        for name in names
+            .into_iter()
+            .filter(|name| !matches!(name, NodeName::Database(_) | NodeName::Chain(_)))
+        {
             let [identity_path, vote_path] =
                 [identity_file(name), vote_file(name)].map(|it| host.join(it));
             let identity = if may_reuse(name) && identity_path.exists() {

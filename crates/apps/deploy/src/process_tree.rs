@@ -1,4 +1,5 @@
-//! Signals a PostgreSQL server together with its backends, each of which has a session of its own.
+//! Signals a PostgreSQL server together with its backends, each of which has a session of its own,
+//! and stops a local chain in order.
 //!
 //! The children are listed through `/proc`. Where that is missing only the parent is signalled, and
 //! the backends exit by themselves when they notice its death.
@@ -11,6 +12,8 @@ use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 /// How long a process may take to stop or to exit.
 const TIMEOUT: Duration = Duration::from_secs(3);
+/// How long anvil may take to save its chain.
+const SAVE_TIMEOUT: Duration = Duration::from_secs(300);
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// The ids of a single-threaded process's children.
@@ -49,6 +52,14 @@ pub(crate) fn shut_down(server: &Child) {
     wait_for(|| has_changed(server, WaitIdOptions::EXITED));
 }
 
+/// Asks anvil to save its chain and exit, and waits until it has.
+pub(crate) fn save_chain(anvil: &Child) {
+    for signal in [Signal::TERM, Signal::CONT] {
+        let _ = kill_process(Pid::from_child(anvil), signal);
+    }
+    wait_within(SAVE_TIMEOUT, || has_changed(anvil, WaitIdOptions::EXITED));
+}
+
 /// Whether `child` is in one of `states`. It is not reaped.
 pub(crate) fn has_changed(child: &Child, states: WaitIdOptions) -> bool {
     let peek = states | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
@@ -56,7 +67,11 @@ pub(crate) fn has_changed(child: &Child, states: WaitIdOptions) -> bool {
 }
 
 fn wait_for(condition: impl Fn() -> bool) {
-    let deadline = Instant::now() + TIMEOUT;
+    wait_within(TIMEOUT, condition);
+}
+
+fn wait_within(timeout: Duration, condition: impl Fn() -> bool) {
+    let deadline = Instant::now() + timeout;
     while !condition() && Instant::now() < deadline {
         std::thread::sleep(POLL_INTERVAL);
     }

@@ -168,12 +168,13 @@ impl Supervisor {
         std::mem::take(&mut self.reaped().exits)
     }
 
-    /// Kills every process. Nodes are crash-safe, so they have no graceful shutdown.
+    /// Kills every process. Nodes are crash-safe, so only a local chain has a graceful shutdown.
     pub fn stop(&self) {
         let mut running = std::mem::take(&mut self.reaped().running);
         for (&name, child) in &mut running {
             match name {
                 NodeName::Database(_) => process_tree::shut_down(child),
+                NodeName::Chain(_) => {}
                 _ => drop(child.kill()),
             }
         }
@@ -235,8 +236,10 @@ impl Drop for Supervisor {
 }
 
 fn kill_and_wait(name: NodeName, child: &mut Child) {
-    if let NodeName::Database(_) = name {
-        process_tree::kill_children(child);
+    match name {
+        NodeName::Database(_) => process_tree::kill_children(child),
+        NodeName::Chain(_) => process_tree::save_chain(child),
+        _ => {}
     }
     let _ = child.kill();
     let _ = child.wait();

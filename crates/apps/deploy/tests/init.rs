@@ -201,3 +201,14 @@ fn no_network_is_made_whose_leavers_could_erase_keys_during_a_recoverys_delay() 
     let made = init(&topology, &folder.path().join("network"));
     assert!(made.is_err_and(|it| it.to_string().contains("shorter than the handover deadline")));
 }
+
+#[test]
+fn the_checkpoint_interval_grows_with_the_network_unless_the_file_gives_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let interval_ms = |validators: u16, parameters: &str| {
+        let text = TWO_HOSTS.replace("validator/2..3", &format!("validator/2..{}", validators - 1));
+        topology(folder.path(), &(text + parameters)).unwrap().parameters.checkpoint_ms.get()
+    };
+    assert_eq!([4, 1000].map(|validators| interval_ms(validators, "")), [40, 200]);
+    assert_eq!(interval_ms(1000, "[parameters]\ncheckpoint_ms = 40"), 40);
+}

@@ -47,6 +47,8 @@ pub struct EvidenceSummary {
     pub evidence: Bytes,
     /// Whether it verifies only with a trust anchor beside genesis.
     pub rests_on_anchor: bool,
+    /// Whether it needs a key that its source has retired. Whoever holds that key could have made it since.
+    pub rests_on_retired_key: bool,
 }
 
 /// A node that evidence convicts.
@@ -59,7 +61,7 @@ pub struct Guilty {
 }
 
 impl EvidenceSummary {
-    /// Verifies the evidence and its chain.
+    /// Verifies the evidence and its chain. The ring of `genesis` only shows which keys are retired.
     pub fn new(file: &EvidenceFile, genesis: &Genesis) -> Result<Self, VerifyError> {
         let summary = match file {
             EvidenceFile::Attestations(it) => Self::of_attestations(it, genesis),
@@ -88,12 +90,14 @@ impl EvidenceSummary {
             held_by: Vec::new(),
             evidence: Bytes::new(),
             rests_on_anchor: false,
+            rests_on_retired_key: false,
         })
     }
 
     fn of_attestations(offline: &OfflineEvidence, genesis: &Genesis) -> Result<Self, VerifyError> {
-        let evidence = &offline.resolve_committee(genesis)?;
-        let verified = evidence.verify(&genesis.at(offline.chain.admission.start(genesis).1))?;
+        let roots = genesis.with_first_keys();
+        let evidence = &offline.resolve_committee(&roots)?;
+        let verified = evidence.verify(&offline.genesis(&roots)?)?;
         let source = verified.source();
         let replicas = verified.replicas().iter().map(|(index, key)| Guilty {
             name: NodeName::Replica(source, *index).to_string(),
@@ -114,6 +118,8 @@ impl EvidenceSummary {
             held_by: Vec::new(),
             evidence: Bytes::new(),
             rests_on_anchor: false,
+            rests_on_retired_key: genesis.ring.number(source) > 0
+                && offline.verify(genesis).is_err(),
         })
     }
 

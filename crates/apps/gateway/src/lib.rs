@@ -26,5 +26,6 @@ pub use observer::recovery::PendingRecovery;
 pub use observer::replica_problems::ReplicaCondition;
 pub use observer::status::{SourceOutcome, Status};
 pub use observer::timeline::{Clock, Stage, Step};
+pub use observer::traffic::{InboundTraffic, lanes_of, most_urgent};
 pub use observer::transaction::TransactionStatus;
 pub use receipts::{MessageReceipt, RefusedMessage, Reply, Span, TransactionReceipt};

@@ -49,18 +49,21 @@ pub struct RefusedMessage {
     /// For a transfer, the message that returns its value.
     #[schema(value_type = Option<String>)]
     pub refund: Option<MessageName>,
+    #[serde(skip)]
+    cause: MessageError,
 }
 
 impl RefusedMessage {
     /// Whether the destination holds the value as a claim of the recipient, so that it has not failed.
     pub fn is_held(&self) -> bool {
-        self.reason == MessageError::Suspended.to_string()
+        self.cause == MessageError::Suspended
     }
 
     fn of(refused: &MessageFailure, reverse: Lane, era: Era) -> Self {
         Self {
             sequence: refused.sequence.0,
             reason: refused.reason.to_string(),
+            cause: refused.reason,
             refund: refused
                 .refund()
                 .map(|sequence| MessageId { lane: reverse, sequence }.in_era(era)),
@@ -112,14 +115,14 @@ impl MessageReceipt {
             refusals: applied.failures.iter().map(refusal).collect(),
             replies: applied.replies.iter().map(reply).collect(),
             burned: applied.burned.iter().map(burned).collect(),
-            receipt: hex::encode(receipt.to_bytes()),
+            receipt: const_hex::encode(receipt.to_bytes()),
             excerpt: None,
         })
     }
 
     /// Converts a receipt, together with the proof of the message that it is about.
     pub fn bound(BoundReceipt { batch: excerpt, receipt }: &BoundReceipt) -> Option<Self> {
-        Some(Self { excerpt: Some(hex::encode(excerpt.to_bytes())), ..Self::of(receipt)? })
+        Some(Self { excerpt: Some(const_hex::encode(excerpt.to_bytes())), ..Self::of(receipt)? })
     }
 
     /// Returns why message `sequence` failed, if it did.
@@ -211,7 +214,7 @@ impl TransactionReceipt {
             era: restored_era_of(*nonce, header.era).0,
             created,
             reason,
-            receipt: hex::encode(receipt.to_bytes()),
+            receipt: const_hex::encode(receipt.to_bytes()),
         })
     }
 }

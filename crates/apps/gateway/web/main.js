@@ -2,6 +2,7 @@
 
 import { ask, isProblem } from "./api.js";
 import { card, html, patch } from "./dom.js";
+import { ledger } from "./ledgers.js";
 import { limits } from "./limits.js";
 import { message } from "./message.js";
 import { setLedgers } from "./names.js";
@@ -17,7 +18,8 @@ const PAGES = [
   [/^account\/([\w-]+)\/([^/]+)(?:\/([\d-]+))?$/, account],
   [/^transaction\/([\w-]+\/[\da-f]{64})$/i, transaction],
   [/^evidence(?:\/([\da-f]+))?$/, evidence],
-  [/^limits$/, limits],
+  [/^ledger\/([\w-]+)$/, ledger],
+  [/^limits(?:\/([\w-]+))?$/, limits],
   [/^send$/, send],
 ];
 

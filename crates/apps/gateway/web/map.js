@@ -5,7 +5,7 @@ import { compact, count, duration } from "./format.js";
 import { ledgerName } from "./names.js";
 
 const [CENTRE, RADIUS] = [160, 126];
-const [SLOW_MS, LATE_MS] = [2000, 10_000];
+export const [SLOW_MS, LATE_MS] = [2000, 10_000];
 
 export function tone({ frozen, paused, oldest_ms, rate }) {
   if (frozen || paused || oldest_ms >= LATE_MS) return "bad";
@@ -43,7 +43,8 @@ export function grid({ ledgers, lanes }) {
     const lane = lanes.find((it) => it.source === from && it.destination === to);
     if (!lane) return html("td");
     const waiting = lane.backlog ? `${compact(lane.backlog)} · ${duration(lane.oldest_ms)}` : lane.backlog === 0 ? "clear" : "unknown";
-    const figures = [html("b", {}, lane.frozen ? "frozen" : lane.paused ? "paused" : `${count(lane.rate)}/s`), html("small", {}, waiting)];
+    const figures = [html("b", {}, lane.closed ? "closed" : lane.frozen ? "frozen" : lane.paused ? "paused" : `${count(lane.rate)}/s`), html("small", {}, waiting)];
+    if (lane.left_ms >= SLOW_MS) figures.push(html("small", {}, `${duration(lane.left_ms)} left`));
     return html("td", {}, html("a", { href: `#/lane/${from}/${to}`, class: `tile ${tone(lane)}` }, figures));
   };
   const ids = ledgers.map(({ ledger }) => ledger);

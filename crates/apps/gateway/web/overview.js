@@ -4,19 +4,26 @@ import { ask } from "./api.js";
 import { chart } from "./chart.js";
 import { banner, card, html, link, messageLink, quiet } from "./dom.js";
 import { compact, count, duration } from "./format.js";
+import { LISTED_LANES, MAX_MAPPED_LEDGERS, laneList, ledgerTiles } from "./ledgers.js";
 import { grid, ring, tone } from "./map.js";
 
 const SAMPLES = 600;
 let history = [];
 
-export async function overview() {
-  const health = await ask("health");
+export async function overview({ ledgers }) {
+  const isMapped = ledgers.length <= MAX_MAPPED_LEDGERS;
+  const health = await ask(isMapped ? "health" : `health?lanes=${LISTED_LANES}`);
   const known = history;
   history = [...known, ...(await ask(`history?since_ms=${known.at(-1)?.time_ms ?? 0}`))].slice(-SAMPLES);
   return [
     troubles(health),
     figures(health, history.at(-1) ?? {}),
-    card("Lanes", "applied a second, then how many wait and the age of the oldest", html("div", { class: "map" }, ring(health), grid(health))),
+    isMapped
+      ? card("Lanes", "applied a second, then how many wait and the age of the oldest", html("div", { class: "map" }, ring(health), grid(health)))
+      : [
+          card("Ledgers", "messages that each applies a second", ledgerTiles(health)),
+          card("Lanes", "those that have stopped or are late, and then the busiest", laneList(health)),
+        ],
     html(
       "div",
       { class: "pair" },
@@ -32,19 +39,19 @@ function troubles({ ledgers, lanes, margin, source_margins, quorum }) {
   const lines = [
     margin < 0 && `Only ${quorum + margin} validators are voting, and ${quorum} must. Every lane stands still, and nothing is lost.`,
     ...ledgers.filter((it) => margin >= 0 && source_margins[it.ledger] < 0).map((it) => `No validator keeps up with ledger ${it.name}.`),
-    ...ledgers.filter((it) => !it.live).map((it) => `Ledger ${it.name} is unreachable or makes no blocks.`),
-    ...new Set(lanes.filter((lane) => lane.frozen).map((lane) => `Lanes are frozen by ${lane.freeze?.cause ?? "evidence"}.`)),
+    ...ledgers.filter((it) => !it.live && !it.gone).map((it) => `Ledger ${it.name} is unreachable or makes no blocks.`),
+    ...new Set(lanes.filter((lane) => lane.frozen && !lane.closed).map((lane) => `Lanes are frozen by ${lane.freeze?.cause ?? "evidence"}.`)),
     lanes.some((lane) => lane.paused) && "Some lanes are paused.",
     worst && ["See why ", messageLink(`${worst.source}/${worst.destination}/${worst.applied}`), " waits."],
   ].filter(Boolean);
   return html("div", {}, lines.length > 0 && banner("bad", lines.map((line) => [line, " "])));
 }
 
-function figures({ lanes, margin, quorum, validators }, { rate, backlog, median_ms, slowest_ms }) {
+function figures({ inbound, margin, quorum, validators }, { rate, backlog, median_ms, slowest_ms }) {
   const figure = (title, value, note, tone = "") =>
     html("div", { class: `card figure ${tone}` }, quiet(title), html("b", {}, value), quiet(note));
-  const applied = lanes.reduce((sum, lane) => sum + (lane.applied ?? lane.acknowledged ?? 0), 0);
-  const oldest = Math.max(0, ...lanes.map((lane) => lane.oldest_ms ?? 0));
+  const applied = inbound.reduce((sum, it) => sum + Number(it.applied), 0);
+  const oldest = Math.max(0, ...inbound.map((it) => it.oldest_ms));
   const voting = `${quorum + margin} of ${validators.length} vote, and ${quorum} must`;
   return html(
     "div",

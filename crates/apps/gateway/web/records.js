@@ -12,7 +12,7 @@ const ROWS = 20;
 
 export async function lane(_, from, to) {
   const [source, destination] = [from, to].map(ledgerId);
-  const health = (await ask("health")).lanes.find((it) => it.source == source && it.destination == destination);
+  const health = (await ask(`health?ledger=${to}`)).lanes.find((it) => it.source == source && it.destination == destination);
   const after = health?.sent > ROWS ? `&after=${health.sent - ROWS - 1}` : "";
   const { items } = await ask(`lanes/${from}/${to}/messages?limit=${ROWS}${after}`);
   const row = ({ message, body }) => [

@@ -6,8 +6,8 @@ import { messageId } from "./names.js";
 
 export function send({ ledgers, assets }) {
   const first = ledgers.find((it) => it.kind === "reference");
-  const second = ledgers.find((it) => it !== first);
-  if (!first) return card("Send from a ledger itself", "", html("p", {}, "This network has no reference ledger. Send with a ledger's own interface, which for PostgreSQL is SQL."));
+  const second = ledgers.find((it) => it !== first && it.kind !== "evm") ?? ledgers.find((it) => it !== first);
+  if (!first) return card("Send from a ledger itself", "", html("p", {}, "This network has no reference ledger. Send with a ledger's own interface, which for PostgreSQL is SQL, and for an EVM chain its gateway contract."));
   const field = (title, name, value, pattern, hint) =>
     html("label", {}, title, html("input", { name, value, pattern, title: hint, required: "" }));
   const outcome = html("div", { role: "status" });
@@ -16,7 +16,7 @@ export function send({ ledgers, assets }) {
     "form",
     { class: "transfer" },
     field("From", "from", `${first.name}/0`, ".+/.+", "LEDGER/ADDRESS"),
-    field("To", "to", `${second.name}/${Object.keys(second.addresses)[0] ?? 0}`, ".+/.+", "LEDGER/ADDRESS"),
+    field("To", "to", `${second.name}/${Object.keys(second.addresses)[0] ?? (second.kind === "evm" ? `0x${"77".repeat(20)}` : 0)}`, ".+/.+", "LEDGER/ADDRESS"),
     field("Amount", "amount", "100", "\\d+(\\.\\d+)?", "a number like 12.50"),
     field("Asset", "asset", assets[0].name, ".+", names(assets)),
     html("label", {}, "Reference", html("input", { name: "reference" })),

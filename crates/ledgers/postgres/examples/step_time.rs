@@ -122,9 +122,10 @@ fn request(step: u64, sends: &[Outgoing], sizes: &mut [u64; LANES]) -> Result<Co
 /// Makes the payments that are due, every 5 ms in one transaction, from this writer's own accounts.
 async fn pay(client: Client, writer: u32, rate: u32) -> Result {
     let statement = format!(
-        "select count(ledger.pay(g::text, (floor(random() * ({ACCOUNTS} / {WRITERS})) * {WRITERS} + {writer})::text,
-                                 'l' || g % {LANES}, floor(random() * {ACCOUNTS})::text, 'EUR', 0.01))
-         from generate_series($1::int8, $2::int8 - 1) g"
+        "select count(id) from ledger.pay_many(array(select tidewater.request(
+             g::text, (floor(random() * ({ACCOUNTS} / {WRITERS})) * {WRITERS} + {writer})::text,
+             'l' || g % {LANES}, floor(random() * {ACCOUNTS})::text, 'EUR', 0.01)
+         from generate_series($1::int8, $2::int8 - 1) g))"
     );
     let (statement, started, mut done) = (client.prepare(&statement).await?, Instant::now(), 0);
     loop {

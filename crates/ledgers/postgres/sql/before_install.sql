@@ -51,3 +51,9 @@ begin
         execute other;
     end loop;
 end $$;
+
+-- Who may call each function. roles.sql gives the same to a function that replaces one of them.
+select set_config('tidewater.earlier_functions', coalesce(jsonb_agg(jsonb_build_object(
+    'oid', oid, 'name', pronamespace::regnamespace || '.' || proname,
+    'grantees', array(select case grantee when 0 then 'public' else pg_get_userbyid(grantee) end from aclexplode(proacl)))), '[]')::text, true)
+from pg_proc where pronamespace::regnamespace::text in ('tidewater', 'tidewater_private', 'ledger') and proacl is not null;

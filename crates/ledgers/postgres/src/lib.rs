@@ -7,6 +7,7 @@ mod connection;
 mod connection_string;
 mod connector;
 mod database;
+mod effect_array;
 mod encoding;
 mod error;
 mod holds;

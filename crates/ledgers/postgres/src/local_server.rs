@@ -70,7 +70,7 @@ pub struct LocalServer {
 impl LocalServer {
     /// Runs `initdb` in a new directory, for a server that will listen on `address`.
     pub fn create(directory: &Path, address: SocketAddr) -> Result<Self, Error> {
-        let passwords = [(); 4].map(|()| hex::encode(rand::random::<[u8; 16]>()));
+        let passwords = [(); 4].map(|()| const_hex::encode(rand::random::<[u8; 16]>()));
         let (settings, programs) =
             (Settings { address, passwords, schema_version: 0 }, ServerPrograms::find()?);
         let server = Self { directory: directory.into(), settings, programs };

@@ -5,7 +5,7 @@ use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use tidewater_net::{Proxy, PublicAccess, versioned_toml};
+use tidewater_net::{Endpoint, Proxy, PublicAccess, versioned_toml};
 use tidewater_protocol::LedgerId;
 
 use crate::AgentError;
@@ -28,6 +28,8 @@ pub struct Config {
     pub single_copy: bool,
     /// The listen address for nodes and listed clients.
     pub listen: SocketAddr,
+    /// The address at which other nodes reach this one, once it has moved (docs/operating/moving.md).
+    pub announce: Option<Endpoint>,
     /// The listener for unauthenticated clients.
     #[serde(default)]
     pub public: PublicAccess,
@@ -75,6 +77,7 @@ impl Config {
             connector: None,
             single_copy: false,
             listen,
+            announce: None,
             public: PublicAccess::default(),
             metrics: None,
             checkpoint_ms: None,

@@ -17,8 +17,17 @@ pub enum AgentError {
     Network(#[from] NetworkError),
     #[error(transparent)]
     Key(#[from] keyfile::KeyError),
-    #[error("the network file does not list this key as the only key of ledger {0}")]
+    #[error(
+        "the network file does not list this key as that of ledger {0}'s only agent, or of a sealer"
+    )]
     ForeignKey(LedgerId),
+    #[error("ledger {0} is an EVM chain, so it needs `tidewater evm sealer`")]
+    NeedsSealer(LedgerId),
+    #[error(transparent)]
+    OwnKey(#[from] tidewater_aggregator::OwnKeyError),
+    /// Not a failure: the process starts again with the new keys.
+    #[error("this ledger's keys have been revised")]
+    KeysRevised,
     #[error(
         "{path} is damaged, so the agent cannot tell what it last signed. Make sure that the store has \
          not been restored to an earlier time, and then run `rm {path}`",
@@ -26,11 +35,17 @@ pub enum AgentError {
     )]
     LastSignedDamaged(PathBuf),
     #[error(
-        "{} is missing, so the agent cannot tell what it last signed. Make sure that the store has not \
+        "{} is {state}, so the agent cannot tell what it last signed. Make sure that the store has not \
          been restored to an earlier time, and then run `touch {}`",
         .path.display(), .word.display()
     )]
-    LastSignedMissing { path: PathBuf, word: PathBuf },
+    LastSignedMissing { path: PathBuf, state: &'static str, word: PathBuf },
+    #[error(
+        "{} holds a header of rules {rules}, which this program lacks. Nothing was changed: run the \
+         release that wrote it",
+        .path.display()
+    )]
+    LaterRules { path: PathBuf, rules: u16 },
     #[error(
         "an earlier release made step {0}, which this one cannot replay. Nothing was changed. Run the \
          earlier release for ten minutes without sends or relayers, and then `tidewater upgrade`"

@@ -1,6 +1,6 @@
 //! The `History` service of `relay.proto`: the agent's blocks, and the receipts of inbound messages.
 //!
-//! The agent has no index. It finds a receipt by binary search over its headers, which count what
+//! The agent finds a receipt by binary search over its headers, which count what
 //! each lane has applied. Every read of the store is charged to the caller's quota.
 
 use std::{cell::LazyCell, mem::replace, sync::Arc};
@@ -9,21 +9,20 @@ use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use tidewater_connector::LedgerError;
 use tidewater_connector::pb::{self, history_server::History};
-use tidewater_host::{Event, LaneExcerpt, event_leaves};
+use tidewater_host::{BlockEvents, Event, LaneExcerpt};
 use tidewater_net::tonic::{Request, Response, Status};
 use tidewater_net::{Scope, async_trait};
 use tidewater_protocol::{
     Delivery, Encode, Era, Header, Height, InclusionProver, LedgerId, MemoryTree, RangeProof,
-    Sequence, SignedHeader, Submission,
+    Sequence, SignedHeader,
 };
 use tidewater_server::rpc::{Connection, Frontend, to_status};
-use tidewater_server::{FinalBlock, FinalChain, LiveState, first_header};
+use tidewater_server::{FinalBlock, FinalChain, LiveState, first_header_within};
 
 use crate::effects::NoEvent;
 use crate::ledger::AgentLedger;
-use crate::outbox::unavailable;
 use crate::records::Log;
-use crate::state::StepInput;
+use crate::state::deliveries_of;
 
 /// How many of a source's earlier eras are searched for a receipt.
 const EARLIER_ERAS: u64 = 8;
@@ -112,7 +111,7 @@ async fn block(
             let excerpt = LaneExcerpt::build(source, &events, deliveries.iter().flatten());
             reply.lane = Some(excerpt.to_bytes());
         } else {
-            reply.events = events.iter().map(Encode::to_bytes).collect();
+            reply.events = events.salted().map(|it| it.to_bytes()).collect();
             reply.deliveries = deliveries.map(|it| it.to_bytes()).unwrap_or_default();
         }
         Ok((height, reply))
@@ -122,10 +121,7 @@ async fn block(
 
 /// Reads a step's deliveries. There are none if they had no message, or have been pruned.
 fn deliveries(ledger: &AgentLedger, height: Height) -> Result<Vec<Delivery>, LedgerError> {
-    let stored = ledger.agent.records.load_blocking::<StepInput>(Log::Deliveries, height.0, 1);
-    let input = stored.map_err(unavailable)?.into_iter().filter(|(step, _)| *step == height.0);
-    let delivery = |it| if let Submission::Delivery(delivery) = it { Some(delivery) } else { None };
-    Ok(input.flat_map(|(_, input)| input.submissions).filter_map(delivery).collect())
+    Ok(deliveries_of(height.0, ledger.record_from(Log::Deliveries, height.0)?))
 }
 
 fn receipt(
@@ -136,11 +132,16 @@ fn receipt(
 ) -> Result<pb::ReceiptReply, LedgerError> {
     let sequence = Sequence(request.sequence);
     let (signed, events, index) = find_applied(ledger, tip, source, sequence)?;
-    let (tree, event) = (MemoryTree::from_iter(event_leaves(&events)), &events[index as usize]);
+    let (tree, event) = (MemoryTree::from_iter(events.leaves()), &events[index as usize]);
     let path = RangeProof::build(&tree, index..index + 1, tree.size());
     let (finality, path) = (signed.to_bytes(), path.expect("the event is in the tree").to_bytes());
-    let mut reply =
-        pb::ReceiptReply { finality, event: event.to_bytes(), index, path, ..Default::default() };
+    let mut reply = pb::ReceiptReply {
+        finality,
+        event: (events.salt(index), event).to_bytes(),
+        index,
+        path,
+        ..Default::default()
+    };
     if let (Event::Applied(applied), true) = (event, request.with_message) {
         // The server has verified every delivery, so any that carries the messages will do.
         let deliveries = deliveries(ledger, signed.header.height)?;
@@ -166,7 +167,7 @@ fn following(
     tip: &Header,
     source: LedgerId,
     sequence: Sequence,
-    block: (SignedHeader, Vec<Event<NoEvent>>),
+    block: (SignedHeader, BlockEvents<NoEvent>),
 ) -> Vec<pb::NextReceipt> {
     let (mut receipts, mut bytes, mut next) = (Vec::new(), 0, sequence);
     let mut block = Some(block);
@@ -174,7 +175,7 @@ fn following(
         let Some((signed, events)) = block.filter(|it| it.0.header.height <= tip.height) else {
             break;
         };
-        let tree = LazyCell::new(|| MemoryTree::from_iter(event_leaves(&events)));
+        let tree = LazyCell::new(|| MemoryTree::from_iter(events.leaves()));
         for (index, event) in (0..).zip(&events) {
             let Event::Applied(applied) = event else { continue };
             if applied.source != source || !applied.sequences.contains(&next) {
@@ -186,7 +187,7 @@ fn following(
             if replace(&mut next, applied.sequences.end) != sequence {
                 let path = RangeProof::build(&*tree, index..index + 1, tree.size());
                 let path = path.expect("the event is in the tree").to_bytes();
-                let (finality, event) = (signed.to_bytes(), event.to_bytes());
+                let (finality, event) = (signed.to_bytes(), (events.salt(index), event).to_bytes());
                 bytes += event.len();
                 receipts.push(pb::NextReceipt { finality, event, index, path });
             }
@@ -205,12 +206,17 @@ fn find_applied(
     tip: &Header,
     source: LedgerId,
     sequence: Sequence,
-) -> Result<(SignedHeader, Vec<Event<NoEvent>>, u64), LedgerError> {
+) -> Result<(SignedHeader, BlockEvents<NoEvent>, u64), LedgerError> {
     let position = |it: &Header| (it.adopted.get(source.index()).copied(), it.cursor(source));
     let (era, cursor) = position(tip);
     let Era(newest) = era.filter(|_| sequence.0 < cursor).ok_or(LedgerError::NotYet)?;
     for era in (newest.saturating_sub(EARLIER_ERAS)..=newest).rev() {
-        let signed = first_header(ledger, tip, |it| position(it) > (Some(Era(era)), sequence.0))?;
+        let wanted = (Some(Era(era)), sequence.0);
+        let heights = ledger.cursor_index.lock().heights(source, wanted, tip.height);
+        let signed = first_header_within(ledger, heights, |it| {
+            ledger.cursor_index.lock().insert(source, position(it), it.height);
+            position(it) > wanted
+        })?;
         let events = ledger.events_at(signed.header.height)?;
         let covers = |event: &Event<_>| matches!(event, Event::Applied(it) if it.source == source && it.sequences.contains(&sequence));
         if let Some(index) = events.iter().rposition(covers) {

@@ -10,11 +10,14 @@ use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::{Mutex, RwLock};
+use tidewater_connector::api::{LogPrefix, Record};
 use tidewater_connector::{BLOCKS_PER_SCAN, InboundLane, LedgerError};
-use tidewater_host::{Event, Host, HostConfig, ScheduledRecovery};
+use tidewater_host::inbox_archive::InboxRecord;
+use tidewater_host::{BlockEvents, Event, Host, HostConfig, Route, ScheduledRecovery};
 use tidewater_protocol::{
-    BatchWithProof, Certificate, ConsistencyProof, Digest, Genesis, Header, Height, LedgerId,
-    LimitOrder, Sequence, SignedHeader, SigningKey, Submission, VerifiedHeader, VerifyError,
+    BatchWithProof, Bytes, Certificate, Decode, Digest, Encode, Genesis, Growth, Header, Height,
+    LedgerId, LedgerKind, LimitOrder, Sequence, SignedHeader, SigningKey, Submission,
+    VerifiedHeader, VerifyError,
 };
 use tidewater_server::rpc::subscription;
 use tidewater_server::{
@@ -22,14 +25,20 @@ use tidewater_server::{
 };
 use tokio::sync::{Notify, broadcast, watch};
 
+use crate::cursor_index::CursorIndex;
 use crate::effects::{self, NoEvent};
+use crate::inbox_archive::{StoredBlock, StoredRecord};
 use crate::metrics::AgentMetrics;
 use crate::outbox::{Outbox, unavailable};
+use crate::recent_records::RecentRecords;
 use crate::records::{Log, Records};
-use crate::state::{State, StepInput};
+use crate::seals::Seals;
+use crate::state::StepInput;
 
 /// The newest headers that stay in memory. They include heartbeats, which are not stored.
 const RECENT_HEADERS: usize = 2048;
+/// The most records of the inbox archive that are signed for one call.
+const RECORDS_PER_PAGE: u32 = 256;
 /// How long the governors are told that the connector refused their pay-out, before it is asked again.
 const REFUSAL_MEMORY: Duration = Duration::from_secs(10);
 
@@ -37,9 +46,20 @@ const REFUSAL_MEMORY: Duration = Duration::from_secs(10);
 pub struct Agent {
     pub host_config: Arc<HostConfig>,
     pub key: SigningKey,
+    pub seals: Seals,
     pub records: Records,
     pub certificates: CertificateCache,
     pub metrics: AgentMetrics,
+    /// By destination, the least size from which a validator may still need a consistency proof.
+    pub signed_from: Mutex<Vec<u64>>,
+}
+
+impl Agent {
+    /// Whether the ledger's blocks are those of an EVM chain.
+    pub fn is_sealer(&self) -> bool {
+        let HostConfig { genesis, ledger, .. } = &*self.host_config;
+        genesis.ledger(*ledger).is_ok_and(|it| it.kind == LedgerKind::Evm)
+    }
 }
 
 /// A handle to the ledger. Cloning is cheap.
@@ -66,6 +86,11 @@ pub struct Shared {
     executed: RwLock<Arc<(Host, Vec<Outbox>)>>,
     /// The newest headers, at consecutive heights.
     headers: Mutex<VecDeque<Header>>,
+    /// The newest records that receipts are made from.
+    recent: Mutex<[RecentRecords; 2]>,
+    pub cursor_index: Mutex<CursorIndex>,
+    /// A sealer's [`FinalChain::finality_lag_ms`].
+    pub finality_lag_ms: Mutex<u64>,
     pool: Mutex<SubmissionPool>,
     /// The digest of the last order whose pay-out the connector refused, and when that was.
     refused_order: Mutex<Option<(Digest, Instant)>>,
@@ -78,23 +103,36 @@ pub struct Shared {
 /// A committed step with its signed header.
 pub struct Block {
     header: VerifiedHeader,
+    executed: Executed,
+}
+
+/// What a block held and did.
+pub struct Executed {
     submissions: Vec<Submission>,
-    events: Vec<Event<NoEvent>>,
+    events: BlockEvents<NoEvent>,
     inbound: Vec<InboundLane>,
     scheduled_recovery: Option<ScheduledRecovery>,
 }
 
 impl AgentLedger {
-    pub fn new(agent: Arc<Agent>, state: &State, headers: VecDeque<Header>) -> Self {
-        let (header, mut pool) = (state.host.header(), SubmissionPool::new(state.host.header()));
-        pool.on_executed(&[], header, &inbound_lanes(&state.host));
+    pub fn new(
+        agent: Arc<Agent>,
+        host: &Host,
+        outboxes: &[Outbox],
+        headers: VecDeque<Header>,
+    ) -> Self {
+        let (header, mut pool) = (host.header(), SubmissionPool::new(host.header()));
+        pool.on_executed(&[], header, &inbound_lanes(host));
         Self(Arc::new(Shared {
             agent,
             work: Notify::new(),
             lease_awaited: Notify::new(),
             clock_correction_ms: AtomicI64::new(0),
-            executed: RwLock::new((state.host.clone(), state.outboxes.clone()).into()),
+            executed: RwLock::new((host.clone(), outboxes.to_vec()).into()),
             headers: headers.into(),
+            recent: [Log::Headers, Log::Deliveries].map(RecentRecords::new).into(),
+            cursor_index: Mutex::default(),
+            finality_lag_ms: Mutex::default(),
             pool: pool.into(),
             refused_order: Mutex::default(),
             lease_held_at: watch::Sender::new(None),
@@ -116,19 +154,20 @@ impl AgentLedger {
         if error_ms.unsigned_abs() > self.max_clock_skew_ms() { error_ms } else { 0 }
     }
 
-    pub fn sign(&self, header: Header) -> SignedHeader {
-        SignedHeader { signatures: vec![(0, header.sign(&self.agent.key))], header }
+    /// Returns a final header of this ledger with the signatures of a quorum. It may block.
+    fn sign(&self, header: Header) -> Result<SignedHeader, LedgerError> {
+        let revision = self.genesis().ring.number(self.id());
+        Ok(self.agent.seals.gather_blocking(header)?.of_revision(revision))
     }
 
-    /// Shows the step that has brought the ledger to `state`.
-    pub fn publish(
+    /// Makes `host` the executed state, after a block with these `submissions` and `events`.
+    pub fn on_executed(
         &self,
-        state: &State,
-        header: VerifiedHeader,
+        (host, outboxes): (&Host, &[Outbox]),
         submissions: Vec<Submission>,
-        events: Vec<Event<NoEvent>>,
-    ) {
-        let (host, inbound) = (&state.host, inbound_lanes(&state.host));
+        events: BlockEvents<NoEvent>,
+    ) -> Executed {
+        let inbound = inbound_lanes(host);
         let mut headers = self.headers.lock();
         headers.push_back(host.header().clone());
         if headers.len() > RECENT_HEADERS {
@@ -142,12 +181,17 @@ impl AgentLedger {
             let digest = order.digest(self.genesis().network);
             *self.refused_order.lock() = Some((digest, Instant::now()));
         }
-        let executed = Arc::new((host.clone(), state.outboxes.clone()));
+        let executed = Arc::new((host.clone(), outboxes.to_vec()));
         let _previous = std::mem::replace(&mut *self.executed.write(), executed);
         let ids = Vec::from_iter(submissions.iter().map(|it| (it, it.id())));
         self.pool.lock().on_executed(&ids, host.header(), &inbound);
         let scheduled_recovery = host.relay_state().scheduled_recovery();
-        let block = Arc::new(Block { header, submissions, events, inbound, scheduled_recovery });
+        Executed { submissions, events, inbound, scheduled_recovery }
+    }
+
+    /// Shows an executed block, now that its `header` is signed.
+    pub fn publish(&self, header: VerifiedHeader, executed: Executed) {
+        let block = Arc::new(Block { header, executed });
         self.tip.send_replace(Some(block.clone()));
         _ = self.blocks.send(block);
     }
@@ -178,7 +222,7 @@ impl AgentLedger {
     pub fn block_from(
         &self,
         height: Option<Height>,
-    ) -> Result<(SignedHeader, Vec<Event<NoEvent>>), LedgerError> {
+    ) -> Result<(SignedHeader, BlockEvents<NoEvent>), LedgerError> {
         let tip = self.tip.borrow().clone().ok_or(LedgerError::NotYet)?;
         let newest = tip.header.header().height;
         // A block's record is stored with the next step, so only the newest block can lack one.
@@ -188,24 +232,42 @@ impl AgentLedger {
             _ => None,
         };
         Ok(match stored.filter(|(header, _)| header.height < newest) {
-            Some((header, events)) => (self.sign(header), events),
-            None => (tip.header.proof().clone(), tip.events.clone()),
+            Some((header, events)) => (self.sign(header)?, events),
+            None => (tip.header.proof().clone(), tip.executed.events.clone()),
         })
     }
 
     /// Reads the first stored block at or above `height`. It may block.
     fn stored_from(&self, height: Height) -> Result<Option<StoredBlock>, LedgerError> {
-        let stored = self.agent.records.load_blocking(Log::Headers, height.0, 1);
-        Ok(stored.map_err(unavailable)?.pop().map(|(_, block)| block))
+        Ok(self.record_from(Log::Headers, height.0)?.map(|(_, block)| block))
+    }
+
+    /// Reads a log's first record at or above `start`, with its position. It may block.
+    pub fn record_from<T: Decode>(
+        &self,
+        log: Log,
+        start: u64,
+    ) -> Result<Option<(u64, T)>, LedgerError> {
+        let records = &self.agent.records;
+        let first = |it: &RecentRecords| Some(it.from(log, start)?.next().cloned());
+        let recent = self.recent.lock().iter().find_map(first);
+        let decode = |it: Record| Ok((it.position, records.decode(log, it.position, it.data)?));
+        let found = match recent {
+            Some(record) => record.map(decode).transpose(),
+            None => records.load_blocking(log, start, 1).map(|mut it| it.pop()),
+        };
+        found.map_err(unavailable)
+    }
+
+    /// Caches the records of a step that the store has committed.
+    pub fn on_commit(&self, records: &[Record], releases: &[LogPrefix]) {
+        self.recent.lock().iter_mut().for_each(|it| it.on_commit(records, releases));
     }
 
     fn executed(&self) -> Arc<(Host, Vec<Outbox>)> {
         self.executed.read().clone()
     }
 }
-
-/// A record of [`Log::Headers`].
-type StoredBlock = (Header, Vec<Event<NoEvent>>);
 
 fn wall_clock() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
@@ -262,7 +324,14 @@ impl LiveState for AgentLedger {
         read(&self.executed().0)
     }
 
+    fn check_kind(&self, submission: &Submission) -> Result<(), VerifyError> {
+        if self.agent.is_sealer() { Route::of(submission).map(drop) } else { Ok(()) }
+    }
+
     fn check_limit_order(&self, order: &LimitOrder) -> Result<bool, VerifyError> {
+        if self.agent.is_sealer() {
+            return self.with_host(|host| host.check_recorded_order(order));
+        }
         let is_new = self.with_host(|host| effects::check_limit_order(host, order))?;
         let digest = order.digest(self.genesis().network);
         let is_refused = (self.refused_order.lock())
@@ -305,10 +374,22 @@ impl FinalChain for AgentLedger {
     }
 
     async fn confirm_lease(&self) {
+        // A sealer has no standby that could have taken over.
+        if self
+            .genesis()
+            .ledger(self.id())
+            .is_ok_and(|it| it.kind == tidewater_protocol::LedgerKind::Evm)
+        {
+            return;
+        }
         let (asked, mut held_at) = (Some(Instant::now()), self.lease_held_at.subscribe());
         self.work.notify_one();
         self.lease_awaited.notify_one();
         _ = held_at.wait_for(|it| *it > asked).await;
+    }
+
+    fn finality_lag_ms(&self) -> u64 {
+        *self.finality_lag_ms.lock()
     }
 
     fn released(&self, destination: LedgerId) -> u64 {
@@ -320,7 +401,15 @@ impl FinalChain for AgentLedger {
         if Some(height) > tip {
             return Err(LedgerError::NotYet);
         }
-        self.read_header(height).map(|header| self.sign(header))
+        self.read_header(height).and_then(|header| self.sign(header))
+    }
+
+    async fn sign_again(&self, headers: Vec<&mut SignedHeader>, _: Option<LedgerId>) {
+        for signed in headers {
+            if let Ok(renewed) = self.agent.seals.gather(signed.header.clone()).await {
+                *signed = renewed.of_revision(self.genesis().ring.number(self.id()));
+            }
+        }
     }
 
     fn header_from(&self, height: Height) -> Result<SignedHeader, LedgerError> {
@@ -333,15 +422,14 @@ impl FinalChain for AgentLedger {
         let in_memory = in_memory.filter(|_| Some(height) <= tip).ok_or(LedgerError::NotYet)?;
         let stored = if height < in_memory.height { self.stored_from(height)? } else { None };
         let stored = stored.map(|(header, _)| header).filter(|it| it.height < in_memory.height);
-        Ok(self.sign(stored.unwrap_or(in_memory)))
+        self.sign(stored.unwrap_or(in_memory))
     }
 
-    fn events_at(&self, height: Height) -> Result<Vec<Event<NoEvent>>, LedgerError> {
+    fn events_at(&self, height: Height) -> Result<BlockEvents<NoEvent>, LedgerError> {
         let (signed, events) = self.block_from(Some(height))?;
-        Ok(if signed.header.height == height { events } else { Vec::new() })
+        Ok(if signed.header.height == height { events } else { BlockEvents::default() })
     }
 
-    /// Only the steps that delivered a message are kept.
     fn certificates_from(&self, from: Height) -> Result<(Vec<Certificate>, Height), LedgerError> {
         let records = &self.agent.records;
         let steps = records.load_blocking::<StepInput>(Log::Deliveries, from.0, BLOCKS_PER_SCAN);
@@ -349,6 +437,26 @@ impl FinalChain for AgentLedger {
         let submissions = steps.iter().flat_map(|(_, input)| &input.submissions);
         let next = steps.last().map_or(self.signed_height(), |(step, _)| Height(*step)).next();
         Ok((submissions.filter_map(Submission::certificate).cloned().collect(), next))
+    }
+
+    fn inbox_records(
+        &self,
+        source: LedgerId,
+        from: Height,
+        max_bytes: usize,
+    ) -> Result<Vec<Bytes>, LedgerError> {
+        let stored = self.agent.records.load_blocking_within(
+            Log::Inbox(source),
+            from.0,
+            RECORDS_PER_PAGE,
+            max_bytes,
+        );
+        let signed = |(_, (header, before, excerpt)): (u64, StoredRecord)| {
+            Ok(InboxRecord { signed_header: self.sign(header)?, before, excerpt }.to_bytes())
+        };
+        // Other sealers may have archived less, and a record without their signatures proves nothing.
+        let signed = stored.map_err(unavailable)?.into_iter().map(signed);
+        signed.filter(|it| *it != Err(LedgerError::Pruned)).collect()
     }
 
     fn read_messages(
@@ -362,13 +470,8 @@ impl FinalChain for AgentLedger {
         self.executed().1[destination.index()].read_messages(sequences, size, max_bytes, records)
     }
 
-    fn consistency_proof(
-        &self,
-        destination: LedgerId,
-        old: u64,
-        new: u64,
-    ) -> Result<ConsistencyProof, LedgerError> {
-        self.executed().1[destination.index()].consistency_proof(old, new, &self.agent.records)
+    fn growth(&self, destination: LedgerId, old: u64, new: u64) -> Result<Growth, LedgerError> {
+        self.executed().1[destination.index()].growth(old, new, &self.agent.records)
     }
 
     fn is_ready(&self) -> bool {
@@ -396,18 +499,18 @@ impl FinalBlock for Block {
     }
 
     fn submissions(&self) -> impl Iterator<Item = &Submission> {
-        self.submissions.iter()
+        self.executed.submissions.iter()
     }
 
     fn events(&self) -> &[Event<NoEvent>] {
-        &self.events
+        &self.executed.events
     }
 
     fn inbound(&self) -> &[InboundLane] {
-        &self.inbound
+        &self.executed.inbound
     }
 
     fn scheduled_recovery(&self) -> Option<ScheduledRecovery> {
-        self.scheduled_recovery
+        self.executed.scheduled_recovery
     }
 }

@@ -13,30 +13,41 @@
 //! a takeover by a standby all recover in the same way: `process` starts a new session.
 //! docs/operating/agent.md is the operator's guide, and journal/decisions/agent.md gives the reasons.
 
+mod adopted_records;
+mod asset_names;
 mod config;
+mod cursor_index;
 mod effects;
 mod error;
 mod history;
+pub mod hooks;
+mod inbox_archive;
 mod last_signed;
 mod ledger;
 mod listener_lock;
 mod metrics;
+mod node;
 mod outbox;
 mod outcomes;
 mod process;
 mod recall;
+mod recent_records;
 mod records;
 mod restore;
 mod retention;
 mod returns;
+pub mod sealer;
+mod seals;
 mod selection;
 mod sends;
 mod sequencer;
 mod slow_lanes;
 mod state;
 mod step_size;
+mod stored_history;
 mod usage;
 
 pub use config::Config;
 pub use error::AgentError;
+pub use node::host_config;
 pub use process::{check_upgrade, run};

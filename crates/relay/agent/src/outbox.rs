@@ -16,8 +16,8 @@ use bytes::Bytes;
 use tidewater_connector::LedgerError;
 use tidewater_connector::api::Record;
 use tidewater_protocol::{
-    BatchWithProof, ConsistencyProof, Decode, DecodeError, Digest, Encode, Frontier, Lane,
-    MemoryTree, MessageBatch, MessageId, Nodes, Reader, Sequence, TreeHead,
+    BatchWithProof, Decode, DecodeError, Digest, Encode, Frontier, Growth, Lane, MemoryTree,
+    MessageBatch, MessageId, Nodes, Reader, Sequence, TreeHead,
 };
 
 use crate::AgentError;
@@ -242,17 +242,9 @@ impl Outbox {
         }
     }
 
-    /// Implements `FinalChain::consistency_proof`. It may block.
-    pub fn consistency_proof(
-        &self,
-        old: u64,
-        new: u64,
-        records: &Records,
-    ) -> Result<ConsistencyProof, LedgerError> {
-        if old == 0 || old == new {
-            return Ok(ConsistencyProof::default());
-        }
-        self.prove(old - 1, records, |nodes| ConsistencyProof::build(nodes, old, new))
+    /// Implements `FinalChain::growth`. It may block.
+    pub fn growth(&self, old: u64, new: u64, records: &Records) -> Result<Growth, LedgerError> {
+        self.prove(old.saturating_sub(1), records, |nodes| Growth::build(nodes, old, new))
     }
 
     /// Builds a proof that needs no node before leaf `first`, except for the peaks there.

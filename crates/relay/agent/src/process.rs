@@ -8,38 +8,26 @@
 //! else on the record of the last signed header.
 
 use std::convert::Infallible;
-use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_aggregator::await_admission;
 use tidewater_connector::api::{
     self, Connector, ConnectorError, LoadRequest, OpenRequest, PollRequest,
 };
+use tidewater_connector::pb::ConditionRequest;
 use tidewater_connector::pb::diagnostics_client::DiagnosticsClient;
-use tidewater_connector::pb::diagnostics_server::DiagnosticsServer;
-use tidewater_connector::pb::history_server::HistoryServer;
-use tidewater_connector::pb::{ConditionRequest, relay_server::RelayServer};
 use tidewater_connector::{Source, connect_all};
-use tidewater_host::{HostConfig, budget::Cost, limits::LimitsConfig};
+use tidewater_host::HostConfig;
 use tidewater_net::tonic::service::Routes;
-use tidewater_net::{
-    Access, Contact, Dialer, Limits, Listing, MAX_MESSAGE, Network, RuntimeThread, Runtimes,
-    keyfile, listen, run_on, serve_on,
-};
+use tidewater_net::{listen, run_on};
 use tidewater_protocol::{CommitteeChange, Digest};
-use tidewater_server::rpc::Frontend;
-use tidewater_server::{
-    CertificateCache, FinalChain, LiveState, PollListener, RelayService, Sockets, poll_validators,
-    submit_conflicts, submit_handover_proofs,
-};
+use tidewater_server::{FinalChain, LiveState};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::history::HistoryService;
 use crate::last_signed::LastSigned;
 use crate::ledger::{Agent, AgentLedger};
-use crate::metrics::AgentMetrics;
+use crate::node::{Node, Threads, last_signed_file};
 use crate::records::{Log, Records, with_timeout};
 use crate::restore::RestoreGate;
 use crate::sequencer::Sequencer;
@@ -62,15 +50,24 @@ const MAX_DOUBLINGS: u32 = 8;
 /// Runs an agent for `connector`, until a failure that the operator must mend. All calls to the
 /// connector are made on the current runtime.
 pub async fn run(config: &Config, connector: Arc<dyn Connector>) -> Result<Infallible, AgentError> {
-    let mut process = Process::new(config, connector).await?;
-    let metrics_thread = RuntimeThread::start("metrics")?;
-    if let Some(address) = config.metrics {
-        let _there = metrics_thread.runtime().enter();
-        tokio::spawn(process.agent.metrics.registry.clone().serve(listen(address)?));
+    loop {
+        match run_with_current_keys(config, connector.clone()).await {
+            Err(AgentError::KeysRevised) => {}
+            failed => return failed,
+        }
     }
+}
+
+async fn run_with_current_keys(
+    config: &Config,
+    connector: Arc<dyn Connector>,
+) -> Result<Infallible, AgentError> {
+    let mut process = Process::new(config, connector).await?;
+    let _metrics_thread = process.node.serve_metrics()?;
     let (mut was_fenced, mut last_error) = (false, String::new());
     loop {
         process.stand_by(was_fenced).await;
+        process.node.check_keys()?;
         let threads = Threads::start()?;
         let Err(error) = process.session(&threads).await;
         let metrics = &process.agent.metrics;
@@ -126,7 +123,7 @@ pub async fn check_upgrade(
         return Err(AgentError::EarlierStep(state.step()));
     }
     let own = state.host.relay_state().epoch_changes().iter().map(|it| &it.change);
-    Ok(host_config.admission.0.iter().chain(own).cloned().collect())
+    Ok(host_config.admission.0.iter().chain(own).map(|it| it.change.clone()).collect())
 }
 
 fn new_lease() -> u64 {
@@ -135,14 +132,11 @@ fn new_lease() -> u64 {
 
 struct Process<'a> {
     config: &'a Config,
-    network: Network,
+    node: Node<'a>,
     agent: Arc<Agent>,
-    /// The ledger's address and key.
-    contact: Contact,
     last_signed: LastSigned,
     /// The folder of `last_signed`, which two agents on one machine share.
     folder: PathBuf,
-    timings: Option<File>,
     step_size: StepSize,
     slow_lanes: SlowLanes,
     /// How often this agent has been fenced before its first step, since either agent was active.
@@ -155,76 +149,25 @@ struct Process<'a> {
     awaits_word: bool,
 }
 
-fn last_signed_file(config: &Config) -> PathBuf {
-    config.last_signed.clone().unwrap_or_else(|| config.key.with_extension("last-signed"))
-}
-
-/// One thread for each class of caller, so that none can delay another, or a step.
-struct Threads {
-    nodes: RuntimeThread,
-    clients: RuntimeThread,
-    handshakes: RuntimeThread,
-}
-
-impl Threads {
-    fn start() -> std::io::Result<Self> {
-        let start = RuntimeThread::start;
-        Ok(Self {
-            nodes: start("nodes")?,
-            clients: start("clients")?,
-            handshakes: start("handshakes")?,
-        })
-    }
-}
-
 impl<'a> Process<'a> {
     async fn new(config: &'a Config, connector: Arc<dyn Connector>) -> Result<Self, AgentError> {
-        let network = Network::load(&config.network)?;
-        let key = keyfile::read_signing_key(&config.key)?;
-        // A ledger that joins waits here. The file only saves a restart from asking the others again.
-        let file = config.last_signed.as_ref().unwrap_or(&config.key).with_extension("admission");
-        let dialer = Dialer::new(&key).through(config.proxy.clone());
-        let admission = await_admission(&network, &dialer, config.ledger, &file).await;
-        let (admission, network) = (admission.map_err(AgentError::file(&file))?, network.latest());
-        let contact = match <[_; 1]>::try_from(network.replica_contacts(config.ledger)) {
-            Ok([contact]) if contact.identity == key.verifying_key() => contact,
-            _ => return Err(AgentError::ForeignKey(config.ledger)),
-        };
-        let rules = network.file().parameters;
-        let accounts_elsewhere = u128::from(network.accounts_elsewhere(config.ledger));
-        let host_config = Arc::new(HostConfig {
-            genesis: (**network.genesis()).clone(),
-            ledger: config.ledger,
-            genesis_state: Digest::default(),
-            admission,
-            opening_locked: u128::from(rules.opening_balance) * accounts_elsewhere,
-            lane_limit: rules.lane_limit,
-            limits: LimitsConfig { cap: rules.limits.cap.into(), budget: rules.limits.budget() },
-            max_local_cost: Cost::LARGEST,
-        });
+        let node = Node::new(config, connector, Digest::default()).await?;
+        if node.agent.is_sealer() {
+            return Err(AgentError::NeedsSealer(config.ledger));
+        }
+        if node.agent.seals.has_peers() {
+            return Err(AgentError::ForeignKey(config.ledger));
+        }
         let last_signed = last_signed_file(config);
         let folder = last_signed.parent().unwrap_or(Path::new("")).to_owned();
         let last_signed = LastSigned::new(last_signed);
-        let append = |path| {
-            File::options().create(true).append(true).open(path).map_err(AgentError::file(path))
-        };
-        let timings = config.timings.as_deref().map(append).transpose()?;
-        let agent = Arc::new(Agent {
-            records: Records::new(connector, &key, host_config.genesis_digest()),
-            certificates: CertificateCache::new(Digest(rand::random())),
-            metrics: AgentMetrics::new(),
-            host_config,
-            key,
-        });
         let (step_size, slow_lanes, lost_races, is_own_store) = Default::default();
         Ok(Self {
             config,
-            network,
-            agent,
-            contact,
+            agent: node.agent.clone(),
+            node,
             last_signed,
             folder,
-            timings,
             step_size,
             slow_lanes,
             lost_races,
@@ -232,24 +175,6 @@ impl<'a> Process<'a> {
             had_damaged_file: false,
             awaits_word: false,
         })
-    }
-
-    fn dialer(&self) -> Dialer {
-        Dialer::new(&self.agent.key).through(self.config.proxy.clone())
-    }
-
-    /// [`Config::keep_bytes`], or its default. That writes a file, so the store must have been accepted.
-    fn keep_bytes(&self) -> Result<u64, AgentError> {
-        let file = last_signed_file(self.config).with_extension("keep-bytes");
-        let share =
-            || tidewater_net::default_keep_bytes(&self.network, &self.contact.address, &file);
-        let keep_bytes = self
-            .config
-            .keep_bytes
-            .map_or_else(share, Ok)
-            .map_err(AgentError::file(&self.folder))?;
-        tracing::info!(keep_bytes, "keeping the newest blocks and messages beyond the retention");
-        Ok(keep_bytes)
     }
 
     fn open_request(&self, lease: u64) -> OpenRequest {
@@ -269,11 +194,12 @@ impl<'a> Process<'a> {
         let takeover = self.takeover();
         let doublings = if is_other_known { self.lost_races.min(MAX_DOUBLINGS) } else { 0 };
         let backoff = (takeover * ((1 << doublings) - 1)).mul_f64(rand::random_range(1.0..1.5));
-        let mut client = DiagnosticsClient::new(self.dialer().channel(&self.contact));
-        let active =
-            connect_all(&self.network, &self.dialer(), 0).0.remove(self.config.ledger.index());
+        let mut client = DiagnosticsClient::new(self.node.own_dialer().channel(&self.node.contact));
+        let active = connect_all(&self.node.network, &self.node.own_dialer(), 0)
+            .0
+            .remove(self.config.ledger.index());
         let (mut deadline, mut has_logged) = (Instant::now() + takeover + backoff, false);
-        while Instant::now() < deadline {
+        while Instant::now() < deadline && self.node.check_keys().is_ok() {
             match timeout_at(deadline, client.condition(ConditionRequest {})).await {
                 Ok(Ok(reply)) => {
                     (is_other_known, deadline) = (true, Instant::now() + RETRY + takeover);
@@ -294,7 +220,7 @@ impl<'a> Process<'a> {
                 }
                 tracing::info!(
                     "another agent is active at {}, so this one stands by",
-                    self.contact.address
+                    self.node.contact.address
                 );
             }
             sleep(RETRY).await;
@@ -347,13 +273,13 @@ impl<'a> Process<'a> {
         }
         let (state, headers) = loaded?;
         self.is_own_store = true;
-        let keep_bytes = self.keep_bytes()?;
+        let keep_bytes = self.node.keep_bytes()?;
         agent.metrics.registry.set_problem(None);
 
-        let ledger = AgentLedger::new(agent.clone(), &state, headers);
+        let ledger = AgentLedger::new(agent.clone(), &state.host, &state.stored.outboxes, headers);
         let last_signed = self.last_signed.read(ledger.genesis(), ledger.id())?;
         let gate = RestoreGate::new(ledger.clone(), last_signed);
-        let serving = self.serve(listener, &ledger, &gate, threads);
+        let serving = self.node.serve(listener, &ledger, &gate, Routes::default(), threads);
         let sequence = async {
             let first = tokio::select! {
                 first = gate.wait() => first,
@@ -366,9 +292,10 @@ impl<'a> Process<'a> {
                 // A recovery needs no word, since it begins a new era.
                 self.last_signed.require_header_or_word()?;
             }
-            let (config, default_ms) = (self.config, self.network.file().parameters.checkpoint_ms);
+            let (config, default_ms) =
+                (self.config, self.node.network.file().parameters.checkpoint_ms);
             let checkpoint_ms = config.checkpoint_ms.unwrap_or(default_ms).get();
-            let (last_signed, timings) = (&mut self.last_signed, self.timings.as_ref());
+            let (last_signed, timings) = (&mut self.last_signed, self.node.timings.as_ref());
             let (ledger, step_size) = (ledger.clone(), &mut self.step_size);
             let (held, turns) = Default::default();
             Sequencer {
@@ -390,49 +317,10 @@ impl<'a> Process<'a> {
         };
         tokio::select! {
             failed = sequence => failed,
+            revised = self.node.watch_keys(&ledger, threads) => revised,
             never = confirm_lease(&ledger, lease) => match never {},
             failed = run_on(threads.handshakes.runtime(), serving) => Ok(failed??),
         }
-    }
-
-    /// Starts the session's background tasks, and returns the future that serves its callers.
-    fn serve(
-        &self,
-        listener: tokio::net::TcpListener,
-        ledger: &AgentLedger,
-        gate: &Arc<RestoreGate>,
-        threads: &Threads,
-    ) -> impl Future<Output = std::io::Result<Infallible>> + use<> {
-        let (nodes, clients) = (threads.nodes.runtime().clone(), threads.clients.runtime().clone());
-        let _there = threads.nodes.runtime().enter();
-        tokio::spawn(submit_handover_proofs(ledger.clone()));
-        tokio::spawn(submit_conflicts(ledger.clone()));
-        if self.config.skip_validator_checks {
-            tokio::spawn(check_alone(gate.clone()));
-        } else {
-            let beside = self.config.last_signed.as_ref().unwrap_or(&self.config.key);
-            let proof_file = beside.with_extension("shown-proofs");
-            let sockets = Sockets::new(self.dialer(), self.network.clone(), proof_file);
-            tokio::spawn(poll_validators(ledger.clone(), gate.clone(), Arc::new(sockets)));
-        }
-        let frontend = Frontend::new(ledger.clone(), self.network.read_policy().into());
-        let relay = RelayService::start(frontend.clone(), Arc::default());
-        let routes = Routes::new(RelayServer::new(relay).max_decoding_message_size(MAX_MESSAGE))
-            .add_service(HistoryServer::new(HistoryService(frontend)))
-            .add_service(DiagnosticsServer::from_arc(gate.clone()));
-
-        let (network, ledger, key) = (self.network.clone(), ledger.clone(), self.agent.key.clone());
-        let listing = move |identity: &_| {
-            // A validator that has left must still sign its handover, and see it final.
-            let has_joined = ledger.with_host(|host| {
-                host.relay_state().lists_validator(identity, host.header().time_ms)
-                    || host.register().ledgers().iter().any(|it| it.replicas.contains(identity))
-            });
-            network.listing(identity).or(has_joined.then_some(Listing::Node))
-        };
-        let access = Access { listing, public: self.config.public, limits: Limits::default() };
-        let runtimes = Runtimes { clients, nodes, ..Runtimes::current() };
-        async move { serve_on(listener, &key, routes, access, runtimes).await }
     }
 }
 
@@ -471,14 +359,5 @@ async fn confirm_lease(ledger: &AgentLedger, lease: u64) -> Infallible {
             ledger.lease_awaited.notify_one();
         }
         sleep(LEASE_CHECK).await;
-    }
-}
-
-/// Runs the restore check with no validators, so that only the agent's own last header can fail it.
-async fn check_alone(gate: Arc<RestoreGate>) {
-    while gate.is_starting() {
-        let gate = gate.clone();
-        _ = tokio::task::spawn_blocking(move || gate.on_reports(&Default::default())).await;
-        sleep(RETRY).await;
     }
 }

@@ -6,6 +6,10 @@
 //! A send that matches none is in doubt, and never leaves by itself: the lost history may have returned
 //! it, which no other ledger records, and its application may then have paid again.
 //! When no such send is left, the unmatched payments are reported, for the ledger's owner to debit.
+//!
+//! The backup's sends left first, and a destination prunes the oldest messages first. So if the list
+//! lacks its beginning, a send and an equal listed payment may be one payment or two. Nothing is matched
+//! then, and only the owner can say which.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -15,8 +19,13 @@ use tidewater_connector::api::{CommitRequest, LostPayment, Outgoing};
 use tidewater_host::{Body, Host, LostSends, MessageError};
 use tidewater_protocol::{Decode, Digest, Encode, LedgerId, LostSend, canonical};
 
+use crate::asset_names::AssetNames;
+
 /// The most lost payments that one step reports.
 const REPORTED_PER_STEP: usize = 4096;
+
+/// Replaces the digest of a listed message that a send in doubt may be. No body has it.
+const MAY_BE_IN_DOUBT: Digest = Digest([0xff; 32]);
 
 /// What the lost history did with a send.
 pub enum Fate {
@@ -64,7 +73,14 @@ impl Recall {
     }
 
     /// Begins to compare one lane's sends.
-    pub fn begin(&mut self, LostSends { destination, sends, is_reconciliation }: LostSends) {
+    pub fn begin(&mut self, lost: LostSends) {
+        let LostSends { destination, mut sends, is_reconciliation, incomplete_from } = lost;
+        // A stated payment without a digest is known to be none of the waiting sends.
+        let may_wait = |it: &LostSend| it.body != Digest::default();
+        let is_listed = |first| sends.iter().any(|it| it.sequence == first && may_wait(it));
+        if !incomplete_from.is_none_or(is_listed) {
+            sends.iter_mut().filter(|it| may_wait(it)).for_each(|it| it.body = MAY_BE_IN_DOUBT);
+        }
         let lane = self.lanes.entry(destination).or_default();
         lane.doubts_others |= is_reconciliation;
         let unmatched = Arc::make_mut(&mut lane.unmatched);
@@ -74,8 +90,10 @@ impl Recall {
     /// The fate of the next send to `destination`, or `None` if it is to leave.
     pub fn fate(&mut self, destination: LedgerId, body: &Body) -> Option<Fate> {
         let lane = self.lanes.get_mut(&destination)?;
-        let equal = Arc::make_mut(&mut lane.unmatched).get_mut(&Digest::of(&body.to_bytes()));
-        let Some(lost) = equal.and_then(VecDeque::pop_front) else {
+        let unmatched = Arc::make_mut(&mut lane.unmatched);
+        let terms = LostSend::terms_digest(body.from, body.to, body.content.value());
+        let digests = [Digest::of(&body.to_bytes()), terms];
+        let Some(lost) = digests.iter().find_map(|it| unmatched.get_mut(it)?.pop_front()) else {
             return lane.doubts_others.then_some(Fate::InDoubt);
         };
         let reason = |tag| MessageError::from_bytes(vec![tag].into());
@@ -100,6 +118,7 @@ impl Recall {
     pub fn on_taken(
         &mut self,
         host: &Host,
+        asset_names: &AssetNames,
         asked: &[String],
         taken: &[Outgoing],
         next: &mut CommitRequest,
@@ -125,8 +144,9 @@ impl Recall {
                 destination: name(id).clone(),
                 sequence: send.sequence.0.min(i64::MAX as u64),
                 sender: Bytes::copy_from_slice(&send.from),
-                asset: register.asset_name(asset),
+                asset: asset_names.name(register, asset),
                 amount: amount.to_string(),
+                may_be_in_doubt: send.body == MAY_BE_IN_DOUBT,
             })
         }));
     }
@@ -134,20 +154,53 @@ impl Recall {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_protocol::{Announcement, Era};
+    use tidewater_host::Content;
+    use tidewater_protocol::{Announcement, AssetId, Era, LostTransfer, Sequence};
 
     use super::*;
 
     /// The fate of a send that matches no lost message.
     fn unmatched_fate(is_reconciliation: bool) -> Option<Fate> {
         let (destination, mut recall) = (LedgerId(1), Recall::default());
-        recall.begin(LostSends { destination, sends: Vec::new(), is_reconciliation });
+        recall.begin(LostSends {
+            destination,
+            sends: Vec::new(),
+            is_reconciliation,
+            incomplete_from: None,
+        });
         recall.fate(destination, &Body::announcing(Announcement::Restored { era: Era(1) }))
     }
 
     #[test]
     fn a_send_that_the_lost_history_may_have_returned_does_not_leave() {
         assert!(matches!(unmatched_fate(true), Some(Fate::InDoubt)));
+    }
+
+    #[test]
+    fn a_payment_that_became_a_claim_is_matched_once_with_the_send_that_waits_in_the_backup() {
+        let (destination, asset, amount) = (LedgerId(1), AssetId(0), 70);
+        let [from, to] = ["1", "2"].map(|it| it.parse().expect("an address"));
+        let claimed = LostTransfer { era: Era(0), sequence: Sequence(0), from, to, asset, amount };
+        let content = Content::Transfer { asset, amount, reference: b"rent" };
+        let waiting = Body { from: &from, to: &to, expires_ms: None, content };
+        let delivered = |send| {
+            let (mut recall, sends, incomplete_from) =
+                (Recall::default(), vec![send], Some(Sequence(0)));
+            recall.begin(LostSends {
+                destination,
+                sends,
+                is_reconciliation: true,
+                incomplete_from,
+            });
+            [(); 2].map(|()| matches!(recall.fate(destination, &waiting), Some(Fate::Delivered)))
+        };
+        assert_eq!(delivered(LostSend::from(&claimed).matched_by_terms()), [true, false]);
+        assert_eq!(delivered(LostSend::from(&claimed)), [false; 2]);
+
+        // The waiting send may instead be message 0, which the destination has pruned.
+        let later = LostSend { sequence: Sequence(1), ..LostSend::from(&claimed) };
+        let proved = LostSend { body: Digest::of(&waiting.to_bytes()), ..later.clone() };
+        assert_eq!([later.matched_by_terms(), proved].map(delivered), [[false; 2]; 2]);
     }
 
     #[test]

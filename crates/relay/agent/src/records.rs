@@ -4,6 +4,7 @@
 //! record's key and the ledger's genesis, so a connector cannot alter or move one. It can lose one,
 //! or present one from a step that failed, which the restore check catches if a signature depends on it.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -43,8 +44,8 @@ pub enum Log {
     Snapshots,
     /// The headers and events of all blocks that did anything, by height.
     Headers,
-    /// The inputs of the steps that delivered a message, which [`Self::Steps`] leaves out. Receipts
-    /// need them for as long as the headers.
+    /// The inputs of the steps that had a certificate, which [`Self::Steps`] leaves out. Receipts and
+    /// the audit need them for as long as the headers.
     Deliveries,
     /// An earlier release's mark of a hold. It is only ever deleted, since a store may keep blocks for it.
     EarlierHold,
@@ -52,6 +53,8 @@ pub enum Log {
     Messages(LedgerId),
     /// The leaves of the same pages, at the same positions.
     Leaves(LedgerId),
+    /// What the released blocks applied from a source, by height.
+    Inbox(LedgerId),
 }
 
 impl Log {
@@ -64,6 +67,7 @@ impl Log {
             Self::EarlierHold => 4,
             Self::Messages(destination) => 16 + 2 * u32::from(destination.0),
             Self::Leaves(destination) => 17 + 2 * u32::from(destination.0),
+            Self::Inbox(source) => (1 << 20) + u32::from(source.0),
         }
     }
 
@@ -81,40 +85,81 @@ impl Log {
 #[derive(Clone)]
 pub struct Records {
     pub connector: Arc<dyn Connector>,
-    key: hmac::Key,
+    /// The key of new records, and then those that the agent's retired keys give.
+    keys: Vec<hmac::Key>,
+    /// The tags of the records that were written with a key that is lost.
+    pub adopted: Arc<BTreeSet<Digest>>,
     /// The runtime on which the connector is called.
     runtime: Handle,
     reads: Arc<FairGate>,
 }
 
+/// Derives the key from a signature that is never shown. Ed25519 signatures are deterministic.
+fn derive_key(key: &SigningKey, genesis: Digest) -> hmac::Key {
+    hmac::Key::new(hmac::HMAC_SHA256, &key.sign("tidewater/agent-records/1", &genesis.0).0)
+}
+
+/// Hashing the tag again makes the time of a comparison useless to a forger.
+fn tag(key: &hmac::Key, log: Log, position: u64, data: &[u8]) -> Digest {
+    let mut context = hmac::Context::with_key(key);
+    context.update(&(log.number(), position).to_bytes());
+    context.update(data);
+    Digest::of(context.sign().as_ref())
+}
+
 impl Records {
-    /// Derives the key from a signature that is never shown. Ed25519 signatures are deterministic.
     pub fn new(connector: Arc<dyn Connector>, key: &SigningKey, genesis: Digest) -> Self {
-        let secret = key.sign("tidewater/agent-records/1", &genesis.0);
-        let key = hmac::Key::new(hmac::HMAC_SHA256, &secret.0);
-        let reads = Arc::new(FairGate::new(CONCURRENT_READS));
-        Self { connector, key, runtime: Handle::current(), reads }
+        let (keys, reads) =
+            (vec![derive_key(key, genesis)], Arc::new(FairGate::new(CONCURRENT_READS)));
+        Self { connector, keys, adopted: Arc::default(), runtime: Handle::current(), reads }
+    }
+
+    /// Also accepts the records that were written with these `retired` keys.
+    pub fn with_retired_keys(mut self, retired: &[SigningKey], genesis: Digest) -> Self {
+        self.keys.extend(retired.iter().map(|key| derive_key(key, genesis)));
+        self
     }
 
     pub fn encode(&self, log: Log, position: u64, value: &impl Encode) -> Record {
         let mut data = vec![VERSION];
         value.encode(&mut data);
-        let tag = self.tag(log, position, &data);
+        let tag = tag(&self.keys[0], log, position, &data);
         data.extend(tag.0);
         Record { log: log.number(), position, data: data.into() }
     }
 
-    /// Hashing the tag again makes the time of a comparison useless to a forger.
-    fn tag(&self, log: Log, position: u64, data: &[u8]) -> Digest {
-        let mut context = hmac::Context::with_key(&self.key);
-        context.update(&(log.number(), position).to_bytes());
-        context.update(data);
-        Digest::of(context.sign().as_ref())
+    /// The tag that the current key gives each record of `log`, whatever tag it has.
+    pub async fn tags_of(&self, log: Log) -> Result<Vec<Digest>, AgentError> {
+        let (mut start, mut tags) = (0, Vec::new());
+        loop {
+            let request =
+                LoadRequest { log: log.number(), start, max_records: 1024, max_bytes: LOAD_BYTES };
+            for Record { position, data, .. } in
+                with_timeout(self.connector.load(request)).await?.records
+            {
+                tags.push(tag(
+                    &self.keys[0],
+                    log,
+                    position,
+                    &data[..data.len().saturating_sub(TAG_BYTES)],
+                ));
+                start = start.max(position.saturating_add(1));
+            }
+            if start == request.start {
+                return Ok(tags);
+            }
+        }
     }
 
-    fn decode<T: Decode>(&self, log: Log, position: u64, mut data: Bytes) -> Result<T, AgentError> {
-        let tag = data.split_off(data.len().saturating_sub(TAG_BYTES));
-        let problem = if Digest::of(&tag) != Digest::of(&self.tag(log, position, &data).0) {
+    pub fn decode<T: Decode>(
+        &self,
+        log: Log,
+        position: u64,
+        mut data: Bytes,
+    ) -> Result<T, AgentError> {
+        let stored = Digest::of(&data.split_off(data.len().saturating_sub(TAG_BYTES)));
+        let mut tags = self.keys.iter().map(|key| tag(key, log, position, &data));
+        let problem = if !tags.any(|it| Digest::of(&it.0) == stored || self.adopted.contains(&it)) {
             "is damaged, or was written with another key or network file".to_owned()
         } else if !(EARLIER_VERSION..=VERSION).contains(&data[0]) {
             format!("has version {}, and this release reads version {VERSION}", data[0])

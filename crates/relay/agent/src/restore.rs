@@ -15,7 +15,9 @@ use tidewater_net::async_trait;
 use tidewater_net::tonic::{Request, Response, Status};
 use tidewater_protocol::{Digest, Era, Height, Submission, VerifiedHeader};
 use tidewater_server::restore_check::{HeaderId, Polls, Report, RestoreCheck};
-use tidewater_server::{FinalChain, LiveState, PollListener, report_loss, testify, waiting_at};
+use tidewater_server::{
+    FinalChain, LiveState, NeededSizes, PollListener, report_loss, testify, waiting_at,
+};
 use tokio::sync::watch;
 
 use crate::effects;
@@ -101,6 +103,12 @@ impl PollListener for RestoreGate {
         self.ledger.clock_correction_ms.store(correction_ms, Ordering::Relaxed);
     }
 
+    fn on_needed_sizes(&self, sizes: NeededSizes) {
+        let least =
+            sizes.iter().map(|ranges| ranges.iter().map(|it| *it.start()).min().unwrap_or(0));
+        *self.ledger.agent.signed_from.lock() = least.collect();
+    }
+
     fn on_reports(&self, polls: &Polls) {
         // The agent's own report can prove a loss, but does not count towards the quorum.
         let own = Report {
@@ -113,8 +121,14 @@ impl PollListener for RestoreGate {
         polls.own.reports.push(own);
         let has_failed = std::cell::Cell::new(false);
         let has = |id| self.has(id).inspect_err(|_| has_failed.set(true)).unwrap_or(false);
-        let era = self.ledger.with_host(|host| host.header().era);
-        let check = polls.check(era, has);
+        let (era, height) = self.ledger.with_host(|host| host.header().position());
+        let check = match polls.check(era, has) {
+            // A sealer that is behind has lost nothing: its chain will bring the block.
+            RestoreCheck::Lacks(it) if self.ledger.agent.is_sealer() && it.id().height > height => {
+                RestoreCheck::Undecided
+            }
+            check => check,
+        };
         let recoveries = self.ledger.with_pool(|pool| Vec::from_iter(pool.recoveries().cloned()));
         let later = (!recoveries.is_empty()).then(|| self.era_after(&recoveries));
         let first_step = match check {
@@ -130,7 +144,7 @@ impl PollListener for RestoreGate {
             _ => None,
         };
         let was_lost = self.ledger.agent.metrics.blocks_lost.set(lost.is_some().into()) != 0;
-        if let Some(lost) = lost.filter(|_| !was_lost) {
+        if let Some(lost) = lost.filter(|_| !was_lost && !self.ledger.agent.is_sealer()) {
             tracing::error!(
                 "the connector's store lacks the header that this ledger signed at height {lost}, so \
                  the agent refuses to sign. Connect it to a store that has the newer data. If there is \

@@ -1,7 +1,7 @@
 //! Which records the ledger's owner may prune (connector.proto, `releases`).
 //!
 //! A message is released only once its destination's own header has confirmed it, and its outcome has been
-//! known, for a retention period. Its leaf is released after a longer one and the end of its epoch, since a validator that was offline needs a consistency proof
+//! known, for a retention period. Its leaf is released after a longer one, once its epoch has ended or every validator has signed beyond it, since a validator that was offline needs a consistency proof
 //! from what it last signed.
 //! A message without an outcome is released too, once `lane_limit` later ones are confirmed.
 //! No block or message is released while it is within the newest `keep_bytes`.
@@ -11,12 +11,15 @@ use std::collections::BTreeMap;
 
 use tidewater_connector::api::LogPrefix;
 use tidewater_host::{Host, StorageUsage};
-use tidewater_protocol::canonical;
+use tidewater_protocol::{LedgerId, canonical};
 
 use crate::Config;
+use crate::inbox_archive::InboxArchive;
 use crate::outcomes::Outcomes;
 use crate::records::Log;
 
+/// The default of [`Config::retention_s`].
+pub const DEFAULT_RETENTION_S: u64 = 600;
 /// How long a dispute suspends releases.
 const DISPUTE_MS: u64 = 24 * 60 * 60 * 1000;
 
@@ -48,14 +51,16 @@ impl Retention {
         self.released.get(&log.number()).copied().unwrap_or(0)
     }
 
-    /// Returns the prefixes that have grown since the last call.
+    /// Returns the prefixes that have grown since the last call. No validator needs a consistency proof
+    /// from below `signed_from`, which is by destination.
     pub fn release(
         &mut self,
         host: &Host,
         outcomes: &Outcomes,
         usage: &StorageUsage,
+        inbox: &mut InboxArchive,
         config: &Config,
-        keep_bytes: u64,
+        (keep_bytes, signed_from): (u64, &[u64]),
     ) -> Vec<LogPrefix> {
         let (header, relay) = (host.header(), host.relay_state());
         if relay.is_disputed_since(header.time_ms.saturating_sub(DISPUTE_MS)) {
@@ -64,7 +69,8 @@ impl Retention {
         // An outcome is reported only under a root that was checked against the lane. A destination
         // can acknowledge and never settle, so at most `lane_limit` confirmed messages wait for one.
         let count = |to| {
-            let overdue = relay.confirmed(to).saturating_sub(host.config().lane_limit);
+            let may_wait = if relay.is_closed(to) { 0 } else { host.config().lane_limit };
+            let overdue = relay.confirmed(to).saturating_sub(may_wait);
             outcomes.reported(to).max(overdue).min(relay.prunable(to))
         };
         let mut acknowledged = Vec::from_iter(host.register().ledger_ids().map(count));
@@ -83,17 +89,21 @@ impl Retention {
         };
 
         let mut prefixes = Vec::new();
-        if let Some(mark) = expired(&mut self.messages, config.retention_s.unwrap_or(600)) {
-            let height = mark.height.min(usage.first_kept_block(keep_bytes));
-            prefixes.extend([Log::Headers, Log::Deliveries].map(|it| it.before(height)));
+        if let Some(mark) =
+            expired(&mut self.messages, config.retention_s.unwrap_or(DEFAULT_RETENTION_S))
+        {
+            inbox.due = mark.height.min(usage.first_kept_block(keep_bytes));
             prefixes
                 .extend(lanes(&mark).into_iter().map(|(to, end)| Log::Messages(to).before(end)));
         }
+        prefixes.extend(inbox.releases(keep_bytes));
         let week_s = 7 * 24 * 60 * 60;
         if let Some(mark) = expired(&mut self.leaves, config.proof_retention_s.unwrap_or(week_s)) {
             // A consistency proof from a size needs the page of the last leaf within that size.
             let prefix = |(to, end): (_, u64)| {
-                Log::Leaves(to).before(end.min(relay.proofs_needed_from(to)).saturating_sub(1))
+                let signed = signed_from.get(LedgerId::index(to)).copied().unwrap_or(0);
+                Log::Leaves(to)
+                    .before(end.min(relay.proofs_needed_from(to).max(signed)).saturating_sub(1))
             };
             prefixes.extend(lanes(&mark).into_iter().map(prefix));
         }
@@ -136,7 +146,14 @@ mod tests {
             let mut block = host.begin_block(1000, Some(Default::default()));
             effects::execute(&mut block, &submissions, &[], &[], &mut UncachedVerifier);
             block.finish(Digest::default(), true);
-            retention.release(&host, &Outcomes::default(), &usage, &config, 0);
+            retention.release(
+                &host,
+                &Outcomes::default(),
+                &usage,
+                &mut InboxArchive::default(),
+                &config,
+                (0, &[]),
+            );
         }
         let released = retention.released.get(&Log::Messages(other).before(0).log);
         let stored = host.header().lane_head(other).size - released.unwrap_or(&0);

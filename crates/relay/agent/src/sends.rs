@@ -10,8 +10,9 @@ use tidewater_host::budget::{Cost, Limit, OverLimit};
 use tidewater_host::{
     AccountId, BlockExecution, Host, InvalidSend, Payload, SendError, SendRequest, send_costs,
 };
-use tidewater_protocol::{AccountAddress, AssetId, LedgerId, Register, canonical};
+use tidewater_protocol::{AccountAddress, LedgerId, Register, canonical};
 
+use crate::asset_names::AssetNames;
 use crate::effects::NoEvent;
 use crate::outcomes::snake_case;
 use crate::recall::{Fate, Recall};
@@ -72,6 +73,10 @@ pub struct SendQueues(Vec<Queue>);
 
 canonical!(struct SendQueues(_));
 
+/// The sends that one step has put in doubt, oldest first.
+#[derive(Default)]
+pub struct Doubted(Vec<Queued>);
+
 impl SendQueues {
     /// The number of sends that wait here for `destination`.
     pub fn waiting(&self, destination: LedgerId) -> usize {
@@ -119,20 +124,34 @@ impl SendQueues {
     }
 
     /// Queues the valid ones among checked `sends`, and adds the others to the `next` step's returns.
-    pub fn enqueue(&mut self, host: &Host, sends: Vec<Outgoing>, next: &mut CommitRequest) {
+    pub fn enqueue(
+        &mut self,
+        host: &Host,
+        names: &AssetNames,
+        sends: Vec<Outgoing>,
+        next: &mut CommitRequest,
+    ) {
         let (register, own) = (host.register(), host.config().ledger);
         self.0.resize_with(register.ledger_count(), Queue::default);
         let mut taken = vec![Vec::new(); self.0.len()];
         for send in sends {
             let (id, lane) = (send.id, destination(register, own, &send.destination));
             taken[lane.unwrap_or(own).index()].push(id);
-            match parse(host, lane, send) {
+            match parse(host, names, lane, send) {
                 Ok(queued) => self.0[queued.request.destination.index()].sends.push_back(queued),
                 Err((reason, detail)) => next.returned.push(returned(id, reason, detail)),
             }
         }
         for (queue, ids) in self.0.iter_mut().zip(taken).filter(|(_, ids)| !ids.is_empty()) {
             queue.last_taken = ids;
+        }
+    }
+
+    /// Takes the report of the `doubted` sends out of the `next` step, and makes them the first to wait.
+    pub fn requeue(&mut self, doubted: Doubted, next: &mut CommitRequest) {
+        next.recalled.retain(|it| it.is_delivered);
+        for send in doubted.0.into_iter().rev() {
+            self.0[send.request.destination.index()].sends.push_front(send);
         }
     }
 
@@ -143,15 +162,27 @@ impl SendQueues {
         register: &Register,
         recall: &mut Recall,
         next: &mut CommitRequest,
-    ) {
+    ) -> Doubted {
+        let mut doubted = Doubted::default();
         next.numbered_era = block.restored_era().0;
         let (own, time_ms) = (block.config().ledger, block.time_ms());
         for (queue, ledger) in self.0.iter_mut().zip(register.ledgers()) {
             while let Some(Queued { id, from, request }) = queue.sends.front() {
                 // protocol.md, section 6, "After a restore": no send leaves twice.
-                let may_leave = block.loss(request.destination).is_none();
-                let fate = may_leave.then(|| recall.fate(request.destination, &request.body(from)));
-                if let Some(fate) = fate.flatten() {
+                let fate = match block.loss(request.destination) {
+                    None => recall.fate(request.destination, &request.body(from)),
+                    // The lost history may have sent it, so it is not returned. No reconciliation may ever come.
+                    Some(_) if block.relay_state().is_closed(request.destination) => {
+                        Some(Fate::InDoubt)
+                    }
+                    // The reconciliation causes a step by itself.
+                    Some(_) if !block.relay_state().is_open(request.destination) => {
+                        queue.retry_ms = u64::MAX;
+                        break;
+                    }
+                    Some(_) => None,
+                };
+                if let Some(fate) = fate {
                     let send = *id;
                     match fate {
                         Fate::Refused(why) => {
@@ -166,6 +197,7 @@ impl SendQueues {
                             next.recalled.push(Recalled { send, is_delivered: false });
                             // The ledger's owner may make it wait again.
                             queue.last_taken.retain(|it| *it != send);
+                            doubted.0.extend(queue.sends.front().cloned());
                         }
                     }
                     queue.sends.pop_front();
@@ -199,6 +231,10 @@ impl SendQueues {
                         queue.retry_ms = u64::MAX;
                         break;
                     }
+                    Err(SendError::Leaving { .. }) => {
+                        let detail = format!("the lane to {} is closing or closed", ledger.name);
+                        next.returned.push(returned(*id, "leaving", detail));
+                    }
                     // A send that waited here for the room would hold up its whole lane.
                     Err(SendError::OverCap { .. }) if block.check_room(requests).is_err() => {
                         let to = &ledger.name;
@@ -217,6 +253,7 @@ impl SendQueues {
                 queue.sends.pop_front();
             }
         }
+        doubted
     }
 }
 
@@ -232,6 +269,7 @@ fn returned(send: u64, reason: &str, detail: String) -> Returned {
 /// Converts a send, or gives the reason and the detail with which to return it.
 fn parse(
     host: &Host,
+    names: &AssetNames,
     destination: Option<LedgerId>,
     send: Outgoing,
 ) -> Result<Queued, (&'static str, String)> {
@@ -245,8 +283,7 @@ fn parse(
         Payload::Notice { text: send.data }
     } else {
         // The connector has debited the asset of exactly this name, so no alias may stand for another.
-        let mut assets = (0..).map(AssetId).zip(host.register().assets());
-        let asset = assets.find(|(_, it)| it.name == send.asset).map(|(id, _)| id);
+        let asset = names.find(host.register().assets(), &send.asset);
         let asset = asset.ok_or_else(|| unknown("unknown_asset", "asset", &send.asset))?;
         let amount = send.amount.parse().map_err(|_| {
             ("invalid", format!("{:?} is not a whole number of minor units", send.amount))

@@ -10,27 +10,31 @@ use std::sync::Arc;
 use bytes::Bytes;
 use prost::Message;
 use tidewater_connector::api::{CommitRequest, StepResult};
-use tidewater_host::{BlockOutput, Event, Host, HostConfig, HostSnapshot, StorageUsage, Verifier};
+use tidewater_host::{BlockEvents, Host, HostConfig, HostSnapshot, StorageUsage, Verifier};
 use tidewater_protocol::{
-    Decode, DecodeError, Digest, Encode, Frontier, Header, Lane, MessageId, Reader, Submission,
+    Decode, DecodeError, Delivery, Digest, Encode, Header, MessageId, Reader, Submission,
 };
 
+use crate::asset_names::AssetNames;
 use crate::effects::{self, NoEvent};
+use crate::inbox_archive::InboxArchive;
 use crate::outbox::Outbox;
 use crate::outcomes::{Outcomes, Unreported};
 use crate::recall::Recall;
 use crate::records::{Log, Records};
 use crate::retention::Retention;
 use crate::returns::Returns;
-use crate::sends::{SendQueues, Takes};
-use crate::{AgentError, Config, usage};
+use crate::sends::{Doubted, SendQueues, Takes};
+use crate::stored_history::StoredHistory;
+use crate::{AgentError, Config};
 
 /// A snapshot is stored after this many steps, or after [`SNAPSHOT_BYTES`] of their records. That
 /// bounds both the time of a replay and the size of an idle ledger's store.
-const SNAPSHOT_STEPS: u64 = 512;
-const SNAPSHOT_BYTES: usize = 32 << 20;
-/// The sends of a lane that a step reports as delivered, for each send that it may take.
+pub const SNAPSHOT_STEPS: u64 = 512;
+pub const SNAPSHOT_BYTES: usize = 32 << 20;
+/// The sends of a lane that a step reports as delivered, for each send that it may take, and at most.
 const SETTLED_PER_SEND: u64 = 8;
+const MAX_SETTLED: u64 = 65_536;
 
 /// Everything that the agent decides about a step.
 #[derive(Clone, Debug, Default)]
@@ -83,17 +87,33 @@ impl StepInput {
         }
     }
 
+    pub fn has_certificate(&self) -> bool {
+        self.submissions.iter().any(|it| it.certificate().is_some())
+    }
+
     /// The size of the step's record in [`Log::Deliveries`], if it has one.
     fn kept_bytes(&self) -> usize {
-        if self.delivered() > 0 { self.to_bytes().len() } else { 0 }
+        if self.has_certificate() { self.to_bytes().len() } else { 0 }
     }
+}
+
+/// Reads a step's deliveries. There are none if they have been pruned. It may block.
+pub fn read_deliveries(records: &Records, step: u64) -> Result<Vec<Delivery>, AgentError> {
+    Ok(deliveries_of(step, records.load_blocking(Log::Deliveries, step, 1)?.pop()))
+}
+
+/// A step's deliveries, given the first record of [`Log::Deliveries`] from that step on.
+pub fn deliveries_of(step: u64, stored: Option<(u64, StepInput)>) -> Vec<Delivery> {
+    let input = stored.into_iter().filter(|(position, _)| *position == step);
+    let delivery = |it| if let Submission::Delivery(delivery) = it { Some(delivery) } else { None };
+    input.flat_map(|(_, input)| input.submissions).filter_map(delivery).collect()
 }
 
 type Snapshot = (HostSnapshot, SendQueues, Vec<Outbox>, (Outcomes, Retention, Tail));
 
 /// The end of a snapshot. Earlier releases left out the last fields, or all.
 #[derive(Default)]
-struct Tail(Unreported, Recall, StorageUsage, Returns);
+struct Tail(Unreported, Recall, StorageUsage, Returns, Arc<InboxArchive>, AssetNames);
 
 impl Decode for Tail {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
@@ -101,6 +121,8 @@ impl Decode for Tail {
             if reader.remaining() == 0 { Ok(T::default()) } else { reader.read() }
         }
         Ok(Self(
+            read_or_default(reader)?,
+            read_or_default(reader)?,
             read_or_default(reader)?,
             read_or_default(reader)?,
             read_or_default(reader)?,
@@ -113,17 +135,17 @@ impl Decode for Tail {
 pub struct State {
     pub host: Host,
     pub queues: SendQueues,
-    /// The outbound lanes, by destination.
-    pub outboxes: Vec<Outbox>,
+    pub stored: StoredHistory,
+    pub asset_names: AssetNames,
     outcomes: Outcomes,
     unreported: Unreported,
-    retention: Retention,
     recall: Recall,
-    usage: StorageUsage,
     returns: Returns,
 
     /// The records and reports that the last step left for the next one.
     next: CommitRequest,
+    /// The sends that those reports put in doubt.
+    doubted: Doubted,
     /// The last step's encoded result.
     result: Bytes,
     /// The number of steps since the snapshot, and the size of their records.
@@ -131,7 +153,16 @@ pub struct State {
 }
 
 /// Everything that [`State::request`] and [`State::plan`] change.
-pub struct Savepoint(Outcomes, Unreported, Returns, Retention, CommitRequest, Bytes, (u64, usize));
+pub struct Savepoint(
+    Outcomes,
+    Unreported,
+    Returns,
+    Retention,
+    CommitRequest,
+    Bytes,
+    (u64, usize),
+    Arc<InboxArchive>,
+);
 
 impl State {
     /// Fails if the store's first step was not written by this ledger. It needs no lease.
@@ -150,7 +181,7 @@ impl State {
             host,
             queues,
             outboxes,
-            (outcomes, retention, Tail(unreported, recall, usage, returns)),
+            (outcomes, retention, Tail(unreported, recall, usage, returns, inbox, asset_names)),
         ) = match records.load::<Snapshot>(Log::Snapshots, 0, 1).await?.pop() {
             None => (Host::new(config), SendQueues::default(), Vec::new(), Default::default()),
             Some((step, (host, queues, outboxes, rest))) => {
@@ -158,22 +189,22 @@ impl State {
                 (Host::restore(config, host).map_err(invalid)?, queues, outboxes, rest)
             }
         };
-        let (next, result, since_snapshot) = Default::default();
+        let (next, doubted, result, since_snapshot) = Default::default();
+        let stored = StoredHistory::new(&host, (outboxes, retention, usage, inbox));
         let mut state = Self {
             host,
             queues,
-            outboxes,
+            stored,
+            asset_names,
             outcomes,
             unreported,
-            retention,
             recall,
-            usage,
             returns,
             next,
+            doubted,
             result,
             since_snapshot,
         };
-        state.update_outboxes();
         let mut headers = VecDeque::from([state.host.header().clone()]);
         let (mut step, mut unexecuted) = (state.step() + 1, None);
         loop {
@@ -235,9 +266,20 @@ impl State {
         if is_earlier && !(is_idle && self.queues.is_empty()) {
             return Err(AgentError::EarlierStep(self.step() + 1));
         }
+        self.requeue_doubts_if_restored(&input);
         let planned = self.plan(&input, &mut CommitRequest::default(), records, verifier).await?;
         self.execute(&input, &planned, result, records, verifier)?;
         Ok(self.host.header().clone())
+    }
+
+    /// Has the sends that a backup's last step put in doubt compared again, if `input` abandons the steps
+    /// after it. Those may have sent them, and the owner, who lets the backup's other doubts wait again,
+    /// cannot see them there. An earlier release reported them.
+    fn requeue_doubts_if_restored(&mut self, input: &StepInput) {
+        let abandons = |it: &Submission| matches!(it, Submission::Recovery { lost: Some(_), .. });
+        if input.is_first && input.seed.is_some() && input.submissions.iter().any(abandons) {
+            self.queues.requeue(std::mem::take(&mut self.doubted), &mut self.next);
+        }
     }
 
     /// The number of the last step.
@@ -259,16 +301,17 @@ impl State {
     }
 
     pub fn savepoint(&self) -> Savepoint {
-        let Self { outcomes, unreported, retention, next, result, since_snapshot, .. } = self;
+        let Self { outcomes, unreported, next, result, since_snapshot, .. } = self;
         let (outcomes, unreported) = (outcomes.clone(), unreported.clone());
         Savepoint(
             outcomes,
             unreported,
             self.returns.clone(),
-            retention.clone(),
+            self.stored.retention.clone(),
             next.clone(),
             result.clone(),
             *since_snapshot,
+            self.stored.inbox.clone(),
         )
     }
 
@@ -278,11 +321,33 @@ impl State {
             self.outcomes,
             self.unreported,
             self.returns,
-            self.retention,
+            self.stored.retention,
             self.next,
             self.result,
             self.since_snapshot,
+            self.stored.inbox,
         ) = saved;
+    }
+
+    /// The sends that the next step asks for: a share of each lane whose queue is empty, and of each `unknown`
+    /// destination.
+    pub fn takes(
+        &self,
+        is_checkpoint: bool,
+        unknown: Vec<String>,
+        (max_sends, max_bytes): (usize, usize),
+    ) -> Takes {
+        let (register, own) = (self.host.register(), self.host.config().ledger);
+        let is_open = |id| id != own && self.queues.waiting(id) == 0;
+        let open = register.ledger_ids().zip(register.ledgers()).filter(|(id, _)| is_open(*id));
+        // A send gains nothing from leaving before the checkpoint that covers it.
+        let destinations =
+            open.map(|(_, it)| it.name.clone()).chain(unknown).filter(|_| is_checkpoint);
+        Takes {
+            destinations: destinations.collect(),
+            max_sends: max_sends as u32,
+            max_bytes: max_bytes as u32,
+        }
     }
 
     /// Returns the request for the next step, without its lease and what [`Self::plan`] adds.
@@ -292,7 +357,9 @@ impl State {
         records: &Records,
         config: &Config,
         keep_bytes: u64,
+        signed_from: &[u64],
     ) -> CommitRequest {
+        self.requeue_doubts_if_restored(input);
         let (step, takes) = (self.step() + 1, input.takes.to_request());
         let mut request = CommitRequest { step, takes, ..std::mem::take(&mut self.next) };
         self.recall.restrict(&self.host, &mut request);
@@ -300,22 +367,32 @@ impl State {
         request.is_restoring = (input.is_first && !input.submissions.is_empty())
             || self.recall.awaits_lost_payments(&self.host);
         if self.since_snapshot.0 >= SNAPSHOT_STEPS || self.since_snapshot.1 >= SNAPSHOT_BYTES {
-            request.releases =
-                self.retention.release(&self.host, &self.outcomes, &self.usage, config, keep_bytes);
+            self.stored.archive_and_release(
+                (&self.host, &self.outcomes),
+                &mut request,
+                records,
+                config,
+                (keep_bytes, signed_from),
+                read_deliveries,
+            );
             let snapshot = (
                 self.host.snapshot(),
                 &self.queues,
-                &self.outboxes,
-                (&self.outcomes, &self.retention, &self.unreported, &self.recall, &self.usage),
-                &self.returns,
+                &self.stored.outboxes,
+                (
+                    &self.outcomes,
+                    &self.stored.retention,
+                    &self.unreported,
+                    &self.recall,
+                    &self.stored.usage,
+                ),
+                (&self.returns, &self.stored.inbox, &self.asset_names),
             );
             request.records.push(records.encode(Log::Snapshots, step - 1, &snapshot));
             request.deletions.extend([Log::Snapshots.before(step - 1), Log::Steps.before(step)]);
             (self.since_snapshot, self.result) = Default::default();
         }
-        let has_message =
-            |it: &Submission| matches!(it, Submission::Delivery(it) if !it.range().is_empty());
-        let is_kept = input.submissions.iter().any(has_message);
+        let is_kept = input.has_certificate();
         request.records.extend(is_kept.then(|| records.encode(Log::Deliveries, step, input)));
         request.records.push(records.encode(
             Log::Steps,
@@ -335,12 +412,13 @@ impl State {
     ) -> Result<Vec<Option<MessageId>>, AgentError> {
         let plan = effects::plan(&self.host, input.time_ms, &input.submissions, verifier);
         request.effects = plan.effects;
+        self.asset_names.translate(self.host.register(), &mut request.effects);
         request.returned = self.returns.take(input.max_returns());
         self.outcomes
-            .report(&plan.settled, self.host.register(), &self.outboxes, records, request)
+            .report(&plan.settled, self.host.register(), &self.stored.outboxes, records, request)
             .await?;
         let max_sends = SETTLED_PER_SEND * u64::from(input.takes.max_sends);
-        self.unreported.limit(&mut request.settled, max_sends);
+        self.unreported.limit(&mut request.settled, max_sends.min(MAX_SETTLED));
         Ok(plan.messages)
     }
 
@@ -352,7 +430,7 @@ impl State {
         result: StepResult,
         records: &Records,
         verifier: &mut impl Verifier,
-    ) -> Result<Vec<Event<NoEvent>>, AgentError> {
+    ) -> Result<BlockEvents<NoEvent>, AgentError> {
         let step = self.step() + 1;
         self.check(step, input, planned.len(), &result)
             .map_err(|problem| AgentError::BadResult { step, problem })?;
@@ -365,42 +443,25 @@ impl State {
             None => Digest::tagged("tidewater/agent-block/1", &contents.to_bytes()),
         };
 
-        self.recall.on_taken(&self.host, &input.takes.destinations, &result.sends, &mut self.next);
-        self.queues.enqueue(&self.host, result.sends, &mut self.next);
+        let (host, names) = (&self.host, &self.asset_names);
+        self.recall.on_taken(host, names, &input.takes.destinations, &result.sends, &mut self.next);
+        self.queues.enqueue(host, names, result.sends, &mut self.next);
         let register = self.host.register().clone();
         let mut block = self.host.begin_block(input.time_ms, input.seed);
         effects::execute(&mut block, &input.submissions, planned, &result.refusals, verifier);
         block.take_lost_sends().into_iter().for_each(|lost| self.recall.begin(lost));
-        self.queues.send(&mut block, &register, &mut self.recall, &mut self.next);
+        self.doubted = self.queues.send(&mut block, &register, &mut self.recall, &mut self.next);
         self.returns.extend(std::mem::take(&mut self.next.returned));
         if input.is_first {
             block.mark_dirty();
         }
-        let BlockOutput { header, events, sent, .. } =
-            block.finish(digest, input.checkpoint_requested);
+        let output = block.finish(digest, input.checkpoint_requested);
 
-        self.update_outboxes();
-        for batch in &sent {
-            let to = batch.lane().destination;
-            let released = self.retention.released(Log::Messages(to));
-            for record in self.outboxes[to.index()].append(batch, records) {
-                let lane = &mut self.usage.lanes[to.index()];
-                usage::count(lane, record.position, record.data.len(), released);
-                self.next.records.push(record);
-            }
+        // A step of an earlier release used the register's names.
+        if input.seed.is_some() {
+            self.asset_names.on_block(register.assets(), &self.host);
         }
-        // The headers of an idle ledger's heartbeats are not stored.
-        if !events.is_empty() || !sent.is_empty() {
-            let record = records.encode(Log::Headers, step, &(&header, &events));
-            let bytes = record.data.len() + input.kept_bytes();
-            usage::count(
-                &mut self.usage.blocks,
-                step,
-                bytes,
-                self.retention.released(Log::Headers),
-            );
-            self.next.records.push(record);
-        }
+        self.next.records.extend(self.stored.add(&self.host, &output, input.kept_bytes(), records));
         self.next
             .deletions
             .extend(input.is_first.then(|| Log::EarlierHold.before(i64::MAX as u64)));
@@ -410,7 +471,7 @@ impl State {
         });
         self.since_snapshot.0 += 1;
         self.since_snapshot.1 += self.result.len() + sizes.sum::<usize>();
-        Ok(events)
+        Ok(output.events)
     }
 
     /// Checks a result against its request. The error completes a sentence.
@@ -431,17 +492,5 @@ impl State {
             ));
         }
         self.queues.check(&input.takes, &result.sends)
-    }
-
-    /// Opens the lanes to new ledgers, and tells each lane which of its pages may be missing.
-    fn update_outboxes(&mut self) {
-        let source = self.host.config().ledger;
-        let new = self.host.register().ledger_ids().skip(self.outboxes.len());
-        let lanes = new.map(|destination| Lane { source, destination });
-        self.outboxes.extend(lanes.map(|lane| Outbox::new(lane, Frontier::new())));
-        self.usage.lanes.resize(self.outboxes.len(), Vec::new());
-        for outbox in &mut self.outboxes {
-            outbox.set_released(|log| self.retention.released(log));
-        }
     }
 }

@@ -3,6 +3,9 @@
 //! It falls after a step that failed or was slow, so that no step is repeated at a size that can never
 //! end, and it doubles after each full step that was quick. It outlasts sessions. A step's input
 //! records its size, so a replay does not depend on it.
+//!
+//! While a backlog fills steps that are still short, it grows beyond the usual share. A larger step
+//! spreads its fixed costs over more messages, and lets the ledger sum more credits to one account.
 
 use std::time::Duration;
 
@@ -10,35 +13,79 @@ use std::time::Duration;
 pub const SLOW: Duration = Duration::from_secs(10);
 /// A step that takes less than this could be twice as large.
 const QUICK: Duration = Duration::from_secs(4);
+/// A step beyond the usual share should take about this long at most, since other lanes wait for it.
+const SHORT: Duration = Duration::from_millis(800);
+/// The largest multiple of the usual share.
+const MAX_FACTOR: usize = 16;
 
-pub struct StepSize(usize);
+pub struct StepSize {
+    limit: usize,
+    factor: usize,
+}
 
 impl Default for StepSize {
     fn default() -> Self {
-        Self(usize::MAX)
+        Self { limit: usize::MAX, factor: 1 }
     }
 }
 
 impl StepSize {
     /// Returns a lane's share of the next step, which is at least 1.
-    pub fn limit(&self, share: usize) -> usize {
-        share.min(self.0)
+    pub fn limit(&self, usual_share: usize) -> usize {
+        (usual_share * self.factor).min(self.limit)
+    }
+
+    /// Returns the most bytes of deliveries in the next step.
+    pub fn bytes(&self, usual_bytes: usize) -> usize {
+        usual_bytes * self.factor.div_ceil(3).min(3)
     }
 
     pub fn on_failure(&mut self, share: usize, took: Duration) {
-        self.0 = (share / if took >= SLOW { 8 } else { 2 }).max(1);
+        *self = Self { limit: (share / if took >= SLOW { 8 } else { 2 }).max(1), factor: 1 };
     }
 
     /// The ledger could apply only the first `before` messages of a lane in one step.
     pub fn on_conflict(&mut self, before: usize) {
-        self.0 = before;
+        self.limit = before;
     }
 
     pub fn on_success(&mut self, share: usize, was_full: bool, took: Duration) {
-        if took >= SLOW {
-            self.0 = (share / 2).max(1);
-        } else if was_full && took < QUICK {
-            self.0 = self.0.saturating_mul(2);
+        if !was_full || took >= SHORT {
+            self.factor = (self.factor / 2).max(1);
+        } else if took < SHORT / 2 && share < self.limit {
+            self.factor = (self.factor * 2).min(MAX_FACTOR);
         }
+        if took >= SLOW {
+            self.limit = (share / 2).max(1);
+        } else if was_full && took < QUICK {
+            self.limit = self.limit.saturating_mul(2);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A lane's share after a long backlog, if each of its messages takes so long.
+    fn settled_share(size: &mut StepSize, message_us: u64) -> usize {
+        for _ in 0..20 {
+            let share = size.limit(2000);
+            size.on_success(share, true, Duration::from_micros(message_us * share as u64));
+        }
+        size.limit(2000)
+    }
+
+    #[test]
+    fn only_a_backlog_into_a_quick_ledger_gets_more_than_the_usual_share() {
+        let mut size = StepSize::default();
+        let shares = [10, 80, 1000, 10].map(|it| settled_share(&mut size, it));
+        assert_eq!(shares, [32_000, 8000, 2000, 32_000]);
+        (0..MAX_FACTOR.ilog2())
+            .for_each(|_| size.on_success(size.limit(2000), false, Duration::ZERO));
+        assert_eq!(size.limit(2000), 2000);
+        let share = settled_share(&mut size, 10);
+        size.on_failure(share, Duration::ZERO);
+        assert_eq!(size.limit(2000), 2000);
     }
 }

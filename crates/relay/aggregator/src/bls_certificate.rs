@@ -5,14 +5,15 @@
 
 use std::time::Duration;
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{Stream, StreamExt, stream::FuturesUnordered};
 use tidewater_connector::{
     LedgerError, Source,
     pb::{SignRequest, validator_client::ValidatorClient},
 };
 use tidewater_net::Channel;
 use tidewater_protocol::{
-    Committee, Decode, Epoch, Genesis, Header, ValidatorIndex, VerifiedCertificate, Vote,
+    Committee, Decode, Epoch, Genesis, Header, Height, LedgerId, ValidatorIndex,
+    VerifiedCertificate, Vote,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -27,18 +28,41 @@ pub async fn request_aggregate(
     (epoch, committee): (Epoch, &Committee),
     validators: &[Channel],
 ) -> Result<VerifiedCertificate, LedgerError> {
-    let mut aggregator = VoteAggregator::new(genesis, source.ledger(), epoch, committee.clone());
-    let (mut checkpoints, mut replies) = (source.checkpoints(false), FuturesUnordered::new());
+    let wanted = source
+        .checkpoints(false)
+        .map(|tip| Some(tip.finality.header()).filter(|it| is_wanted(it)).map(|it| it.height));
+    aggregate_any(genesis, source.ledger(), wanted, (epoch, committee), validators).await
+}
+
+/// Like [`request_aggregate`], for the one checkpoint of `header`, which should be its source's newest.
+pub async fn request_aggregate_of(
+    genesis: &Genesis,
+    header: &Header,
+    committee: &Committee,
+    validators: &[Channel],
+) -> Result<VerifiedCertificate, LedgerError> {
+    let wanted = futures::stream::iter([Some(header.height)]);
+    aggregate_any(genesis, header.ledger, wanted, (header.epoch, committee), validators).await
+}
+
+/// `heights` has an item for each of the source's checkpoints, which is `None` unless it is wanted.
+async fn aggregate_any(
+    genesis: &Genesis,
+    source: LedgerId,
+    mut heights: impl Stream<Item = Option<Height>> + Unpin,
+    (epoch, committee): (Epoch, &Committee),
+    validators: &[Channel],
+) -> Result<VerifiedCertificate, LedgerError> {
+    let mut aggregator = VoteAggregator::new(genesis, source, epoch, committee.clone());
+    let mut replies = FuturesUnordered::new();
     let (mut unasked, mut ask_at) = (None, Instant::now());
     let collect = async {
         loop {
             tokio::select! {
-                Some(tip) = checkpoints.next() => {
-                    unasked = Some(tip.finality.header()).filter(|it| is_wanted(it)).map(|it| it.height);
-                }
+                Some(wanted) = heights.next() => unasked = wanted,
                 () = tokio::time::sleep_until(ask_at), if unasked.is_some() => {
                     let height = unasked.take().unwrap_or_default().0;
-                    let request = SignRequest { source: source.ledger().0.into(), height, bls: true };
+                    let request = SignRequest { source: source.0.into(), height, bls: true };
                     let signers = committee.indices().zip(validators);
                     replies.extend(signers.map(|(signer, it)| bls_vote(genesis, signer, it, request)));
                     ask_at = Instant::now() + TIMERS.sign_request_timeout;

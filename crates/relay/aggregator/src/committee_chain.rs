@@ -4,12 +4,12 @@
 //! The chain begins at a trust anchor and grows only by valid [`CommitteeChange`]s. Nothing that a
 //! ledger or its governors sign can alter it.
 
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 
 use tidewater_net::{Network, ValidatorEntry};
 use tidewater_protocol::{
-    Addresses, Admission, Committee, CommitteeChange, Digest, Epoch, Genesis, LedgerId, PublicKey,
-    VerifyError, canonical,
+    Addresses, Admission, AppliedChange, Committee, CommitteeChange, Decode, DecodeError, Digest,
+    Encode, Epoch, Genesis, KeyRing, LedgerId, PublicKey, Reader, Revision, VerifyError,
 };
 
 /// The committee that a chain starts from: the genesis committee, or one that this node's operator
@@ -22,15 +22,39 @@ pub struct TrustAnchor {
     pub committee: Committee,
     /// The members' addresses.
     pub addresses: Addresses,
+    /// The revisions that the committee endorses, each ledger's from its first on.
+    pub revisions: Vec<Vec<Revision>>,
 }
 
-canonical!(struct TrustAnchor { epoch, committee, addresses });
+/// A committee without standings endorses nothing, so no list follows its addresses.
+impl Encode for TrustAnchor {
+    fn encode(&self, out: &mut Vec<u8>) {
+        (self.epoch, &self.committee, &self.addresses).encode(out);
+        if !self.committee.standings().is_empty() {
+            self.revisions.encode(out);
+        }
+    }
+}
+
+impl Decode for TrustAnchor {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let (epoch, committee, addresses): (_, Committee, _) = reader.read()?;
+        let revisions =
+            if committee.standings().is_empty() { Vec::new() } else { reader.read()? };
+        Ok(Self { epoch, committee, addresses, revisions })
+    }
+}
 
 impl TrustAnchor {
+    /// An anchor that has no revisions.
+    pub fn new(epoch: Epoch, committee: Committee, addresses: Addresses) -> Self {
+        Self { epoch, committee, addresses, revisions: Vec::new() }
+    }
+
     /// The genesis committee.
     pub fn of(genesis: &Genesis) -> Self {
         let Genesis { committee, addresses, .. } = genesis;
-        Self { epoch: Epoch(0), committee: committee.clone(), addresses: addresses.clone() }
+        Self::new(Epoch(0), committee.clone(), addresses.clone())
     }
 
     /// Whether both name one committee in one epoch, whatever its addresses.
@@ -44,13 +68,14 @@ impl TrustAnchor {
 pub struct CommitteeChain {
     genesis: Arc<Genesis>,
     anchor: Arc<TrustAnchor>,
-    changes: Arc<Vec<CommitteeChange>>,
+    changes: Arc<Vec<AppliedChange>>,
+    ring: KeyRing,
 }
 
 impl CommitteeChain {
     /// A chain that holds only `anchor`.
     pub fn new(genesis: Arc<Genesis>, anchor: TrustAnchor) -> Self {
-        Self { genesis, anchor: Arc::new(anchor), changes: Arc::default() }
+        Self::restore(genesis, anchor, Vec::new())
     }
 
     /// A chain that holds only the genesis committee.
@@ -69,9 +94,15 @@ impl CommitteeChain {
     pub fn restore(
         genesis: Arc<Genesis>,
         anchor: TrustAnchor,
-        changes: Vec<CommitteeChange>,
+        changes: Vec<AppliedChange>,
     ) -> Self {
-        Self { genesis, anchor: Arc::new(anchor), changes: Arc::new(changes) }
+        let mut newest = genesis
+            .with_first_keys()
+            .at(changes.last().map_or(&anchor.committee, |it| &it.committee));
+        newest.take_endorsed(
+            anchor.revisions.iter().chain(changes.iter().flat_map(|it| &it.proposal.revisions)),
+        );
+        Self { genesis, anchor: Arc::new(anchor), changes: Arc::new(changes), ring: newest.ring }
     }
 
     /// Verifies and appends `change` if it ends the newest epoch, and returns whether it does.
@@ -79,8 +110,12 @@ impl CommitteeChain {
         if change.proposal.epoch != self.epoch() || self.epoch().next() == self.epoch() {
             return Ok(false);
         }
-        change.verify(&self.genesis, self.current())?;
-        Arc::make_mut(&mut self.changes).push(change.clone());
+        let applied = AppliedChange::new(change, &self.genesis, self.newest())
+            .inspect_err(report_lacking_rules)?;
+        Arc::make_mut(&mut self.changes).push(applied);
+        let mut newest = self.current_genesis();
+        newest.take_endorsed(&change.proposal.revisions);
+        self.ring = newest.ring;
         Ok(true)
     }
 
@@ -96,7 +131,7 @@ impl CommitteeChain {
             && other.anchor == self.anchor
             && other.contains(self.epoch(), self.current().digest());
         if is_longer {
-            self.changes = other.changes.clone();
+            (self.changes, self.ring) = (other.changes.clone(), other.ring.clone());
         }
         is_longer
     }
@@ -107,7 +142,7 @@ impl CommitteeChain {
     }
 
     /// The changes, oldest first.
-    pub fn changes(&self) -> &[CommitteeChange] {
+    pub fn changes(&self) -> &[AppliedChange] {
         &self.changes
     }
 
@@ -118,11 +153,15 @@ impl CommitteeChain {
 
     /// The committee of the newest epoch.
     pub fn current(&self) -> &Committee {
-        self.changes.last().map_or(&self.anchor.committee, |change| &change.proposal.next)
+        self.changes.last().map_or(&self.anchor.committee, |change| &change.committee)
     }
 
     /// The change that ended `epoch`.
     pub fn change(&self, epoch: Epoch) -> Option<&CommitteeChange> {
+        self.applied(epoch).map(|it| &it.change)
+    }
+
+    fn applied(&self, epoch: Epoch) -> Option<&AppliedChange> {
         self.changes.get(usize::try_from(epoch.0.checked_sub(self.anchor.epoch.0)?).ok()?)
     }
 
@@ -152,25 +191,37 @@ impl CommitteeChain {
     }
 
     /// The changes up to the one that admitted `ledger`, if that one is on this chain.
-    pub fn admission(&self, ledger: LedgerId) -> Option<Admission> {
+    pub fn admission(&self, ledger: LedgerId) -> Option<Admission<AppliedChange>> {
         let is_later = ledger.index() >= self.genesis.lane_count(&self.anchor.committee);
         is_later.then(|| Admission::of(&self.genesis, ledger, self.changes())).flatten()
     }
 
     /// The addresses that came with the newest committee.
     pub fn addresses(&self) -> &Addresses {
-        self.changes.last().map_or(&self.anchor.addresses, |change| &change.proposal.addresses)
+        self.changes.last().map_or(&self.anchor.addresses, |change| &change.addresses)
     }
 
-    /// Tells this process's other tasks about the ledgers and assets of the newest epoch.
+    /// The newest committee, and its addresses.
+    pub fn newest(&self) -> (&Committee, &Addresses) {
+        (self.current(), self.addresses())
+    }
+
+    /// Tells this process's other tasks about the ledgers, assets and keys of the newest epoch.
     pub fn publish_to(&self, network: &Network) {
         network.keep_changes(self.anchor.epoch, &self.anchor.committee, self.changes());
         network.extend(self.anchor.epoch, self.current(), self.addresses());
+        network.revise(&self.ring);
+        network.take_statuses(self.anchor.epoch, self.epoch(), self.current());
     }
 
-    /// The network's genesis, with the register of the newest epoch.
+    /// The network's genesis, with the register and the keys of the newest epoch.
     pub fn current_genesis(&self) -> Genesis {
-        self.genesis.at(self.current())
+        Genesis { ring: self.ring.clone(), ..self.genesis.with_first_keys().at(self.current()) }
+    }
+
+    /// The revisions that the anchor and the changes have endorsed.
+    pub fn ring(&self) -> &KeyRing {
+        &self.ring
     }
 
     /// The network's genesis.
@@ -183,7 +234,16 @@ impl CommitteeChain {
         if epoch == self.anchor.epoch {
             return Some((&self.anchor.committee, &self.anchor.addresses));
         }
-        let proposal = &self.change(Epoch(epoch.0.checked_sub(1)?))?.proposal;
-        Some((&proposal.next, &proposal.addresses))
+        let change = self.applied(Epoch(epoch.0.checked_sub(1)?))?;
+        Some((&change.committee, &change.addresses))
+    }
+}
+
+/// Logs that the chain has reached rules that this program lacks (protocol-2.md, rule 1.7). Every poll
+/// brings that change again, so it is logged only once.
+fn report_lacking_rules(error: &VerifyError) {
+    static REPORTED: Once = Once::new();
+    if let VerifyError::UnsupportedRules { .. } = error {
+        REPORTED.call_once(|| tracing::error!(%error, "this node follows no further committee"));
     }
 }

@@ -11,8 +11,8 @@ use std::sync::Arc;
 use tidewater_connector::{AwaitedHandover, EPOCHS_PER_READ, Handovers};
 use tidewater_net::ValidatorEntry;
 use tidewater_protocol::{
-    Admission, Chain, Checkpoint, Committee, CommitteeChange, Epoch, Era, Genesis, Handover,
-    LedgerId, PublicKey, RecoveryProof, VerifiedHeader,
+    Admission, AppliedChange, Chain, Checkpoint, Committee, CommitteeChange, Epoch, Era, Genesis,
+    Handover, LedgerId, PublicKey, RecoveryProof, VerifiedHeader,
 };
 
 use crate::CommitteeChain;
@@ -21,7 +21,7 @@ use crate::CommitteeChain;
 #[derive(Clone, Debug)]
 #[expect(clippy::large_enum_variant, reason = "nearly all endings are of the large kind")]
 enum EpochEnd {
-    Complete(Handover),
+    Complete(Handover, Committee),
     Awaited(AwaitedHandover),
 }
 
@@ -31,7 +31,7 @@ pub struct CommitteeHistory {
     chain: CommitteeChain,
     source: LedgerId,
     /// For a ledger that joined, the changes up to the one that admitted it, once they are known.
-    admission: Admission,
+    admission: Admission<AppliedChange>,
     /// The recovery that began the era, or `None` in era 0.
     recovery: Option<RecoveryProof>,
     /// The era's handovers, oldest first. At most [`EPOCHS_PER_READ`] follow the unbroken run of
@@ -77,10 +77,11 @@ impl CommitteeHistory {
         let complete = self.complete();
         for index in complete..complete + EPOCHS_PER_READ {
             let (epoch, known) = (self.epoch_at(index), self.epoch_ends.get(index));
-            if matches!(known, Some(EpochEnd::Complete(_))) {
+            if matches!(known, Some(EpochEnd::Complete(..))) {
                 continue;
             }
-            let complete = certified.iter().find_map(|it| self.verify_complete(epoch, it));
+            let mut ending = certified.iter().filter(|it| it.epoch() == epoch);
+            let complete = ending.find_map(|it| self.verify_complete(epoch, it));
             let awaited = || awaited.iter().find_map(|it| self.verify_awaited(epoch, it));
             match (known, complete.or_else(awaited)) {
                 (Some(_), Some(end)) => self.epoch_ends[index] = end,
@@ -195,15 +196,15 @@ impl CommitteeHistory {
 
     /// The era's recovery and its complete handovers.
     pub fn chain(&self) -> Chain {
-        let (admission, recovery) = (self.admission.clone(), self.recovery.clone());
-        Chain { admission, recovery, handovers: self.handovers() }
+        let (admission, recovery) = (self.admission.to_proof(), self.recovery.clone());
+        Chain { admission, keys: Vec::new(), recovery, handovers: self.handovers() }
     }
 
     /// The handovers that await their certificate, oldest first.
     pub fn awaited(&self) -> impl Iterator<Item = &AwaitedHandover> {
         self.epoch_ends[self.complete()..].iter().filter_map(|end| match end {
             EpochEnd::Awaited(handover) => Some(handover),
-            EpochEnd::Complete(_) => None,
+            EpochEnd::Complete(..) => None,
         })
     }
 
@@ -229,10 +230,10 @@ impl CommitteeHistory {
 
     /// Begins a joined ledger's history at the epoch that admitted it. Below the trust anchor the
     /// source's own word is enough: nothing is signed there, and its handovers must lead up to the chain.
-    fn note_admission(&mut self, reported: Option<CommitteeChange>) {
+    fn note_admission(&mut self, reported: Option<AppliedChange>) {
         let (genesis, anchor) = (self.chain.genesis(), self.chain.anchor());
         let has_source = |it: &Committee| self.source.index() < genesis.lane_count(it);
-        let is_earlier = |it: &CommitteeChange| {
+        let is_earlier = |it: &AppliedChange| {
             it.proposal.epoch < anchor.epoch
                 && has_source(&anchor.committee)
                 && self.source.index() >= genesis.founding_ledgers()
@@ -262,12 +263,16 @@ impl CommitteeHistory {
 
     fn verify_complete(&self, epoch: Epoch, handover: &Handover) -> Option<EpochEnd> {
         let (certificate, network) = (&handover.certificate, self.chain.genesis().network);
-        let (last, next) = (&certificate.checkpoint, self.successor(epoch, &handover.next)?);
+        let (last, next) = (
+            &certificate.checkpoint,
+            handover.next.resolve(self.chain.genesis(), self.committee(epoch)?).ok()?,
+        );
+        let next = self.successor(epoch, &next)?;
         let ends = (network, self.source, self.era(), epoch, Some(next.digest()));
         let is_valid = (last.network, last.source, last.era, last.epoch, last.next) == ends
             && certificate.is_aggregate()
             && certificate.verify(self.committee(epoch)?).is_ok();
-        is_valid.then(|| EpochEnd::Complete(Handover::certified(certificate.clone(), next)))
+        is_valid.then(|| EpochEnd::Complete(handover.clone(), next))
     }
 
     fn verify_awaited(&self, epoch: Epoch, awaited: &AwaitedHandover) -> Option<EpochEnd> {
@@ -312,14 +317,13 @@ impl CommitteeHistory {
 
 impl EpochEnd {
     fn next(&self) -> &Committee {
-        let (Self::Complete(Handover { next, .. }) | Self::Awaited(AwaitedHandover { next, .. })) =
-            self;
+        let (Self::Complete(_, next) | Self::Awaited(AwaitedHandover { next, .. })) = self;
         next
     }
 
     fn complete(&self) -> Option<&Handover> {
         match self {
-            Self::Complete(handover) => Some(handover),
+            Self::Complete(handover, _) => Some(handover),
             Self::Awaited(_) => None,
         }
     }

@@ -14,7 +14,8 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::timing::TIMERS;
+use crate::offenders::Offenders;
+use crate::timing::change_poll;
 use crate::{
     CommitteeChain, CommitteeHistory, Reply, Request, TrustAnchor, largest_proposal,
     rotation_client::exchange,
@@ -62,6 +63,8 @@ pub struct SharedChain {
     network: Option<Network>,
     /// The modification time of that file when it was last read.
     anchor_written: Arc<Mutex<Option<SystemTime>>>,
+    /// The members that have sent invalid votes. They outlast a subscription, which ends when a ledger joins.
+    pub(crate) offenders: Arc<Offenders>,
 }
 
 impl From<Arc<Genesis>> for SharedChain {
@@ -74,7 +77,12 @@ impl From<Arc<Genesis>> for SharedChain {
 impl From<CommitteeChain> for SharedChain {
     /// A chain that keeps its trust anchor, and tells no network of its growth.
     fn from(chain: CommitteeChain) -> Self {
-        Self { chain: watch::Sender::new(chain), network: None, anchor_written: Arc::default() }
+        Self {
+            chain: watch::Sender::new(chain),
+            network: None,
+            anchor_written: Arc::default(),
+            offenders: Arc::default(),
+        }
     }
 }
 
@@ -88,12 +96,18 @@ impl SharedChain {
             chain: watch::Sender::new(chain),
             network: Some(network.clone()),
             anchor_written: Arc::default(),
+            offenders: Arc::default(),
         }
     }
 
     /// A snapshot of the chain.
     pub fn get(&self) -> CommitteeChain {
         self.chain.borrow().clone()
+    }
+
+    /// Watches the chain.
+    pub fn subscribe(&self) -> watch::Receiver<CommitteeChain> {
+        self.chain.subscribe()
     }
 
     /// Extends the chain to `other`, if it is a prefix of `other`.
@@ -155,7 +169,7 @@ impl SharedChain {
         let members = chain.validators(chain.epoch());
         // The polls are staggered, so the first honest answer comes early in each period.
         let polls = (0..).zip(&members).map(async |(index, member)| {
-            sleep(TIMERS.change_poll * index / members.len() as u32).await;
+            sleep(change_poll(members.len()) * index / members.len() as u32).await;
             self.poll_member(&chain, dialer.channel(&member.contact())).await
         });
         tokio::select! {
@@ -168,6 +182,7 @@ impl SharedChain {
     async fn poll_member(&self, chain: &CommitteeChain, member: Channel) {
         let (epoch, committee) = (chain.epoch(), chain.current().digest());
         let request = Request { epoch, committee, offer: None };
+        let period = change_poll(chain.current().len());
         loop {
             let reply = exchange(chain.genesis(), member.clone(), &request).await;
             let (shared, mut chain) = (self.clone(), chain.clone());
@@ -182,7 +197,7 @@ impl SharedChain {
                 began.elapsed()
             });
             let pause = check.await.unwrap_or_default() * PAUSE_PER_COST;
-            sleep(pause.clamp(TIMERS.change_poll, LONGEST_PAUSE)).await;
+            sleep(pause.clamp(period, LONGEST_PAUSE)).await;
         }
     }
 }

@@ -6,15 +6,15 @@
 //! ledger is enough. A ledger lacks the changes that its recovery skipped, so those come from the
 //! validators. The result reaches the rest of the process through [`Network::latest`].
 
-use std::{convert::Infallible, io, path::Path, sync::Arc};
+use std::{convert::Infallible, io, path::Path, sync::Arc, time::Duration};
 
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 use tidewater_connector::{
     GrpcLedger, Handovers, LedgerError, Source, connect_all,
     replicas::{DEADLINE, Replicas},
 };
 use tidewater_net::{Dialer, Network};
-use tidewater_protocol::{Admission, Decode, Encode, Epoch, LedgerId};
+use tidewater_protocol::{Admission, AppliedChange, Decode, Encode, Epoch, LedgerId};
 use tokio::{
     task::spawn_blocking,
     time::{Instant, sleep, timeout, timeout_at},
@@ -23,11 +23,16 @@ use tokio::{
 use crate::rotation_client::{Successor, ask_for_change, ask_for_successor};
 use crate::{CommitteeChain, SharedChain, TrustAnchor, rotation_file, timing::TIMERS};
 
+/// How many ledgers, drawn at random, one search for revisions asks.
+const LEDGERS_PER_SEARCH: usize = 4;
+/// How long they have before the validators, who are many more, are asked too.
+const LEDGERS_HEAD_START: Duration = Duration::from_millis(300);
+
 /// Asks the ledgers, and returns `network` with the ledgers and assets that they prove. It waits
 /// only briefly for the rest once half have answered, and never fails. So the result may lack a
 /// newcomer: call [`confirm_register`] before saying that a ledger or an asset does not exist.
 pub async fn discover(network: &Network, dialer: &Dialer) -> Network {
-    let (chain, known) = (open_chain(network), network.latest());
+    let (chain, known) = (open_chain(network, dialer), network.latest());
     let (ledgers, count) = (known.ledgers(), known.ledgers().len());
     let mut reads =
         FuturesUnordered::from_iter(ledgers.map(|it| read_current(network, dialer, &chain, it)));
@@ -44,14 +49,18 @@ pub async fn discover(network: &Network, dialer: &Dialer) -> Network {
 /// Returns `network` with every ledger and asset whose admission is decided. It fails unless a quorum
 /// of each ledger, and of the validators, shows that it knows of nothing later.
 pub async fn confirm_register(network: &Network, dialer: &Dialer) -> Result<Network, LedgerError> {
-    let (chain, known) = (open_chain(network), network.latest());
+    let (chain, known) = (open_chain(network, dialer), network.latest());
     let read = async |ledger| {
         let read = timeout(DEADLINE, read_current(network, dialer, &chain, ledger)).await;
         let name = known.register().ledger_name(ledger);
         let unknown = format!("ledger {name} does not show which ledgers and assets have joined");
-        read.ok().and_then(Result::ok).ok_or(LedgerError::Unavailable(unknown))
+        (ledger, read.ok().and_then(Result::ok).ok_or(LedgerError::Unavailable(unknown)))
     };
-    Result::<(), _>::from_iter(join_all(known.ledgers().map(read)).await)?;
+    let reads = join_all(known.present_ledgers().map(read)).await;
+    reads
+        .into_iter()
+        .filter(|(ledger, _)| !network.is_gone(*ledger))
+        .try_for_each(|(_, read)| read)?;
     // The validators know of a decision before any relayer has carried it to a ledger.
     let (mut decided, genesis) = (chain.get(), network.genesis());
     loop {
@@ -90,14 +99,16 @@ async fn read_current(
 
 /// Polls the ledgers for as long as it runs, which keeps [`Network::latest`] up to date.
 pub async fn follow_register(network: &Network, dialer: &Dialer) -> Infallible {
-    let chain = &open_chain(network);
+    let chain = &open_chain(network, dialer);
     loop {
         let latest = network.latest();
         let polls = sources(&latest, dialer).into_iter().map(async |source| {
             loop {
                 // A gateway's operator may adopt an anchor at any time.
                 chain.load_anchor().ok();
-                if let Err(error) = read_changes(network, dialer, chain, &*source).await {
+                if !network.is_gone(source.ledger())
+                    && let Err(error) = read_changes(network, dialer, chain, &*source).await
+                {
                     tracing::debug!(source = %source.ledger(), %error, "cannot read the changes");
                 }
                 sleep(TIMERS.change_poll).await;
@@ -111,7 +122,11 @@ pub async fn follow_register(network: &Network, dialer: &Dialer) -> Infallible {
 }
 
 /// The admission of `ledger` that [`await_admission`] has kept in `file`, which `network` then knows.
-pub fn stored_admission(network: &Network, ledger: LedgerId, file: &Path) -> Option<Admission> {
+pub fn stored_admission(
+    network: &Network,
+    ledger: LedgerId,
+    file: &Path,
+) -> Option<Admission<AppliedChange>> {
     let stored = rotation_file::read(file, network.id()).unwrap_or_else(|error| {
         tracing::warn!(%error, file = %file.display(), "the stored admission is ignored");
         None
@@ -129,7 +144,7 @@ pub async fn await_admission(
     dialer: &Dialer,
     ledger: LedgerId,
     file: &Path,
-) -> io::Result<Admission> {
+) -> io::Result<Admission<AppliedChange>> {
     if !network.has_joined(ledger) {
         return Ok(Admission::NONE);
     }
@@ -166,7 +181,52 @@ pub async fn await_admission(
     Ok(admission)
 }
 
-fn open_chain(network: &Network) -> SharedChain {
+/// Makes this process search for revisions through `dialer`, whenever it meets a key that it does not know.
+pub fn follow_keys(network: &Network, dialer: &Dialer) {
+    let dialer = dialer.clone();
+    network.search_keys_with(move |network| search_keys(network, dialer.clone()).boxed());
+}
+
+/// Reads the changes of committee from a few ledgers, or else from the validators, and gives `network`
+/// their revisions. It authenticates nobody, since every key that it knows may have been replaced.
+pub(crate) async fn search_keys(network: Network, dialer: Dialer) {
+    // A validator's register follows only its own chain, so this one does not extend it.
+    let anchor = network.anchor_path().and_then(|it| TrustAnchor::load(&it, network.id()).ok()?);
+    let anchor = anchor.unwrap_or_else(|| TrustAnchor::of(network.genesis()));
+    let shared = SharedChain::from(CommitteeChain::known_to(&network, anchor));
+    let (dialer, known) = (dialer.accepting_any_key(), network.latest());
+    let has_found = |chain: &CommitteeChain| {
+        network.keep_changes(chain.anchor().epoch, &chain.anchor().committee, chain.changes());
+        network.revise(chain.ring());
+        network.latest_genesis().ring != known.genesis().ring
+    };
+    let first = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().subsec_micros() as usize;
+    let (mut reads, count) = (FuturesUnordered::new(), known.ledgers().len());
+    for ledger in
+        (first..first + count.min(LEDGERS_PER_SEARCH)).map(|it| LedgerId((it % count) as u16))
+    {
+        let (source, shared) = (GrpcLedger::new(Replicas::of(&known, ledger, &dialer, 0)), &shared);
+        reads.push(async move { timeout(DEADLINE, catch_up(shared, &source)).await });
+    }
+    let from_ledgers = async {
+        while reads.next().await.is_some() {
+            has_found(&shared.get());
+        }
+    };
+    let from_validators = async {
+        sleep(LEDGERS_HEAD_START).await;
+        let mut chain = shared.get();
+        if !has_found(&chain) {
+            while ask_for_change(known.genesis(), &dialer, &mut chain, DEADLINE).await {
+                has_found(&chain);
+            }
+        }
+    };
+    tokio::join!(from_ledgers, from_validators);
+}
+
+fn open_chain(network: &Network, dialer: &Dialer) -> SharedChain {
+    follow_keys(network, dialer);
     let chain = SharedChain::of(network);
     if let Err(error) = chain.load_anchor() {
         tracing::warn!(%error, "the trust anchor is ignored");

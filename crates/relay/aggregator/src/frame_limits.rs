@@ -2,6 +2,8 @@
 
 /// The most votes in one frame.
 pub const MAX_VOTES_PER_FRAME: usize = 128;
+/// A validator adds nothing more to a frame that has so many bytes.
+pub const FRAME_BYTES: usize = 64 << 10;
 
 /// An upper bound on the encoded length of a valid checkpoint, in a network of so many ledgers.
 pub fn largest_checkpoint(ledgers: usize) -> usize {

@@ -6,6 +6,7 @@
 //! These state machines have no socket, clock or thread, so the simulation runs them too:
 //! - [`VoteAggregator`] turns one committee's votes into certificates, and detects conflicts.
 //! - [`SourceAggregator`] routes each vote on a source to the aggregator of its committee.
+//! - [`DigestResolver`] joins votes that carry only digests with their checkpoints.
 //! - [`CommitteeChain`] is the network's verified sequence of committees.
 //! - [`CommitteeHistory`] is how far one source has handed over along that chain.
 //!
@@ -16,12 +17,16 @@
 //! - [`discover`] and [`follow_register`] find the ledgers and assets that were added since genesis.
 
 mod anchored_genesis;
+mod batch_vote;
 mod bls_certificate;
 mod committee_chain;
 mod committee_history;
 mod committee_sync;
+mod digest_resolver;
 mod discovery;
 mod frame_limits;
+mod offenders;
+mod own_key;
 pub mod rotation_client;
 pub mod rotation_file;
 mod rotation_messages;
@@ -32,19 +37,22 @@ mod vote_aggregator;
 mod vote_buffer;
 
 pub use anchored_genesis::anchored_genesis;
-pub use bls_certificate::request_aggregate;
+pub use batch_vote::{BatchVote, DigestVote};
+pub use bls_certificate::{request_aggregate, request_aggregate_of};
 pub use committee_chain::{CommitteeChain, TrustAnchor};
 pub use committee_history::CommitteeHistory;
 pub use committee_sync::{SharedChain, read_committees};
+pub use digest_resolver::DigestResolver;
 pub use discovery::{
-    await_admission, confirm_register, discover, follow_register, stored_admission,
+    await_admission, confirm_register, discover, follow_keys, follow_register, stored_admission,
 };
-pub use frame_limits::{MAX_VOTES_PER_FRAME, largest_checkpoint};
+pub use frame_limits::{FRAME_BYTES, MAX_VOTES_PER_FRAME, largest_checkpoint};
+pub use own_key::{OwnKeyError, await_own_key};
 pub use rotation_client::{Successor, ask_for_change, ask_for_successor, largest_proposal};
 pub use rotation_messages::{
     MAX_PROPOSALS, Offer, PhaseVote, Prepared, ProposalStatus, Reply, Report, Request,
 };
-pub use service::{AggregatorEvent, Subscription, subscribe};
+pub use service::{AggregatorEvent, SourceVotes, Subscription, subscribe, subscribe_to_votes};
 pub use source_aggregator::SourceAggregator;
 pub use timing::{TIMERS, Timers};
 pub use vote_aggregator::{AggregationOutcome, VoteAggregator};

@@ -208,7 +208,7 @@ mod tests {
         let [first, second] = [1, 2].map(|number| {
             let committee = testing::committee(number..number + 4);
             let addresses = testing::addresses(&committee);
-            TrustAnchor { epoch: Epoch(number.into()), committee, addresses }
+            TrustAnchor { epoch: Epoch(number.into()), committee, addresses, revisions: Vec::new() }
         });
         fs::write(&path, "damaged").unwrap();
         [&first, &second, &first].into_iter().for_each(|it| it.save(&path, network).unwrap());

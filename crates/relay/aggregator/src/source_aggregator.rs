@@ -52,7 +52,7 @@ impl SourceAggregator {
     pub fn on_vote(&mut self, from: VerifyingKey, vote: Vote) {
         let checkpoint = &vote.checkpoint;
         // An early vote may be for a longer register. The frame's limit bounds its size.
-        let lanes = checkpoint.outbound.len().max(self.genesis.founding_ledgers());
+        let lanes = checkpoint.ledgers().max(self.genesis.founding_ledgers());
         let has_valid_size = checkpoint.check_lane_count(lanes).is_ok();
         if !has_valid_size || checkpoint.era < self.committees.era() {
             return;
@@ -105,6 +105,28 @@ impl SourceAggregator {
         }
     }
 
+    /// The identities of the members whose votes have proved invalid since the last call.
+    pub fn take_caught(&mut self) -> BTreeSet<VerifyingKey> {
+        self.aggregators.values_mut().flat_map(VoteAggregator::take_caught).collect()
+    }
+
+    /// Whether BLS votes on a handover are arriving, or will soon.
+    pub fn is_near_handover(&self) -> bool {
+        self.expects_handover() || self.uncertified_handovers().next().is_some()
+    }
+
+    /// Sets aside the votes of `offenders`, and leaves the BLS votes of the `recent` ones unchecked.
+    pub fn distrust(
+        &mut self,
+        offenders: &BTreeSet<VerifyingKey>,
+        recent: &BTreeSet<VerifyingKey>,
+    ) {
+        for aggregator in self.aggregators.values_mut() {
+            aggregator.distrust(offenders);
+            aggregator.shun(recent);
+        }
+    }
+
     /// Builds and verifies the certificates that the buffered votes allow.
     pub fn poll(&mut self, now: Duration) -> Vec<AggregationOutcome> {
         let outcomes = Vec::from_iter(self.aggregators.values_mut().flat_map(|it| it.poll(now)));
@@ -118,6 +140,20 @@ impl SourceAggregator {
         outcomes
     }
 
+    /// The identities of the members whose votes at `height` are here.
+    pub fn voters_at(&self, height: Height) -> BTreeSet<VerifyingKey> {
+        self.aggregators
+            .values()
+            .flat_map(|it| it.voters_at(height))
+            .map(|it| it.identity)
+            .collect()
+    }
+
+    /// Whether the votes since the last poll call for another, or for a reading of the source's handovers.
+    pub fn needs_poll(&self) -> bool {
+        self.aggregators.values().any(VoteAggregator::needs_poll) || self.expects_handover()
+    }
+
     /// When to poll again even if no vote arrives.
     pub fn deadline(&self) -> Option<Duration> {
         self.aggregators.values().filter_map(VoteAggregator::deadline).min()
@@ -125,7 +161,7 @@ impl SourceAggregator {
 
     /// Whether more validators than may be faulty have voted as if the newest known epoch were over.
     pub fn expects_handover(&self) -> bool {
-        self.committees.is_on_chain() && self.hints.len() > self.committees.current().faults()
+        self.hints.len() > self.committees.current().faults() && self.committees.is_on_chain()
     }
 
     /// The heights of the handovers that the source awaits and that have no certificate yet.
@@ -138,9 +174,10 @@ impl SourceAggregator {
     pub fn certified_handovers(&self) -> Vec<Handover> {
         let complete = self.committees.awaited().filter_map(|awaited| {
             let certified = self.handovers.get(&awaited.finality.header().epoch)?;
-            let (certificate, next) = (certified.certificate().clone(), awaited.next.clone());
+            let (certificate, next) = (certified.certificate().clone(), &awaited.next);
+            let current = self.committees.committee(certificate.checkpoint.epoch)?;
             (certificate.checkpoint.next == Some(next.digest()))
-                .then_some(Handover { certificate, next })
+                .then(|| Handover::certified(certificate, current, next))
         });
         complete.collect()
     }

@@ -12,10 +12,10 @@ use std::{
 };
 
 use crate::timing::TIMERS;
-use crate::vote_buffer::{CheckpointId, VOTES_PER_VALIDATOR, VoteBuffer};
+use crate::vote_buffer::{CheckpointId, VoteBuffer};
 use tidewater_protocol::{
     Certificate, CheckpointSignature, Committee, Epoch, Genesis, Height, LedgerId, NetworkId,
-    ValidatorIndex, VerifiedCertificate, Vote,
+    ValidatorIndex, ValidatorInfo, VerifiedCertificate, VerifyingKey, Vote,
 };
 
 /// A result of aggregation. Every signature in it has been verified.
@@ -43,9 +43,17 @@ struct ValidatorState {
     /// Whether it was ever a suspect. Such validators are checked first when an aggregate is
     /// invalid.
     was_suspect: bool,
+    /// Whether its BLS votes are not worth a pairing for now.
+    is_shunned: bool,
     /// A height at which it sent two different votes, not yet verified.
     disputed: Option<Height>,
     accused: bool,
+}
+
+impl ValidatorState {
+    fn has_open_dispute(&self) -> bool {
+        self.disputed.is_some() && !self.accused && !self.suspect
+    }
 }
 
 /// Collects the votes of one epoch of one source.
@@ -60,8 +68,14 @@ pub struct VoteAggregator {
     buffer: VoteBuffer,
     /// The checkpoints that have a quorum of votes, and have gained a vote since the last poll.
     with_quorum: BTreeSet<CheckpointId>,
-    certified: BTreeMap<Height, (CheckpointId, VerifiedCertificate)>,
+    certified: Option<Height>,
+    /// The members whose votes have proved invalid since the caller last asked.
+    caught: BTreeSet<VerifyingKey>,
     forked: bool,
+    /// How many members have voted above the newest certificate.
+    ahead: usize,
+    /// Whether a suspected equivocation waits for its check.
+    has_dispute: bool,
     waiting_since: Option<Duration>,
 }
 
@@ -77,11 +91,14 @@ impl VoteAggregator {
                 .indices()
                 .map(|signer| (signer, ValidatorState::default()))
                 .collect(),
+            buffer: VoteBuffer::new(genesis.lane_count(&committee)),
             committee,
-            buffer: VoteBuffer::default(),
             with_quorum: BTreeSet::new(),
-            certified: BTreeMap::new(),
+            certified: None,
+            caught: BTreeSet::new(),
             forked: false,
+            ahead: 0,
+            has_dispute: false,
             waiting_since: None,
         }
     }
@@ -92,18 +109,28 @@ impl VoteAggregator {
         let belongs = vote.signer == from
             && (checkpoint.network, checkpoint.source) == (self.network, self.source)
             && (checkpoint.epoch, checkpoint.committee) == (self.epoch, self.committee.digest())
-            && checkpoint.adopted.len() == checkpoint.applied.len()
+            && checkpoint.has_all_rows()
             && checkpoint.check_lane_count(self.ledgers).is_ok();
         let certified = self.height();
         let Some(state) = self.validators.get_mut(&from).filter(|_| belongs) else { return };
         let Some(id @ (height, _)) = self.buffer.insert(vote, certified) else { return };
+        self.ahead += usize::from(state.highest <= certified && Some(height) > certified);
         state.highest = state.highest.max(Some(height));
         if self.buffer.votes_by(from, height).count() > 1 {
             state.disputed = Some(height);
+            self.has_dispute |= state.has_open_dispute();
         }
-        if self.buffer.size(id) >= self.committee.quorum() {
+        // A quorum that a certificate covers can only show a fork.
+        let is_of_use = || Some(height) > certified || self.buffer.at(height).nth(1).is_some();
+        if self.buffer.size(id) >= self.committee.quorum() && is_of_use() {
             self.with_quorum.insert(id);
         }
+    }
+
+    /// Whether a poll before the [deadline](Self::deadline) would have any effect.
+    pub fn needs_poll(&self) -> bool {
+        let starts_timeout = self.waiting_since.is_none() && self.ahead > self.committee.faults();
+        starts_timeout || self.has_dispute || !self.with_quorum.is_empty()
     }
 
     /// Builds and verifies the certificates that the buffered votes allow. Polling less often skips
@@ -127,9 +154,10 @@ impl VoteAggregator {
         if overdue && !advanced {
             outcomes.push(AggregationOutcome::Stalled);
         }
-        let ahead = self.validators.values().filter(|state| state.highest > self.height()).count();
+        self.has_dispute = self.validators.values().any(ValidatorState::has_open_dispute);
+        self.ahead = self.validators.values().filter(|state| state.highest > self.height()).count();
         let since = self.waiting_since.filter(|_| !advanced && !overdue).unwrap_or(now);
-        self.waiting_since = (ahead > self.committee.faults()).then_some(since);
+        self.waiting_since = (self.ahead > self.committee.faults()).then_some(since);
         outcomes
     }
 
@@ -140,12 +168,40 @@ impl VoteAggregator {
 
     /// The height of the newest certificate.
     pub fn height(&self) -> Option<Height> {
-        self.certified.keys().next_back().copied()
+        self.certified
     }
 
     /// The members whose votes are set aside because one was invalid.
     pub fn suspects(&self) -> impl Iterator<Item = ValidatorIndex> {
         self.validators.iter().filter(|(_, state)| state.suspect).map(|(signer, _)| *signer)
+    }
+
+    /// The identities of the members whose votes have proved invalid since the last call.
+    pub fn take_caught(&mut self) -> BTreeSet<VerifyingKey> {
+        std::mem::take(&mut self.caught)
+    }
+
+    /// Until the next call, checks no BLS vote of the suspects among `offenders`.
+    pub fn shun(&mut self, offenders: &BTreeSet<VerifyingKey>) {
+        for (state, member) in self.validators.values_mut().zip(self.committee.members()) {
+            state.is_shunned = offenders.contains(&member.identity);
+        }
+    }
+
+    /// Makes suspects of the members that have sent invalid votes elsewhere, unless they have been
+    /// cleared here.
+    pub fn distrust(&mut self, offenders: &BTreeSet<VerifyingKey>) {
+        for (state, member) in self.validators.values_mut().zip(self.committee.members()) {
+            if !state.was_suspect && offenders.contains(&member.identity) {
+                (state.suspect, state.was_suspect) = (true, true);
+            }
+        }
+    }
+
+    /// The members whose buffered votes at `height` are not known to be invalid.
+    pub fn voters_at(&self, height: Height) -> impl Iterator<Item = &ValidatorInfo> {
+        let votes = self.buffer.at(height).flat_map(|id| self.buffer.votes(id));
+        votes.filter_map(|vote| self.committee.member(vote.signer))
     }
 
     /// The number of buffered votes.
@@ -155,10 +211,7 @@ impl VoteAggregator {
 
     fn advance(&mut self, id: CheckpointId) -> Option<VerifiedCertificate> {
         let certified = self.certify(id)?;
-        self.certified.insert(id.0, (id, certified.clone()));
-        if self.certified.len() > VOTES_PER_VALIDATOR {
-            self.certified.pop_first();
-        }
+        self.certified = Some(id.0);
         Some(certified)
     }
 
@@ -200,6 +253,7 @@ impl VoteAggregator {
             state.suspect = !valid;
             if !valid {
                 state.was_suspect = true;
+                self.caught.extend(self.committee.member(signer).map(|it| it.identity));
                 self.buffer.remove(id, signer);
                 all_valid = false;
             }
@@ -212,7 +266,13 @@ impl VoteAggregator {
     fn recheck_suspects(&mut self) {
         let id = self.buffer.highest_with(self.committee.quorum());
         if let Some(id) = id.filter(|id| Some(id.0) > self.height()) {
-            self.all_valid(id, self.suspects().collect());
+            // A pairing is slow, so BLS votes are checked only if there are enough of their kind.
+            let is_bls = |vote: &&Vote| vote.signature.bls().is_some();
+            let needs_bls = self.buffer.votes(id).filter(is_bls).count() >= self.committee.quorum();
+            let is_worth_it = |vote: &&Vote| needs_bls && !self.validators[&vote.signer].is_shunned;
+            let useful = self.buffer.votes(id).filter(|it| !is_bls(it) || is_worth_it(it));
+            let suspects = useful.map(|it| it.signer).filter(|it| self.validators[it].suspect);
+            self.all_valid(id, suspects.collect());
             self.with_quorum.insert(id);
         }
     }
@@ -229,7 +289,7 @@ impl VoteAggregator {
     /// Verifies at most one suspected equivocation, so that these checks never delay certificates
     /// for long.
     fn check_one_equivocation(&mut self) -> Option<AggregationOutcome> {
-        let mut open = self.validators.iter_mut().filter(|(_, it)| !it.accused && !it.suspect);
+        let mut open = self.validators.iter_mut().filter(|(_, it)| it.has_open_dispute());
         let (signer, height) =
             open.find_map(|(signer, it)| Some((*signer, it.disputed.take()?)))?;
         let buffer: Vec<_> = self.buffer.at(height).collect();
@@ -246,15 +306,15 @@ impl VoteAggregator {
 /// The votes for a certificate, if a quorum are of one kind. Every verifier pays for each batch
 /// vote, so it takes no more of them than a quorum, and prefers those that share a batch.
 fn choose<'a>(votes: impl Iterator<Item = &'a Vote>, quorum: usize) -> Option<Vec<&'a Vote>> {
-    let (mut bls, mut by_path) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    let [mut bls, mut by_path]: [BTreeMap<_, Vec<_>>; 2] = Default::default();
     for vote in votes {
         match &vote.signature {
-            CheckpointSignature::Bls(_) => bls.push(vote),
+            CheckpointSignature::Bls(path, _) => bls.entry(path).or_default().push(vote),
             CheckpointSignature::Batch(path, _) => by_path.entry(path).or_default().push(vote),
         }
     }
     let mut groups = Vec::from_iter(by_path.into_values());
     groups.sort_by_key(|group| Reverse(group.len()));
     let batched = Vec::from_iter(groups.into_iter().flatten().take(quorum));
-    [bls, batched].into_iter().find(|votes| votes.len() >= quorum)
+    bls.into_values().chain([batched]).find(|votes| votes.len() >= quorum)
 }

@@ -9,14 +9,18 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tidewater_protocol::{Digest, Height, ValidatorIndex, Vote};
 
-/// The most votes buffered for one validator, which is several seconds' worth.
-pub(crate) const VOTES_PER_VALIDATOR: usize = 128;
+/// The most votes buffered for one validator on one of so many `ledgers`. That is some seconds' worth,
+/// since larger networks make fewer checkpoints, and about 1,024 over all sources.
+pub(crate) fn quota(ledgers: usize) -> usize {
+    (1024 / ledgers.max(1)).clamp(8, 128)
+}
 
 /// A checkpoint's height and digest.
 pub(crate) type CheckpointId = (Height, Digest);
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct VoteBuffer {
+    quota: usize,
     /// The votes for each checkpoint. They are boxed because a B-tree node has room for eleven, and
     /// a flooder's checkpoints have one each.
     votes: BTreeMap<CheckpointId, BTreeMap<ValidatorIndex, Box<Vote>>>,
@@ -25,16 +29,24 @@ pub(crate) struct VoteBuffer {
 }
 
 impl VoteBuffer {
+    pub fn new(ledgers: usize) -> Self {
+        Self { quota: quota(ledgers), votes: BTreeMap::new(), queues: BTreeMap::new() }
+    }
+
     /// Adds a vote, unless it is a duplicate or its signer already has two at that height.
     /// `certified` is the height of the newest certificate.
-    pub fn insert(&mut self, vote: Vote, certified: Option<Height>) -> Option<CheckpointId> {
+    pub fn insert(&mut self, mut vote: Vote, certified: Option<Height>) -> Option<CheckpointId> {
         let (height, signer) = (vote.checkpoint.height, vote.signer);
-        // Only the first vote for a checkpoint hashes it.
-        let is_for_it = |id: &CheckpointId| {
-            self.votes(*id).next().is_some_and(|held| held.checkpoint == vote.checkpoint)
+        // Only the first vote for a checkpoint hashes it, and the others share its rows.
+        let mut held = self.at(height).filter_map(|id| Some((id, self.votes(id).next()?)));
+        let id = match held.find(|(_, first)| first.checkpoint == vote.checkpoint) {
+            Some((id, first)) => {
+                vote.checkpoint = first.checkpoint.clone();
+                id
+            }
+            None => (height, vote.checkpoint.digest()),
         };
-        let id = self.at(height).find(is_for_it);
-        let id = id.unwrap_or_else(|| (height, vote.checkpoint.digest()));
+        drop(held);
         if self.vote(id, signer).is_some() || self.votes_by(signer, height).count() >= 2 {
             return None;
         }
@@ -42,7 +54,7 @@ impl VoteBuffer {
         let queue = self.queues.entry(signer).or_default();
         let newest = queue.back().map_or(0, |(number, _)| number + 1);
         queue.push_back((newest, id));
-        if queue.len() > VOTES_PER_VALIDATOR {
+        if queue.len() > self.quota {
             let covered = queue.iter().find(|(_, (height, _))| Some(*height) <= certified);
             let weighted_age = |(number, (_, digest)): &&(u64, CheckpointId)| {
                 (newest - number) >> leading_zero_bits(digest)

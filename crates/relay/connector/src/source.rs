@@ -9,8 +9,8 @@ use std::ops::Range;
 use futures::stream::BoxStream;
 use tidewater_net::async_trait;
 use tidewater_protocol::{
-    BatchWithProof, Committee, CommitteeChange, ConsistencyProof, Epoch, Handover, Height,
-    LedgerId, MAX_LEDGERS, RecoveryProof, Sequence, TreeHead, VerifiedHeader,
+    AppliedChange, BatchWithProof, Committee, CommitteeChange, ConsistencyProof, Epoch, Handover,
+    Height, LedgerId, MAX_LEDGERS, RecoveryProof, Sequence, TreeHead, VerifiedHeader,
 };
 
 /// Why a ledger gave no answer. Every call gives up within seconds.
@@ -55,6 +55,9 @@ pub struct AwaitedHandover {
 
 /// The most epochs in one answer of [`Source::handovers`].
 pub const EPOCHS_PER_READ: usize = 4;
+/// In a congested network, a busy source may let a power of two of ticks pass between its checkpoints, up
+/// to this many.
+pub const MAX_CHECKPOINT_STRIDE: u64 = 8;
 
 /// Some of a source's changes of committee.
 #[derive(Clone, Debug, Default)]
@@ -72,7 +75,18 @@ pub struct Handovers {
     pub recoveries: Vec<RecoveryProof>,
     /// The change that admitted the source, if it joined after the epoch that was asked for. At least
     /// f + 1 replicas report it. **Not verified**.
-    pub admitted_by: Option<CommitteeChange>,
+    pub admitted_by: Option<AppliedChange>,
+}
+
+/// Some messages of one of a source's lanes, and the head to prove them under.
+#[derive(Clone, Debug)]
+pub struct LaneRange {
+    /// The lane's destination.
+    pub destination: LedgerId,
+    /// The messages' sequence numbers.
+    pub sequences: Range<Sequence>,
+    /// The head.
+    pub head: TreeHead,
 }
 
 /// A ledger that sends messages.
@@ -84,6 +98,19 @@ pub trait Source: Send + Sync {
     /// Returns an endless stream of the newest checkpoint and then later ones, at rising heights
     /// within each era. Checkpoints are skipped only if the reader is slow or was disconnected.
     fn checkpoints(&self, with_messages: bool) -> BoxStream<'static, CheckpointUpdate>;
+
+    /// Like [`Self::checkpoints`] without messages, for a reader that stays. It receives only what has
+    /// changed. An item's `consistency_proofs` are empty if its header
+    /// [extends](VerifiedHeader::extends) the one before. It does not feed [`Self::find_fork`].
+    fn compact_checkpoints(&self) -> BoxStream<'static, CheckpointUpdate> {
+        self.checkpoints(false)
+    }
+
+    /// Like [`Self::checkpoints`], for a relayer. It need only have the messages to `destinations`, and
+    /// of the consistency proofs only that of the trail, which shows that no branch was switched.
+    fn checkpoints_for(&self, _destinations: &[LedgerId]) -> BoxStream<'static, CheckpointUpdate> {
+        self.checkpoints(true)
+    }
 
     /// Returns two conflicting final headers, if a stream has been sent any since the last call, or
     /// if the replicas show them now. Call it at a fixed rate: each call compares another replica.
@@ -134,6 +161,17 @@ pub trait Source: Send + Sync {
         max_bytes: usize,
     ) -> Result<BatchWithProof, LedgerError> {
         self.read(destination, sequences, head, max_bytes).await
+    }
+
+    /// Reads several lanes with one request, and returns a batch for each of the first of `ranges`. The
+    /// list ends where about `max_bytes` are reached, and only its last batch may be incomplete.
+    async fn read_lanes(
+        &self,
+        ranges: &[LaneRange],
+        max_bytes: usize,
+    ) -> Result<Vec<BatchWithProof>, LedgerError> {
+        let Some(first) = ranges.first().cloned() else { return Ok(Vec::new()) };
+        Ok(vec![self.read(first.destination, first.sequences, first.head, max_bytes).await?])
     }
 
     /// Returns the current era's recovery, and its first [`EPOCHS_PER_READ`] handovers from epoch

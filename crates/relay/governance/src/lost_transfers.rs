@@ -78,7 +78,7 @@ pub fn add_statement(
     let proved = || pages.iter().flat_map(|page| &page.sends);
     let listed = BTreeSet::from_iter(proved().map(|it| (it.era, it.sequence)));
     let on_lane = statement.payments().iter().filter(|it| it.message.lane == order.lane.reverse());
-    let stated = distinct(on_lane, |payment| {
+    let stated = distinct(on_lane.clone(), |payment| {
         ensure!(!order.has_all_sends, "its own records are complete, so it needs no statement");
         let transfer = sent_after_backup(payment, (loss.backup_era, loss.sent), loss.new_era)?;
         let (era, sequence) = transfer.position();
@@ -89,12 +89,26 @@ pub fn add_statement(
         Ok(transfer)
     })?;
     if !stated.is_empty() {
-        let sends = Vec::from_iter(stated.iter().map(LostSend::from).chain(proved().cloned()));
+        let stated = stated.iter().map(LostSend::from).zip(on_lane).map(|(send, payment)| {
+            if payment.may_be_waiting { send.matched_by_terms() } else { send }
+        });
+        let sends = Vec::from_iter(stated.chain(proved().cloned()));
         let refusals = Vec::from_iter(pages.iter().flat_map(|page| page.refusals.iter().copied()));
         *pages = ReconciliationPage::split(&refusals, &sends);
         order.pages = pages.iter().map(ReconciliationPage::digest).collect();
     }
     Ok(())
+}
+
+/// Those of the transfers that a destination has `shown` whose senders are not among the `debited`,
+/// each once and in order.
+pub fn undebited(
+    shown: impl IntoIterator<Item = LostTransfer>,
+    debited: &[LostTransfer],
+) -> Vec<LostTransfer> {
+    let mut open = BTreeMap::from_iter(shown.into_iter().map(|it| (it.position(), it)));
+    debited.iter().for_each(|it| _ = open.remove(&it.position()));
+    open.into_values().collect()
 }
 
 /// The transfer of a payment that was sent after a backup whose lane ended at `sent`, and before `new_era`.

@@ -1,6 +1,7 @@
 //! A statement: a CSV file in which another ledger's operators name the lost payments that no ledger
 //! can prove any more (limits.md, "Lost transfers").
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -29,6 +30,8 @@ pub struct StatedPayment {
     pub payee: AccountAddress,
     /// Whether the line says that the restored ledger's account was opened after the backup.
     pub is_of_lost_account: bool,
+    /// Whether the line says that it may be one of the sends that wait in a restored database.
+    pub(crate) may_be_waiting: bool,
     value: (AssetId, u128),
     /// The era in the payment's id. It cannot have been applied in an earlier one.
     earliest_era: Era,
@@ -45,6 +48,7 @@ struct Columns {
     payee: usize,
     era: Option<usize>,
     lost_account: Option<usize>,
+    may_be_waiting: Option<usize>,
     count: usize,
 }
 
@@ -72,12 +76,19 @@ impl Statement {
         Ok(Self(payments))
     }
 
-    /// The text of a statement that names these `transfers` of `lane`.
-    pub fn text(lane: Lane, transfers: &[LostTransfer], register: &Register) -> Result<String> {
+    /// The text of a statement that names these `transfers` of `lane`, for its restored source. The
+    /// `lost_accounts` are the senders that were opened after its backup.
+    pub fn text(
+        lane: Lane,
+        transfers: &[LostTransfer],
+        lost_accounts: &BTreeSet<AccountAddress>,
+        register: &Register,
+    ) -> Result<String> {
         let [source, destination] =
             [lane.source, lane.destination].map(|it| register.ledger_name(it));
         let mut writer = Writer::from_writer(Vec::new());
-        writer.write_record(HEADER.split(',').chain(["era"]))?;
+        writer.write_record(HEADER.split(',').chain(["era", "lost_account", "may_be_waiting"]))?;
+        let flag = |is_set| if is_set { "yes" } else { "no" }.to_owned();
         for &LostTransfer { era, sequence, from, to, asset, amount } in transfers {
             writer.write_record([
                 format!("{source}/{destination}/{sequence}"),
@@ -86,6 +97,8 @@ impl Statement {
                 register.asset_name(asset),
                 format!("{destination}/{to}"),
                 era.to_string(),
+                flag(lost_accounts.contains(&from)),
+                flag(!register.is_reference(lane.source)),
             ])?;
         }
         Ok(String::from_utf8(writer.into_inner()?)?)
@@ -133,6 +146,7 @@ impl Columns {
             payee: required("payee")?,
             era: optional("era")?,
             lost_account: optional("lost_account")?,
+            may_be_waiting: optional("may_be_waiting")?,
             count: header.len(),
         })
     }
@@ -159,10 +173,10 @@ impl Columns {
             register.parse_message(&row[self.message])?;
         let name = register.ledger_name(source);
         ensure!(message.lane.source == source, "that is not a message of ledger {name}");
-        let is_of_lost_account = match given(self.lost_account).map(str::to_lowercase).as_deref() {
-            None | Some("no") => false,
-            Some("yes") => true,
-            Some(other) => bail!("`lost_account` is {other:?}: write yes, no or nothing"),
+        let flag = |column, name| match given(column).map(str::to_lowercase).as_deref() {
+            None | Some("no") => Ok(false),
+            Some("yes") => Ok(true),
+            Some(other) => bail!("`{name}` is {other:?}: write yes, no or nothing"),
         };
         Ok(StatedPayment {
             line,
@@ -170,7 +184,8 @@ impl Columns {
             sender: parse_account(&row[self.sender], source, register).context("in `sender`")?,
             payee: parse_account(&row[self.payee], message.lane.destination, register)
                 .context("in `payee`")?,
-            is_of_lost_account,
+            is_of_lost_account: flag(self.lost_account, "lost_account")?,
+            may_be_waiting: flag(self.may_be_waiting, "may_be_waiting")?,
             value: register.parse_payment(&row[self.asset], &row[self.amount])?,
             earliest_era,
             era: given(self.era).map(parse_era).transpose()?,

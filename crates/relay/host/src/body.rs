@@ -337,10 +337,12 @@ impl<'a> Fields<'a> {
                 _ => return None,
             }),
             3 => Announcement::Restored { era: Era(self.u64()?) },
+            4 => Announcement::Window { always_binds: self.u8().filter(|it| *it <= 1)? == 1 },
             _ => return None,
         })
     }
 
+    #[inline]
     fn take<const N: usize>(&mut self) -> Option<[u8; N]> {
         let (field, rest) = self.0.split_first_chunk()?;
         self.0 = rest;
@@ -353,22 +355,27 @@ impl<'a> Fields<'a> {
         self.0.split_off(..len).filter(|_| len <= MAX_ADDRESS)
     }
 
+    #[inline]
     fn u128(&mut self) -> Option<u128> {
         self.take().map(u128::from_be_bytes)
     }
 
+    #[inline]
     fn u8(&mut self) -> Option<u8> {
         self.take().map(u8::from_be_bytes)
     }
 
+    #[inline]
     fn asset(&mut self) -> Option<AssetId> {
         self.u32().map(AssetId)
     }
 
+    #[inline]
     fn u32(&mut self) -> Option<u32> {
         self.take().map(u32::from_be_bytes)
     }
 
+    #[inline]
     fn u64(&mut self) -> Option<u64> {
         self.take().map(u64::from_be_bytes)
     }

@@ -20,6 +20,10 @@ pub enum InvalidSend {
     TooLarge { found: usize, limit: usize },
     #[error("a call may have {limit} fuel, not {found}")]
     TooMuchFuel { found: u32, limit: u32 },
+    #[error(
+        "one transaction may cost {limit} bytes on the lane to ledger {destination}, not {found}: split it"
+    )]
+    TooMuchAtOnce { destination: LedgerId, found: u64, limit: u64 },
 }
 
 /// Why valid messages failed on their source. None of them was sent.
@@ -32,6 +36,8 @@ pub enum SendError {
         "the cap of ledger {destination} leaves room for only {room} minor units of asset {asset}"
     )]
     OverCap { destination: LedgerId, asset: AssetId, room: u128 },
+    #[error("the lane to ledger {destination} is closing or closed")]
+    Leaving { destination: LedgerId },
 }
 
 /// Why a destination refused a message.

@@ -5,8 +5,9 @@
 use std::ops::Range;
 
 use tidewater_protocol::{
-    ConsistencyProof, Decode, DecodeError, Delivery, Digest, Encode, Epoch, Frontier, Height, Lane,
-    LedgerId, LimitChange, MessageId, Reader, Sequence, TreeHead, canonical, leaf_hash,
+    Checkpoint, ConsistencyProof, Decode, DecodeError, Delivery, Digest, Encode, Epoch, Era,
+    Height, Lane, LaneState, LedgerId, LimitChange, MessageId, Reader, Rules, Sequence, TreeHead,
+    VerifyError, canonical,
 };
 
 use crate::MessageError;
@@ -48,7 +49,7 @@ pub enum Event<T> {
     Acknowledged {
         /// The ledger that is certified to have applied the messages.
         source: LedgerId,
-        /// The height of the certified checkpoint.
+        /// The signed height of the certified checkpoint.
         certified: Height,
         /// The total number of acknowledged messages.
         count: u64,
@@ -64,6 +65,54 @@ pub enum Event<T> {
     },
     /// This ledger learnt the outcomes of some of its own messages.
     Settled(Settled),
+    /// The cursor passed messages without applying them: they had been applied before an adoption, or
+    /// the governors skipped them. Rules 1 have no such event.
+    Passed {
+        /// The ledger that sent the messages.
+        source: LedgerId,
+        /// Their sequence numbers.
+        sequences: Range<Sequence>,
+    },
+    /// This ledger adopted another's recovery. Rules 1 have no such event.
+    Adopted {
+        /// The other ledger.
+        source: LedgerId,
+        /// Its new era.
+        era: Era,
+        /// The head from which its lane resumes.
+        from: TreeHead,
+    },
+    /// This ledger's key ring took new revisions. Rules 1 have no such event.
+    Revised {
+        /// The ledger whose keys they are, which may be this one.
+        ledger: LedgerId,
+        /// The number of the newest.
+        number: u32,
+    },
+    /// The lanes to and from another ledger changed their state. Rules 1 have no such event.
+    LaneState {
+        /// The other ledger.
+        peer: LedgerId,
+        /// The new state.
+        state: LaneState,
+    },
+    /// This ledger learnt that another has begun a later era. Rules 1 have no such event.
+    EraKnown {
+        /// The other ledger.
+        source: LedgerId,
+        /// That era.
+        era: Era,
+        /// See [`EraLog::answers_end`](crate::EraLog::answers_end).
+        answers_end: Sequence,
+    },
+    /// The transfers among these messages of a closed lane became claims, unless they had been refused.
+    /// Rules 1 have no such event.
+    Listed {
+        /// The ledger to which they were sent.
+        peer: LedgerId,
+        /// Their sequence numbers.
+        sequences: Range<Sequence>,
+    },
 }
 
 canonical!(enum Event<T> {
@@ -76,7 +125,48 @@ canonical!(enum Event<T> {
     6 => Acknowledged { source, certified, count },
     7 => LimitsChanged { source, number, change },
     8 => Settled(settled),
+    16 => Passed { source, sequences },
+    17 => Adopted { source, era, from },
+    18 => LaneState { peer, state },
+    19 => Revised { ledger, number },
+    20 => Listed { peer, sequences },
+    21 => EraKnown { source, era, answers_end },
 });
+
+impl<T> Event<T> {
+    /// The ledger to whose lane log the event belongs (rule 9.1).
+    pub fn peer(&self) -> Option<LedgerId> {
+        match *self {
+            Self::Transaction(_) | Self::HandedOver { .. } => None,
+            Self::Settled(Settled { destination, .. }) => Some(destination),
+            Self::LaneState { peer, .. } | Self::Listed { peer, .. } => Some(peer),
+            Self::Applied(Applied { source, .. })
+            | Self::HandoverFollowed { source, .. }
+            | Self::EvidenceRecorded { source, .. }
+            | Self::Frozen { source }
+            | Self::Acknowledged { source, .. }
+            | Self::LimitsChanged { source, .. }
+            | Self::Passed { source, .. }
+            | Self::Adopted { source, .. }
+            | Self::Revised { ledger: source, .. }
+            | Self::EraKnown { source, .. } => Some(source),
+        }
+    }
+
+    /// The first rules that have this kind of event.
+    pub(crate) fn first_rules(&self) -> Rules {
+        let is_new = matches!(
+            self,
+            Self::Passed { .. }
+                | Self::Adopted { .. }
+                | Self::LaneState { .. }
+                | Self::Listed { .. }
+                | Self::Revised { .. }
+                | Self::EraKnown { .. }
+        );
+        if is_new { Rules::TWO } else { Rules::ONE }
+    }
+}
 
 /// The outcomes of consecutive outbound messages, as their destination certified them.
 ///
@@ -132,7 +222,7 @@ pub struct Applied {
     /// Their sequence numbers. A delivery's last event ends at the new cursor, so the range is
     /// empty if the delivery's last message had been applied before an adoption.
     pub sequences: Range<Sequence>,
-    /// The height of the checkpoint that the messages were proved against.
+    /// The signed height of the checkpoint that the messages were proved against.
     pub certified: Height,
     /// The lane's head in that checkpoint.
     pub head: TreeHead,
@@ -163,12 +253,29 @@ impl Decode for Applied {
 }
 
 impl Applied {
+    /// The event of a delivery under `checkpoint`, before it has applied message `first` of `lane`.
+    pub(crate) fn starting(
+        lane: Lane,
+        first: Sequence,
+        checkpoint: &Checkpoint,
+    ) -> Result<Self, VerifyError> {
+        Ok(Self {
+            source: lane.source,
+            sequences: first..first,
+            certified: checkpoint.signed_height(),
+            head: checkpoint.row(lane.destination)?.outbound,
+            failures: Vec::new(),
+            replies: Vec::new(),
+            burned: Vec::new(),
+        })
+    }
+
     /// Whether `delivery` holds these messages to `destination`, given that its range proof is
     /// valid. Its certificate may still be a copy with invalid signatures, which execution skipped.
     pub fn is_carried_by(&self, delivery: &Delivery, destination: LedgerId) -> bool {
         let (checkpoint, range) = (&delivery.certificate.checkpoint, delivery.range());
         delivery.lane() == Lane { source: self.source, destination }
-            && checkpoint.height == self.certified
+            && checkpoint.signed_height() == self.certified
             && checkpoint.lane(destination) == Some(&self.head)
             && range.start <= self.sequences.start
             && self.sequences.end <= range.end
@@ -226,21 +333,4 @@ pub enum Outcome {
     Delivered,
     /// The message had no effect.
     Failed(MessageFailure),
-}
-
-/// The head of the Merkle tree over a block's events, which the header holds.
-pub fn events_head<T: Encode>(events: &[Event<T>]) -> TreeHead {
-    let mut frontier = Frontier::new();
-    event_leaves(events).for_each(|leaf| frontier.append(leaf));
-    frontier.head()
-}
-
-/// The leaf hashes of the Merkle tree over a block's events.
-pub fn event_leaves<T: Encode>(events: &[Event<T>]) -> impl Iterator<Item = Digest> {
-    let mut bytes = Vec::new();
-    events.iter().map(move |event| {
-        bytes.clear();
-        event.encode(&mut bytes);
-        leaf_hash(&bytes)
-    })
 }

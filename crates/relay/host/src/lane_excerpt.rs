@@ -4,22 +4,36 @@ use std::cell::LazyCell;
 
 use tidewater_protocol::{
     Decode, Delivery, Encode, Header, LedgerId, LimitChange, MemoryTree, RangeProof, VerifyError,
-    canonical, leaf_hash,
+    Versioned, canonical,
 };
 
-use crate::{Event, event_leaves};
+use crate::{BlockEvents, Event, EventSalt};
 
 /// What one block applied from one source, unverified.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LaneExcerpt {
-    /// Each event, with its index in the block and its inclusion proof under the header. None is a
-    /// transaction, so any type will do for those.
-    pub events: Vec<(u64, Event<u8>, RangeProof)>,
+    /// The events, in the order of the block.
+    pub events: Vec<ExcerptEvent>,
     /// The deliveries that carry those events' messages, if they were asked for.
     pub deliveries: Vec<Delivery>,
 }
 
 canonical!(struct LaneExcerpt { events, deliveries });
+
+/// One event of a [`LaneExcerpt`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ExcerptEvent {
+    /// The event's index in the block.
+    pub index: u64,
+    /// Its salt, under rules 2.
+    pub salt: Option<[u8; 16]>,
+    /// The event. It is no transaction, so any type will do for those.
+    pub event: Event<u8>,
+    /// Its inclusion proof under the header.
+    pub path: RangeProof,
+}
+
+canonical!(struct ExcerptEvent { index, salt, event, path });
 
 impl LaneExcerpt {
     /// Whether `event` applies messages from `source`, or makes claims of its lost transfers.
@@ -36,30 +50,36 @@ impl LaneExcerpt {
     /// Selects the part of a block's `events` and `deliveries` that came from `source`.
     pub fn build<'a, T: Encode>(
         source: LedgerId,
-        events: &[Event<T>],
+        events: &BlockEvents<T>,
         deliveries: impl IntoIterator<Item = &'a Delivery>,
     ) -> Self {
-        let tree = LazyCell::new(|| MemoryTree::from_iter(event_leaves(events)));
+        let tree = LazyCell::new(|| MemoryTree::from_iter(events.leaves()));
         let taken = (0..).zip(events).filter(|(_, event)| Self::takes(source, event));
         let proved = taken.map(|(index, event)| {
             let path = RangeProof::build(&*tree, index..index + 1, tree.size());
             let event = Event::from_bytes(event.to_bytes()).expect("it is no transaction");
-            (index, event, path.expect("the event is in the tree"))
+            let path = path.expect("the event is in the tree");
+            ExcerptEvent { index, salt: events.salt(index).0, event, path }
         });
         let deliveries = deliveries.into_iter().filter(|it| it.lane().source == source);
         Self { events: proved.collect(), deliveries: deliveries.cloned().collect() }
+    }
+
+    /// The events, without their proofs.
+    pub fn events(&self) -> impl Iterator<Item = &Event<u8>> {
+        self.events.iter().map(|it| &it.event)
     }
 
     /// Verifies that the events are from `source` and are in the block of `header`, in this order,
     /// and that each delivery's messages are under its certificate. That does not show that nothing
     /// was left out, or that the certificates are signed.
     pub fn verify(&self, source: LedgerId, header: &Header) -> Result<(), VerifyError> {
-        let is_of_lane = self.events.iter().all(|(_, event, _)| Self::takes(source, event));
-        if !is_of_lane || !self.events.is_sorted_by(|a, b| a.0 < b.0) {
+        let is_of_lane = self.events.iter().all(|it| Self::takes(source, &it.event));
+        if !is_of_lane || !self.events.is_sorted_by(|a, b| a.index < b.index) {
             return Err(VerifyError::ProofShape);
         }
-        for (index, event, path) in &self.events {
-            let leaf = leaf_hash(&event.to_bytes());
+        for ExcerptEvent { index, salt, event, path } in &self.events {
+            let leaf = EventSalt(*salt).leaf(header.rules(), event)?;
             path.verify(*index..index.saturating_add(1), [leaf], &header.entries)?;
         }
         for Delivery { batch, certificate } in &self.deliveries {
@@ -74,7 +94,7 @@ mod tests {
     use tidewater_protocol::testing::Testnet;
 
     use super::*;
-    use crate::events_head;
+    use tidewater_protocol::{Digest, Rules};
 
     #[test]
     fn an_excerpt_holds_only_its_sources_events_and_each_once() {
@@ -83,16 +103,20 @@ mod tests {
             number: 0,
             change: LimitChange::ClaimLost(Vec::new()),
         };
-        let events = [Event::Transaction(7u8), claim(2), claim(1)];
-        let header = Testnet::new(4, 3).source(LedgerId(0)).cut();
-        let header = Header { entries: events_head(&events), ..header };
+        let events = BlockEvents::new(
+            Rules::TWO,
+            Digest([7; 32]),
+            vec![Event::Transaction(7u8), claim(2), claim(1)],
+        );
+        let header = Testnet::under(Rules::TWO, 4, 3).source(LedgerId(0)).cut();
+        let header = Header { entries: events.head(), ..header };
         let mut excerpt = LaneExcerpt::build(LedgerId(1), &events, []);
-        assert_eq!(Vec::from_iter(excerpt.events.iter().map(|it| &it.1)), [&claim(1)]);
+        assert_eq!(Vec::from_iter(excerpt.events.iter().map(|it| &it.event)), [&claim(1)]);
         assert_eq!(excerpt.verify(LedgerId(1), &header), Ok(()));
         assert!(excerpt.verify(LedgerId(2), &header).is_err());
         excerpt.events.push(excerpt.events[0].clone());
         assert!(excerpt.verify(LedgerId(1), &header).is_err());
-        excerpt.events[0].0 = 1;
+        excerpt.events[0].index = 1;
         assert!(excerpt.verify(LedgerId(1), &header).is_err());
     }
 }

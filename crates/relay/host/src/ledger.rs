@@ -7,12 +7,9 @@
 //! execute the block on a clone of the host, and execute it again with those failures.
 
 use bytes::Bytes;
-use tidewater_protocol::{Bodies, LedgerId, LimitChange, MessageId, VerifyError};
+use tidewater_protocol::{LedgerId, LimitChange, MessageId, VerifyError};
 
-use crate::{AccountAddress, AccountId, AssetId, Body, MessageError};
-
-/// The number of inbound messages between two calls of [`Ledger::prefetch`].
-pub const PREFETCH_MESSAGES: usize = 64;
+use crate::{AccountAddress, AccountId, AssetId, Body, Credit, MessageError};
 
 /// A ledger's accounts and contracts, as the relay sees them.
 pub trait Ledger {
@@ -70,8 +67,15 @@ pub trait Ledger {
     /// Sets a sponsor's quota of state, as the governors ordered.
     fn set_quota(&mut self, sponsor: AccountId, quota: u64);
 
-    /// Optionally warms the cache for the next [`PREFETCH_MESSAGES`], and advances past them.
-    fn prefetch(&self, _upcoming: &mut Bodies) {}
+    /// Optionally does at once what [`recipient`](Self::recipient), [`accept`](Self::accept) and
+    /// [`credit`](Self::credit) would do for a transfer that succeeds. If it returns false, it has changed
+    /// nothing, and the host calls those.
+    fn credit_account(&mut self, _credit: &Credit) -> bool {
+        false
+    }
+
+    /// Optionally warms the cache for the credits among the next [`PREFETCH_MESSAGES`](crate::PREFETCH_MESSAGES).
+    fn prefetch(&self, _upcoming: &[Option<Credit>]) {}
 }
 
 /// The kinds of recipient.

@@ -16,43 +16,50 @@
 //! The rules are in `docs/reference/protocol.md` (sections 6 to 8), `docs/operating/limits.md` and `docs/reference/ledger.md`.
 
 mod account_id;
+mod block_events;
 mod body;
 pub mod budget;
 mod config;
 mod error;
 mod event;
 mod execution;
+mod flow_control;
 mod host;
+pub mod inbox_archive;
 mod lane_excerpt;
+mod lane_log;
 mod ledger;
 pub mod limits;
-mod loss;
+mod parsed_batch;
 mod relay_state;
+mod restore;
 mod send_request;
 mod size_retention;
 mod snapshot;
 mod source_receipt;
 mod stamp;
 mod trail;
+mod urgency;
 mod verifier;
-mod window;
 
 pub use account_id::AccountId;
+pub use block_events::{BlockEvents, EventSalt};
 pub use body::{Body, Content, MAX_DATA, MAX_FUEL};
 pub use config::HostConfig;
 pub use error::{InvalidSend, MessageError, SendError};
-pub use event::{
-    Applied, Event, MessageFailure, Outcome, SequenceRange, Settled, event_leaves, events_head,
-};
+pub use event::{Applied, Event, MessageFailure, Outcome, SequenceRange, Settled};
 pub use execution::{BlockExecution, BlockFuel, BlockOutput, MAX_SUBMISSIONS, SendPermit};
+pub use execution::{RecordError, RecordedBlock, RecordedDelivery, Route};
 pub use host::Host;
-pub use lane_excerpt::LaneExcerpt;
-pub use ledger::{Call, CallOutput, Ledger, Outgoing, PREFETCH_MESSAGES, Recipient};
-pub use loss::Loss;
+pub use lane_excerpt::{ExcerptEvent, LaneExcerpt};
+pub use lane_log::{LaneLog, Logged, Mark};
+pub use ledger::{Call, CallOutput, Ledger, Outgoing, Recipient};
+pub use parsed_batch::{Credit, PREFETCH_MESSAGES, ParsedBatch};
 pub use relay_state::{
-    BackupSummary, EpochChange, EraLog, EraStart, History, KEPT_REFUSALS, LeafRun, LostSends,
-    LostTransfersPage, OutcomeLog, RelayState, ScheduledRecovery, settlement_position,
+    BackupSummary, EpochChange, EraStart, History, LeafRun, RelayState, ScheduledRecovery,
+    settlement_position,
 };
+pub use restore::{EraLog, KEPT_REFUSALS, Loss, LostSends, LostTransfersPage, OutcomeLog};
 pub use send_request::{Costs, MAX_HOPS, Payload, SendRequest, send_costs};
 pub use size_retention::{Extent, StorageUsage};
 pub use snapshot::HostSnapshot;

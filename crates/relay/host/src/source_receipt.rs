@@ -5,11 +5,15 @@
 //! header attests which refusals it had met by then.
 
 use tidewater_protocol::{
-    BatchWithProof, Certificate, Chain, Encode, EpochState, Genesis, Message, RangeProof,
-    SignedHeader, VerifiedCertificate, VerifyError, canonical, leaf_hash,
+    BatchWithProof, Certificate, Chain, DecodeError, Encode, EpochState, Genesis, InFile, Message,
+    Narrow, Proof, Proved, RangeProof, Reader, Rules, SignedHeader, VerifiedCertificate,
+    VerifyError, Versioned, proof_file,
 };
 
-use crate::{Body, Event, MessageError, Settled};
+use crate::{Body, Event, EventSalt, MessageError, Settled};
+
+/// The tag of [`Event::Settled`], which a file of rules 1 leaves out.
+const SETTLED_TAG: u8 = 8;
 
 /// Why a source's receipt is invalid.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -36,6 +40,8 @@ pub struct SourceReceipt {
     pub signed_header: SignedHeader,
     /// The index of the event in that block.
     pub index: u64,
+    /// The event's salt.
+    pub salt: EventSalt,
     /// The event.
     pub settled: Settled,
     /// The Merkle proof from the event to the header's root.
@@ -44,9 +50,38 @@ pub struct SourceReceipt {
     pub inclusion: RangeProof,
 }
 
-canonical!(struct SourceReceipt {
-    chain, certificate, batch, signed_header, index, settled, path, inclusion
-});
+impl Proof for SourceReceipt {
+    const PROVED: Proved = Proved::SourceReceipt;
+
+    fn latest_rules(&self) -> Rules {
+        self.chain.latest_rules().max(self.certificate.rules()).max(self.signed_header.rules())
+    }
+
+    fn encode_in(&self, rules: Rules, out: &mut Vec<u8>) {
+        self.chain.encode_in(rules, out);
+        InFile(rules, &self.certificate.narrowed(self.batch.messages.lane().source))
+            .encode_opened(out);
+        (&self.batch, InFile(rules, &self.signed_header), self.index, self.salt).encode(out);
+        if rules != Rules::ONE {
+            out.push(SETTLED_TAG);
+        }
+        (&self.settled, &self.path, &self.inclusion).encode(out);
+    }
+
+    fn decode_in(rules: Rules, reader: &mut Reader) -> Result<Self, DecodeError> {
+        let (chain, certificate) =
+            (Chain::decode_in(rules, reader)?, reader.opened_in_file(rules)?);
+        let (batch, signed_header): (_, SignedHeader) = (reader.read()?, reader.in_file(rules)?);
+        let (index, salt) = (reader.read()?, EventSalt::decode(signed_header.rules(), reader)?);
+        if rules != Rules::ONE && !reader.skip_prefix(&[SETTLED_TAG]) {
+            return Err(DecodeError::Invalid("event of a source's receipt"));
+        }
+        let (settled, path, inclusion) = reader.read()?;
+        Ok(Self { chain, certificate, batch, signed_header, index, salt, settled, path, inclusion })
+    }
+}
+
+proof_file!(SourceReceipt);
 
 /// What a verified [`SourceReceipt`] says.
 #[derive(Clone, Debug)]
@@ -73,17 +108,20 @@ impl SourceReceipt {
         let refusal = refusal.ok_or(SourceReceiptError::WrongEntry)?.err();
 
         // Section 7, "Outcomes": the destination is certified to have applied these very bytes.
-        let applied = self.certificate.checkpoint.applied.get(id.lane.source.index());
-        self.batch.verify(applied.ok_or(VerifyError::WrongLane { found: id.lane })?)?;
-        let epoch_state = EpochState::from_lane_chain(genesis, id.lane.reverse(), &self.chain)?;
+        self.batch.verify(&self.certificate.checkpoint.row(id.lane.source)?.applied)?;
+        let (epoch_state, genesis) =
+            EpochState::from_lane_chain(genesis, id.lane.reverse(), &self.chain)?;
         let certified = epoch_state.verify_certificate(&self.certificate)?;
 
         // Section 7, "Outcomes": the event is about these bytes too, and is final on the source.
         let leaf = id.leaf_hash(&message.body);
         self.inclusion.verify(id.sequence.0..id.sequence.next().0, [leaf], &self.settled.head)?;
-        let event = leaf_hash(&Event::<u8>::Settled(self.settled.clone()).to_bytes());
+        let event = self
+            .salt
+            .leaf(header.rules(), &Event::<u8>::Settled(self.settled.clone()))
+            .map_err(VerifyError::from)?;
         self.path.verify(self.index..self.index.saturating_add(1), [event], &header.entries)?;
-        self.signed_header.verify(genesis)?;
+        self.signed_header.verify_narrowed(&genesis)?;
         Ok(VerifiedSourceReceipt { message, refusal, certified })
     }
 }

@@ -28,7 +28,7 @@ fn main() -> Outcome<()> {
     let leaf = |i| MessageId { lane: LANE, sequence: Sequence(i) }.leaf_hash(&BODY);
     let tree: MemoryTree = (0..LANE_SIZE).map(leaf).collect();
     let mut checkpoint = net.source(LANE.source).cut().checkpoint();
-    checkpoint.outbound[LANE.destination.index()] = tree.head();
+    checkpoint.edit_rows(|rows| rows.outbound[LANE.destination.index()] = tree.head());
     let certificate = certify(&checkpoint, committee);
     let delivery = |range: Range<u64>| -> Outcome<Delivery> {
         let mut run = MessageBatchBuilder::new(LANE, Sequence(range.start));
@@ -53,8 +53,10 @@ fn main() -> Outcome<()> {
     let keys: Vec<_> =
         keys.flat_map(|key| min_pk::PublicKey::from_bytes(&key.to_bytes())).collect();
     let keys: Vec<_> = keys.iter().collect();
-    let signature = min_pk::Signature::from_bytes(&certificate.signature.to_bytes()[1..])
-        .map_err(|_| "no point")?;
+    let signature = min_pk::Signature::from_bytes(
+        certificate.to_bytes().last_chunk::<96>().expect("an aggregate"),
+    )
+    .map_err(|_| "no point")?;
     let digest = checkpoint.digest();
     let bare_pairing = || match signature.fast_aggregate_verify(true, &digest.0, SUITE, &keys) {
         BLST_ERROR::BLST_SUCCESS => Ok(()),

@@ -38,7 +38,7 @@ fn verify(genesis: &Genesis, bytes: Bytes) -> Result<String, VerifyError> {
     // A destination keeps a light client instead, which also enforces order and exactly-once delivery.
     let mut client = LightClient::new(genesis, id.lane);
     for handover in &proof.chain.handovers {
-        client.apply_handover(handover)?;
+        client.apply_handover(handover, genesis)?;
     }
     Ok(match client.accept_delivery(&proof.delivery.prove()?, &certificate)? {
         RangeStatus::Fresh(_) => format!("{sent}; a new light client applies it"),

@@ -7,9 +7,13 @@ use alloc::collections::BTreeSet;
 use alloc::string::String;
 use alloc::vec::Vec;
 
-use crate::{Committee, MAX_LEDGERS, MAX_MEMBERS, VerifyError, canonical};
+use crate::{Digest, Encode, LedgerInfo, MAX_LEDGERS, MAX_MEMBERS, VerifyError, canonical};
 
 pub(crate) const MAX_ADDRESS: usize = 255;
+
+pub(crate) fn is_valid_endpoint(endpoint: &str) -> bool {
+    endpoint.len() <= MAX_ADDRESS && endpoint.bytes().all(|byte| (b' '..=b'~').contains(&byte))
+}
 
 /// One validator's number and network address.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,15 +46,36 @@ impl Addresses {
         Self { validators, replicas: Vec::new() }
     }
 
-    /// Checks that every member of `committee` has a distinct number, and that every member and
-    /// added replica has an endpoint of at most 255 printable ASCII characters (section 3).
-    pub fn check(&self, committee: &Committee) -> Result<(), VerifyError> {
-        let is_valid = |it: &String| {
-            it.len() <= MAX_ADDRESS && it.bytes().all(|byte| (b' '..=b'~').contains(&byte))
-        };
+    /// The digest by which a proposal or a recovery of rules 2 names them.
+    pub fn digest(&self) -> Digest {
+        Digest::tagged("tidewater/addresses/1", &self.to_bytes())
+    }
+
+    /// These addresses after the `update` in a proposal of rules 2 that admits so many ledgers (rule 4.7).
+    pub(crate) fn updated(&self, update: &Self, admitted: usize) -> Self {
+        let seated = if update.validators.is_empty() { self } else { update };
+        let kept = (self.replicas.len() + admitted).saturating_sub(update.replicas.len());
+        let replicas = self.replicas.iter().take(kept).chain(&update.replicas).cloned().collect();
+        Self { validators: seated.validators.clone(), replicas }
+    }
+
+    /// The least update that leads from these addresses to `next` (rule 4.7).
+    pub(crate) fn update_to(&self, mut next: Self, members_stay: bool) -> Self {
+        if members_stay && next.validators == self.validators {
+            next.validators.clear();
+        }
+        let kept = self.replicas.iter().zip(&next.replicas).take_while(|(a, b)| a == b).count();
+        next.replicas.drain(..kept);
+        next
+    }
+
+    /// Checks that each of so many `members` has a distinct number, and that each of them, and each
+    /// replica of `ledgers`, has an endpoint of at most 255 printable ASCII characters (section 3).
+    pub fn check(&self, members: usize, ledgers: &[LedgerInfo]) -> Result<(), VerifyError> {
+        let is_valid = |it: &String| is_valid_endpoint(it);
         let mut numbers = BTreeSet::new();
-        let replicas = committee.added().ledgers.iter().map(|ledger| ledger.replicas.len());
-        let fits = self.validators.len() == committee.len()
+        let replicas = ledgers.iter().map(|ledger| ledger.replica_count());
+        let fits = self.validators.len() == members
             && self.validators.iter().all(|it| numbers.insert(it.number) && is_valid(&it.endpoint))
             && self.replicas.iter().map(Vec::len).eq(replicas)
             && self.replicas.iter().flatten().all(is_valid);

@@ -1,228 +1,167 @@
-//! Committees: the validators that certify a source's checkpoints during one epoch (protocol.md,
-//! section 3).
-//!
-//! No key appears twice, and no signature is verified against a committee until all of its proofs
-//! of possession are. The light client decides whether a committee is the *right* one.
+//! Committees: the validators that certify a source's checkpoints during one epoch, with that
+//! epoch's register and rules (protocol.md, section 3, and protocol-2.md, section 4).
 
-use alloc::collections::BTreeSet;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
-use core::fmt;
-use core::sync::atomic::{AtomicBool, Ordering};
+use core::{fmt, ops::Deref};
 
+use crate::members::Members;
 use crate::{
-    CompactSignature, Decode, DecodeError, Digest, Encode, MAX_ADDED_BYTES, PublicKey, Reader,
-    RegisterEntries, ValidatorIndex, VerifyError, VerifyingKey, VoteKey, VoteSignature, canonical,
+    CommitteeHead, DecodeError, Encode, LedgerId, MAX_MEMBERS, MAX_REGISTER_BYTES, Reader,
+    Register, RegisterEntries, Rules, Signers, Standing, Standings, Status, ValidatorInfo,
+    VerifyError, Versioned, self_describing,
 };
 
-/// The most members that a committee may have.
-pub const MAX_MEMBERS: usize = 1024;
-
-/// The fault threshold `f`: how many of `n` may be Byzantine. It is 13 of 40.
-pub const fn faults(n: usize) -> usize {
-    n.saturating_sub(1) / 3
-}
-
-/// The quorum `n - f`: how many of `n` must sign. It is 27 of 40.
-pub const fn quorum(n: usize) -> usize {
-    n - faults(n)
-}
-
-/// One validator's public keys. It includes no name, because whoever forges a committee could
-/// choose any.
-#[derive(Clone, Debug, PartialEq, Eq)]
-#[cfg_attr(
-    feature = "serde",
-    derive(serde::Serialize, serde::Deserialize),
-    serde(deny_unknown_fields)
-)]
-pub struct ValidatorInfo {
-    /// The BLS key, by which evidence identifies the validator.
-    pub key: PublicKey,
-    /// The Ed25519 key of the validator's batch votes.
-    pub batch_key: VerifyingKey,
-    /// The proof of possession of `key`, which also covers `batch_key`.
-    pub possession: CompactSignature,
-    /// The key that authenticates the validator's TLS connections.
-    pub identity: VerifyingKey,
-}
-
-canonical!(struct ValidatorInfo { key, batch_key, possession, identity });
-
-impl ValidatorInfo {
-    /// The member who holds `key`.
-    pub fn new(key: &VoteKey, identity: VerifyingKey) -> Self {
-        let batch_key = key.batch_key().verifying_key();
-        Self { key: key.public_key(), batch_key, possession: key.possession(), identity }
-    }
-}
-
-/// An ordered list of validators, with the entries that were added to the register up to their
-/// epoch. Its digest covers both. Cloning is cheap.
+/// An ordered list of validators, with the register of their epoch. Its digest covers both. It
+/// dereferences to its [`Signers`]. Cloning is cheap.
 #[derive(Clone)]
-pub struct Committee(Arc<Inner>);
-
-struct Inner {
-    members: Vec<ValidatorInfo>,
-    added: RegisterEntries,
-    digest: Digest,
-    /// Which proofs of possession have been verified. Each costs a pairing, so they are verified at
-    /// first use. If decoding did it, any unauthenticated input could demand that work.
-    possessed: Vec<AtomicBool>,
+pub struct Committee {
+    signers: Signers,
+    entries: Arc<RegisterEntries>,
+    standings: Arc<Standings>,
 }
 
 impl Committee {
-    /// Makes a committee of `members`, after checking their keys and proofs of possession. It
-    /// has the register of genesis: see [`with_added`](Self::with_added).
+    /// Makes a committee of `members`, after checking their keys and proofs of possession. It is
+    /// under rules 1, and has the register of genesis.
     pub fn new(members: Vec<ValidatorInfo>) -> Result<Self, VerifyError> {
-        let committee = Self::from_parts(members, RegisterEntries::default())?;
+        let committee = Self::from_parts(
+            Rules::ONE,
+            Members::new(members)?.into(),
+            Arc::default(),
+            Standings::new(),
+        )?;
         committee.check_possession().map(|()| committee)
     }
 
-    /// The same members, with `added` as all of the register's entries after those of genesis.
-    pub fn with_added(&self, added: RegisterEntries) -> Result<Self, VerifyError> {
-        let committee = Self::from_parts(self.members().into(), added)?;
+    /// The same rules and register with other `members`, whose keys and proofs of possession are
+    /// checked.
+    pub fn with_members(&self, members: Vec<ValidatorInfo>) -> Result<Self, VerifyError> {
+        let committee = self.reseated(members)?;
+        committee.check_possession().map(|()| committee)
+    }
+
+    /// Like [`with_members`](Self::with_members), but verifies no proof of possession.
+    pub(crate) fn reseated(&self, members: Vec<ValidatorInfo>) -> Result<Self, VerifyError> {
+        let committee = Self::from_parts(
+            self.rules(),
+            Members::new(members)?.into(),
+            self.entries.clone(),
+            self.standings().clone(),
+        )?;
         committee.inherit_possession(self);
         Ok(committee)
     }
 
-    fn from_parts(
-        members: Vec<ValidatorInfo>,
-        added: RegisterEntries,
+    /// The same rules and members with other [`entries`](Self::entries).
+    pub fn with_entries(&self, entries: RegisterEntries) -> Result<Self, VerifyError> {
+        Self::from_parts(
+            self.rules(),
+            self.shared_members().clone(),
+            entries.into(),
+            self.standings().clone(),
+        )
+    }
+
+    /// The same committee with other [`standings`](Self::standings).
+    pub fn with_standings(&self, standings: Standings) -> Result<Self, VerifyError> {
+        Self::from_parts(
+            self.rules(),
+            self.shared_members().clone(),
+            self.entries.clone(),
+            standings,
+        )
+    }
+
+    /// The committee that a switch makes of this one (rule 4.3): the same members and register, under
+    /// the next rules. Only the entries of genesis are taken from `register`.
+    pub fn switched(&self, register: &Register) -> Result<Self, VerifyError> {
+        let entries = self.all_entries(register);
+        Self::from_parts(
+            self.rules().next(),
+            self.shared_members().clone(),
+            entries,
+            self.standings().clone(),
+        )
+    }
+
+    pub(crate) fn from_parts(
+        rules: Rules,
+        members: Arc<Members>,
+        entries: Arc<RegisterEntries>,
+        mut standings: Standings,
     ) -> Result<Self, VerifyError> {
-        // Section 3: the added entries take at most 64 KiB.
-        let found = added.to_bytes().len();
-        if found > MAX_ADDED_BYTES {
-            return Err(VerifyError::RegisterFull { found });
+        standings.retain(|_, standing| *standing != Standing::default());
+        if let Some((&ledger, _)) = standings.last_key_value() {
+            rules.check_not_below(Rules::TWO)?;
+            entries.ledgers.get(ledger.index()).ok_or(VerifyError::UnknownLedger { ledger })?;
         }
-        // Section 3: a committee has from 1 to 1,024 members.
-        if !(1..=MAX_MEMBERS).contains(&members.len()) {
-            return Err(VerifyError::CommitteeSize { found: members.len() });
+        let standings = Arc::new(standings);
+        if rules == Rules::ONE {
+            let signers = Signers::with_added(members, entries.clone())?;
+            return Ok(Self { signers, entries, standings });
         }
-        let (mut keys, mut batch_keys) = (BTreeSet::new(), BTreeSet::new());
-        for (signer, member) in (0..).map(ValidatorIndex).zip(&members) {
-            // Section 3: no key is repeated or is another's negation, and no batch key is repeated.
-            if !keys.insert(member.key.unsigned()) || !batch_keys.insert(member.batch_key) {
-                return Err(VerifyError::SeatedTwice { signer });
-            }
+        // protocol-2.md, section 4: a register takes at most 512 KiB.
+        let found = entries.to_register_bytes(&standings).len();
+        if found > MAX_REGISTER_BYTES {
+            return Err(VerifyError::RegisterFull { found, limit: MAX_REGISTER_BYTES });
         }
-        let digest = Digest::tagged("tidewater/committee/2", &(&members, &added).to_bytes());
-        let possessed = members.iter().map(|_| AtomicBool::new(false)).collect();
-        Ok(Self(Arc::new(Inner { members, added, digest, possessed })))
+        let head = CommitteeHead::of(rules, &members, &entries, &standings);
+        Ok(Self { signers: Signers::with_head(members, head), entries, standings })
     }
 
-    /// Checks that it has at least the `minimum` number of members that genesis names.
-    pub fn check_size(&self, minimum: u16) -> Result<(), VerifyError> {
-        let found = self.len();
-        (found >= minimum.into())
-            .then_some(())
-            .ok_or(VerifyError::CommitteeTooSmall { found, minimum })
+    /// The part that verifies signatures.
+    pub fn signers(&self) -> &Signers {
+        &self.signers
     }
 
-    /// Verifies every proof of possession (section 3), and caches the result.
-    pub fn check_possession(&self) -> Result<(), VerifyError> {
-        for (signer, (member, checked)) in self.indices().zip(self.checks()) {
-            if !checked.load(Ordering::Relaxed) {
-                if !member.key.is_possessed(&member.batch_key, &member.possession) {
-                    return Err(VerifyError::NoPossession { signer });
-                }
-                checked.store(true, Ordering::Relaxed);
-            }
+    /// The rules under which it certifies.
+    pub fn rules(&self) -> Rules {
+        self.signers.rules()
+    }
+
+    /// The entries that it lists: under rules 1 those after the entries of genesis, and later all.
+    /// [`Genesis::at`](crate::Genesis::at) and [`Genesis::added`](crate::Genesis::added) mean the same
+    /// under any rules.
+    pub fn entries(&self) -> &RegisterEntries {
+        &self.entries
+    }
+
+    /// The standing of `ledger`.
+    pub fn standing(&self, ledger: LedgerId) -> Standing {
+        self.standings.get(&ledger).copied().unwrap_or_default()
+    }
+
+    /// Whether it marks `ledger` as gone.
+    pub fn is_gone(&self, ledger: LedgerId) -> bool {
+        self.standing(ledger).status == Status::Gone
+    }
+
+    /// The standings that are not the default one. Rules 1 have none.
+    pub fn standings(&self) -> &Standings {
+        &self.standings
+    }
+
+    /// Its whole register. Only the entries of genesis are taken from `register`.
+    pub(crate) fn all_entries(&self, register: &Register) -> Arc<RegisterEntries> {
+        match self.rules() {
+            Rules::ONE => register.genesis_entries().followed_by(&self.entries).into(),
+            _ => self.entries.clone(),
         }
-        Ok(())
     }
+}
 
-    /// Marks as verified the proofs of possession that `other` has already verified.
-    pub fn inherit_possession(&self, other: &Self) {
-        let proven = other.checks().filter(|(_, checked)| checked.load(Ordering::Relaxed));
-        let claim = |member: &ValidatorInfo| (member.key, member.batch_key, member.possession);
-        let proven: BTreeSet<_> = proven.map(|(member, _)| claim(member)).collect();
-        for (member, checked) in self.checks() {
-            checked.fetch_or(proven.contains(&claim(member)), Ordering::Relaxed);
-        }
-    }
+impl Deref for Committee {
+    type Target = Signers;
 
-    fn checks(&self) -> impl Iterator<Item = (&ValidatorInfo, &AtomicBool)> {
-        self.members().iter().zip(&self.0.possessed)
-    }
-
-    /// Checks that `signature` is the aggregate of the signatures of `signers` over `digest`.
-    pub fn verify(
-        &self,
-        digest: &Digest,
-        signers: impl IntoIterator<Item = ValidatorIndex>,
-        signature: &VoteSignature,
-    ) -> Result<(), VerifyError> {
-        signature.verify(&digest.0, self.possessed_keys(signers)?)
-    }
-
-    /// The keys of `signers`, once all proofs of possession are verified. They are then safe to
-    /// aggregate.
-    pub(crate) fn possessed_keys(
-        &self,
-        signers: impl IntoIterator<Item = ValidatorIndex>,
-    ) -> Result<Vec<&PublicKey>, VerifyError> {
-        let key =
-            |signer| self.member(signer).map(|m| &m.key).ok_or(VerifyError::NoSuchSeat { signer });
-        let keys = signers.into_iter().map(key).collect::<Result<Vec<_>, _>>()?;
-        self.check_possession()?;
-        Ok(keys)
-    }
-
-    /// The digest by which checkpoints refer to this committee.
-    pub fn digest(&self) -> Digest {
-        self.0.digest
-    }
-
-    /// The number of members.
-    #[expect(clippy::len_without_is_empty, reason = "a committee is never empty")]
-    pub fn len(&self) -> usize {
-        self.0.members.len()
-    }
-
-    /// How many members must sign.
-    pub fn quorum(&self) -> usize {
-        quorum(self.len())
-    }
-
-    /// How many members may be faulty.
-    pub fn faults(&self) -> usize {
-        faults(self.len())
-    }
-
-    /// The members, in order.
-    pub fn members(&self) -> &[ValidatorInfo] {
-        &self.0.members
-    }
-
-    /// The register's entries after those of genesis. [`Genesis::at`](crate::Genesis::at) gives the
-    /// whole register.
-    pub fn added(&self) -> &RegisterEntries {
-        &self.0.added
-    }
-
-    /// Every member's index.
-    pub fn indices(&self) -> impl Iterator<Item = ValidatorIndex> + use<> {
-        (0..self.len() as u16).map(ValidatorIndex)
-    }
-
-    /// The member with this index.
-    pub fn member(&self, signer: ValidatorIndex) -> Option<&ValidatorInfo> {
-        self.members().get(signer.index())
-    }
-
-    /// The index of the member with `key`.
-    pub fn index_of(&self, key: &PublicKey) -> Option<ValidatorIndex> {
-        self.members()
-            .iter()
-            .position(|member| member.key == *key)
-            .map(|signer| ValidatorIndex(signer as u16))
+    fn deref(&self) -> &Signers {
+        &self.signers
     }
 }
 
 impl PartialEq for Committee {
     fn eq(&self, other: &Self) -> bool {
-        self.digest() == other.digest()
+        self.signers == other.signers
     }
 }
 
@@ -230,44 +169,83 @@ impl Eq for Committee {}
 
 impl fmt::Debug for Committee {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Committee({:?}, {} members)", self.digest(), self.len())
+        self.signers.fmt(f)
     }
 }
 
-impl Encode for Committee {
-    fn encode(&self, out: &mut Vec<u8>) {
-        self.members().encode(out);
-        self.added().encode(out);
+impl Versioned for Committee {
+    fn rules(&self) -> Rules {
+        self.signers.rules()
+    }
+
+    fn encode_bare(&self, out: &mut Vec<u8>) {
+        if self.rules() == Rules::ONE {
+            return self.signers.encode_bare(out);
+        }
+        (self.rules(), self.members()).encode(out);
+        out.extend(self.entries.to_register_bytes(&self.standings));
+    }
+
+    fn decode_bare(rules: Rules, reader: &mut Reader) -> Result<Self, DecodeError> {
+        if rules != Rules::ONE && reader.read::<Rules>()? != rules {
+            return Err(DecodeError::Invalid("rules of a committee"));
+        }
+        let invalid = |_| DecodeError::Invalid("committee");
+        let members = Members::new(reader.list(MAX_MEMBERS)?).map_err(invalid)?;
+        let (entries, standings) = match rules {
+            Rules::ONE => (reader.read()?, Standings::new()),
+            _ => RegisterEntries::decode_register(reader)?,
+        };
+        Self::from_parts(rules, members.into(), entries.into(), standings).map_err(invalid)
     }
 }
 
-impl Decode for Committee {
-    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        Self::from_parts(reader.list(MAX_MEMBERS)?, reader.read()?)
-            .map_err(|_| DecodeError::Invalid("committee"))
-    }
-}
+self_describing!(Committee);
 
 /// A committee in JSON or TOML.
 #[cfg(feature = "serde")]
 #[derive(serde::Serialize, serde::Deserialize)]
 struct Fields {
+    #[serde(default, skip_serializing_if = "Rules::is_first")]
+    rules: Rules,
     members: Vec<ValidatorInfo>,
+    /// The entries under rules 1.
     #[serde(default, skip_serializing_if = "RegisterEntries::is_empty")]
     added: RegisterEntries,
+    /// The entries under later rules.
+    #[serde(default, skip_serializing_if = "RegisterEntries::is_empty")]
+    register: RegisterEntries,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    standings: Vec<(LedgerId, Standing)>,
 }
 
 #[cfg(feature = "serde")]
 impl serde::Serialize for Committee {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        Fields { members: self.members().into(), added: self.added().clone() }.serialize(serializer)
+        let (rules, entries, none) = (self.rules(), self.entries().clone(), Default::default());
+        let (added, register) = if rules.is_first() { (entries, none) } else { (none, entries) };
+        let standings = self.standings().clone().into_iter().collect();
+        Fields { rules, members: self.members().into(), added, register, standings }
+            .serialize(serializer)
     }
 }
 
 #[cfg(feature = "serde")]
 impl<'de> serde::Deserialize<'de> for Committee {
     fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let Fields { members, added } = Fields::deserialize(from)?;
-        Self::from_parts(members, added).map_err(serde::de::Error::custom)
+        let Fields { rules, members, added, register, standings } = Fields::deserialize(from)?;
+        let entries = if rules.is_first() { added } else { register };
+        let members = rules.check_supported().and_then(|()| Members::new(members));
+        members
+            .and_then(|it| {
+                Self::from_parts(rules, it.into(), entries.into(), Standings::from_iter(standings))
+            })
+            .map_err(serde::de::Error::custom)
+    }
+}
+
+impl From<Committee> for Signers {
+    fn from(committee: Committee) -> Self {
+        committee.signers().clone()
     }
 }

@@ -1,15 +1,16 @@
-//! Proposals and decisions that change the network's committee (protocol.md, section 6).
+//! Approvals and decisions that change the network's committee (protocol.md, section 6).
 //!
 //! Operators approve a [`Proposal`], and may approve several. The validators then agree on one of
 //! them, and their commit votes make it a [`CommitteeChange`], which anybody can verify. No ledger
 //! takes part in the decision.
 
 use alloc::vec::Vec;
+use core::{borrow::Borrow, ops::Deref};
 
 use crate::{
-    Addresses, Committee, CompactSignature, DecodeError, Digest, Encode, Epoch, Genesis,
-    MAX_ADDED_BYTES, MAX_MEMBERS, NetworkId, SignerBitmap, ValidatorIndex, VerifyError,
-    VoteSignature, canonical,
+    Addresses, Bare, Committee, CompactSignature, Decode, DecodeError, Digest, Encode, Epoch,
+    Genesis, NextCommittee, Proposal, Reader, Rules, SignerBitmap, Signers, ValidatorIndex,
+    VerifyError, Versioned, VoteSignature, canonical, self_describing,
 };
 
 /// An unverified BLS aggregate of a quorum's signatures over one digest.
@@ -39,83 +40,10 @@ impl QuorumSignature {
     }
 
     /// Checks that a quorum of `committee` signed `digest`.
-    pub fn verify(&self, committee: &Committee, digest: &Digest) -> Result<(), VerifyError> {
+    pub fn verify(&self, committee: &Signers, digest: &Digest) -> Result<(), VerifyError> {
         // Section 6: a quorum signature is checked like an aggregate certificate.
         self.signers.check_quorum(committee)?;
         committee.verify(digest, self.signers.iter(), &self.signature.expand()?)
-    }
-}
-
-/// A proposal that `next` replace the committee of `epoch`.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Proposal {
-    /// The epoch that is to end.
-    pub epoch: Epoch,
-    /// The digest of that epoch's committee.
-    pub current: Digest,
-    /// The proposed committee, with any ledgers and assets that it adds.
-    pub next: Committee,
-    /// The addresses of the members and of the added ledgers' replicas.
-    pub addresses: Addresses,
-}
-
-canonical!(struct Proposal { epoch, current, next, addresses });
-
-impl Genesis {
-    /// The most members that this network's validators accept in a proposal. Keys are slow to
-    /// decode, so whoever reads a proposal from an untrusted peer decodes no more than these.
-    pub fn most_members(&self) -> usize {
-        (8 * self.committee.len()).clamp(64, MAX_MEMBERS)
-    }
-}
-
-impl Proposal {
-    /// The most bytes in a sound proposal of so many members, with its approvals or commit votes.
-    /// Every limit on a message that holds a proposal follows from this.
-    pub const fn most_bytes(members: usize) -> usize {
-        let (member, address) = (256, 8 + crate::addresses::MAX_ADDRESS);
-        // Each added replica has a key of 32 bytes among the entries, and an address.
-        let added = MAX_ADDED_BYTES + MAX_ADDED_BYTES / 32 * address;
-        1024 + members * (member + address) + added
-    }
-
-    /// Checks that operators may approve the proposal: it is sound, and every validator and relayer
-    /// will decode it. A decision that nobody can read would end all changes.
-    pub fn check_approvable(
-        &self,
-        genesis: &Genesis,
-        current: &Committee,
-    ) -> Result<(), VerifyError> {
-        let found = self.next.len();
-        if found > genesis.most_members() {
-            return Err(VerifyError::CommitteeSize { found });
-        }
-        self.check(genesis, current)
-    }
-
-    /// The digest that identifies the proposal in approvals and votes.
-    pub fn digest(&self, network: NetworkId) -> Digest {
-        let names = (self.epoch, self.current, self.next.digest());
-        Digest::tagged("tidewater/proposal/2", &(network, names, &self.addresses).to_bytes())
-    }
-
-    /// Checks that the proposal is sound (section 6): it names `current`, only appends to the
-    /// register, and its committee is eligible.
-    pub fn check(&self, genesis: &Genesis, current: &Committee) -> Result<(), VerifyError> {
-        self.check_current(current)?;
-        // Section 6, "Joining": entries are only appended, and the longer register is sound.
-        self.next.added().check_extends(current.added())?;
-        genesis.at(&self.next).register.check()?;
-        // Section 3: the new committee is large enough, has valid addresses and proves possession.
-        self.next.check_size(genesis.min_committee)?;
-        self.addresses.check(&self.next)?;
-        self.next.inherit_possession(current);
-        self.next.check_possession()
-    }
-
-    fn check_current(&self, current: &Committee) -> Result<(), VerifyError> {
-        let (found, expected) = (self.current, current.digest());
-        (found == expected).then_some(()).ok_or(VerifyError::WrongCommittee { found, expected })
     }
 }
 
@@ -131,7 +59,20 @@ pub struct ApprovedProposal {
     pub approvals: QuorumSignature,
 }
 
-canonical!(struct ApprovedProposal { proposal, expires_ms, approvals });
+impl Versioned for ApprovedProposal {
+    fn rules(&self) -> Rules {
+        self.proposal.rules()
+    }
+
+    fn encode_bare(&self, out: &mut Vec<u8>) {
+        (Bare(&self.proposal), self.expires_ms, &self.approvals).encode(out);
+    }
+
+    fn decode_bare(rules: Rules, reader: &mut Reader) -> Result<Self, DecodeError> {
+        let (proposal, (expires_ms, approvals)) = (reader.bare(rules)?, reader.read()?);
+        Ok(Self { proposal, expires_ms, approvals })
+    }
+}
 
 impl ApprovedProposal {
     /// What an operator signs to approve the proposal with this digest until `expires_ms`.
@@ -162,7 +103,26 @@ pub struct CommitteeChange {
     pub commits: QuorumSignature,
 }
 
-canonical!(struct CommitteeChange { proposal, attempt, commits });
+impl Versioned for CommitteeChange {
+    fn rules(&self) -> Rules {
+        self.proposal.rules()
+    }
+
+    fn encode_bare(&self, out: &mut Vec<u8>) {
+        match self.rules() {
+            Rules::ONE => (Bare(&self.proposal), self.attempt, &self.commits).encode(out),
+            _ => (Bare(&self.proposal), &self.commits).encode(out),
+        }
+    }
+
+    fn decode_bare(rules: Rules, reader: &mut Reader) -> Result<Self, DecodeError> {
+        let proposal = reader.bare(rules)?;
+        let attempt = if rules == Rules::ONE { reader.read()? } else { 0 };
+        Ok(Self { proposal, attempt, commits: reader.read()? })
+    }
+}
+
+self_describing!(ApprovedProposal, CommitteeChange);
 
 impl CommitteeChange {
     /// What a validator signs to commit to the proposal with this digest.
@@ -175,9 +135,11 @@ impl CommitteeChange {
         (self.proposal.epoch, self.proposal.current) == (epoch, committee.digest())
     }
 
-    /// Checks that a quorum of `current` committed to a sound proposal.
+    /// Checks that a quorum of `current` committed to a sound proposal, and returns the new committee.
     /// The caller checks that `current` is the committee of the proposal's epoch.
-    pub fn verify(&self, genesis: &Genesis, current: &Committee) -> Result<(), VerifyError> {
+    ///
+    /// Only a valid change fails with [`VerifyError::UnsupportedRules`].
+    pub fn verify(&self, genesis: &Genesis, current: &Committee) -> Result<Committee, VerifyError> {
         // Section 6: a quorum of the committee that the proposal names committed to it, and it is
         // sound.
         self.proposal.check_current(current)?;
@@ -190,5 +152,71 @@ impl CommitteeChange {
             return Err(DecodeError::Invalid(what).into());
         }
         self.proposal.check(genesis, current)
+    }
+}
+
+/// A committee change with the whole committee and all addresses that it installs. Decode only what
+/// a trusted party stored or sent: decoding verifies nothing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AppliedChange {
+    /// The change, to which this value dereferences.
+    pub change: CommitteeChange,
+    /// The committee of the next epoch.
+    pub committee: Committee,
+    /// That committee's addresses.
+    pub addresses: Addresses,
+}
+
+impl AppliedChange {
+    /// [Verifies](CommitteeChange::verify) `change`, and applies it to `current` and its `known` addresses.
+    pub fn new(
+        change: &CommitteeChange,
+        genesis: &Genesis,
+        (current, known): (&Committee, &Addresses),
+    ) -> Result<Self, VerifyError> {
+        let committee = change.verify(genesis, current)?;
+        Ok(Self {
+            change: change.clone(),
+            committee,
+            addresses: change.proposal.addresses_after(known),
+        })
+    }
+}
+
+impl Deref for AppliedChange {
+    type Target = CommitteeChange;
+
+    fn deref(&self) -> &CommitteeChange {
+        &self.change
+    }
+}
+
+impl Borrow<CommitteeChange> for AppliedChange {
+    fn borrow(&self) -> &CommitteeChange {
+        &self.change
+    }
+}
+
+/// A change of rules 1 holds its whole result, so nothing follows it.
+impl Encode for AppliedChange {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.change.encode(out);
+        if self.change.rules() != Rules::ONE {
+            (&self.committee, &self.addresses).encode(out);
+        }
+    }
+}
+
+impl Decode for AppliedChange {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let change: CommitteeChange = reader.read()?;
+        let (committee, addresses): (Committee, _) = match &change.proposal.next {
+            NextCommittee::Whole(next) => (next.clone(), change.proposal.addresses.clone()),
+            NextCommittee::Step(_) => reader.read()?,
+        };
+        match committee.digest() == change.proposal.next.digest() {
+            true => Ok(Self { change, committee, addresses }),
+            false => Err(DecodeError::Invalid("committee of a change")),
+        }
     }
 }

@@ -1,6 +1,8 @@
 //! SHA-256 with domain separation (protocol.md, section 1). Each use outside the Merkle trees has
 //! its own tag, so bytes hashed or signed for one purpose are never valid for another.
 
+use alloc::vec::Vec;
+
 use sha2::{Digest as _, Sha256};
 
 use crate::canonical;
@@ -17,6 +19,21 @@ impl Digest {
     /// The hash of `bytes`.
     pub fn of(bytes: &[u8]) -> Self {
         Self(Sha256::digest(bytes).into())
+    }
+
+    /// The hash of each input. With the feature `simd`, neighbours of equal length are hashed side by
+    /// side where the processor can do that.
+    pub(crate) fn of_each(inputs: &[impl AsRef<[u8]> + Sync]) -> Vec<Self> {
+        #[cfg(feature = "simd")]
+        let digests = {
+            use commonware_cryptography::{Hasher, Sha256};
+            Sha256::hash_many(inputs, &commonware_parallel::Sequential)
+                .into_iter()
+                .map(|it| Self(it.0))
+        };
+        #[cfg(not(feature = "simd"))]
+        let digests = inputs.iter().map(|input| Self::of(input.as_ref()));
+        digests.collect()
     }
 
     /// The hash of `parts`, one after another.

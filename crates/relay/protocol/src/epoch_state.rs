@@ -6,7 +6,7 @@
 
 use crate::{
     Certificate, Chain, Checkpoint, Committee, Epoch, Era, Genesis, Handover, Height, Lane,
-    LedgerId, NetworkId, RecoveryProof, VerifiedCertificate, VerifyError, canonical,
+    LedgerId, NetworkId, RecoveryProof, Rules, VerifiedCertificate, VerifyError, canonical,
 };
 
 /// The trusted state of one epoch of one source. Decode only what this process stored: decoding
@@ -58,32 +58,31 @@ impl EpochState {
         source: LedgerId,
         chain: &Chain,
     ) -> Result<Self, VerifyError> {
-        Self::from_lane_chain(genesis, Lane { source, destination: source }, chain)
+        Self::from_lane_chain(genesis, Lane { source, destination: source }, chain).map(|it| it.0)
     }
 
     /// Like [`Self::from_chain`], for the chain that the destination of `lane` has followed. That
-    /// begins with the admission of the newer of the two ledgers, as the lane does.
+    /// begins with the admission of the newer of the two ledgers, as the lane does. It also returns genesis with the
+    /// chain's ledgers and keys.
     pub fn from_lane_chain(
         genesis: &Genesis,
         lane: Lane,
         chain: &Chain,
-    ) -> Result<Self, VerifyError> {
+    ) -> Result<(Self, Genesis), VerifyError> {
         let Lane { source, destination } = lane;
-        let genesis = &chain.admission.verify_for(
-            genesis,
-            source.max(destination),
-            &[source, destination],
-        )?;
-        let (epoch, committee) = chain.admission.start(genesis);
-        let first = Self::starting(genesis, source, epoch, committee);
+        let committee =
+            chain.admission.verify_for(genesis, source.max(destination), &[source, destination])?;
+        let genesis = genesis.for_proof((chain.admission.epoch(), &committee), &chain.keys)?;
+        let first = Self::starting(&genesis, source, chain.admission.epoch(), &committee);
         let start = chain
             .recovery
             .iter()
-            .try_fold(first, |epoch_state, it| epoch_state.recover(it, genesis))?;
+            .try_fold(first, |epoch_state, it| epoch_state.recover(it, &genesis))?;
         chain
             .handovers
             .iter()
-            .try_fold(start, |epoch_state, handover| epoch_state.apply_handover(handover))
+            .try_fold(start, |epoch_state, handover| epoch_state.apply_handover(handover, &genesis))
+            .map(|last| (last, genesis))
     }
 
     /// The network.
@@ -130,8 +129,9 @@ impl EpochState {
         // Section 6: it names this epoch's committee.
         checkpoint.check_committee(&self.committee)?;
         // Section 4: it has one entry for each ledger of this epoch's register.
-        let added = self.committee.added().ledgers.len();
-        checkpoint.check_lane_count(usize::from(self.founding_ledgers) + added)?;
+        let unlisted = if self.committee.rules().is_first() { self.founding_ledgers } else { 0 };
+        checkpoint
+            .check_lane_count(usize::from(unlisted) + self.committee.entries().ledgers.len())?;
         // Section 6: it is above the handover that began this epoch.
         match self.began {
             Some(handover) if checkpoint.height <= handover => {
@@ -152,7 +152,11 @@ impl EpochState {
     }
 
     /// Verifies `handover`, and returns the state of the next epoch.
-    pub fn apply_handover(&self, handover: &Handover) -> Result<Self, VerifyError> {
+    pub fn apply_handover(
+        &self,
+        handover: &Handover,
+        genesis: &Genesis,
+    ) -> Result<Self, VerifyError> {
         let Handover { certificate, next } = handover;
         // Section 6: the outgoing committee certified the handover.
         self.verify_certificate(certificate)?;
@@ -166,13 +170,9 @@ impl EpochState {
         {
             return Err(VerifyError::NotAHandover);
         }
-        // Section 6: the new committee keeps every entry of the register.
-        next.added().check_extends(self.committee.added())?;
-        // Section 6: the new committee is large enough, and proves possession of its keys.
-        next.check_size(self.min_committee)?;
-        next.inherit_possession(&self.committee);
-        next.check_possession()?;
-        let (epoch, committee) = (last.epoch.next(), next.clone());
+        let (epoch, committee) = (last.epoch.next(), next.verify(genesis, &self.committee)?);
+        // Rule 11.1: a verifier follows no committee whose rules it lacks.
+        committee.rules().check_reached(Rules::NEWEST)?;
         Ok(Self { epoch, committee, began: Some(last.height), ..*self })
     }
 

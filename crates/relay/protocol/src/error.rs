@@ -6,7 +6,7 @@ use alloc::string::String;
 use core::ops::Range;
 
 use crate::{
-    AssetId, DecodeError, Digest, Epoch, Era, Height, Lane, LedgerId, NetworkId, Sequence,
+    AssetId, DecodeError, Digest, Epoch, Era, Height, Lane, LedgerId, NetworkId, Rules, Sequence,
     ValidatorIndex,
 };
 
@@ -23,6 +23,15 @@ pub enum VerifyError {
     ProofShape,
     #[error("the proof leads to another root")]
     WrongRoot,
+    #[error("the lane log leaves out or alters an event or a message")]
+    Incomplete,
+
+    #[error("not yet: it needs rules {found}, and the verifier is under rules {current}")]
+    RulesAhead { found: Rules, current: Rules },
+    #[error("it is of rules {found}, where rules {expected} are needed")]
+    WrongRules { found: Rules, expected: Rules },
+    #[error("it leads to rules {found}, which this program lacks: install a release that has them")]
+    UnsupportedRules { found: Rules },
 
     #[error("a committee cannot have {found} members")]
     CommitteeSize { found: usize },
@@ -37,7 +46,7 @@ pub enum VerifyError {
     #[error("member {signer} has no valid proof of possession")]
     NoPossession { signer: ValidatorIndex },
     #[error(
-        "ledger {ledger} needs distinct keys, 1 to 1,024 replicas, a quorum of 2 or more among at most 1,024 governors, and a `max_payload` from 65,536 to 1,048,576"
+        "ledger {ledger} needs distinct keys, 1 to 1,024 replicas, a quorum of 2 or more among at most 1,024 governors, a `max_payload` from 65,536 to 1,048,576 (from 1,024 under rules 2), and `limits` within their ranges"
     )]
     UnsoundLedger { ledger: LedgerId },
     #[error("asset {asset} needs a home among the ledgers, and at most 30 decimals")]
@@ -48,8 +57,8 @@ pub enum VerifyError {
     BadName { name: String },
     #[error("it drops or alters an entry of the register")]
     RegisterAltered,
-    #[error("the entries added to the register take {found} bytes, and the limit is 65,536")]
-    RegisterFull { found: usize },
+    #[error("the register's entries take {found} bytes, and the limit is {limit}")]
+    RegisterFull { found: usize, limit: usize },
     #[error("not yet: the delivery needs an asset that this ledger's register lacks")]
     UnknownAssets,
     #[error("not yet: this ledger's register stays as it is until its governors have recovered it")]
@@ -58,6 +67,25 @@ pub enum VerifyError {
         "the committee changes do not lead from genesis to the one that admits ledger {ledger}"
     )]
     NotAnAdmission { ledger: LedgerId },
+
+    #[error(
+        "not yet: it needs revision {found} of the keys of ledger {ledger}, and revision {current} is the newest that is known here"
+    )]
+    RevisionAhead { ledger: LedgerId, found: u32, current: u32 },
+    #[error(
+        "it is revision {found} of the keys of ledger {ledger}, which has reached revision {current}"
+    )]
+    StaleRevision { ledger: LedgerId, found: u32, current: u32 },
+    #[error(
+        "it is signed by the keys of revision {found} of ledger {ledger}, and those of revision {current} are needed"
+    )]
+    RetiredKey { ledger: LedgerId, found: u32, current: u32 },
+    #[error("not yet: the committee does not endorse this revision of the keys of ledger {ledger}")]
+    NotEndorsed { ledger: LedgerId },
+    #[error(
+        "a revision of ledger {ledger} needs distinct keys, as many replicas as before, and a quorum of 2 or more among its governors. It cannot lower `min_grant`, or take back `is_leaving`"
+    )]
+    UnsoundRevision { ledger: LedgerId },
 
     #[error("the committee has no member {signer}")]
     NoSuchSeat { signer: ValidatorIndex },
@@ -160,6 +188,12 @@ pub enum VerifyError {
         "the order names a transfer that the last restore has not lost, or a debit before the reconciliation"
     )]
     NotLost,
+    #[error("the lanes to and from ledger {ledger} are closed for good")]
+    Closed { ledger: LedgerId },
+    #[error("the lane's claims can begin at a message from {least} to {most}, and not at {from}")]
+    CannotClose { from: Sequence, least: Sequence, most: Sequence },
+    #[error("the lane has no room for the page's claims until governors pay or dismiss some")]
+    TooManyClaims,
     #[error("it is an earlier release's pay-out, which names no claim")]
     UnnamedClaim,
     #[error("it is an earlier release's hold: each node now keeps its newest `keep_bytes` unasked")]
@@ -168,6 +202,8 @@ pub enum VerifyError {
         "the lost history may have paid out this claim, which cannot be told before the reconciliation with ledger {ledger}"
     )]
     ClaimUnreconciled { ledger: LedgerId },
+    #[error("too many certificates of ledger {ledger} wait to be checked with its replicas")]
+    Unchecked { ledger: LedgerId },
     #[error(
         "the lost history may have paid out this claim to the lost account {account}, which owes {amount} minor units \
          beyond its own claims. If it still does when every lane has caught up, pay that much to it first, from the claim that it was paid"
@@ -194,6 +230,12 @@ impl VerifyError {
             self,
             Self::EpochOver { .. }
                 | Self::EpochAhead { .. }
+                | Self::RulesAhead { .. }
+                | Self::RevisionAhead { .. }
+                | Self::StaleRevision { .. }
+                | Self::RetiredKey { .. }
+                | Self::NotEndorsed { .. }
+                | Self::UnsupportedRules { .. }
                 | Self::UnknownCommittee { .. }
                 | Self::UnknownLedger { .. }
                 | Self::UnknownAssets
@@ -204,6 +246,9 @@ impl VerifyError {
                 | Self::AwaitsAdoption { .. }
                 | Self::Diverges { .. }
                 | Self::Paused { .. }
+                | Self::Closed { .. }
+                | Self::TooManyClaims
+                | Self::Unchecked { .. }
                 | Self::DeliveryTooLarge
                 | Self::OrderAhead { .. }
                 | Self::OrderSuperseded { .. }
@@ -236,6 +281,29 @@ impl VerifyError {
                 | Self::InvalidShare { .. }
                 | Self::ClaimSettled { .. }
                 | Self::WrongClaim
-        )
+                | Self::Closed { .. }
+        ) || matches!(self, Self::CannotClose { from, least, .. } if from < least)
+    }
+}
+
+impl Rules {
+    /// Checks that this program has these rules (rules 1.5 to 1.7).
+    pub fn check_supported(self) -> Result<(), VerifyError> {
+        self.is_supported().then_some(()).ok_or(VerifyError::UnsupportedRules { found: self })
+    }
+
+    /// Checks that a ledger under the rules `current` has reached these (rules 1.2 and 1.3).
+    pub fn check_reached(self, current: Self) -> Result<(), VerifyError> {
+        (self <= current).then_some(()).ok_or(VerifyError::RulesAhead { found: self, current })
+    }
+
+    /// Checks that these rules do not fall below `least` (rule 1.4).
+    pub fn check_not_below(self, least: Self) -> Result<(), VerifyError> {
+        self.min(least).check_equals(least)
+    }
+
+    /// Checks that these are the `expected` rules.
+    pub fn check_equals(self, expected: Self) -> Result<(), VerifyError> {
+        (self == expected).then_some(()).ok_or(VerifyError::WrongRules { found: self, expected })
     }
 }

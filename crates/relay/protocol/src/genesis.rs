@@ -9,8 +9,9 @@ use alloc::string::String;
 use alloc::vec::Vec;
 
 use crate::{
-    Addresses, Committee, Decode, DecodeError, Digest, Encode, Epoch, LedgerId, LedgerInfo,
-    NetworkId, PublicKey, Reader, Register, RegisterEntries, Signature, VerifyError, VerifyingKey,
+    Addresses, AssetInfo, Bare, Committee, Decode, DecodeError, Digest, Encode, Epoch, KeyRing,
+    LedgerId, LedgerInfo, NetworkId, PublicKey, Reader, Register, RegisterEntries, Rules, Signers,
+    VerifyError,
 };
 
 /// The committee and the register that a network starts with.
@@ -41,27 +42,42 @@ pub struct Genesis {
     /// file lists them (section 6). They are not encoded either.
     #[cfg_attr(feature = "serde", serde(skip))]
     pub earlier_changes: Vec<Digest>,
+    /// The revisions of the ledgers' keys that the verifier has verified. Nor are they encoded.
+    #[cfg_attr(feature = "serde", serde(skip))]
+    pub ring: KeyRing,
 }
 
 impl Encode for Genesis {
     fn encode(&self, out: &mut Vec<u8>) {
-        (self.network, &self.committee, &self.addresses, &self.register).encode(out);
+        (self.network, Bare(&self.committee), &self.addresses).encode(out);
+        if self.committee.rules() == Rules::ONE {
+            self.register.encode(out);
+        }
         (self.min_committee, self.handover_deadline_ms, self.recovery_delay_ms).encode(out);
     }
 }
 
 impl Decode for Genesis {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let network = reader.read()?;
+        // A committee of rules 1 begins with the high bytes of a small count, and a later one with its rules.
+        let rules = reader.clone().read::<Rules>()?.max(Rules::ONE);
+        let (committee, addresses): (Committee, _) = (reader.bare(rules)?, reader.read()?);
+        let register = match rules {
+            Rules::ONE => reader.read()?,
+            _ => Register::new(committee.entries().clone()),
+        };
         Ok(Self {
-            network: reader.read()?,
-            committee: reader.read()?,
-            addresses: reader.read()?,
-            register: reader.read()?,
+            network,
+            committee,
+            addresses,
+            register,
             min_committee: reader.read()?,
             handover_deadline_ms: reader.read()?,
             recovery_delay_ms: reader.read()?,
             anchors: Vec::new(),
             earlier_changes: Vec::new(),
+            ring: KeyRing::default(),
         })
     }
 }
@@ -72,7 +88,49 @@ impl Genesis {
     /// changes, and never through another ledger's handover or recovery (section 6, "Joining").
     #[must_use]
     pub fn at(&self, committee: &Committee) -> Self {
-        Self { register: self.register.with_added(committee.added()), ..self.clone() }
+        let register = self.register.with_entries(committee.all_entries(&self.register));
+        Self { ring: self.ring.without_replaced(&register), register, ..self.clone() }
+    }
+
+    /// The entries that the register of `committee` has after those of genesis.
+    pub fn added(&self, committee: &Committee) -> RegisterEntries {
+        RegisterEntries {
+            ledgers: self.added_ledgers(committee).into(),
+            assets: self.added_assets(committee).into(),
+        }
+    }
+
+    /// The ledgers that the register of `committee` has after those of genesis.
+    pub fn added_ledgers<'a>(&self, committee: &'a Committee) -> &'a [LedgerInfo] {
+        let founders = committee.head().map_or(0, |_| self.founding_ledgers());
+        committee.entries().ledgers.get(founders..).unwrap_or_default()
+    }
+
+    /// The assets that the register of `committee` has after those of genesis.
+    pub fn added_assets<'a>(&self, committee: &'a Committee) -> &'a [AssetInfo] {
+        let first = committee.head().map_or(0, |_| self.register.genesis_entries().assets.len());
+        committee.entries().assets.get(first..).unwrap_or_default()
+    }
+
+    /// The committee under `rules` that has the members of `seated`, and `added` after the entries of
+    /// genesis. Every standing is the default one.
+    pub fn committee_under(
+        &self,
+        rules: Rules,
+        seated: &Signers,
+        added: RegisterEntries,
+    ) -> Result<Committee, VerifyError> {
+        rules.check_supported()?;
+        let entries = match rules {
+            Rules::ONE => added,
+            _ => self.register.genesis_entries().followed_by(&added),
+        };
+        Committee::from_parts(
+            rules,
+            seated.shared_members().clone(),
+            entries.into(),
+            Default::default(),
+        )
     }
 
     /// The number of ledgers in epoch 0.
@@ -82,7 +140,12 @@ impl Genesis {
 
     /// The length of the lists in a checkpoint that `committee` certifies.
     pub fn lane_count(&self, committee: &Committee) -> usize {
-        self.founding_ledgers() + committee.added().ledgers.len()
+        self.founding_ledgers() + self.added_ledgers(committee).len()
+    }
+
+    /// The number of assets in the register of `committee`.
+    pub fn asset_count(&self, committee: &Committee) -> usize {
+        self.register.genesis_entries().assets.len() + self.added_assets(committee).len()
     }
 
     /// The length that all lists of a header or a checkpoint of `source` must have, if its epoch's
@@ -123,46 +186,28 @@ impl Genesis {
     /// `addresses` (section 3).
     pub fn derive_id(&self) -> NetworkId {
         let rules = (self.min_committee, self.handover_deadline_ms, self.recovery_delay_ms);
-        let fields = (&self.committee, &self.register, rules);
-        NetworkId(Digest::tagged("tidewater/network/2", &fields.to_bytes()))
+        let (tag, fields) = match self.committee.rules() {
+            Rules::ONE => {
+                ("tidewater/network/2", (&self.committee, &self.register, rules).to_bytes())
+            }
+            _ => ("tidewater/network/3", (self.committee.digest(), rules).to_bytes()),
+        };
+        NetworkId(Digest::tagged(tag, &fields))
     }
 
     /// Checks that the committee is eligible and that the register is sound.
     pub fn check(&self) -> Result<(), VerifyError> {
         self.ledger(LedgerId(0))?;
         self.committee.check_size(self.min_committee)?;
-        self.addresses.check(&self.committee)?;
-        RegisterEntries::default().check_extends(self.committee.added())?;
-        self.register.check()?;
+        self.addresses.check(self.committee.len(), self.added_ledgers(&self.committee))?;
+        if *self.committee.all_entries(&self.register) != *self.register.genesis_entries() {
+            return Err(VerifyError::RegisterAltered);
+        }
+        self.register.check(self.committee.rules())?;
         self.committee.check_possession()
     }
 
     pub(crate) fn check_network(&self, found: NetworkId) -> Result<(), VerifyError> {
         (found == self.network).then_some(()).ok_or(VerifyError::WrongNetwork { found })
     }
-}
-
-/// Checks that at least `needed` of `keys` signed `digest`, each listed once, in ascending order.
-pub(crate) fn verify_quorum(
-    keys: &[VerifyingKey],
-    needed: usize,
-    digest: &Digest,
-    signatures: &[(u16, Signature)],
-) -> Result<(), VerifyError> {
-    // Section 1: the indices strictly ascend, so no signer counts twice.
-    if !signatures.is_sorted_by(|a, b| a.0 < b.0) {
-        return Err(VerifyError::SignersOutOfOrder);
-    }
-    // Section 1: there are enough signatures.
-    let (found, needed) = (signatures.len(), needed.max(1));
-    if found < needed {
-        return Err(VerifyError::TooFewSigners { found, needed });
-    }
-    // Section 1: each index names a key, and every signature is valid.
-    let signed = signatures.iter().map(|&(index, signature)| {
-        let key = keys.get(usize::from(index)).ok_or(VerifyError::NoSuchSigner { index })?;
-        Ok((*key, digest, signature))
-    });
-    let verdicts = crate::verify_batch(&signed.collect::<Result<Vec<_>, VerifyError>>()?);
-    verdicts.iter().all(|&valid| valid).then_some(()).ok_or(VerifyError::BadSignature)
 }

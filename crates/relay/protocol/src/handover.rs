@@ -6,8 +6,9 @@
 use alloc::vec::Vec;
 
 use crate::{
-    Admission, Certificate, Checkpoint, Committee, Epoch, Era, Height, LedgerId, RecoveryProof,
-    canonical,
+    Admission, Any, AppliedChange, Bare, Certificate, Checkpoint, Committee, Decode, DecodeError,
+    Encode, Epoch, Era, Genesis, Height, KeyProof, LedgerId, NextCommittee, Reader, RecoveryProof,
+    Rules, VerifyError, Versioned, self_describing,
 };
 
 /// An unverified proof that `next` certifies a source's checkpoints from the following height on.
@@ -16,15 +17,33 @@ pub struct Handover {
     /// The outgoing committee's certificate of the epoch's last checkpoint.
     pub certificate: Certificate,
     /// The incoming committee.
-    pub next: Committee,
+    pub next: NextCommittee,
 }
 
-canonical!(struct Handover { certificate, next });
+impl Versioned for Handover {
+    fn rules(&self) -> Rules {
+        self.next.rules()
+    }
+
+    fn encode_bare(&self, out: &mut Vec<u8>) {
+        match self.rules() {
+            Rules::ONE => (Bare(&self.certificate), Bare(&self.next)).encode(out),
+            _ => (Any(&self.certificate), Bare(&self.next)).encode(out),
+        }
+    }
+
+    fn decode_bare(rules: Rules, reader: &mut Reader) -> Result<Self, DecodeError> {
+        let certificate = if rules == Rules::ONE { reader.bare(rules)? } else { reader.any()? };
+        Ok(Self { certificate, next: reader.bare(rules)? })
+    }
+}
+
+self_describing!(Handover);
 
 impl Handover {
-    /// The handover to `next` that `certificate` certifies.
-    pub fn certified(certificate: Certificate, next: Committee) -> Self {
-        Self { certificate, next }
+    /// The handover from `current` to `next` that `certificate` certifies.
+    pub fn certified(certificate: Certificate, current: &Committee, next: &Committee) -> Self {
+        Self { certificate, next: NextCommittee::between(current, next) }
     }
 
     /// The last checkpoint of the epoch.
@@ -59,6 +78,9 @@ impl Handover {
 pub struct Chain {
     /// The proof that the source joined, unless it is a ledger of genesis.
     pub admission: Admission,
+    /// The proofs of the revised keys that have signed anything in a proof file. Only such a file holds
+    /// them: nodes have their own rings, so their encoding of a chain leaves these out.
+    pub keys: Vec<KeyProof>,
     /// The recovery that began the era, or `None` in era 0. With a recovery, the verifier trusts
     /// the source's governors.
     pub recovery: Option<RecoveryProof>,
@@ -66,21 +88,35 @@ pub struct Chain {
     pub handovers: Vec<Handover>,
 }
 
-canonical!(struct Chain { admission, recovery, handovers });
+impl Encode for Chain {
+    fn encode(&self, out: &mut Vec<u8>) {
+        (&self.admission, &self.recovery, &self.handovers).encode(out);
+    }
+}
+
+impl Decode for Chain {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let (admission, recovery, handovers) = reader.read()?;
+        Ok(Self { admission, keys: Vec::new(), recovery, handovers })
+    }
+}
 
 impl Chain {
     /// The chain to the genesis committee.
-    pub const EMPTY: Self =
-        Self { admission: Admission::NONE, recovery: None, handovers: Vec::new() };
+    pub const EMPTY: Self = Self {
+        admission: Admission::NONE,
+        keys: Vec::new(),
+        recovery: None,
+        handovers: Vec::new(),
+    };
 
-    /// The committees that the admission, the recovery and the handovers install, in order.
-    pub fn committees(&self) -> impl Iterator<Item = &Committee> {
-        let recovered = self.recovery.iter().map(|proof| &proof.recovery.committee);
-        let admitted = self.admission.0.last().map(|change| &change.proposal.next);
-        admitted
-            .into_iter()
-            .chain(recovered)
-            .chain(self.handovers.iter().map(|handover| &handover.next))
+    /// The committee that the chain leads to. No signature is verified.
+    pub fn resolve(&self, genesis: &Genesis) -> Result<Committee, VerifyError> {
+        let first = match &self.recovery {
+            Some(proof) => proof.recovery.committee.clone(),
+            None => self.admission.resolve(genesis)?,
+        };
+        self.handovers.iter().try_fold(first, |current, it| it.next.resolve(genesis, &current))
     }
 
     /// The era and epoch in which the chain begins.
@@ -116,7 +152,8 @@ impl Chain {
             handovers.push(handover.clone());
         }
         handovers.reverse();
-        Some(Self { admission: self.admission.clone(), recovery: recovery.cloned(), handovers })
+        let (admission, keys) = (self.admission.clone(), self.keys.clone());
+        Some(Self { admission, keys, recovery: recovery.cloned(), handovers })
     }
 }
 
@@ -135,5 +172,11 @@ impl From<RecoveryProof> for Chain {
 impl From<Admission> for Chain {
     fn from(admission: Admission) -> Self {
         Self { admission, ..Self::EMPTY }
+    }
+}
+
+impl From<Admission<AppliedChange>> for Chain {
+    fn from(admission: Admission<AppliedChange>) -> Self {
+        admission.to_proof().into()
     }
 }

@@ -1,12 +1,11 @@
 //! Merkle inclusion proofs of a batch's parts, derived from the range proof of the whole batch.
 //! With these a destination, which does not hold the lane's tree, can show what it applied.
 
-use alloc::vec::Vec;
 use core::ops::Range;
 
 use crate::{
     BatchWithProof, DecodeError, Message, MessageBatch, MessageId, Sequence, TreeHead,
-    tree::PartialTree,
+    delivery::part_of, tree::PartialTree,
 };
 
 /// A verified batch of messages, with the part of the lane's tree that its proof reveals.
@@ -18,9 +17,7 @@ pub struct InclusionProver {
 impl InclusionProver {
     /// Hashes the batch once. `None` if it is not in the lane whose head is `head`.
     pub fn new(batch: &BatchWithProof, head: TreeHead) -> Option<Self> {
-        let leaves = Vec::from_iter(batch.messages.leaf_hashes());
-        let tree = PartialTree::new(head, batch.messages.first().0, &leaves, &batch.proof)?;
-        Some(Self { messages: batch.messages.clone(), tree })
+        Some(Self { messages: batch.messages.clone(), tree: batch.tree(&head).ok()? })
     }
 
     /// One message of the batch, with its proof under the same head.
@@ -33,12 +30,7 @@ impl InclusionProver {
 
     /// Consecutive messages of the batch, with their proof under the same head.
     pub fn prove_part(&self, part: Range<Sequence>) -> Option<BatchWithProof> {
-        let is_within = self.messages.first() <= part.start && part.end <= self.messages.end();
-        let proof = is_within.then(|| self.tree.part(part.start.0..part.end.0))??;
-        Some(BatchWithProof {
-            messages: self.messages.skip_to(part.start).split_at(part.end).0,
-            proof,
-        })
+        part_of(&self.messages, &self.tree, part)
     }
 }
 

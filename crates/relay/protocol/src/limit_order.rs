@@ -3,12 +3,12 @@
 
 use alloc::boxed::Box;
 use alloc::vec::Vec;
-use core::ops::Range;
+use core::ops::{Range, RangeInclusive};
 
-use crate::genesis::verify_quorum;
 use crate::{
-    AccountAddress, AssetId, Confirmation, Digest, Encode, Era, Genesis, Lane, LostTransfer,
-    MAX_MEMBERS, NetworkId, Sequence, Signature, SigningKey, VerifyError, canonical,
+    AccountAddress, AssetId, Confirmation, Decode, DecodeError, Digest, Encode, Era, Genesis, Lane,
+    LostTransfer, MAX_MEMBERS, NetworkId, Reader, Sequence, Signature, SigningKey, VerifyError,
+    canonical,
 };
 
 /// The largest cap. Sums of caps and positions stay far within 128 bits.
@@ -19,6 +19,9 @@ pub const MAX_AMOUNT: u128 = MAX_CAP;
 
 /// The most sponsors that one order may name.
 pub const MAX_SHARES: usize = 1024;
+
+/// The shares of disk that a lane may have, in bytes of cost.
+pub const QUEUE_BYTES: RangeInclusive<u64> = 1 << 20..=1 << 50;
 
 /// The rate limit that a destination sets for one source.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,9 +35,9 @@ pub struct Budget {
 canonical!(struct Budget { bytes_per_s, fuel_per_s });
 
 impl Default for Budget {
-    /// Twelve such budgets together are less than half of what the reference ledger can apply.
+    /// It carries 20,000 ordinary messages a second, of which one in twenty is a call.
     fn default() -> Self {
-        Self { bytes_per_s: 4 << 20, fuel_per_s: 8_000_000 }
+        Self { bytes_per_s: 12 << 20, fuel_per_s: 12_000_000 }
     }
 }
 
@@ -79,22 +82,25 @@ pub enum Pause {
         "its destination was restored from a backup, and its governors have yet to run `tidewater recovery reconcile`"
     )]
     Restored,
+    #[error("its destination has closed it for good")]
+    Closed,
 }
 
 canonical!(enum Pause {
     0 => Governors, 1 => UnacknowledgedRefunds, 2 => OverBudget, 3 => TooManyClaims,
-    4 => Unconfirmed, 5 => Restored,
+    4 => Unconfirmed, 5 => Restored, 6 => Closed,
 });
 
 impl Pause {
     /// Every cause, by its tag.
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::Governors,
         Self::UnacknowledgedRefunds,
         Self::OverBudget,
         Self::TooManyClaims,
         Self::Unconfirmed,
         Self::Restored,
+        Self::Closed,
     ];
 }
 
@@ -167,13 +173,31 @@ pub enum LimitChange {
     /// Makes claims of transfers that this ledger has lost, and that the lane cannot bring again. One
     /// that has been made a claim already is left out.
     ClaimLost(Vec<LostTransfer>),
+    /// Sets the reverse lane's share of this ledger's disk. On a ledger's lane to itself, it is that of
+    /// every outbound lane which has none of its own.
+    SetQueue {
+        /// The most cost that may wait, within [`QUEUE_BYTES`].
+        bytes: u64,
+    },
+    /// Chooses whether the source queues the lane's messages while this ledger is out.
+    SetWindow {
+        /// If true, no outage lifts the lane's window, and senders wait instead.
+        always_binds: bool,
+    },
+    /// Closes the lane and its reverse for good (protocol-2.md, rule 8.5). Only a
+    /// [`LaneOrder`](crate::LaneOrder) can hold it.
+    Close {
+        /// The first message of the reverse lane that becomes a claim, if it is a transfer.
+        from: Sequence,
+    },
 }
 
 canonical!(enum LimitChange {
     0 => SetCap { asset, cap }, 1 => Pause, 2 => Resume, 3 => PayOutWithoutClaim { asset, to, amount },
     4 => SetBudget(budget), 5 => SetShares { shares }, 6 => PayOut { claim, asset, to, amount },
     7 => Dismiss { claims }, 8 => HoldFrom(sequence), 9 => SetHoldLimit { bytes }, 10 => Skip { from, to },
-    11 => DebitLost(transfers), 12 => ClaimLost(transfers),
+    11 => DebitLost(transfers), 12 => ClaimLost(transfers), 13 => SetQueue { bytes },
+    14 => SetWindow { always_binds }, 16 => Close { from },
 });
 
 impl LimitChange {
@@ -186,11 +210,18 @@ impl LimitChange {
         }
     }
 
+    /// Whether a closed lane still takes it (protocol-2.md, rule 8.8).
+    pub fn suits_closed_lane(&self) -> bool {
+        use LimitChange::{ClaimLost, Close, DebitLost, Dismiss, PayOut};
+        matches!(self, Close { .. } | PayOut { .. } | Dismiss { .. } | DebitLost(_) | ClaimLost(_))
+    }
+
     /// What the lane's source must learn of this change, if anything.
     pub fn announcement(&self) -> Option<Announcement> {
         match *self {
             Self::SetCap { asset, cap } => Some(Announcement::Cap { asset, cap }),
             Self::SetBudget(budget) => Some(Announcement::Budget(budget)),
+            Self::SetWindow { always_binds } => Some(Announcement::Window { always_binds }),
             Self::HoldFrom(sequence) => Some(Announcement::HoldFrom(sequence)),
             _ => None,
         }
@@ -219,10 +250,16 @@ pub enum Announcement {
         /// The era that the restore began, so that no lost message equals this one.
         era: Era,
     },
+    /// The destination's [`LimitChange::SetWindow`].
+    Window {
+        /// Whether no outage lifts the lane's window.
+        always_binds: bool,
+    },
 }
 
 canonical!(enum Announcement {
     0 => Cap { asset, cap }, 1 => Budget(budget), 2 => HoldFrom(sequence), 3 => Restored { era },
+    4 => Window { always_binds },
 });
 
 /// A signed order of the governors of `lane.destination`. The lane's source cannot affect it.
@@ -238,7 +275,22 @@ pub struct LimitOrder {
     pub approvals: Vec<(u16, Signature)>,
 }
 
-canonical!(struct LimitOrder { lane, number, change, approvals <= MAX_MEMBERS });
+impl Encode for LimitOrder {
+    fn encode(&self, out: &mut Vec<u8>) {
+        (self.lane, self.number, &self.change, &self.approvals).encode(out);
+    }
+}
+
+impl Decode for LimitOrder {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let (lane, number, change) = reader.read()?;
+        // This order has the form of rules 1, which cannot close a lane.
+        if let LimitChange::Close { .. } = change {
+            return Err(DecodeError::Invalid("change of a limit order"));
+        }
+        Ok(Self { lane, number, change, approvals: reader.list(MAX_MEMBERS)? })
+    }
+}
 
 impl LimitOrder {
     /// An order that nobody has approved yet.
@@ -261,8 +313,7 @@ impl LimitOrder {
 
     /// Checks that a quorum of the destination's governors approved.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), VerifyError> {
-        let keys = genesis.ledger(self.lane.destination)?;
-        let needed = keys.governor_quorum.max(2).into();
-        verify_quorum(&keys.governors, needed, &self.digest(genesis.network), &self.approvals)
+        let keys = genesis.keys(self.lane.destination)?;
+        keys.verify_governors(&self.digest(genesis.network), &self.approvals)
     }
 }

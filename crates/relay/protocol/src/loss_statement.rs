@@ -3,10 +3,10 @@
 
 use alloc::vec::Vec;
 
-use crate::genesis::verify_quorum;
+use crate::ledger_keys::verify_quorum;
 use crate::{
-    Checkpoint, Digest, Encode, Genesis, MAX_MEMBERS, Signature, SigningKey, VerifyError,
-    canonical, quorum,
+    Bare, Checkpoint, DecodeError, Digest, Encode, Genesis, MAX_MEMBERS, Reader, Rules, Signature,
+    SigningKey, VerifyError, Versioned, canonical, quorum,
 };
 
 /// An unverified statement by replicas that each voted to finalize a block which it no longer has.
@@ -19,6 +19,20 @@ pub struct LossStatement {
 }
 
 canonical!(struct LossStatement { kept, signatures <= MAX_MEMBERS });
+
+impl Versioned for LossStatement {
+    fn rules(&self) -> Rules {
+        self.kept.rules()
+    }
+
+    fn encode_bare(&self, out: &mut Vec<u8>) {
+        (Bare(&self.kept), &self.signatures).encode(out);
+    }
+
+    fn decode_bare(rules: Rules, reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self { kept: reader.bare(rules)?, signatures: reader.list(MAX_MEMBERS)? })
+    }
+}
 
 impl LossStatement {
     /// The statement of the replica with this `index`.
@@ -50,13 +64,17 @@ impl LossStatement {
         needed: fn(usize) -> usize,
     ) -> Result<(), VerifyError> {
         genesis.check_network(self.kept.network)?;
-        let replicas = &genesis.ledger(self.kept.source)?.replicas;
+        let replicas = &genesis.keys(self.kept.source)?.replicas;
         verify_quorum(replicas, needed(replicas.len()), &digest(&self.kept), &self.signatures)
     }
 }
 
 fn digest(kept: &Checkpoint) -> Digest {
-    Digest::tagged("tidewater/loss-statement/1", &kept.to_bytes())
+    let tag = match kept.rules() {
+        Rules::ONE => "tidewater/loss-statement/1",
+        _ => "tidewater/loss-statement/2",
+    };
+    Digest::tagged(tag, &kept.to_bare_bytes())
 }
 
 #[cfg(test)]

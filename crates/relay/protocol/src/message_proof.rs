@@ -4,9 +4,11 @@
 //! Like a new light client, it trusts every committee along its handovers. It does not show that
 //! the message was applied: a receipt does.
 
+use alloc::vec::Vec;
+
 use crate::{
-    Chain, DecodeError, Delivery, EpochState, Genesis, Message, MessageId, VerifiedCertificate,
-    VerifyError, canonical,
+    Chain, DecodeError, Delivery, Encode, EpochState, Genesis, InFile, Message, MessageId, Proof,
+    Proved, Reader, Rules, VerifiedCertificate, VerifyError, Versioned,
 };
 
 /// A delivery of one message, with the handovers that lead to its committee.
@@ -19,7 +21,24 @@ pub struct MessageProof {
     pub delivery: Delivery,
 }
 
-canonical!(struct MessageProof { chain, delivery });
+impl Proof for MessageProof {
+    const PROVED: Proved = Proved::Message;
+
+    fn latest_rules(&self) -> Rules {
+        self.chain.latest_rules().max(self.delivery.rules())
+    }
+
+    fn encode_in(&self, rules: Rules, out: &mut Vec<u8>) {
+        self.chain.encode_in(rules, out);
+        InFile(rules, &self.delivery).encode(out);
+    }
+
+    fn decode_in(rules: Rules, reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self { chain: Chain::decode_in(rules, reader)?, delivery: reader.in_file(rules)? })
+    }
+}
+
+crate::proof_file!(MessageProof);
 
 impl MessageProof {
     /// Adds to `delivery` the part of `known` that it needs.

@@ -7,7 +7,7 @@
 
 use alloc::vec::Vec;
 
-use crate::recovery::{add_approval, verify_governors};
+use crate::recovery::add_approval;
 use crate::{
     AccountAddress, AssetId, Digest, Encode, Era, Genesis, Lane, MAX_MEMBERS, NetworkId, Sequence,
     Signature, SigningKey, VerifyError, canonical,
@@ -121,6 +121,24 @@ impl From<&LostTransfer> for LostSend {
 }
 
 impl LostSend {
+    /// What `body` holds for a stated transfer that may wait in the restored store. Only its sender,
+    /// payee and value are known, so it matches any send that has those.
+    pub fn terms_digest(from: &[u8], to: &[u8], value: Option<(AssetId, u128)>) -> Digest {
+        Digest::tagged("tidewater/lost-terms/1", &(from.to_vec(), to.to_vec(), value).to_bytes())
+    }
+
+    /// The same send, with a [`terms_digest`](Self::terms_digest) in place of its body's.
+    #[must_use]
+    pub fn matched_by_terms(self) -> Self {
+        Self { body: Self::terms_digest(&self.from, &self.to, self.value), ..self }
+    }
+
+    /// Whether a statement has named it, so that no certificate proves it.
+    pub fn is_stated(&self) -> bool {
+        [Digest::default(), Self::terms_digest(&self.from, &self.to, self.value)]
+            .contains(&self.body)
+    }
+
     /// The value that the destination has credited, and that the sender therefore owes.
     pub fn paid(&self) -> Option<(AssetId, u128)> {
         self.value.filter(|_| self.refusal.is_none())
@@ -196,7 +214,7 @@ impl Reconciliation {
         genesis: &Genesis,
     ) -> Result<(), VerifyError> {
         let digest = self.digest(genesis.network);
-        verify_governors(genesis, self.lane.destination, &digest, &self.approvals)?;
+        genesis.keys(self.lane.destination)?.verify_governors(&digest, &self.approvals)?;
         let is_named = match self.is_deferral() {
             true => index == 0 && *page == ReconciliationPage::default(),
             false => self.pages.get(index as usize) == Some(&page.digest()),

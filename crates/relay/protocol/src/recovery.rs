@@ -7,15 +7,14 @@
 
 use alloc::vec::Vec;
 
-use crate::genesis::verify_quorum;
+use crate::recovery_order::{LAST_EPOCH, verify_approved};
+use crate::rules::MARKER;
 use crate::{
-    Addresses, Certificate, Checkpoint, Committee, Decode, DecodeError, Digest, Encode, Epoch, Era,
-    Genesis, Height, LedgerId, LossStatement, MAX_MEMBERS, NetworkId, Reader, Resumption,
-    Signature, SignedHeader, SigningKey, VerifyError, canonical,
+    Addresses, Bare, Bytes, Committee, DecodeError, Digest, Encode, Epoch, Era, Genesis, Jumped,
+    LedgerId, LossProof, MAX_MEMBERS, Narrow, NetworkId, Reader, RecoveryOrder, Resumption, Rules,
+    Signature, SignedHeader, SignedRecoveryOrder, SigningKey, UndecodedRecovery, VerifyError,
+    Versioned, canonical, self_describing,
 };
-
-/// The greatest epoch that a recovery may name, which leaves room for any number of handovers.
-const LAST_EPOCH: Epoch = Epoch(u32::MAX as u64);
 
 /// A source's governors' order to begin a new era.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,15 +29,115 @@ pub struct Recovery {
     pub committee: Committee,
     /// The members' addresses.
     pub addresses: Addresses,
+    /// The committee changes that the ledger will not carry out. Rules 1 carry none.
+    pub jumped: Jumped,
+    /// The revision of the source's keys that the approvals claim to be of (rule 5.12). Rules 1 state none.
+    pub revision: u32,
     /// The source's governors' indices, ascending, and their signatures.
     pub approvals: Vec<(u16, Signature)>,
 }
 
-canonical!(struct Recovery { source, era, epoch, committee, addresses, approvals <= MAX_MEMBERS });
+impl Versioned for Recovery {
+    fn rules(&self) -> Rules {
+        self.committee.rules()
+    }
+
+    fn encode_bare(&self, out: &mut Vec<u8>) {
+        let named = (Bare(&self.committee), &self.addresses);
+        match self.signed_order() {
+            None => (self.source, self.era, self.epoch, named, &self.approvals).encode(out),
+            Some(signed) => (signed, named).encode(out),
+        }
+    }
+
+    fn decode_bare(rules: Rules, reader: &mut Reader) -> Result<Self, DecodeError> {
+        if rules != Rules::ONE {
+            return Self::decode_named(rules, reader.read()?, reader);
+        }
+        let ((source, era, epoch), committee) = (reader.read()?, reader.bare(rules)?);
+        let unsigned = Self::new(source, era, epoch, committee, reader.read()?);
+        Ok(Self { approvals: reader.list(MAX_MEMBERS)?, ..unsigned })
+    }
+}
+
+self_describing!(Recovery, Adoption);
 
 impl Recovery {
+    /// An order that jumps over no change, and that nobody has approved yet.
+    pub fn new(
+        source: LedgerId,
+        era: Era,
+        epoch: Epoch,
+        committee: Committee,
+        addresses: Addresses,
+    ) -> Self {
+        let (jumped, revision, approvals) = Default::default();
+        Self { source, era, epoch, committee, addresses, jumped, revision, approvals }
+    }
+
+    /// The source and the era of an encoded recovery or recovery proof. This decodes no key.
+    pub fn peek(bytes: Bytes) -> Option<(LedgerId, Era)> {
+        let mut reader = Reader::new(bytes);
+        reader.skip_prefix(&(MARKER, Rules::TWO).to_bytes());
+        reader.read().ok()
+    }
+
+    /// The order in its stable form. Rules 1 have none.
+    fn signed_order(&self) -> Option<SignedRecoveryOrder> {
+        let (Self { source, era, epoch, .. }, head) = (self, *self.committee.head()?);
+        let (addresses, jumped) = (self.addresses.digest(), self.jumped.digest());
+        let order =
+            RecoveryOrder { source: *source, era: *era, epoch: *epoch, head, addresses, jumped };
+        Some(SignedRecoveryOrder {
+            order,
+            revision: self.revision,
+            approvals: self.approvals.clone(),
+        })
+    }
+
+    /// Reads the committee and the addresses that `signed` names (rule 6.2).
+    fn decode_named(
+        rules: Rules,
+        signed: SignedRecoveryOrder,
+        reader: &mut Reader,
+    ) -> Result<Self, DecodeError> {
+        let RecoveryOrder { source, era, epoch, head, .. } = signed.order;
+        let (committee, addresses): (Committee, Addresses) = (reader.bare(rules)?, reader.read()?);
+        if (committee.head(), addresses.digest()) != (Some(&head), signed.order.addresses) {
+            return Err(DecodeError::Invalid("detail of a recovery"));
+        }
+        let jumped = Jumped::omitted(signed.order.jumped);
+        let SignedRecoveryOrder { revision, approvals, .. } = signed;
+        Ok(Self { source, era, epoch, committee, addresses, jumped, revision, approvals })
+    }
+
+    /// The submission `Recover` of this order with `lost`, unless it is of rules 1.
+    pub(crate) fn with_detail(&self, lost: Option<&Abandonment>) -> Option<UndecodedRecovery> {
+        let (signed, mut detail) = (self.signed_order()?, Vec::new());
+        (Bare(&self.committee), &self.addresses, &self.jumped).encode(&mut detail);
+        Abandonment::encode_in(self.rules(), lost, &mut detail);
+        Some(UndecodedRecovery { signed, detail: detail.into() })
+    }
+
+    /// Reads the detail of a submission `Recover`.
+    pub(crate) fn decode_detail(
+        signed: &SignedRecoveryOrder,
+        reader: &mut Reader,
+    ) -> Result<(Self, Option<Abandonment>), DecodeError> {
+        let rules = signed.order.head.rules;
+        let named = Self::decode_named(rules, signed.clone(), reader)?;
+        let recovery = Self { jumped: reader.read()?, ..named };
+        if recovery.jumped.digest() != signed.order.jumped {
+            return Err(DecodeError::Invalid("detail of a recovery"));
+        }
+        Ok((recovery, Abandonment::decode_in(rules, reader)?))
+    }
+
     /// The digest that a governor signs.
     pub fn digest(&self, network: NetworkId) -> Digest {
+        if let Some(signed) = self.signed_order() {
+            return signed.order.digest(network);
+        }
         let epoch_state = (self.source, self.era, self.epoch, self.committee.digest());
         Digest::tagged("tidewater/recovery/2", &(network, epoch_state, &self.addresses).to_bytes())
     }
@@ -59,87 +158,35 @@ impl Recovery {
         // Section 6: its register is sound, has the source, and alters no entry that the verifier has.
         let recovered = genesis.at(&self.committee);
         recovered.register.check_agrees(&genesis.register)?;
-        recovered.register.check()?;
+        self.committee
+            .all_entries(&genesis.register)
+            .check_extends(genesis.register.genesis_entries())?;
+        recovered.register.check(self.committee.rules())?;
         recovered.ledger(self.source)?;
         self.committee.check_possession()
     }
 
-    fn verify_order(&self, genesis: &Genesis) -> Result<(), VerifyError> {
-        // Section 6: a quorum of the source's governors approved.
-        verify_governors(genesis, self.source, &self.digest(genesis.network), &self.approvals)?;
-        // Section 6: the epoch is below 2^32.
-        if self.epoch > LAST_EPOCH {
-            return Err(DecodeError::Invalid("epoch of a recovery").into());
+    /// Like [`verify`](Self::verify), but skips the register and the proofs of possession.
+    pub fn verify_order(&self, genesis: &Genesis) -> Result<(), VerifyError> {
+        // Section 6: a quorum of the source's governors approved, and the epoch is below 2^32.
+        match self.signed_order() {
+            Some(signed) => signed.verify(genesis)?,
+            None if self.epoch > LAST_EPOCH => {
+                return Err(DecodeError::Invalid("epoch of a recovery").into());
+            }
+            None => verify_approved(
+                genesis,
+                self.source,
+                self.digest(genesis.network),
+                self.revision,
+                &self.approvals,
+            )?,
         }
+        // Rule 6.2: a network has no committee of rules below those that it began with.
+        self.rules().check_not_below(genesis.committee.rules())?;
         // Section 3: the committee is large enough, and has valid addresses.
         self.committee.check_size(genesis.min_committee)?;
-        self.addresses.check(&self.committee)
-    }
-}
-
-/// An unverified proof that a ledger once had a block.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum LossProof {
-    /// The header, with its replicas' signatures.
-    Header(SignedHeader),
-    /// The certificate of its checkpoint. Another ledger may keep this when nobody has the header.
-    Certificate(Certificate),
-    /// The replicas' statement, for a block of which nobody has either.
-    Statement(LossStatement),
-}
-
-/// What precedes a certificate. A header begins with its network's id, which is never this.
-const CERTIFICATE_FOLLOWS: [u8; 32] = [0; 32];
-/// What precedes a statement.
-const STATEMENT_FOLLOWS: [u8; 32] = [0xff; 32];
-
-impl LossProof {
-    /// The header's checkpoint. For a statement, it is that of the block before.
-    pub fn checkpoint(&self) -> Checkpoint {
-        match self {
-            Self::Header(signed) => signed.header.checkpoint(),
-            Self::Certificate(certificate) => certificate.checkpoint.clone(),
-            Self::Statement(statement) => statement.kept.clone(),
-        }
-    }
-
-    /// The height of the block.
-    pub fn lost_height(&self) -> Height {
-        match self {
-            Self::Statement(statement) => Height(statement.kept.height.0.saturating_add(1)),
-            _ => self.checkpoint().height,
-        }
-    }
-}
-
-impl Encode for LossProof {
-    fn encode(&self, out: &mut Vec<u8>) {
-        match self {
-            Self::Header(signed) => signed.encode(out),
-            Self::Certificate(certificate) => {
-                out.extend(CERTIFICATE_FOLLOWS);
-                certificate.encode(out);
-            }
-            Self::Statement(statement) => {
-                out.extend(STATEMENT_FOLLOWS);
-                statement.encode(out);
-            }
-        }
-    }
-}
-
-impl Decode for LossProof {
-    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        let prefix = reader.clone().slice(CERTIFICATE_FOLLOWS.len())?.to_vec();
-        if prefix == CERTIFICATE_FOLLOWS {
-            reader.slice(prefix.len())?;
-            reader.read().map(Self::Certificate)
-        } else if prefix == STATEMENT_FOLLOWS {
-            reader.slice(prefix.len())?;
-            reader.read().map(Self::Statement)
-        } else {
-            reader.read().map(Self::Header)
-        }
+        self.addresses.check(self.committee.len(), genesis.added_ledgers(&self.committee))
     }
 }
 
@@ -153,9 +200,30 @@ pub struct Abandonment {
     pub approvals: Vec<(u16, Signature)>,
 }
 
-canonical!(struct Abandonment { proof, approvals <= MAX_MEMBERS });
-
 impl Abandonment {
+    /// Appends the field `lost` of a recovery of `rules`.
+    pub(crate) fn encode_in(rules: Rules, lost: Option<&Self>, out: &mut Vec<u8>) {
+        lost.is_some().encode(out);
+        if let Some(Self { proof, approvals }) = lost {
+            proof.encode_in(rules, out);
+            approvals.encode(out);
+        }
+    }
+
+    /// Reads what [`encode_in`](Self::encode_in) wrote.
+    pub(crate) fn decode_in(
+        rules: Rules,
+        reader: &mut Reader,
+    ) -> Result<Option<Self>, DecodeError> {
+        if !reader.read::<bool>()? {
+            return Ok(None);
+        }
+        Ok(Some(Self {
+            proof: LossProof::decode_in(rules, reader)?,
+            approvals: reader.list(MAX_MEMBERS)?,
+        }))
+    }
+
     /// The digest that a governor signs. It leaves out the proof, since each may be shown another.
     pub fn digest(recovery: &Recovery, network: NetworkId) -> Digest {
         Digest::tagged("tidewater/abandonment/1", &recovery.digest(network).0)
@@ -170,9 +238,10 @@ impl Abandonment {
         committee: &Committee,
     ) -> Result<(), VerifyError> {
         let digest = Self::digest(recovery, genesis.network);
-        verify_governors(genesis, recovery.source, &digest, &self.approvals)?;
+        genesis.keys(recovery.source)?.verify_governors(&digest, &self.approvals)?;
         match &self.proof {
-            LossProof::Header(signed) => signed.verify(genesis).map(drop),
+            // Rule 6.4: no new key can sign a lost block.
+            LossProof::Header(signed) => signed.verify_since(genesis, 0).map(drop),
             LossProof::Certificate(it) if it.checkpoint.network != genesis.network => {
                 Err(VerifyError::NothingLost { found: it.checkpoint.height })
             }
@@ -194,6 +263,20 @@ pub struct RecoveryProof {
 
 canonical!(struct RecoveryProof { recovery, signed_header });
 
+impl Versioned for RecoveryProof {
+    fn rules(&self) -> Rules {
+        self.recovery.rules()
+    }
+
+    fn encode_bare(&self, out: &mut Vec<u8>) {
+        (Bare(&self.recovery), Bare(&self.signed_header)).encode(out);
+    }
+
+    fn decode_bare(rules: Rules, reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self { recovery: reader.bare(rules)?, signed_header: reader.bare(rules)? })
+    }
+}
+
 impl RecoveryProof {
     /// Checks the order, and that its source finalized a header under it.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), VerifyError> {
@@ -213,7 +296,8 @@ impl RecoveryProof {
             return Err(VerifyError::NotARecovery);
         }
         header.check_lane_count(genesis.lane_count(committee))?;
-        self.signed_header.verify(genesis)?;
+        header.rules().check_equals(committee.rules())?;
+        self.signed_header.verify_narrowed(genesis)?;
         self.recovery.verify_order(genesis)
     }
 }
@@ -231,7 +315,38 @@ pub struct Adoption {
     pub approvals: Vec<(u16, Signature)>,
 }
 
-canonical!(struct Adoption { destination, proof, resumption, approvals <= MAX_MEMBERS });
+impl Versioned for Adoption {
+    fn rules(&self) -> Rules {
+        self.proof.rules()
+    }
+
+    fn encode_bare(&self, out: &mut Vec<u8>) {
+        (self.destination, Bare(&self.proof)).encode(out);
+        if self.rules() != Rules::ONE {
+            self.proof.signed_header.narrowed(self.destination).opening().encode(out);
+        }
+        (&self.resumption, &self.approvals).encode(out);
+    }
+
+    fn decode_bare(rules: Rules, reader: &mut Reader) -> Result<Self, DecodeError> {
+        let (destination, mut proof): (LedgerId, RecoveryProof) =
+            (reader.read()?, reader.bare(rules)?);
+        if rules != Rules::ONE {
+            let row: Option<_> = reader.read()?;
+            // Rule 6.7: it has a row unless the header is older than the lane.
+            if row.is_some() != (destination.index() < proof.signed_header.header.ledgers()) {
+                return Err(DecodeError::Invalid("row of an adoption"));
+            }
+            proof.signed_header = proof.signed_header.with_opening(row);
+        }
+        Ok(Self {
+            destination,
+            proof,
+            resumption: reader.read()?,
+            approvals: reader.list(MAX_MEMBERS)?,
+        })
+    }
+}
 
 impl Adoption {
     /// An order that nobody has approved yet.
@@ -257,7 +372,7 @@ impl Adoption {
     /// Checks that enough of the destination's governors approved.
     /// [`crate::LightClient::adopt`] checks this and the recovery too.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), VerifyError> {
-        verify_governors(genesis, self.destination, &self.digest(), &self.approvals)
+        genesis.keys(self.destination)?.verify_governors(&self.digest(), &self.approvals)
     }
 }
 
@@ -269,15 +384,4 @@ pub(crate) fn add_approval(
     approvals.retain(|(other, _)| *other != index);
     approvals.push((index, signature));
     approvals.sort();
-}
-
-pub(crate) fn verify_governors(
-    genesis: &Genesis,
-    ledger: LedgerId,
-    digest: &Digest,
-    approvals: &[(u16, Signature)],
-) -> Result<(), VerifyError> {
-    let keys = genesis.ledger(ledger)?;
-    // Section 6: one governor is never enough, whatever genesis says.
-    verify_quorum(&keys.governors, keys.governor_quorum.max(2).into(), digest, approvals)
 }

@@ -6,94 +6,29 @@
 
 use alloc::borrow::ToOwned;
 use alloc::collections::BTreeSet;
-use alloc::format;
 use alloc::string::String;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
-use core::ops::RangeInclusive;
 
 use crate::{
-    AssetId, Decode, DecodeError, Encode, LedgerId, Reader, VerifyError, VerifyingKey, canonical,
+    AssetId, Decode, DecodeError, Encode, LedgerId, LedgerInfo, LedgerKind, Reader, Rules,
+    Standing, Standings, VerifyError, canonical,
 };
 
 /// The most ledgers that a network may have.
 pub const MAX_LEDGERS: usize = 1024;
 /// The most assets that a network may have.
 pub const MAX_ASSETS: usize = 1024;
-/// The most replicas, and the most governors, of a ledger. No list of signatures holds more.
-const MAX_KEYS: usize = 1024;
 /// The most bytes in the name of a ledger or an asset.
 pub const MAX_NAME: usize = 32;
 /// The most decimals that an asset may have, so that a whole unit fits in 128 bits many times over.
 pub const MAX_DECIMALS: u8 = 30;
 
-/// The most bytes that the entries added since genesis may take, which is room for about 200
-/// ledgers. Every handover and all evidence against validators repeats them.
+/// The most bytes that the entries added since genesis may take under rules 1, which is room for
+/// about 200 ledgers. Every handover and all evidence against validators repeats them.
 pub const MAX_ADDED_BYTES: usize = 64 << 10;
-
-/// The software that runs a ledger. No rule of verification depends on it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-#[cfg_attr(
-    feature = "serde",
-    derive(serde::Serialize, serde::Deserialize),
-    serde(rename_all = "kebab-case")
-)]
-pub enum LedgerKind {
-    /// The reference ledger, which also serves the clients' API.
-    #[default]
-    Reference,
-    /// Any other ledger that serves the connector protocol and signs its own headers.
-    Connector,
-}
-
-canonical!(enum LedgerKind { 0 => Reference, 1 => Connector });
-
-/// A ledger's entry in the register.
-#[derive(Clone, Debug, PartialEq, Eq)]
-#[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
-pub struct LedgerInfo {
-    /// The ledger's name, such as `frankfurt`.
-    pub name: String,
-    /// The software that runs it.
-    pub kind: LedgerKind,
-    /// The replicas, a quorum of whom sign each final header.
-    pub replicas: Vec<VerifyingKey>,
-    /// The governors, a quorum of whom can order a recovery or change the ledger's limits.
-    pub governors: Vec<VerifyingKey>,
-    /// How many governors make a quorum. At least two are always required.
-    pub governor_quorum: u16,
-    /// How far the time of its certificates may be ahead of a block that accepts them.
-    pub max_clock_skew_ms: u64,
-    /// The longest reference, notice or call input that it accepts in one message, in bytes.
-    pub max_payload: u32,
-}
-
-canonical!(struct LedgerInfo {
-    name, kind, replicas, governors, governor_quorum, max_clock_skew_ms, max_payload
-});
-
-impl LedgerInfo {
-    /// The greatest `max_payload`. A body with that much data fits in [`MAX_BODY`](crate::MAX_BODY).
-    pub const MAX_PAYLOAD: u32 = 1 << 20;
-    /// The allowed values of `max_payload`. Every ledger accepts the most that a contract can send.
-    pub const PAYLOADS: RangeInclusive<u32> = 64 << 10..=Self::MAX_PAYLOAD;
-
-    /// The name that `up` and `init` give to a ledger whose operator chose none.
-    pub fn default_name(ledger: LedgerId) -> String {
-        let cities = ["london", "frankfurt", "new-york", "tokyo", "singapore", "zurich"];
-        cities.get(ledger.index()).map_or_else(|| format!("ledger-{ledger}"), |&it| it.to_owned())
-    }
-
-    /// Whether no key counts twice, and both quorums can be met by a list of signatures.
-    fn has_sound_keys(&self) -> bool {
-        let distinct = |keys: &[_]| BTreeSet::<&VerifyingKey>::from_iter(keys).len() == keys.len();
-        (1..=MAX_KEYS).contains(&self.replicas.len())
-            && self.governors.len() <= MAX_KEYS
-            && distinct(&self.replicas)
-            && distinct(&self.governors)
-            && (2..=self.governors.len()).contains(&self.governor_quorum.into())
-    }
-}
+/// The most bytes that a whole register may take under rules 2.
+pub const MAX_REGISTER_BYTES: usize = 512 << 10;
 
 /// An asset's entry in the register.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -135,9 +70,63 @@ pub struct RegisterEntries {
     pub assets: Vec<AssetInfo>,
 }
 
-canonical!(struct RegisterEntries { ledgers <= MAX_LEDGERS, assets <= MAX_ASSETS });
+/// The form `Entries` of rules 1.
+impl Encode for RegisterEntries {
+    fn encode(&self, out: &mut Vec<u8>) {
+        (self.ledgers.len() as u32).encode(out);
+        self.ledgers.iter().for_each(|ledger| ledger.encode_without_limits(out));
+        self.assets.encode(out);
+    }
+}
+
+impl Decode for RegisterEntries {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let ledgers = reader.list_with(MAX_LEDGERS, |it| LedgerInfo::decode_as(Rules::ONE, it))?;
+        Ok(Self { ledgers, assets: reader.list(MAX_ASSETS)? })
+    }
+}
 
 impl RegisterEntries {
+    /// The form `Register` of rules 2.
+    pub(crate) fn to_register_bytes(&self, standings: &Standings) -> crate::Bytes {
+        let standing = |ledger| standings.get(&LedgerId(ledger)).copied().unwrap_or_default();
+        let ledgers = Vec::from_iter(self.ledgers.iter().zip((0..=u16::MAX).map(standing)));
+        (ledgers, &self.assets).to_bytes()
+    }
+
+    /// Reads the form `Register` of rules 2.
+    pub(crate) fn decode_register(reader: &mut Reader) -> Result<(Self, Standings), DecodeError> {
+        let listed: Vec<(LedgerInfo, Standing)> = reader.list(MAX_LEDGERS)?;
+        let standings =
+            (0..).map(LedgerId).zip(listed.iter().map(|(_, standing)| *standing)).collect();
+        let ledgers = listed.into_iter().map(|(ledger, _)| ledger).collect();
+        Ok((Self { ledgers, assets: reader.list(MAX_ASSETS)? }, standings))
+    }
+
+    /// Checks that the form of `rules` can hold every entry.
+    pub(crate) fn check_form(&self, rules: Rules) -> Result<(), VerifyError> {
+        let fits = rules != Rules::ONE || self.ledgers.iter().all(LedgerInfo::fits_rules_1);
+        fits.then_some(()).ok_or(VerifyError::WrongRules { found: rules, expected: Rules::TWO })
+    }
+
+    /// These entries, and then the `later` ones.
+    #[must_use]
+    pub fn followed_by(&self, later: &Self) -> Self {
+        Self {
+            ledgers: [&self.ledgers[..], &later.ledgers].concat(),
+            assets: [&self.assets[..], &later.assets].concat(),
+        }
+    }
+
+    /// The entries under the ids that `earlier` does not have.
+    #[must_use]
+    pub fn after(&self, earlier: &Self) -> Self {
+        Self {
+            ledgers: self.ledgers.get(earlier.ledgers.len()..).unwrap_or_default().into(),
+            assets: self.assets.get(earlier.assets.len()..).unwrap_or_default().into(),
+        }
+    }
+
     /// Whether there are no entries.
     pub fn is_empty(&self) -> bool {
         self.ledgers.is_empty() && self.assets.is_empty()
@@ -172,14 +161,9 @@ impl Register {
         Self { entries: genesis.clone(), genesis }
     }
 
-    /// The register that has the entries of genesis and then those `added`. It is not checked.
-    pub(crate) fn with_added(&self, added: &RegisterEntries) -> Self {
-        let ledgers = [&self.genesis.ledgers[..], &added.ledgers].concat();
-        let assets = [&self.genesis.assets[..], &added.assets].concat();
-        Self {
-            genesis: self.genesis.clone(),
-            entries: Arc::new(RegisterEntries { ledgers, assets }),
-        }
+    /// The register of a later epoch, with all of its `entries`. It is not checked.
+    pub(crate) fn with_entries(&self, entries: Arc<RegisterEntries>) -> Self {
+        Self { genesis: self.genesis.clone(), entries }
     }
 
     /// Checks that the two registers have the same entry under every id that both have.
@@ -207,10 +191,7 @@ impl Register {
 
     /// The entries that were added since genesis.
     pub fn added(&self) -> RegisterEntries {
-        RegisterEntries {
-            ledgers: self.ledgers()[self.genesis.ledgers.len()..].into(),
-            assets: self.assets()[self.genesis.assets.len()..].into(),
-        }
+        self.entries.after(&self.genesis)
     }
 
     /// Every ledger's entry, by id.
@@ -268,18 +249,17 @@ impl Register {
         find(self.assets().iter().map(|it| &it.name), text).map(|index| AssetId(index as u32))
     }
 
-    /// Checks that every entry is sound (section 3). Genesis, a join and a recovery all use this.
-    pub fn check(&self) -> Result<(), VerifyError> {
+    /// Checks that every entry is sound under `rules` (section 3). Genesis, a join and a recovery all
+    /// use this.
+    pub fn check(&self, rules: Rules) -> Result<(), VerifyError> {
+        self.entries.check_form(rules)?;
         // Section 3: names are well formed, and unique among the ledgers and among the assets.
         check_names(self.ledgers().iter().map(|it| &it.name))?;
         check_names(self.assets().iter().map(|it| &it.name))?;
         for (ledger, info) in self.ledger_ids().zip(self.ledgers()) {
-            // Section 3: there are at most 1,024 ledgers, and each has sound keys.
-            if ledger.index() >= MAX_LEDGERS || !info.has_sound_keys() {
-                return Err(VerifyError::UnsoundLedger { ledger });
-            }
-            // Section 3: `max_payload` is from 64 KiB to 1 MiB. Every source acts on that number.
-            if !LedgerInfo::PAYLOADS.contains(&info.max_payload) {
+            // Section 3: there are at most 1,024 ledgers, each with sound keys and limits. Every source
+            // acts on those limits.
+            if ledger.index() >= MAX_LEDGERS || !info.is_sound(rules) {
                 return Err(VerifyError::UnsoundLedger { ledger });
             }
         }

@@ -12,6 +12,8 @@ use crate::{
 
 /// The most leaves in one page, which must fit in a block.
 pub const MAX_REOPENED: usize = 16_384;
+/// The same for an EVM ledger, where a page must fit in one transaction.
+pub const MAX_EVM_REOPENED: usize = 256;
 
 /// A new position for a lane's cursor, with its proof and one page of the applied leaves.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -44,11 +46,16 @@ impl Resumption {
     /// The pages, in the order in which they must be submitted. `applied` is the destination's tree
     /// of `cursor` leaves. `None` if a node is not held.
     pub fn pages(&self, applied: &impl Nodes, cursor: u64) -> Option<Vec<Self>> {
+        self.pages_of(MAX_REOPENED, applied, cursor)
+    }
+
+    /// Like [`pages`](Self::pages), with at most so many `leaves` on each.
+    pub fn pages_of(&self, leaves: usize, applied: &impl Nodes, cursor: u64) -> Option<Vec<Self>> {
         if self.list_from.0 >= cursor {
             return Some([self.clone()].into());
         }
         let page = |first: u64| {
-            let numbers = first..cursor.min(first + MAX_REOPENED as u64);
+            let numbers = first..cursor.min(first + leaves as u64);
             Some(Self {
                 first: Sequence(first),
                 reopened: numbers.clone().map(|it| applied.node(0, it)).collect::<Option<_>>()?,
@@ -56,7 +63,7 @@ impl Resumption {
                 ..self.clone()
             })
         };
-        let firsts = Vec::from_iter((self.list_from.0..cursor).step_by(MAX_REOPENED));
+        let firsts = Vec::from_iter((self.list_from.0..cursor).step_by(leaves));
         firsts.into_iter().rev().map(page).collect()
     }
 

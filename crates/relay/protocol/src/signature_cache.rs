@@ -11,8 +11,9 @@ use {alloc::collections::BTreeSet, std::sync::Mutex};
 
 use crate::{Digest, Signature, VerifyingKey};
 
-/// An unverified signature: the key, the signed digest and the signature.
-pub(crate) type Claim = (VerifyingKey, Digest, Signature);
+/// An unverified signature: the signed digest, the key and the signature. In this order, the votes of
+/// one batch are neighbours in the cache.
+pub(crate) type Claim = (Digest, VerifyingKey, Signature);
 
 /// Two generations of verified batch votes, the newer first.
 #[cfg(feature = "std")]

@@ -3,7 +3,7 @@
 use alloc::vec;
 use alloc::vec::Vec;
 
-use crate::{Committee, MAX_MEMBERS, ValidatorIndex, VerifyError, canonical};
+use crate::{MAX_MEMBERS, Signers, ValidatorIndex, VerifyError, canonical};
 
 /// A set of committee members: member `i` is bit `i % 8` of byte `i / 8`, least significant first.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -35,7 +35,7 @@ impl SignerBitmap {
     }
 
     /// Checks that this is a bitmap for `committee`, with a quorum's bits set.
-    pub(crate) fn check_quorum(&self, committee: &Committee) -> Result<(), VerifyError> {
+    pub(crate) fn check_quorum(&self, committee: &Signers) -> Result<(), VerifyError> {
         // Section 5: the bitmap has one bit for each member, rounded up to whole bytes.
         let (found, expected) = (self.0.len(), committee.len().div_ceil(8));
         if found != expected {

@@ -8,7 +8,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tidewater_net::{Dialer, NetworkError, Proxy, keyfile, versioned_toml};
+use tidewater_net::{Dialer, NetworkError, Proxy, Shard, keyfile, versioned_toml};
 use tidewater_protocol::{Genesis, LedgerId};
 
 /// The configuration of one relayer. Only the network file is required.
@@ -33,6 +33,9 @@ pub struct Config {
     /// The ledgers whose messages the relayer delivers and whose certificates it monitors. The
     /// default is all of them.
     pub sources: Option<BTreeSet<u16>>,
+    /// The relayer's share of the destinations. The default is all of them, and `init` divides them in
+    /// a large network.
+    pub shard: Option<Shard>,
 }
 
 impl Config {
@@ -46,6 +49,7 @@ impl Config {
             metrics: None,
             proxy: None,
             sources: None,
+            shard: None,
         }
     }
 

@@ -15,6 +15,7 @@ use tidewater_protocol::{
 };
 
 use crate::conflict_detector::ConflictDetector;
+use crate::unchecked::Unchecked;
 
 const GENERATION_SIZE: usize = 2048;
 
@@ -28,6 +29,8 @@ pub struct CertificateCache {
     entries: Mutex<Generations>,
     /// The detector that is shown every certificate that verifies.
     pub(crate) conflicts: ConflictDetector,
+    /// The accepted checkpoints that wait for the [audit](crate::audit_checkpoints).
+    pub(crate) unchecked: Unchecked,
 }
 
 /// Two generations of entries, which approximate an LRU cache. Each use renews an entry, so a flood
@@ -41,7 +44,12 @@ struct Generations {
 impl CertificateCache {
     /// Creates an empty cache. `secret` must be random.
     pub fn new(secret: Digest) -> Self {
-        Self { secret, entries: Mutex::default(), conflicts: ConflictDetector::default() }
+        Self {
+            secret,
+            entries: Mutex::default(),
+            conflicts: ConflictDetector::default(),
+            unchecked: Unchecked::default(),
+        }
     }
 
     /// Verifies the uncached certificates in one batch, and caches the results for
@@ -120,7 +128,7 @@ mod tests {
         let committee = &network.genesis.committee;
         let valid = certify(&network.source(LedgerId(0)).cut().checkpoint(), committee);
         let mut false_root = valid.clone();
-        false_root.checkpoint.outbound[1].root = Digest::of(b"another");
+        false_root.checkpoint.edit_rows(|rows| rows.outbound[1].root = Digest::of(b"another"));
         assert!(cache.verify(&valid, committee).is_ok());
         assert_eq!(cache.verify(&false_root, committee), Err(VerifyError::BadSignature));
         assert!(cache.has_verified(&valid) && !cache.has_verified(&false_root));

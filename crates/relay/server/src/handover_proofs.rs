@@ -3,7 +3,7 @@
 //! The state must keep those headers for ever (protocol.md, section 6), but history is pruned, and a
 //! block cannot contain its own signatures. So a later block carries them, as a submission.
 
-use tidewater_protocol::Submission;
+use tidewater_protocol::{SignedHeader, Submission};
 
 use crate::ledger::{FinalBlock, FinalChain};
 use crate::runtime::Runtime;
@@ -19,25 +19,28 @@ pub async fn submit_handover_proofs(ledger: impl FinalChain) {
         });
         let Some(epoch) = epoch.filter(|epoch| *epoch > complete_before) else { continue };
         let handle = ledger.clone();
-        if ledger.runtime().run_blocking(move || submit_missing(&handle)).await == 0 {
+        let missing = ledger.runtime().run_blocking(move || read_missing(&handle)).await;
+        if missing.is_empty() {
             complete_before = epoch;
         }
+        for mut signed in missing.into_iter().flatten() {
+            // The handover that revises this ledger's keys is signed with the earlier ones.
+            if signed.verify(ledger.genesis()).is_err() {
+                ledger.sign_again(vec![&mut signed], None).await;
+            }
+            if signed.verify(ledger.genesis()).is_ok() {
+                ledger.with_pool(|pool| pool.insert(Submission::Header(signed)));
+            }
+        }
+        ledger.on_pool_grew();
     }
 }
 
-/// Returns how many signed headers the state lacks.
-fn submit_missing(ledger: &impl FinalChain) -> usize {
+/// Reads each signed header that the state lacks.
+fn read_missing(ledger: &impl FinalChain) -> Vec<Option<SignedHeader>> {
     let state = ledger.with_host(|host| host.relay_state().clone());
     let handovers = state.epoch_changes().iter().map(|it| (&it.header, &it.signed_header));
     let recoveries = state.recoveries().iter().map(|it| (&it.header, &it.signed_header));
-    let missing = Vec::from_iter(handovers.chain(recoveries).filter(|(_, it)| it.is_none()));
-    for (header, _) in &missing {
-        if let Ok(signed) = ledger.header_at(header.height)
-            && signed.verify(ledger.genesis()).is_ok()
-        {
-            ledger.with_pool(|pool| pool.insert(Submission::Header(signed)));
-        }
-    }
-    ledger.on_pool_grew();
-    missing.len()
+    let missing = handovers.chain(recoveries).filter(|(_, it)| it.is_none());
+    missing.map(|(header, _)| ledger.header_at(header.height).ok()).collect()
 }

@@ -7,11 +7,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tidewater_connector::{InboundLane, LedgerError};
-use tidewater_host::{Event, Host, RelayState, ScheduledRecovery};
+use tidewater_host::{BlockEvents, Event, Host, RelayState, ScheduledRecovery};
 use tidewater_protocol::{
-    BatchWithProof, Certificate, ConsistencyProof, Encode, Genesis, Height, LedgerId, LightClient,
-    LimitOrder, Sequence, SignedHeader, Submission, VerifiedHeader, VerifyError,
+    BatchWithProof, Certificate, ConsistencyProof, Encode, Genesis, Growth, Height, LaneState,
+    LedgerId, LightClient, LimitOrder, Sequence, SignedHeader, Submission, VerifiedHeader,
+    VerifyError,
 };
 use tokio::sync::{broadcast, watch};
 
@@ -22,7 +24,8 @@ use crate::runtime::Runtime;
 /// A cheap handle to a ledger's state after its last executed block. No method may wait for I/O.
 pub trait LiveState: Clone + Send + Sync + 'static {
     /// Returns the network's genesis, with a register that has this ledger. Only
-    /// [`RelayState::genesis`] has the ledgers that joined later.
+    /// [`RelayState::genesis`] has the ledgers that joined later. Its ring has the keys with which this
+    /// ledger's replicas now sign.
     fn genesis(&self) -> &Genesis;
 
     /// Returns this ledger's id.
@@ -45,6 +48,11 @@ pub trait LiveState: Clone + Send + Sync + 'static {
     /// Returns the result of [`Host::check_limit_order`], which also needs the ledger's accounts.
     fn check_limit_order(&self, order: &LimitOrder) -> Result<bool, VerifyError>;
 
+    /// Fails if this kind of ledger never takes such a submission.
+    fn check_kind(&self, _submission: &Submission) -> Result<(), VerifyError> {
+        Ok(())
+    }
+
     /// Returns the time that a block made now would have, in Unix milliseconds.
     fn next_block_time_ms(&self) -> u64;
 
@@ -62,7 +70,7 @@ pub trait LiveState: Clone + Send + Sync + 'static {
 ///
 /// The reads of history are called on threads that may block. A ledger that stores its trees'
 /// [`Nodes`](tidewater_protocol::Nodes) answers with [`BatchWithProof::build`] and
-/// [`ConsistencyProof::build`].
+/// [`Growth::build`].
 pub trait FinalChain: LiveState {
     /// A final block.
     type Block: FinalBlock;
@@ -82,6 +90,11 @@ pub trait FinalChain: LiveState {
         std::future::ready(())
     }
 
+    /// How old the newest final block usually gets, if another consensus than Tidewater's decides that.
+    fn finality_lag_ms(&self) -> u64 {
+        0
+    }
+
     /// How many messages to `destination` this replica may still show, but can no longer promise to
     /// keep. One that prunes its own store has none.
     fn released(&self, _destination: LedgerId) -> u64 {
@@ -90,6 +103,14 @@ pub trait FinalChain: LiveState {
 
     /// Reads the signed header at `height`.
     fn header_at(&self, height: Height) -> Result<SignedHeader, LedgerError>;
+
+    /// Gives some of this ledger's final `headers` the signatures of its current keys, or leaves them as
+    /// they are if too few replicas sign. They may be those of the inbox archive of a `source`.
+    fn sign_again(
+        &self,
+        headers: Vec<&mut SignedHeader>,
+        source: Option<LedgerId>,
+    ) -> impl Future<Output = ()> + Send;
 
     /// Reads the first stored header at or above `height`. A ledger that does not store the headers of
     /// blocks without events must override this.
@@ -101,11 +122,20 @@ pub trait FinalChain: LiveState {
     fn events_at(
         &self,
         height: Height,
-    ) -> Result<Vec<Event<<Self::Block as FinalBlock>::Transaction>>, LedgerError>;
+    ) -> Result<BlockEvents<<Self::Block as FinalBlock>::Transaction>, LedgerError>;
 
     /// Reads the certificates in up to [`BLOCKS_PER_SCAN`](tidewater_connector::BLOCKS_PER_SCAN) stored
     /// blocks from `from` on, and returns the height after those. It may skip to the oldest block instead.
     fn certificates_from(&self, from: Height) -> Result<(Vec<Certificate>, Height), LedgerError>;
+
+    /// Reads the encoded [`InboxRecord`](tidewater_host::inbox_archive::InboxRecord)s of `source` from
+    /// the block at `from` on, until they exceed `max_bytes`.
+    fn inbox_records(
+        &self,
+        source: LedgerId,
+        from: Height,
+        max_bytes: usize,
+    ) -> Result<Vec<Bytes>, LedgerError>;
 
     /// Reads messages to `destination`, proved under the lane's root at `size`: the first of
     /// `sequences`, and as many more as fit in `max_bytes`.
@@ -117,13 +147,21 @@ pub trait FinalChain: LiveState {
         max_bytes: usize,
     ) -> Result<BatchWithProof, LedgerError>;
 
+    /// Reads how the lane to `destination` grew from size `old` to the greater size `new`.
+    fn growth(&self, destination: LedgerId, old: u64, new: u64) -> Result<Growth, LedgerError>;
+
     /// Proves that the lane to `destination` at size `new` extends the same lane at size `old`.
     fn consistency_proof(
         &self,
         destination: LedgerId,
         old: u64,
         new: u64,
-    ) -> Result<ConsistencyProof, LedgerError>;
+    ) -> Result<ConsistencyProof, LedgerError> {
+        if old == 0 || old == new {
+            return Ok(ConsistencyProof::default());
+        }
+        self.growth(destination, old, new)?.consistency_proof().ok_or(LedgerError::Pruned)
+    }
 
     /// Returns whether the replica is fit to serve, for `Status`.
     fn is_ready(&self) -> bool;
@@ -170,6 +208,11 @@ pub fn inbound_lanes(host: &Host) -> Vec<InboundLane> {
         epoch: client.epoch(),
         acknowledged: client.acknowledged(),
         settled: host.relay_state().settled(LedgerId(source)),
+        confirmed: host.relay_state().confirmed_from(LedgerId(source)),
+        confirmed_sent: host.relay_state().prunable(LedgerId(source)),
+        awaits_acknowledgement: host.is_acknowledgement_urgent(LedgerId(source)),
+        awaits_confirmation: host.is_confirmation_urgent(LedgerId(source)),
+        closing: host.relay_state().lane_state(LedgerId(source)) == LaneState::Closing,
         frozen: client.is_frozen(),
         paused: host.pause(LedgerId(source)),
     };

@@ -6,7 +6,7 @@
 //! has no outcome.
 
 use tidewater_connector::LedgerError;
-use tidewater_host::{Event, SourceReceipt, event_leaves, settlement_position};
+use tidewater_host::{Event, SourceReceipt, settlement_position};
 use tidewater_protocol::{
     BatchWithProof, Header, Height, LedgerId, MemoryTree, RangeProof, Sequence, SignedHeader,
     TreeHead,
@@ -30,7 +30,7 @@ pub fn source_receipt(
     });
     let (chain, certificate) = certified.ok_or(LedgerError::NotYet)?;
     let (eras, settled) = settlement_position(tip, destination);
-    let applied = certificate.checkpoint.applied[ledger.id().index()];
+    let applied = certificate.checkpoint.applied(ledger.id()).unwrap_or_default();
     if sequence.0 >= settled.min(applied.size) {
         return Err(LedgerError::NotYet);
     }
@@ -56,7 +56,7 @@ pub fn source_receipt(
             let Some(BatchWithProof { proof: inclusion, .. }) = prove_under(&settled.head)? else {
                 continue;
             };
-            let tree = MemoryTree::from_iter(event_leaves(&events));
+            let tree = MemoryTree::from_iter(events.leaves());
             let path = RangeProof::build(&tree, index..index + 1, tree.size());
             let (path, settled) = (path.expect("the event is in the tree"), settled.clone());
             return Ok(SourceReceipt {
@@ -65,6 +65,7 @@ pub fn source_receipt(
                 batch,
                 signed_header,
                 index,
+                salt: events.salt(index),
                 settled,
                 path,
                 inclusion,
@@ -83,7 +84,16 @@ pub fn first_header(
     tip: &Header,
     holds: impl Fn(&Header) -> bool,
 ) -> Result<SignedHeader, LedgerError> {
-    let (mut low, mut high) = (1, tip.height.0);
+    first_header_within(ledger, 1..=tip.height.0, holds)
+}
+
+/// Like [`first_header`], if that header is known to have one of these `heights`.
+pub fn first_header_within(
+    ledger: &impl FinalChain,
+    heights: std::ops::RangeInclusive<u64>,
+    holds: impl Fn(&Header) -> bool,
+) -> Result<SignedHeader, LedgerError> {
+    let (mut low, mut high) = heights.into_inner();
     while low < high {
         let middle = low + (high - low) / 2;
         match ledger.header_from(Height(middle)) {

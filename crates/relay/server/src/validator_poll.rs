@@ -1,5 +1,6 @@
 //! The task that asks each validator for its clock and for its newest header of this ledger, at the
-//! start and then once a minute. The headers are the input of the [restore check](crate::restore_check).
+//! start and then once a minute. The headers are the input of the [restore check](crate::restore_check),
+//! and tell which old consistency proofs are still needed.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -12,20 +13,24 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use tidewater_connector::pb::{
     self, Memory, diagnostics_client::DiagnosticsClient, validator_client::ValidatorClient,
 };
-use tidewater_net::{Contact, Dialer, Network};
-use tidewater_protocol::{Checkpoint, Decode, LedgerId, SignedHeader, Submission, faults, quorum};
+use tidewater_net::{Channel, Contact, Dialer, Network};
+use tidewater_protocol::{
+    Checkpoint, Decode, LedgerId, SignedHeader, Submission, VerifyingKey, faults, quorum,
+};
 
 use crate::ledger::LiveState;
 use crate::restore_check::{Poll, Polls, Report};
 use crate::runtime::Runtime;
 use crate::shown_proofs::ShownProofs;
+use crate::signed_sizes::{NeededSizes, SignedSizes, lane_sizes};
 use crate::timing::{
     CLOCK_RETRY, RESTORE_CHECK_INTERVAL, VALIDATOR_POLL, VALIDATOR_RETRY, VALIDATOR_TIMEOUT,
 };
-use crate::witness::{Newcomers, WitnessPoll, Witnesses};
+use crate::witness::{Newcomers, WitnessPoll, Witnesses, revision_in_state};
 
 /// The bound on a reply, which fits a checkpoint and a header of the largest network.
 const MAX_REPLY_BYTES: usize = 256 << 10;
@@ -55,6 +60,9 @@ pub trait Validators: Send + Sync + 'static {
 /// The transport over real sockets.
 pub struct Sockets {
     dialer: Dialer,
+    /// The channel to each node that has been asked, by its key and address, so that a retry uses the
+    /// same connection. The connections close themselves when the questions end.
+    channels: Mutex<BTreeMap<(VerifyingKey, String), Channel>>,
     /// The network file, for the addresses of the other ledgers.
     network: Network,
     /// See [`Validators::proof_file`].
@@ -64,7 +72,19 @@ pub struct Sockets {
 impl Sockets {
     /// Creates the transport, from a `dialer` with the replica's identity.
     pub fn new(dialer: Dialer, network: Network, proof_file: PathBuf) -> Self {
-        Self { dialer: dialer.with_cores(CORES), network, proof_file }
+        let dialer =
+            dialer.following(&network).with_cores(CORES).with_fan_out(network.ledgers().len());
+        Self { dialer, channels: Mutex::default(), network, proof_file }
+    }
+
+    /// A channel that accepts any key at the node's address.
+    pub(crate) fn unauthenticated(&self, node: &Contact) -> Channel {
+        self.dialer.clone().accepting_any_key().channel(node)
+    }
+
+    pub(crate) fn channel(&self, node: &Contact) -> Channel {
+        let (mut channels, key) = (self.channels.lock(), (node.identity, node.address.clone()));
+        channels.entry(key).or_insert_with(|| self.dialer.channel(node)).clone()
     }
 }
 
@@ -78,7 +98,7 @@ impl Witnesses for Sockets {
         replica: &Contact,
         request: pb::WitnessRequest,
     ) -> BoxFuture<'static, Option<pb::WitnessReply>> {
-        let client = DiagnosticsClient::new(self.dialer.channel(replica));
+        let client = DiagnosticsClient::new(self.channel(replica));
         let mut client = client.max_decoding_message_size(MAX_REPLY_BYTES);
         Box::pin(async move { Some(client.witness(request).await.ok()?.into_inner()) })
     }
@@ -93,13 +113,12 @@ impl Validators for Sockets {
         Some(&self.proof_file)
     }
 
-    /// Opens a new connection, since one request a minute is not worth keeping one open.
     fn latest(
         &self,
         validator: &Contact,
         source: LedgerId,
     ) -> BoxFuture<'static, Option<pb::LatestReply>> {
-        let client = ValidatorClient::new(self.dialer.channel(validator));
+        let client = ValidatorClient::new(self.channel(validator));
         let mut client = client.max_decoding_message_size(MAX_REPLY_BYTES);
         let request = pb::LatestRequest { source: source.0.into() };
         Box::pin(async move { Some(client.latest(request).await.ok()?.into_inner()) })
@@ -119,6 +138,10 @@ pub trait PollListener: Send + Sync + 'static {
 
     /// Reports that the ledger has caught up to a later committee, so the earlier reports are void.
     fn on_committee_changed(&self);
+
+    /// Reports the only sizes from which validators may need proofs that are beyond their retention. It
+    /// has no lanes while every proof must be kept.
+    fn on_needed_sizes(&self, sizes: NeededSizes);
 }
 
 /// Polls the ledger's current committee. It never returns. The ledger must have replayed its own
@@ -130,13 +153,33 @@ pub async fn poll_validators(
 ) {
     let (has_clock, mut newcomers) = (AtomicBool::new(false), Newcomers::default());
     let mut shown = ShownProofs::load(&ledger, validators.proof_file());
+    let file = validators.proof_file().map(|it| it.with_extension("signed-sizes"));
+    let mut signed = file.as_deref().map(SignedSizes::load).unwrap_or_default();
     loop {
-        poll_once(&ledger, &listener, &*validators, &has_clock, &mut shown, &mut newcomers).await;
+        let poll =
+            poll_once(&ledger, &listener, &*validators, &has_clock, &mut shown, &mut newcomers);
+        let Some(mut answers) = poll.await.filter(|_| !listener.is_starting()) else { continue };
+        let is_handing_over = ledger.with_host(|host| {
+            let members = host.relay_state().committee().members().iter();
+            signed.on_poll(
+                host.header(),
+                members.map(|it| (it.identity, answers.remove(&it.identity))),
+            );
+            // A member reports only its newest vote, but signs a late handover from an older one.
+            let mut changes = host.relay_state().epoch_changes().iter();
+            changes.any(|it| it.header.era == host.header().era && it.awaits_certificate())
+        });
+        listener.on_needed_sizes(if is_handing_over { Vec::new() } else { signed.needed() });
+        if let Some(file) = file.clone() {
+            let signed = signed.clone();
+            ledger.runtime().run_blocking(move || signed.save(&file)).await;
+        }
     }
 }
 
-/// Asks each member until it answers, and those that a waiting recovery names. Returns after
-/// [`VALIDATOR_POLL`], or when either committee changes, or there is a new witness.
+/// Asks each member until it answers, and those that a waiting recovery names. After
+/// [`VALIDATOR_POLL`] it returns the lane sizes that each has signed. It returns `None` earlier if either
+/// committee changes, or there is a new witness.
 async fn poll_once(
     ledger: &impl LiveState,
     listener: &Arc<dyn PollListener>,
@@ -144,11 +187,13 @@ async fn poll_once(
     has_clock: &AtomicBool,
     shown: &mut ShownProofs,
     newcomers: &mut Newcomers,
-) {
+) -> Option<BTreeMap<VerifyingKey, Vec<u64>>> {
     let (runtime, members) = (ledger.runtime(), committee(ledger));
     let ordered = ordered_committee(ledger, &members).filter(|_| listener.is_starting());
     let asked = Vec::from_iter(members.iter().chain(ordered.iter().flatten()));
-    let end = runtime.now() + VALIDATOR_POLL;
+    // Ledgers that started together get different periods, so that their handshakes do not coincide.
+    let end =
+        runtime.now() + VALIDATOR_POLL - VALIDATOR_POLL / 512 * u32::from(ledger.id().0 % 128);
     let answer = async |index: usize| loop {
         match ask(ledger, &**listener, validators, asked[index]).await {
             Some(answer) => return (index, answer),
@@ -161,7 +206,7 @@ async fn poll_once(
     let mut pending = FuturesUnordered::from_iter((0..asked.len()).map(answer));
     let (mut reports, mut offsets_ms) = (BTreeMap::new(), [Vec::new(), Vec::new()]);
     let witnesses = WitnessPoll::new(ledger, validators.witnesses(), newcomers);
-    let mut joined = Vec::new();
+    let (mut joined, mut signed) = (Vec::new(), BTreeMap::new());
     let mut asking_witnesses = pin!(witnesses.run());
     while runtime.now() < end {
         let is_starting = listener.is_starting();
@@ -169,7 +214,8 @@ async fn poll_once(
             is_starting && reports.values().any(|it: &Report| it.memory != Memory::Current);
         tokio::select! {
             biased;
-            Some((index, (report, offset_ms, ledgers))) = pending.next() => {
+            Some((index, Answer { report, offset_ms, ledgers, sizes })) = pending.next() => {
+                signed.insert(asked[index].identity, sizes);
                 reports.insert(index, report);
                 let is_own = index < members.len();
                 joined.extend(is_own.then_some(ledgers));
@@ -194,7 +240,7 @@ async fn poll_once(
                 shown.forget_certificate();
                 listener.on_committee_changed();
             }
-            return;
+            return None;
         }
         if is_starting {
             let poll = |seats: Range<usize>| Poll {
@@ -217,15 +263,17 @@ async fn poll_once(
             });
             if members_now.await != members {
                 shown.forget_certificate();
-                return listener.on_committee_changed();
+                listener.on_committee_changed();
+                return None;
             }
             if ordered_committee(ledger, &members) != ordered {
-                return;
+                return None;
             }
         } else if let Some(remove) = shown.save(false) {
             runtime.run_blocking(remove).await;
         }
     }
+    Some(signed)
 }
 
 fn committee(ledger: &impl LiveState) -> Vec<Contact> {
@@ -236,7 +284,7 @@ fn committee(ledger: &impl LiveState) -> Vec<Contact> {
 
 /// The members of the recovery that waits to abandon lost blocks, unless they are the `own` ones.
 fn ordered_committee(ledger: &impl LiveState, own: &[Contact]) -> Option<Vec<Contact>> {
-    let ordered = ledger.with_pool(|pool| match pool.recoveries().next()? {
+    let ordered = ledger.with_pool(|pool| match pool.recoveries().last()? {
         Submission::Recovery { recovery, .. } => {
             Some(Contact::of_committee(&recovery.committee, &recovery.addresses))
         }
@@ -245,14 +293,24 @@ fn ordered_committee(ledger: &impl LiveState, own: &[Contact]) -> Option<Vec<Con
     ordered.filter(|it| it != own)
 }
 
-/// Returns a validator's report, how far its clock is ahead of ours, and the ledgers that have joined, or
-/// `None` if it gives no timely, well-formed reply.
+/// What one validator has said.
+struct Answer {
+    report: Report,
+    /// How far its clock is ahead of ours.
+    offset_ms: i64,
+    /// The ledgers that have joined.
+    ledgers: Vec<Bytes>,
+    /// The lanes' sizes in the newest checkpoint that it has signed.
+    sizes: Vec<u64>,
+}
+
+/// Returns a validator's answer, or `None` if it gives no timely, well-formed reply.
 async fn ask(
     ledger: &impl LiveState,
     listener: &dyn PollListener,
     validators: &dyn Validators,
     validator: &Contact,
-) -> Option<(Report, i64, Vec<Bytes>)> {
+) -> Option<Answer> {
     let asked = ledger.runtime().now();
     let reply = tokio::select! {
         biased;
@@ -271,15 +329,21 @@ async fn ask(
     let finality = reply.finality.filter(|_| listener.is_starting());
     // protocol.md, section 4: a header counts only with a quorum of this ledger's signatures.
     let finality = finality
-        .and_then(|it| SignedHeader::from_bytes(it).ok()?.verify(ledger.genesis()).ok())
-        .filter(|it| it.header().ledger == ledger.id());
+        .and_then(|it| {
+            SignedHeader::from_bytes(it)
+                .ok()?
+                .verify_since(ledger.genesis(), revision_in_state(ledger))
+                .ok()
+        })
+        .filter(|it| it.header().ledger == ledger.id() && it.header().has_all_rows());
     let report = Report {
         signed: signed.as_ref().map(Into::into),
         finality,
         retired: reply.retired,
         memory,
     };
-    Some((report, offset_ms.cast_signed(), reply.joined))
+    let sizes = signed.as_ref().map(lane_sizes).unwrap_or_default();
+    Some(Answer { report, offset_ms: offset_ms.cast_signed(), ledgers: reply.joined, sizes })
 }
 
 /// Returns the median of some clocks in a group of `size`, each given as an offset from ours. It is

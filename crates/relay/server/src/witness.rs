@@ -12,13 +12,16 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use tidewater_connector::pb;
+use tidewater_host::RelayState;
 use tidewater_net::{Contact, NodeName};
-use tidewater_protocol::{Decode, Encode, Epoch, Era, LedgerId, LightClient, LossProof, quorum};
+use tidewater_protocol::{
+    Committee, Decode, Encode, Epoch, Era, Genesis, LedgerId, LightClient, LossProof, quorum,
+};
 
 use crate::ledger::LiveState;
 use crate::restore_check::{Finality, Testimony};
 use crate::runtime::Runtime;
-use crate::timing::{VALIDATOR_RETRY, VALIDATOR_TIMEOUT, WITNESS_WAIT};
+use crate::timing::{VALIDATOR_RETRY, VALIDATOR_TIMEOUT, WITNESS_SPACING, WITNESS_WAIT};
 
 /// The transport to the other ledgers' replicas.
 pub trait Witnesses: Send + Sync {
@@ -109,6 +112,26 @@ impl Newcomers {
     }
 }
 
+/// The replicas of `other`, which is in the register of `state`.
+pub(crate) fn replicas_of(
+    state: &RelayState,
+    transport: Option<&dyn Witnesses>,
+    other: LedgerId,
+) -> Vec<Contact> {
+    let keys = state.genesis().keys(other).into_iter().flat_map(|it| &it.replicas);
+    let Some(joined) = other.index().checked_sub(state.genesis().founding_ledgers()) else {
+        let founders = transport.map(|it| it.replicas(other)).unwrap_or_default();
+        return keys.zip(founders).map(|(&identity, it)| Contact { identity, ..it }).collect();
+    };
+    let addresses = state.addresses().replicas.get(joined).into_iter().flatten();
+    let contact = |(index, (identity, address)): (u16, (&_, &String))| Contact {
+        name: NodeName::Replica(other, index).to_string(),
+        address: address.clone(),
+        identity: *identity,
+    };
+    (0..).zip(keys.zip(addresses)).map(contact).collect()
+}
+
 /// One replica's last answer.
 struct Answer {
     request: pb::WitnessRequest,
@@ -128,23 +151,14 @@ pub(crate) struct WitnessPoll<'a, L> {
 impl<'a, L: LiveState> WitnessPoll<'a, L> {
     pub fn new(ledger: &'a L, transport: Option<&'a dyn Witnesses>, later: &Newcomers) -> Self {
         let registered: Vec<_> = ledger.with_host(|host| {
-            let (state, others) = (host.relay_state(), |it: &LedgerId| *it != ledger.id());
-            let of = |other: LedgerId| {
-                let Some(joined) = other.index().checked_sub(state.genesis().founding_ledgers())
-                else {
-                    return transport.map(|it| it.replicas(other)).unwrap_or_default();
-                };
-                let keys =
-                    state.genesis().register.ledger(other).into_iter().flat_map(|it| &it.replicas);
-                let addresses = state.addresses().replicas.get(joined).into_iter().flatten();
-                let contact = |(index, (identity, address)): (u16, (&_, &String))| Contact {
-                    name: NodeName::Replica(other, index).to_string(),
-                    address: address.clone(),
-                    identity: *identity,
-                };
-                (0..).zip(keys.zip(addresses)).map(contact).collect()
-            };
-            state.genesis().ledger_ids().filter(others).map(|it| (it, of(it))).collect()
+            let state = host.relay_state();
+            let others = |it: &LedgerId| *it != ledger.id() && !state.is_gone(*it);
+            state
+                .genesis()
+                .ledger_ids()
+                .filter(others)
+                .map(|it| (it, replicas_of(state, transport, it)))
+                .collect()
         });
         let replicas = later.0.clone().into_iter().chain(registered).collect();
         Self { ledger, transport, replicas, began: Mutex::default(), answers: Mutex::default() }
@@ -153,7 +167,9 @@ impl<'a, L: LiveState> WitnessPoll<'a, L> {
     /// Returns whether the ledger has caught up to a join since this poll chose its witnesses.
     pub fn lacks_a_registered_ledger(&self) -> bool {
         let is_lacking = |it: LedgerId| it != self.ledger.id() && !self.replicas.contains_key(&it);
-        self.ledger.with_host(|host| host.relay_state().genesis().ledger_ids().any(is_lacking))
+        self.ledger.with_host(|host| {
+            host.register().ledger_ids().any(|it| is_lacking(it) && !host.relay_state().is_gone(it))
+        })
     }
 
     /// Asks each replica again and again, since either side may still be catching up.
@@ -180,7 +196,10 @@ impl<'a, L: LiveState> WitnessPoll<'a, L> {
             if let Some(pb::WitnessReply { newest, is_complete }) = reply {
                 let ledger = self.ledger.clone();
                 let read = move |it| verify(&ledger, LossProof::from_bytes(it).ok()?);
-                let proof = runtime.run_blocking(move || newest.map(read)).await;
+                let proof = match newest {
+                    Some(bytes) => Some(runtime.run_blocking(move || read(bytes)).await),
+                    None => None,
+                };
                 // A proof that cannot be verified must not pass for the lack of one.
                 let is_complete = is_complete && !matches!(proof, Some(None));
                 self.answers
@@ -188,7 +207,7 @@ impl<'a, L: LiveState> WitnessPoll<'a, L> {
                     .insert(seat, Answer { request, proof: proof.flatten(), is_complete });
                 pause = if is_complete { VALIDATOR_TIMEOUT } else { pause };
             }
-            runtime.sleep(pause).await;
+            runtime.sleep(pause.max(WITNESS_SPACING * self.replicas.len() as u32)).await;
         }
     }
 
@@ -217,14 +236,61 @@ impl<'a, L: LiveState> WitnessPoll<'a, L> {
 
 /// Verifies that `proof` is about this ledger, and is signed by its replicas or its committee.
 pub(crate) fn verify(ledger: &impl LiveState, proof: LossProof) -> Option<Finality> {
+    let committee = ledger.with_recent_relay_state(|state| state.committee().clone());
+    verify_for((ledger.genesis(), revision_in_state(ledger)), ledger.id(), &committee, proof)
+}
+
+/// The number of this ledger's revision in its state. The keys of that or any later one may have signed a
+/// block that it has lost, and no new key can sign that block again (protocol-2.md, rule 6.4).
+pub(crate) fn revision_in_state(ledger: &impl LiveState) -> u32 {
+    ledger.with_recent_relay_state(|state| state.genesis().ring.number(ledger.id()))
+}
+
+fn verify_for(
+    (genesis, oldest_revision): (&Genesis, u32),
+    ledger: LedgerId,
+    committee: &Committee,
+    proof: LossProof,
+) -> Option<Finality> {
     let named = proof.checkpoint();
-    ((named.network, named.source) == (ledger.genesis().network, ledger.id())).then_some(())?;
+    ((named.network, named.source) == (genesis.network, ledger)).then_some(())?;
     match proof {
-        LossProof::Header(signed) => signed.verify(ledger.genesis()).ok().map(Finality::Header),
+        // A witness has the header from an adoption, which holds only one row.
+        LossProof::Header(signed) => {
+            signed.verify_since(genesis, oldest_revision).ok().map(Finality::Header)
+        }
         LossProof::Certificate(certificate) => {
-            let committee = ledger.with_recent_relay_state(|state| state.committee().clone());
-            certificate.verify(&committee).ok().map(Finality::Certificate)
+            certificate.verify(committee).ok().map(Finality::Certificate)
         }
         LossProof::Statement(_) => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_protocol::testing::{Testnet, adoption, submit};
+    use tidewater_protocol::{Lane, MemoryTree, Rules, Submission};
+
+    use super::*;
+
+    #[test]
+    fn a_witness_that_adopted_a_later_era_under_rules_2_proves_a_loss() {
+        let (net, lane) = (
+            Testnet::under(Rules::TWO, 4, 2),
+            Lane { source: LedgerId(0), destination: LedgerId(1) },
+        );
+        let (genesis, mut source) = (&net.genesis, net.source(lane.source));
+        let recovered = source.recover(&genesis.committee);
+        let order = adoption(
+            lane.destination,
+            &recovered,
+            source.resumption(lane.destination, 0, &MemoryTree::new()),
+        );
+        let mut client = LightClient::new(genesis, lane);
+        submit(&mut client, genesis, 0, Submission::Adoption(order).to_bytes()).unwrap();
+
+        let shown = newest_proof(&client, Era(0), Epoch(0)).unwrap();
+        let proved = verify_for((genesis, 0), lane.source, &genesis.committee, shown);
+        assert_eq!(proved.map(|it| it.id().era), Some(Era(1)));
     }
 }

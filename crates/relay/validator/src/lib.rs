@@ -9,10 +9,12 @@
 //! [`run`] is the validator's process. A [`ProposalFile`] carries a committee change from one
 //! operator to the next, and a [`ProposalInbox`] carries it from an operator to its validator.
 
+mod log_record;
 mod process;
 mod proposal_file;
 mod proposal_inbox;
 mod rotation;
+mod round;
 mod signer;
 mod timing;
 mod vote_log;

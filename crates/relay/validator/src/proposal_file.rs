@@ -13,8 +13,9 @@ use serde::{Deserialize, Serialize};
 use tidewater_aggregator::CommitteeChain;
 use tidewater_net::{LedgerEntry, ValidatorEntry, committee_of, versioned_toml};
 use tidewater_protocol::{
-    ApprovedProposal, AssetInfo, Committee, CompactSignature, Digest, Epoch, Genesis, NetworkId,
-    Proposal, QuorumSignature, ValidatorIndex, VerifyError, VoteKey,
+    Addresses, ApprovedProposal, AssetInfo, Committee, CompactSignature, Digest, Epoch, Genesis,
+    LedgerId, NetworkId, Proposal, QuorumSignature, Revision, Rules, Standing, Standings, Status,
+    ValidatorIndex, VerifyError, VoteKey,
 };
 
 /// Why a proposal cannot be used.
@@ -52,6 +53,9 @@ pub struct ProposalFile {
     pub epoch: Epoch,
     /// When the approvals expire, in Unix milliseconds.
     pub expires_ms: u64,
+    /// The rules of the proposed committee.
+    #[serde(default, skip_serializing_if = "Rules::is_first")]
+    pub rules: Rules,
     /// The proposed members, in order.
     pub members: Vec<ValidatorEntry>,
     /// Every ledger that is not in genesis: those that have joined, and then the proposed ones.
@@ -60,6 +64,12 @@ pub struct ProposalFile {
     /// Every asset that is not in genesis, likewise.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub assets: Vec<AssetInfo>,
+    /// The standing of each ledger that has revised its keys, or is no longer active.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub standings: Vec<(LedgerId, Standing)>,
+    /// See [`Proposal::revisions`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub revisions: Vec<Vec<Revision>>,
     #[serde(default)]
     approvals: Vec<Approval>,
 }
@@ -74,27 +84,59 @@ struct Approval {
 
 impl ProposalFile {
     /// Proposes that `members` succeed the committee of `epoch`, if that is agreed before `expires_ms`.
-    /// The register is that of genesis.
+    /// The rules and the register are those of genesis.
     pub fn new(
-        network: NetworkId,
+        genesis: &Genesis,
         epoch: Epoch,
         expires_ms: u64,
         members: Vec<ValidatorEntry>,
     ) -> Self {
-        let (ledgers, assets, approvals) = Default::default();
-        Self { network, epoch, expires_ms, members, ledgers, assets, approvals }
+        let (ledgers, assets, standings, revisions, approvals) = Default::default();
+        let (network, rules) = (genesis.network, genesis.committee.rules());
+        Self {
+            network,
+            epoch,
+            expires_ms,
+            rules,
+            members,
+            ledgers,
+            assets,
+            standings,
+            revisions,
+            approvals,
+        }
     }
 
     /// A proposal that repeats the members, ledgers and assets of `epoch`, for the caller to edit.
     pub fn unchanged(chain: &CommitteeChain, epoch: Epoch, expires_ms: u64) -> Self {
-        let mut file =
-            Self::new(chain.genesis().network, epoch, expires_ms, chain.validators(epoch));
+        let mut file = Self::new(chain.genesis(), epoch, expires_ms, chain.validators(epoch));
         if let Some((committee, addresses)) = chain.entry(epoch) {
-            let ledgers = committee.added().ledgers.iter().zip(addresses.replicas.clone());
+            let added = chain.genesis().added(committee);
+            let ledgers = added.ledgers.iter().zip(addresses.replicas.clone());
             file.ledgers = ledgers.map(|(info, at)| LedgerEntry::new(info, at)).collect();
-            file.assets = committee.added().assets.clone();
+            (file.assets, file.rules) = (added.assets, committee.rules());
+            file.standings = committee.standings().clone().into_iter().collect();
         }
         file
+    }
+
+    /// Changes the proposed standing of `ledger`.
+    pub fn edit_standing(&mut self, ledger: LedgerId, edit: impl FnOnce(&mut Standing)) {
+        let mut standings = Standings::from_iter(self.standings.drain(..));
+        edit(standings.entry(ledger).or_default());
+        self.standings = standings.into_iter().collect();
+    }
+
+    /// Proposes to endorse the last of a ledger's `revisions`, which begin with its first.
+    pub fn endorse(&mut self, revisions: Vec<Revision>) {
+        let Some(Revision { terms, .. }) = revisions.last() else { return };
+        let digest = terms.digest(self.network);
+        self.edit_standing(terms.ledger, |standing| {
+            let status = if terms.is_leaving { Status::Leaving } else { Status::Active };
+            *standing = Standing { status: status.max(standing.status), revision: digest };
+        });
+        self.revisions.push(revisions);
+        self.revisions.sort_by_key(|list| list.first().map(|it| it.terms.ledger));
     }
 
     /// Reads a proposal's file.
@@ -123,10 +165,10 @@ impl ProposalFile {
     pub fn approve(
         &mut self,
         genesis: &Genesis,
-        current: &Committee,
+        current: (&Committee, &Addresses),
         key: &VoteKey,
     ) -> Result<ValidatorIndex, ProposalError> {
-        let signer = current.index_of(&key.public_key()).ok_or(ProposalError::NotAMember)?;
+        let signer = current.0.index_of(&key.public_key()).ok_or(ProposalError::NotAMember)?;
         self.drop_invalid_approvals(genesis, current)?;
         let signature = key.sign(&self.approval_digest(genesis, current)?).compact();
         self.approvals.retain(|it| it.signer != signer);
@@ -139,11 +181,11 @@ impl ProposalFile {
     pub fn drop_invalid_approvals(
         &mut self,
         genesis: &Genesis,
-        current: &Committee,
+        current: (&Committee, &Addresses),
     ) -> Result<(), VerifyError> {
         let digest = self.approval_digest(genesis, current)?;
         self.approvals.retain(|it| {
-            it.signature.expand().and_then(|by| current.verify(&digest, [it.signer], &by)).is_ok()
+            it.signature.expand().and_then(|by| current.0.verify(&digest, [it.signer], &by)).is_ok()
         });
         self.approvals.sort_by_key(|it| it.signer);
         self.approvals.dedup_by_key(|it| it.signer);
@@ -153,7 +195,7 @@ impl ProposalFile {
     fn approval_digest(
         &self,
         genesis: &Genesis,
-        current: &Committee,
+        current: (&Committee, &Addresses),
     ) -> Result<Digest, VerifyError> {
         let digest = self.proposal(genesis, current)?.digest(self.network);
         Ok(ApprovedProposal::approval_digest(digest, self.expires_ms))
@@ -168,25 +210,32 @@ impl ProposalFile {
     pub fn proposal(
         &self,
         genesis: &Genesis,
-        current: &Committee,
+        current: (&Committee, &Addresses),
     ) -> Result<Proposal, VerifyError> {
-        let (next, addresses) = committee_of(&self.members, &self.ledgers, &self.assets)?;
-        let proposal = Proposal { epoch: self.epoch, current: current.digest(), next, addresses };
-        proposal.check_approvable(genesis, current).map(|()| proposal)
+        let (next, addresses) =
+            committee_of(genesis, self.rules, &self.members, &self.ledgers, &self.assets)?;
+        // A step holds only what is appended, so it would not say why an altered entry is refused.
+        genesis.added(&next).check_extends(&genesis.added(current.0))?;
+        let next = next.with_standings(self.standings.iter().copied().collect())?;
+        let proposal = Proposal {
+            revisions: self.revisions.clone(),
+            ..Proposal::new(self.epoch, current, (&next, addresses))
+        };
+        proposal.check_approvable(genesis, current.0).map(|()| proposal)
     }
 
     /// The proposal with its aggregated approvals, if a quorum of `current` has validly approved.
     pub fn approved(
         &self,
         genesis: &Genesis,
-        current: &Committee,
+        current: (&Committee, &Addresses),
     ) -> Result<ApprovedProposal, VerifyError> {
         let signed = self.approvals.iter().map(|it| Ok((it.signer, it.signature.expand()?)));
         let signed = signed.collect::<Result<Vec<_>, VerifyError>>()?;
         let approvals =
-            QuorumSignature::aggregate(current, signed.iter().map(|(signer, it)| (*signer, it)))?;
+            QuorumSignature::aggregate(current.0, signed.iter().map(|(signer, it)| (*signer, it)))?;
         let (proposal, expires_ms) = (self.proposal(genesis, current)?, self.expires_ms);
         let approved = ApprovedProposal { proposal, expires_ms, approvals };
-        approved.verify(genesis, current).map(|()| approved)
+        approved.verify(genesis, current.0).map(|()| approved)
     }
 }

@@ -12,11 +12,14 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tidewater_aggregator::{CommitteeChain, CommitteeHistory};
+use tidewater_connector::{AwaitedHandover, Handovers};
 use tidewater_protocol::{
-    Bytes, Checkpoint, Encode, Genesis, Height, KnownCommittees, LaneProofs, LedgerId, PublicKey,
-    SignError, SigningHistory, ValidatorIndex, VerifiedHeader, Vote, VoteKey,
+    Checkpoint, Genesis, Header, Height, KnownCommittees, LaneProofs, LedgerId, PublicKey,
+    Revision, SignError, SigningHistory, ValidatorIndex, VerifiedHeader, Vote, VoteKey,
 };
 use tidewater_wal::Durable;
+
+use crate::log_record::is_record_of;
 
 // A `CommitteeHistory` ends this many epochs after the oldest handover that is not final, and
 // nothing later is signed. So the signing history covers every epoch that may still need a vote.
@@ -33,6 +36,8 @@ pub struct Signer {
     key: Arc<VoteKey>,
     public: PublicKey,
     chain: CommitteeChain,
+    /// The ledgers' keys, with the revisions of the chain and of this validator's commit vote.
+    keys: Genesis,
     sources: BTreeMap<LedgerId, SourceState>,
 }
 
@@ -70,6 +75,7 @@ impl Signer {
             public: key.public_key(),
             key: Arc::new(key),
             chain: CommitteeChain::from_genesis(genesis),
+            keys: (**genesis).clone(),
             sources,
         }
     }
@@ -84,6 +90,10 @@ impl Signer {
         let header = block.header();
         let _span = tracing::debug_span!("sign", source = %header.ledger, height = %header.height)
             .entered();
+        // protocol-2.md, rule 5.9: the ring may have grown while the header waited for its proofs.
+        if block.revision() < self.keys.ring.number(header.ledger) {
+            block.proof().verify(&self.keys).or(Err(SignError::RetiredKey(header.height)))?;
+        }
         let source = self.sources.get_mut(&header.ledger);
         let SourceState { committees, signed, ready } =
             source.ok_or(SignError::NotACheckpoint(header.height))?;
@@ -99,6 +109,11 @@ impl Signer {
             header.height,
             accepted.inspect_err(|error| tracing::debug!(%error, "not signed"))?,
         );
+        // The source would report this very header, so the next epoch need not wait for its answer.
+        if let Some(next) = header.next.and(self.chain.committee(header.epoch.next())).cloned() {
+            let awaited = vec![AwaitedHandover { finality: block.clone(), next }];
+            committees.update(Handovers { awaited, ..Handovers::default() });
+        }
         let skippable = ready.values().rev().map(|(it, _)| it).filter(|it| it.next.is_none());
         if skippable.clone().count() > BACKLOG
             && let Some(skipped) =
@@ -129,9 +144,30 @@ impl Signer {
         committees.awaiting_vote_of(&self.public).cloned().collect()
     }
 
+    /// Whether a known handover of `source` awaits this validator's vote, and has not been accepted for signing.
+    pub fn owes_handover(&self, source: LedgerId) -> bool {
+        self.sources.get(&source).is_some_and(|SourceState { committees, signed, .. }| {
+            committees
+                .awaiting_vote_of(&self.public)
+                .any(|it| signed.at(it.header().height).is_none())
+        })
+    }
+
+    /// Whether this validator is known to have no seat in the committee of `header`.
+    pub fn has_no_seat_for(&self, header: &Header) -> bool {
+        let committee = self.chain.committee(header.epoch);
+        committee.is_some_and(|it| {
+            it.digest() == header.committee && it.index_of(&self.public).is_none()
+        })
+    }
+
     /// Whether every source has a checkpoint ready, so that waiting would add nothing to the batch.
     pub fn is_batch_full(&self) -> bool {
-        self.sources.values().all(|source| !source.ready.is_empty())
+        self.present_sources().all(|source| !source.ready.is_empty())
+    }
+
+    fn present_sources(&self) -> impl Iterator<Item = &SourceState> {
+        self.sources.iter().filter(|it| !self.chain.current().is_gone(*it.0)).map(|it| it.1)
     }
 
     /// Whether any checkpoint is ready.
@@ -179,9 +215,15 @@ impl Signer {
         }
     }
 
+    /// Takes the revisions of the proposal for which this validator has cast its commit vote.
+    pub fn on_commit_vote(&mut self, revisions: &[Vec<Revision>]) {
+        self.keys.take_endorsed(revisions);
+    }
+
     /// Passes the chain to each source's history, and adds the ledgers that it has admitted.
     fn share_chain(&mut self) {
-        for source in self.chain.current_genesis().ledger_ids() {
+        self.keys = self.chain.current_genesis();
+        for source in self.keys.ledger_ids() {
             let joined =
                 || SourceState::new(self.chain.genesis(), source, SigningHistory::default());
             self.sources.entry(source).or_insert_with(joined);
@@ -194,7 +236,7 @@ impl Signer {
         let last = self.chain.dropped_after(&self.public);
         last.is_some_and(|last| {
             // A source may have been recovered to a committee that the operator has yet to trust.
-            self.sources.values().map(|it| &it.committees).all(|it| {
+            self.present_sources().map(|it| &it.committees).all(|it| {
                 it.oldest_active_epoch() > last && it.current().index_of(&self.public).is_none()
             })
         })
@@ -216,21 +258,16 @@ impl Batch {
         let handovers = handovers.into_iter().map(|(it, signer)| Vote::sign(it, signer, &self.key));
         let mut votes = Vec::from_iter(handovers.chain(Vote::sign_batch(&others, &self.key)));
         votes.sort_by_key(|vote| (vote.checkpoint.source, vote.checkpoint.height));
-        UnsyncedVotes { log_payload: self.log_payload(), votes }
+        UnsyncedVotes { votes }
     }
 
     pub(crate) fn checkpoints(&self) -> impl Iterator<Item = &Checkpoint> {
         self.entries.iter().map(|(checkpoint, _)| checkpoint)
     }
-
-    pub(crate) fn log_payload(&self) -> Bytes {
-        Vec::from_iter(self.checkpoints()).to_bytes()
-    }
 }
 
 /// Votes that cannot be read until their batch has been synced.
 pub struct UnsyncedVotes {
-    log_payload: Bytes,
     votes: Vec<Vote>,
 }
 
@@ -242,7 +279,8 @@ impl UnsyncedVotes {
     ///
     /// If `durable` is for another batch.
     pub fn release(self, durable: Durable) -> Vec<Vote> {
-        assert_eq!(self.log_payload, durable.payload(), "the log synced another batch");
+        let signed = Vec::from_iter(self.votes.iter().map(|vote| &vote.checkpoint));
+        assert!(is_record_of(durable.payload(), &signed), "the log synced another batch");
         self.votes
     }
 }

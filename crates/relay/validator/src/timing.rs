@@ -19,7 +19,7 @@ pub struct Timers {
     /// How often the agreement is stepped otherwise, to notice a new trust anchor or a change
     /// learned from a source.
     pub idle_rotation_poll: Duration,
-    /// How long a peer is not polled after an invalid or missing reply.
+    /// How long a peer is not polled after an invalid or missing reply, or while it can have no news.
     pub rotation_backoff: Duration,
     /// The least time for which an offer of a proposal holds its caller's permit.
     pub offer_pause: Duration,
@@ -27,7 +27,7 @@ pub struct Timers {
     pub sign_request_pause: Duration,
     /// The same for the permit that is reserved for a listed key. It is longer, since there are many.
     pub reserved_sign_pause: Duration,
-    /// A source counts as live for this long after each checkpoint.
+    /// A source counts as live for this long after each checkpoint, or for a few ticks if that is longer.
     pub live_source: Duration,
     /// How soon a checkpoint that could not be signed yet is tried again.
     pub vote_retry: Duration,
@@ -35,7 +35,9 @@ pub struct Timers {
     pub pruned_retry: Duration,
     /// How soon a source is asked again whether a handover's certificate has reached it.
     pub handover_certificate_poll: Duration,
-    /// How often each source is asked for its handovers, whatever its checkpoints say.
+    /// For each ledger of the network, how long after a handover the first source is asked for its certificate.
+    pub handover_settling: Duration,
+    /// How often one of the sources that send no checkpoints is asked for its handovers.
     pub change_poll: Duration,
     /// How soon a restarted validator asks a silent source for its newest header again.
     pub catch_up_retry: Duration,
@@ -60,7 +62,8 @@ pub const TIMERS: Timers = Timers {
     vote_retry: Duration::from_millis(50),
     pruned_retry: Duration::from_secs(2),
     handover_certificate_poll: Duration::from_millis(200),
-    change_poll: Duration::from_secs(2),
+    handover_settling: Duration::from_millis(80),
+    change_poll: Duration::from_millis(500),
     catch_up_retry: Duration::from_millis(500),
     first_vote_age: Duration::from_secs(10),
 };

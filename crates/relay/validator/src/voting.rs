@@ -172,9 +172,11 @@ impl Voting {
                 {
                     VotingOutcome::OffChain
                 }
-                Err(SignError::MissingProofs(_) | SignError::UnknownCommittee(_)) => {
-                    VotingOutcome::NotYet
-                }
+                Err(
+                    SignError::MissingProofs(_)
+                    | SignError::UnknownCommittee(_)
+                    | SignError::RetiredKey(_),
+                ) => VotingOutcome::NotYet,
                 Err(SignError::Conflict(_)) => VotingOutcome::Forked,
                 Err(
                     SignError::NotACheckpoint(_)

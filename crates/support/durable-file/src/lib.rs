@@ -4,12 +4,15 @@
 //! contents or the new ones. POSIX makes a name durable only when its folder is synced, and a folder
 //! that exists may never have been. So each function syncs every ancestor before it returns.
 
+mod high_water_mark;
 pub mod seal;
 
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
+
+pub use high_water_mark::HighWaterMark;
 
 const PRIVATE: u32 = 0o600;
 const PUBLIC: u32 = 0o644;
@@ -19,15 +22,15 @@ const PUBLIC: u32 = 0o644;
 pub fn create(path: &Path, contents: &[u8]) -> io::Result<()> {
     match fs::metadata(path) {
         Ok(old) if !old.is_file() => fs::write(path, contents),
-        Ok(old) => {
-            let draft = Draft::new(path, Some(old.mode() & 0o777))?;
-            // Only root may give a file away, but any member of a group may keep that.
-            _ = fchown(&draft.file, Some(old.uid()), Some(old.gid()))
-                .or_else(|_| fchown(&draft.file, None, Some(old.gid())));
-            draft.commit(contents)
-        }
-        Err(_) => Draft::new(path, None)?.commit(contents),
+        _ => Draft::replacing(path)?.commit(contents),
     }
+}
+
+/// Like [`create`], for a file whose contents name its own [stamp](seal::Stamp).
+pub fn create_sealed(path: &Path, contents: impl FnOnce(seal::Stamp) -> Vec<u8>) -> io::Result<()> {
+    let draft = Draft::replacing(path)?;
+    let contents = contents(seal::stamp(&draft.file.metadata()?)?);
+    draft.commit(&contents)
 }
 
 /// Creates or replaces a file that anybody can read, whatever the umask. It suits one that an operator
@@ -122,6 +125,16 @@ struct Draft {
 }
 
 impl Draft {
+    /// A draft with the permissions and, where possible, the owner and group of any file at `target`.
+    fn replacing(target: &Path) -> io::Result<Self> {
+        let Ok(old) = fs::metadata(target) else { return Self::new(target, None) };
+        let draft = Self::new(target, Some(old.mode() & 0o777))?;
+        // Only root may give a file away, but any member of a group may keep that.
+        _ = fchown(&draft.file, Some(old.uid()), Some(old.gid()))
+            .or_else(|_| fchown(&draft.file, None, Some(old.gid())));
+        Ok(draft)
+    }
+
     fn new(target: &Path, mode: Option<u32>) -> io::Result<Self> {
         let target = if target.is_symlink() { fs::canonicalize(target)? } else { target.into() };
         let path = target.with_added_extension("tidewater-draft");

@@ -18,8 +18,9 @@ pub const RENEWAL: Duration = Duration::from_secs(5);
 /// A file's inode, and its birth time in nanoseconds of Unix time.
 pub type Stamp = (u64, u64);
 
-/// A seal is written once, so its modification time serves on a file system without birth times.
-fn stamp(metadata: &Metadata) -> io::Result<Stamp> {
+/// A file's stamp. A seal is written once, so its modification time serves on a file system without
+/// birth times.
+pub fn stamp(metadata: &Metadata) -> io::Result<Stamp> {
     let born = metadata.created().or_else(|_| metadata.modified())?;
     Ok((metadata.ino(), born.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as u64))
 }
@@ -95,6 +96,11 @@ pub fn note_folders(marker: &Path, folders: &[PathBuf]) -> io::Result<()> {
         ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem => Ok(()),
         _ => Err(error),
     })
+}
+
+/// The file beside `marker` for the [high-water mark](crate::HighWaterMark) of its node's log.
+pub fn high_water_mark(marker: &Path) -> PathBuf {
+    marker.with_extension("votes-mark")
 }
 
 /// Whether `marker` shows that its node has since used other folders than this one.

@@ -4,10 +4,10 @@
 //! In version 3 a payload could spell a record. So the records are read only in sequence, from a
 //! snapshot at the start of a segment. A log that may be damaged is not converted.
 
-use tidewater_protocol::{Bytes, Digest, Reader};
+use bytes::Bytes;
 
 use crate::WalError;
-use crate::format::{Format, unframe};
+use crate::format::{Checksum, Format, unframe};
 use crate::record::{MARKER, Record};
 
 impl Format {
@@ -65,22 +65,16 @@ impl Format {
         let data_len = self.block_len - MARKER.len();
         let (checksum, body) =
             unframe(data.slice_ref(data.get(offset / self.block_len * data_len..)?))?;
-        if checksum != Digest::tagged(self.checksum_tag, &body) {
+        if checksum != self.checksum(&body) {
             return None;
         }
-        let mut reader = Reader::new(body.clone());
-        let (number, is_snapshot) = reader.read().ok()?;
-        let blocks = (size_of::<(Digest, u32)>() + body.len()).div_ceil(data_len);
-        let (payload, extent) =
-            (body.slice(reader.position()..), offset..offset + blocks * self.block_len);
-        Some((number, Record { is_snapshot, payload, extent }))
+        let blocks = (size_of::<(Checksum, u32)>() + body.len()).div_ceil(data_len);
+        Record::parse(&body, offset..offset + blocks * self.block_len)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tidewater_protocol::Encode;
-
     use super::*;
 
     const FORMAT: Format = Format {
@@ -95,8 +89,7 @@ mod tests {
     fn old_log(records: &[(usize, u64, bool, &[u8])]) -> Vec<u8> {
         let mut data = vec![0; 8 * 124];
         for (block, number, is_snapshot, payload) in records {
-            let body = Bytes::from([&(*number, *is_snapshot).to_bytes(), *payload].concat());
-            let frame = (Digest::tagged("test", &body), body).to_bytes();
+            let frame = FORMAT.encode(*number, *is_snapshot, payload);
             data[block * 124..][..frame.len()].copy_from_slice(&frame);
         }
         let blocks = data.chunks(124).flat_map(|data| [data, &MARKER].concat());
@@ -108,6 +101,14 @@ mod tests {
         assert!(new.len() >= FORMAT.file_len() && FORMAT.missing_markers(&new[128..]).is_empty());
         assert_eq!(FORMAT.convert_version_3(&new), None);
         Some(FORMAT.scan(&new[128..]).ok()?.into_values().flat_map(|it| it.payload).collect())
+    }
+
+    #[test]
+    fn a_record_has_the_bytes_that_earlier_releases_wrote() {
+        let bytes = FORMAT.encode(5, true, b"vote");
+        let checksum = String::from_iter(bytes[..32].iter().map(|it| format!("{it:02x}")));
+        assert_eq!(checksum, "6aea44f5112e505d8515322859e4dbdfaafac4b0abba3fc9671cc74dfcd93671");
+        assert_eq!(&bytes[32..], b"\0\0\0\x0d\0\0\0\0\0\0\0\x05\x01vote");
     }
 
     #[test]

@@ -2,7 +2,11 @@
 //!
 //! The header's layout is the same in every version. Its checksum tells another version from damage.
 
-use tidewater_protocol::{Bytes, Decode, Digest, Encode, Reader};
+use bytes::Bytes;
+use sha2::{Digest, Sha256};
+
+/// A SHA-256 hash.
+pub(crate) type Checksum = [u8; 32];
 
 /// The constants of one kind of log.
 #[derive(Clone, Copy, Debug)]
@@ -23,15 +27,23 @@ pub struct Format {
 impl Format {
     pub(crate) fn header(&self) -> Vec<u8> {
         let mut block = [self.magic, &self.version.to_be_bytes()].concat();
-        Digest::of(&block).encode(&mut block);
+        block.extend(Sha256::digest(&block));
         block.resize(self.block_len, 0);
         block
+    }
+
+    /// The hash of the tag's length in one byte, the tag, and a record's `body`.
+    pub(crate) fn checksum(&self, body: &[u8]) -> Checksum {
+        let tagged = Sha256::new_with_prefix([self.checksum_tag.len() as u8]);
+        tagged.chain_update(self.checksum_tag).chain_update(body).finalize().into()
     }
 
     /// The version of the log in `image`, or `None` if its header is damaged.
     pub(crate) fn version_of(&self, image: &Bytes) -> Option<u32> {
         // Version 0 had no header. It began with a record whose checksum was a plain SHA-256.
-        if unframe(image.clone()).is_some_and(|(checksum, body)| checksum == Digest::of(&body)) {
+        if unframe(image.clone())
+            .is_some_and(|(checksum, body)| checksum[..] == Sha256::digest(&body)[..])
+        {
             return Some(0);
         }
         let version = u32::from_be_bytes(*image.strip_prefix(self.magic)?.first_chunk()?);
@@ -40,6 +52,9 @@ impl Format {
 }
 
 /// The checksum and the body of what may be a frame at the start of `bytes`.
-pub(crate) fn unframe(bytes: Bytes) -> Option<(Digest, Bytes)> {
-    <(Digest, Bytes)>::decode(&mut Reader::new(bytes)).ok().filter(|(_, body)| !body.is_empty())
+pub(crate) fn unframe(bytes: Bytes) -> Option<(Checksum, Bytes)> {
+    let (checksum, rest) = bytes.split_first_chunk()?;
+    let (len, rest) = rest.split_first_chunk()?;
+    let body = rest.get(..u32::from_be_bytes(*len) as usize).filter(|it| !it.is_empty())?;
+    Some((*checksum, bytes.slice_ref(body)))
 }

@@ -3,7 +3,7 @@
 //! A segment begins with a snapshot of its owner's whole state, and takes records until it is full.
 //! The next snapshot then goes to the other segment, and the full one stays intact until that
 //! snapshot is synced. An append costs one write and one sync, which touches no file metadata.
-//! The file grows only if a snapshot is larger than a segment.
+//! The file grows only if a snapshot is too large for a segment.
 //!
 //! A crash is assumed to damage nothing but the write in progress. A flipped bit in the newest
 //! record looks like a crash before that record was written. Other damage is reported as a
@@ -11,8 +11,10 @@
 
 use std::io;
 use std::ops::Range;
+use std::path::Path;
 
-use tidewater_protocol::Bytes;
+use bytes::Bytes;
+use tidewater_durable_file::HighWaterMark;
 
 use crate::record::MARKER;
 use crate::{Damage, Format, WalError};
@@ -62,11 +64,15 @@ pub struct Wal<S> {
     live: Range<usize>,
     /// Where the current segment ends.
     segment_end: usize,
+    snapshots_per_segment: usize,
     has_header: bool,
     /// The length of the file's whole blocks after the header.
     allocated: usize,
     /// The offsets of the markers that were missing when the log was opened.
     unmarked: Vec<usize>,
+    /// How many records had ever been written when the log was opened.
+    opened_at: u64,
+    high_water_mark: HighWaterMark,
 }
 
 impl<S: WalStorage> Wal<S> {
@@ -115,14 +121,23 @@ impl<S: WalStorage> Wal<S> {
                 Some(_) => extent.end,
                 None => extent.end.next_multiple_of(format.segment_len),
             },
+            snapshots_per_segment: 1,
             live: extent,
             has_header: version.is_some(),
             allocated: segments.len() - segments.len() % format.block_len,
             unmarked: format.missing_markers(segments),
+            opened_at: next_number,
+            high_water_mark: HighWaterMark::default(),
         };
         let payloads = live.into_iter().map(|record| record.payload).collect();
         let unused = records.into_values().map(|record| record.payload).collect();
         Ok((wal, Contents { payloads, unused, file_len: image.len(), damage }))
+    }
+
+    /// Makes each new segment at least `factor` times as long as its snapshot, so that snapshots stay
+    /// a bounded part of what is written, however large they grow.
+    pub fn with_snapshots_per_segment(self, factor: usize) -> Self {
+        Self { snapshots_per_segment: factor.max(1), ..self }
     }
 
     /// Appends `payload` and syncs. If the segment is full, it writes `snapshot()` instead, which
@@ -147,7 +162,8 @@ impl<S: WalStorage> Wal<S> {
             self.storage.write(0, &self.format.header())?;
         }
         let frame = self.format.frame(self.next_number, true, snapshot);
-        let len = frame.len().next_multiple_of(self.format.segment_len);
+        let len =
+            (self.snapshots_per_segment * frame.len()).next_multiple_of(self.format.segment_len);
         // The new segment goes before the live records if it fits there, and otherwise after them.
         let after = self.live.end.next_multiple_of(self.format.segment_len);
         let start = if len <= self.live.start { 0 } else { after };
@@ -166,7 +182,17 @@ impl<S: WalStorage> Wal<S> {
         self.storage.sync()?;
         self.live.end += frame.len();
         self.next_number += 1;
-        Ok(())
+        self.high_water_mark.raise(self.next_number.into())
+    }
+
+    /// Whether the high-water mark at `path` shows that the log was opened without its newest records.
+    pub fn was_rolled_back(&self, path: &Path) -> bool {
+        u128::from(self.opened_at) < HighWaterMark::read(path)
+    }
+
+    /// Keeps a high-water mark at `path` from now on. It must lie outside the log's folder.
+    pub fn keep_high_water_mark(&mut self, path: &Path) -> io::Result<()> {
+        HighWaterMark::create(path, self.next_number.into()).map(|it| self.high_water_mark = it)
     }
 
     /// How many sectors were found zeroed or overwritten. They may have held the newest records.

@@ -13,10 +13,10 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use tidewater_protocol::{Bytes, Digest, Encode, Reader};
+use bytes::Bytes;
 
 use crate::WalError;
-use crate::format::{Format, unframe};
+use crate::format::{Checksum, Format, unframe};
 
 const SECTOR_LEN: usize = 512;
 const STAMP_LEN: usize = 16;
@@ -29,6 +29,17 @@ pub(crate) struct Record {
     pub payload: Bytes,
     /// The blocks that it takes up, as byte offsets from the end of the header.
     pub extent: Range<usize>,
+}
+
+impl Record {
+    /// The number and the record in a frame's `body`.
+    pub fn parse(body: &Bytes, extent: Range<usize>) -> Option<(u64, Self)> {
+        let (number, [kind @ (0 | 1), payload @ ..]) = body.split_first_chunk()? else {
+            return None;
+        };
+        let record = Self { is_snapshot: *kind == 1, payload: body.slice_ref(payload), extent };
+        Some((u64::from_be_bytes(*number), record))
+    }
 }
 
 impl Format {
@@ -58,9 +69,15 @@ impl Format {
         STAMP_LEN..self.sector_len() - MARKER.len()
     }
 
+    /// A record's bytes, before they are divided among sectors.
+    pub(crate) fn encode(&self, number: u64, is_snapshot: bool, payload: &[u8]) -> Vec<u8> {
+        let body = [&number.to_be_bytes()[..], &[is_snapshot.into()], payload].concat();
+        let len = u32::try_from(body.len()).expect("a record is shorter than 4 GiB");
+        [&self.checksum(&body)[..], &len.to_be_bytes(), &body].concat()
+    }
+
     pub(crate) fn frame(&self, number: u64, is_snapshot: bool, payload: &[u8]) -> Vec<u8> {
-        let body = Bytes::from([&(number, is_snapshot).to_bytes(), payload].concat());
-        let frame = (Digest::tagged(self.checksum_tag, &body), body).to_bytes();
+        let frame = self.encode(number, is_snapshot, payload);
         let (stamp, rest) = frame.split_at(STAMP_LEN);
         let sectors = rest.chunks(self.data().len()).map(|data| self.sector(stamp, data));
         let mut blocks = Vec::from_iter(sectors).concat();
@@ -92,10 +109,9 @@ impl Format {
                 continue;
             };
             // The checksum holds, so a body that does not decode is another format and not damage.
-            let mut reader = Reader::new(body.clone());
-            let (number, is_snapshot) = reader.read().map_err(|_| WalError::UnknownRecord)?;
-            let payload = body.slice(reader.position()..);
-            records.insert(number, Record { is_snapshot, payload, extent: start..start + len });
+            let (number, record) =
+                Record::parse(&body, start..start + len).ok_or(WalError::UnknownRecord)?;
+            records.insert(number, record);
             start += len;
         }
         Ok(records)
@@ -103,16 +119,15 @@ impl Format {
 
     /// The body of the record that begins `blocks`, and the length of its blocks, if it is intact.
     fn intact_body(&self, blocks: &[u8]) -> Option<(Bytes, usize)> {
-        let (stamp, after_checksum) = (&blocks[..STAMP_LEN], &blocks[size_of::<Digest>()..]);
+        let (stamp, after_checksum) = (&blocks[..STAMP_LEN], &blocks[size_of::<Checksum>()..]);
         let body_len = u32::from_be_bytes(*after_checksum.first_chunk()?) as usize;
-        let data_len = body_len.checked_add(size_of::<(Digest, u32)>() - STAMP_LEN)?;
+        let data_len = body_len.checked_add(size_of::<(Checksum, u32)>() - STAMP_LEN)?;
         let len = data_len.div_ceil(self.data().len()).checked_mul(self.sector_len())?;
         let mut frame = stamp.to_vec();
         for sector in blocks.get(..len)?.chunks(self.sector_len()) {
             frame.extend(sector.starts_with(stamp).then(|| &sector[self.data()])?);
         }
         let (checksum, body) = unframe(frame.into())?;
-        (checksum == Digest::tagged(self.checksum_tag, &body))
-            .then(|| (body, len.next_multiple_of(self.block_len)))
+        (checksum == self.checksum(&body)).then(|| (body, len.next_multiple_of(self.block_len)))
     }
 }

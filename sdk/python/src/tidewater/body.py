@@ -91,10 +91,15 @@ class Restored:
 
 
 @dataclass(frozen=True)
+class Window:
+    always_binds: bool
+
+
+@dataclass(frozen=True)
 class Announcement:
     """A destination's new limit, or its restore from a backup, which it tells the source."""
 
-    limit: Cap | Budget | HoldFrom | Restored
+    limit: Cap | Budget | HoldFrom | Restored | Window
 
 
 @dataclass(frozen=True)

@@ -1,25 +1,24 @@
-"""Section 5: checkpoints, and who signed them.
+"""Checkpoints in both forms: section 5 of rules 1, and section 2 of rules 2.
 
-Assumes that the committee is the right one, which a `EpochState` knows.
+Other modules use only what the two have in common, and read a peer's lanes through `row`.
 """
 
 from dataclasses import dataclass
-from typing import Annotated
+from typing import Annotated, ClassVar
 
-from . import bls
-from .bls import BlsCompact, BlsFull
-from .ed25519 import Approvals, EdSignature
-from .encoding import U8, U16, U64, AtMost, Digest, encode, tagged
-from .genesis import Committee
-from .tree import TreeHead, leaf, node
-from .verify_error import require
+from .encoding import U16, U64, AtMost, Digest, Forms, encode, tagged
+from .row import Opening, Row
+from .tree import TreeHead
+from .verify_error import VerifyError, require
 
 Heads = Annotated[tuple[TreeHead, ...], AtMost(1024)]
 Counts = Annotated[tuple[U64, ...], AtMost(1024)]
 
+NUMBERS_IN_AN_ERA = 2**40
+
 
 @dataclass(frozen=True)
-class Checkpoint:
+class Checkpoint1:
     network: Digest
     source: U16
     height: U64
@@ -33,102 +32,77 @@ class Checkpoint:
     adopted: Counts
     next: Digest | None
 
+    rules: ClassVar[int] = 1
+
+    @property
+    def number(self) -> int:
+        """Rule 2.4: an old height is never split, however great it is."""
+        return self.height
+
+    @property
+    def lane_counts(self) -> tuple[int, ...]:
+        return len(self.outbound), len(self.applied), len(self.adopted)
+
+    @property
+    def trail(self) -> TreeHead:
+        return self.row(self.source, None).outbound
+
     def digest(self) -> bytes:
         return tagged("tidewater/checkpoint/2", encode(self))
 
-    def verify_committee(self, committee: Committee) -> None:
-        require(self.committee == committee.digest(), "WrongCommittee", self.committee.hex())
+    def row(self, peer: int, _opening: Opening | None) -> Row:
+        require(peer < len(self.outbound), "WrongLane", f"{self.source}/{peer}")
+        require(peer < min(self.lane_counts), "LaneCount", self.lane_counts)
+        return Row(peer, self.outbound[peer], self.applied[peer], self.adopted[peer])
 
 
 @dataclass(frozen=True)
-class Sibling:
-    is_left: bool
-    hash: Digest
-
-
-@dataclass(frozen=True)
-class BatchPath:
-    siblings: Annotated[tuple[Sibling, ...], AtMost(6)]
-
-    def signed_digest(self, checkpoint: Checkpoint) -> bytes:
-        root = leaf(checkpoint.digest())
-        for sibling in self.siblings:
-            root = node(sibling.hash, root) if sibling.is_left else node(root, sibling.hash)
-        return tagged("tidewater/batch-vote/1", root)
-
-
-@dataclass(frozen=True)
-class BlsVote:
-    point: BlsFull
-
-
-@dataclass(frozen=True)
-class BatchVote:
-    path: BatchPath
-    signature: EdSignature
-
-
-@dataclass(frozen=True)
-class Vote:
-    checkpoint: Checkpoint
-    signer: U16
-    signature: BlsVote | BatchVote
-
-    def verify(self, committee: Committee) -> set[int]:
-        """The one member that signed."""
-        if isinstance(self.signature, BlsVote):
-            signature = bls.compress(self.signature.point)
-            self.checkpoint.verify_committee(committee)
-            committee.verify_signed({self.signer}, self.checkpoint.digest(), signature)
-        else:
-            self.checkpoint.verify_committee(committee)
-            digest = self.signature.path.signed_digest(self.checkpoint)
-            committee.verify_batch_vote(self.signer, digest, self.signature.signature)
-        return {self.signer}
-
-
-@dataclass(frozen=True)
-class Aggregate:
-    point: BlsCompact
-
-
-@dataclass(frozen=True)
-class SignatureGroup:
-    path: BatchPath
-    signatures: Approvals
-
-
-@dataclass(frozen=True)
-class BatchVotes:
-    groups: Annotated[tuple[SignatureGroup, ...], AtMost(1024)]
+class Checkpoint2:
+    rules: U16
+    network: Digest
+    source: U16
+    height: U64
+    time_ms: U64
+    epoch: U64
+    committee: Digest
+    next_or_zero: Digest
+    block: Digest
+    trail: TreeHead
+    ledgers: U16
+    rows: Digest
 
     def __post_init__(self) -> None:
-        count = sum(len(group.signatures) for group in self.groups)
-        require(count <= 1024, "Malformed", f"{count} signatures")
+        require(self.rules == 2, "Malformed", f"a checkpoint of rules {self.rules}")
+        require(self.height < 2**63, "Malformed", f"the height {self.height}")
+        require(self.source < self.ledgers <= 1024, "Malformed", f"{self.ledgers} rows")
 
-    def verify(self, checkpoint: Checkpoint, signers: set[int], committee: Committee) -> None:
-        found = sorted(vote.index for group in self.groups for vote in group.signatures)
-        require(all(signer < len(committee) for signer in found), "NoSuchSeat", found)
-        has_no_empty_group = all(group.signatures for group in self.groups)
-        require(has_no_empty_group and found == sorted(signers), "SignersMismatch", found)
-        for group in self.groups:
-            digest = group.path.signed_digest(checkpoint)
-            for vote in group.signatures:
-                committee.verify_batch_vote(vote.index, digest, vote.signature)
+    @property
+    def era(self) -> int:
+        return self.height // NUMBERS_IN_AN_ERA
+
+    @property
+    def number(self) -> int:
+        return self.height % NUMBERS_IN_AN_ERA
+
+    @property
+    def next(self) -> bytes | None:
+        return self.next_or_zero if any(self.next_or_zero) else None
+
+    @property
+    def lane_counts(self) -> tuple[int, ...]:
+        return (self.ledgers,)
+
+    def digest(self) -> bytes:
+        return tagged("tidewater/checkpoint/3", encode(self))
+
+    def row(self, peer: int, opening: Opening | None) -> Row:
+        if opening is None:
+            raise VerifyError("WrongLane", f"no row of {peer}")
+        opening.verify(peer, self.source, self.ledgers, self.rows)
+        return opening.row
 
 
-@dataclass(frozen=True)
-class Certificate:
-    checkpoint: Checkpoint
-    signers: Annotated[tuple[U8, ...], AtMost(128)]
-    signature: Aggregate | BatchVotes
+Checkpoint = Annotated[Checkpoint1 | Checkpoint2, Forms(Checkpoint1, Checkpoint2)]
 
-    def verify(self, committee: Committee) -> set[int]:
-        """The members that signed, which are a quorum."""
-        self.checkpoint.verify_committee(committee)
-        signers = committee.quorum_in(self.signers)
-        if isinstance(self.signature, Aggregate):
-            committee.verify_signed(signers, self.checkpoint.digest(), self.signature.point)
-        else:
-            self.signature.verify(self.checkpoint, signers, committee)
-        return signers
+RowProof = Annotated[Opening | None, Forms(None, Opening)]
+"""What `row` needs beside a checkpoint of the same form."""

@@ -10,18 +10,18 @@ signature is an error that holds the signed bytes. So no lie can make it pay twi
 import re
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import closing
 from dataclasses import dataclass, replace
 from decimal import Decimal
-from typing import Any, Self
+from typing import Any, Self, TypeVar
 from urllib.parse import quote
 from weakref import WeakSet
 
 from .body import Body
-from .committee_change import Admission, follow_changes
+from .committee_change import follow_changes, read_changes
 from .delivery import Message, MessageId
-from .encoding import Reader, decode, encode
+from .encoding import decode, encode
 from .errors import Displaced, Invalid, NonceTaken, NotSent, TooOldToSettle, Undecided, Unreplaced
 from .evidence import VerifiedEvidence, read_evidence_file
 from .gateway import PAUSE_S, Gateway, Problem, TooOld, hexadecimal
@@ -36,6 +36,8 @@ from .tree import Consistency, verify_consistency
 from .units import Units, address
 from .validity import check_unsigned
 from .verify_error import VerifyError, require
+
+T = TypeVar("T")
 
 NONCE_TTL_S = 2.0
 """After so long without signing, an account's next nonce is read again. Another signer may have
@@ -107,14 +109,24 @@ class Client:
         self._gateway.close()
 
     def discover(self) -> None:
-        """Learns of the ledgers and assets that were added since genesis.
+        """Learns of the ledgers and assets that were added since genesis, and of revised keys.
 
         The gateway supplies the committee's decisions. It can withhold one, but cannot invent one.
         """
-        changes = Reader(hexadecimal(self._gateway.ask("/v1/network"), "changes")).read(Admission)
+        changes = read_changes(hexadecimal(self._gateway.ask("/v1/network"), "changes"))
         later = follow_changes(changes, self.genesis)
         if len(later.ledgers) >= len(self.genesis.ledgers):
             self.genesis, self.units = later, Units(later)
+
+    def _under_current_keys(self, verify: Callable[[Genesis], T]) -> T:
+        """What `verify` returns, if need be after learning of a ledger's new keys."""
+        try:
+            return verify(self.genesis)
+        except VerifyError as error:
+            if error.reason != "RevisionAhead":
+                raise
+        self.discover()
+        return verify(self.genesis)
 
     def sign(
         self,
@@ -299,11 +311,11 @@ class Client:
         outcome = next(self._outcomes(answer, name))
         batch_with_proof = decode(BatchWithProof, hexadecimal(answer, "excerpt"))
         receipt = decode(Receipt, hexadecimal(answer, "receipt"))
-        BoundReceipt(batch_with_proof, receipt).verify(self.genesis)
+        self._under_current_keys(BoundReceipt(batch_with_proof, receipt).verify)
         applied = batch_with_proof.message()
         require(applied.id == name, "WrongMessage", applied.id)
         # A receipt from before the adoption of the id's era is of a message that a restore lost.
-        adopted = receipt.signed_header.header.adopted[name.source]
+        adopted = receipt.signed_header.header.row(name.source).adopted
         require(adopted >= name.era, "OtherEra", f"a receipt from before era {name.era}")
         return applied, replace(outcome, message=applied.id)
 
@@ -319,7 +331,7 @@ class Client:
         path = f"/v1/lanes/{source}/{destination}/receipts"
         header = self._newest(destination)[0]
         # With these a new connection, too, hears of a recovery since this call.
-        adopted = header.adopted[source] if source < len(header.adopted) else 0
+        adopted = header.row(source).adopted if source < header.lane_counts[0] else 0
         while True:
             query = {"from": start, "era": header.era, "adopted": adopted}
             for answer in self._gateway.events(path, **query):
@@ -350,7 +362,8 @@ class Client:
     def convictions(self) -> Iterator[VerifiedEvidence]:
         """The recorded evidence. Ends in `TimeoutError` if a ledger's cannot be read in full."""
         for item in self._gateway.pages("/v1/evidence"):
-            yield read_evidence_file(hexadecimal(item, "evidence")).verify(self.genesis)
+            evidence = read_evidence_file(hexadecimal(item, "evidence"))
+            yield evidence.verify(self.genesis.with_first_keys())
 
     def faucet(self, ledger: int | str, key: Key) -> Account:
         """A funded account on a local network. Its number is the gateway's word."""
@@ -399,7 +412,7 @@ class Client:
             path = f"/v1/ledgers/{ledger}/accounts/{account}/transactions/{nonce}"
             answer = self._gateway.ask(path)
         receipt = decode(Receipt, hexadecimal(answer, "receipt"))
-        entry = receipt.verify(self.genesis, ledger)
+        entry = self._under_current_keys(lambda it: receipt.verify(it, ledger))
         if not isinstance(entry, Executed) or (entry.account, entry.nonce) != (account, nonce):
             raise VerifyError("WrongEntry", "a receipt for something else")
         return receipt, entry
@@ -424,20 +437,20 @@ class Client:
             raise VerifyError("OtherEra", "a receipt from before a recovery")
         # A restored ledger's lanes go on with an announcement that no lost history can have.
         destination = entry.verdict.spans[0].destination
-        old = header.outbound[destination]
+        old = header.row(destination).outbound
         later, answer = self._newest(
             header.ledger, extending=f"{destination:04x}{encode(old).hex()}"
         )
         is_shown = later.era >= newest.era and "consistency" in answer
         require(is_shown, "OtherEra", "a receipt from before a recovery, which may have lost it")
         proof = decode(Consistency, hexadecimal(answer, "consistency"))
-        verify_consistency(old, later.outbound[destination], proof)
+        verify_consistency(old, later.row(destination).outbound, proof)
 
     def _newest(self, ledger: int, **query: str) -> tuple[Header, dict[str, Any]]:
         """A verified header, which the gateway says is the newest, and its whole answer."""
         answer = self._gateway.ask(f"/v1/ledgers/{ledger}/header", **query)
         signed = decode(SignedHeader, hexadecimal(answer, "header"))
-        signed.verify(self.genesis)
+        self._under_current_keys(signed.verify)
         require(signed.header.ledger == ledger, "WrongLedger", signed.header.ledger)
         return signed.header, answer
 
@@ -445,7 +458,7 @@ class Client:
         """Of `first`, which the receipt must cover, and of those after it in the receipt."""
         receipt = decode(Receipt, hexadecimal(answer, "receipt"))
         entry, header = (
-            receipt.verify(self.genesis, first.destination),
+            self._under_current_keys(lambda it: receipt.verify(it, first.destination)),
             receipt.signed_header.header,
         )
         if not isinstance(entry, Applied):
@@ -456,12 +469,13 @@ class Client:
         refusals = {refusal.sequence: refusal for refusal in entry.refusals}
         replies = {it.call: replace(it.sent, era=header.era) for it in entry.replies}
         burned = {it.call: it.fuel for it in entry.burned}
+        adopted = header.row(first.source).adopted
         for sequence in range(first.sequence, entry.sequences.end):
             refused = refund = None
             if refusal := refusals.get(sequence):
                 refused = REASONS[refusal.reason]
                 if refusal.refund is not None:
                     refund = MessageId(first.destination, first.source, refusal.refund, header.era)
-            message = replace(first, sequence=sequence, era=header.adopted[first.source])
+            message = replace(first, sequence=sequence, era=adopted)
             reply, fuel = replies.get(sequence), burned.get(sequence)
             yield Outcome(message, header.height, header.time_ms, refused, refund, reply, fuel)

@@ -7,41 +7,90 @@ from dataclasses import dataclass
 from hashlib import sha256
 from typing import Annotated
 
+from .addresses import Addresses
 from .bls import BlsCompact
-from .encoding import U8, U32, U64, AtMost, Digest, Reader, encode, tagged
-from .genesis import Addresses, Committee, Genesis
+from .committee import Committee, Committee1, Committee2, verify_supported
+from .encoding import U32, U64, AnyForm, AtMost, Digest, Forms, Reader, encode, tagged
+from .framing import read_marked
+from .genesis import Genesis
+from .members import Bitmap
+from .revision import RevisionLists
+from .step import Step, Successor, next_committee
 from .verify_error import require
-
-
-def verify_eligible(committee: Committee, genesis: Genesis) -> None:
-    require(len(committee) >= genesis.min_committee, "CommitteeTooSmall", len(committee))
-    committee.verify_possession()
 
 
 @dataclass(frozen=True)
 class Proposal:
     epoch: U64
     current: Digest
-    next: Committee
+    next: Successor
     addresses: Addresses
+    revisions: RevisionLists = ()
+    """These follow only a step that changes a standing."""
+
+    @staticmethod
+    def read_from(reader: Reader) -> "Proposal":
+        epoch, current, step, addresses = map(reader.read, (U64, Digest, Successor, Addresses))
+        revisions = reader.read(RevisionLists) if isinstance(step, Step) and step.standings else ()
+        return Proposal(epoch, current, step, addresses, revisions)
+
+    def __bytes__(self) -> bytes:
+        successor = encode(self.next, Successor, self.rules)
+        return encode(self.epoch, U64) + self.current + successor + self._annex()
+
+    def _annex(self) -> bytes:
+        if isinstance(self.next, Step) and self.next.standings:
+            return encode(self.addresses) + encode(self.revisions, RevisionLists)
+        return encode(self.addresses)
+
+    @property
+    def rules(self) -> int:
+        return 2 if isinstance(self.next, Step) else 1
 
     def digest(self, genesis: Genesis) -> bytes:
-        names = encode(self.epoch, U64), self.current, self.next.digest()
-        addresses = encode(self.addresses, Addresses)
-        return tagged("tidewater/proposal/2", genesis.network, *names, addresses)
+        start = genesis.network + encode(self.epoch, U64) + self.current
+        if isinstance(self.next, Step):
+            end = encode(self.next.head) + tagged("tidewater/addresses/1", self._annex())
+            return tagged("tidewater/proposal/3", start, end)
+        return tagged("tidewater/proposal/2", start, self.next.digest(), encode(self.addresses))
 
-    def verify_sound(self, genesis: Genesis, current: Committee) -> None:
-        self.next.added.verify_extends(current.added)
-        genesis.at(self.next).entries.verify_sound()
-        self.next.verify_addresses(self.addresses)
-        verify_eligible(self.next, genesis)
+    def verify_sound(self, genesis: Genesis, current: Committee) -> Committee:
+        """The committee that it installs."""
+        installed = next_committee(genesis, current, self.next)
+        if isinstance(self.next, Committee1):
+            genesis.entries_of(installed).verify_sound()
+            self.addresses.verify(len(installed.members), self.next.added.ledgers)
+            return installed
+        # Rule 4.7: new seats and new ledgers need addresses, and the others may get new ones.
+        joined = genesis.joined(installed)
+        count = max(len(self.addresses.replicas), len(self.next.ledgers))
+        has_members = self.next.seats or self.addresses.validators
+        self.addresses.verify(
+            len(installed.members) if has_members else 0, joined[-count:] if count else ()
+        )
+        size = len(encode(self))
+        require(size <= 524_288 + 512 * self.next.head.size, "Malformed", f"{size} bytes")
+        if isinstance(current, Committee2) and isinstance(installed, Committee2):
+            self._verify_revisions(genesis, current, installed)
+        verify_supported(installed.rules)
+        return installed
+
+    def _verify_revisions(self, genesis: Genesis, old: Committee2, new: Committee2) -> None:
+        """Rule 5.9: there is one list for each revision that is newly endorsed."""
+        lists = list(self.revisions)
+        for ledger, before in enumerate(old.register.ledgers):
+            named = new.register.ledgers[ledger].standing.revision
+            if named not in (before.standing.revision, bytes(32)):
+                is_listed = bool(lists) and genesis.verify_endorsed(new, lists.pop(0)) == ledger
+                require(is_listed, "NotEndorsed", ledger)
+        require(not lists, "Malformed", "revisions that the step does not endorse")
 
 
 @dataclass(frozen=True)
 class ApprovedProposal:
     proposal: Proposal
     expires_ms: U64
-    signers: Annotated[tuple[U8, ...], AtMost(128)]
+    signers: Bitmap
     signature: BlsCompact
 
     def verify(self, genesis: Genesis, current: Committee) -> None:
@@ -49,7 +98,9 @@ class ApprovedProposal:
         proposal = self.proposal
         expiry = encode(self.expires_ms, U64)
         digest = tagged("tidewater/approval/1", proposal.digest(genesis), expiry)
-        current.verify_signed(current.quorum_in(self.signers), digest, self.signature)
+        current.members.verify_signed(
+            current.members.quorum_in(self.signers), digest, self.signature
+        )
         require(proposal.current == current.digest(), "WrongCommittee", proposal.current.hex())
         proposal.verify_sound(genesis, current)
 
@@ -57,22 +108,31 @@ class ApprovedProposal:
 @dataclass(frozen=True)
 class CommitteeChange:
     proposal: Proposal
-    attempt: U32
-    signers: Annotated[tuple[U8, ...], AtMost(128)]
+    attempt: Annotated[int | None, Forms(U32, None)]
+    signers: Bitmap
     signature: BlsCompact
 
-    def verify(self, genesis: Genesis, current: Committee) -> None:
-        """That a quorum of `current`, the committee of the proposal's epoch, committed to it."""
+    @property
+    def rules(self) -> int:
+        return self.proposal.rules
+
+    def verify(self, genesis: Genesis, current: Committee) -> Committee:
+        """The committee to which a quorum of `current`, that of the proposal's epoch, committed."""
         proposal = self.proposal
         require(proposal.current == current.digest(), "WrongCommittee", proposal.current.hex())
-        digest = tagged("tidewater/commit/1", proposal.digest(genesis), encode(self.attempt, U32))
-        current.verify_signed(current.quorum_in(self.signers), digest, self.signature)
+        attempt = encode(self.attempt or 0, U32)
+        digest = tagged("tidewater/commit/1", proposal.digest(genesis), attempt)
+        current.members.verify_signed(
+            current.members.quorum_in(self.signers), digest, self.signature
+        )
         is_listed = proposal.digest(genesis) in genesis.earlier_changes
-        require(self.attempt == 0 or is_listed, "Malformed", "commit votes of a later attempt")
-        proposal.verify_sound(genesis, current)
+        require(not self.attempt or is_listed, "Malformed", "commit votes of a later attempt")
+        return proposal.verify_sound(genesis, current)
 
 
-Admission = Annotated[tuple[CommitteeChange, ...], AtMost()]
+AnyChange = Annotated[CommitteeChange, AnyForm()]
+
+Admission = Annotated[tuple[AnyChange, ...], AtMost()]
 """The changes from genesis or a trust anchor to the one that added a ledger, if any."""
 
 
@@ -91,8 +151,11 @@ def read_anchors(data: bytes, genesis: Genesis) -> list[tuple[int, Committee]]:
     genesis.verify_network(reader.read(Digest))
     require(reader.read(U32) == reader.remaining, "Malformed", "the length of the anchors")
     while reader.remaining:
-        anchors.append((reader.read(U64), reader.read(Committee)))
+        epoch, committee = reader.read(U64), read_marked(reader, Committee)
+        anchors.append((epoch, committee))
         reader.read(Addresses)
+        if isinstance(committee, Committee2) and committee.register.has_standings:
+            reader.read(RevisionLists)
     return anchors
 
 
@@ -104,8 +167,7 @@ def verify_admission(
     for epoch, change in enumerate(admission, first):
         is_next = change.proposal.epoch == epoch and ledger >= len(genesis.at(committee).ledgers)
         require(is_next, "NotAnAdmission", f"the change of epoch {change.proposal.epoch}")
-        change.verify(genesis, committee)
-        committee = change.proposal.next
+        committee = change.verify(genesis, committee)
     genesis.at(committee).ledger(ledger)
     ended = [(it.proposal.epoch, it.proposal.current) for it in admission]
     is_from_genesis = ended[:1] == [(0, genesis.committee.digest())]
@@ -119,11 +181,18 @@ def verify_admission(
     return committee
 
 
+def read_changes(data: bytes) -> Admission:
+    """The unverified changes that a gateway lists."""
+    reader = Reader(data)
+    changes = tuple(read_marked(reader, CommitteeChange) for _ in range(reader.read(U32)))
+    reader.finish()
+    return changes
+
+
 def follow_changes(changes: Admission, genesis: Genesis) -> Genesis:
-    """Verifies `changes` from epoch 0 on, and returns genesis with the register that they reach."""
+    """Verifies `changes` from epoch 0 on, and returns genesis with their register and keys."""
     committee = genesis.committee
     for epoch, change in enumerate(changes):
         require(change.proposal.epoch == epoch, "NotAnAdmission", f"epoch {change.proposal.epoch}")
-        change.verify(genesis, committee)
-        committee = change.proposal.next
-    return genesis.at(committee)
+        committee = change.verify(genesis, committee)
+    return genesis.at(committee).taking(it for each in changes for it in each.proposal.revisions)

@@ -6,10 +6,12 @@ freezes.
 
 from dataclasses import dataclass, field, replace
 from functools import cached_property
+from typing import Annotated, ClassVar
 
 from .body import era_of
-from .checkpoint import Certificate
-from .encoding import U16, U64, U64_MAX, Reader, Rest, encode
+from .certificate import Acknowledgement
+from .encoding import U16, U64, U64_MAX, AnyForm, Reader, Rest, encode
+from .framing import FileContent
 from .genesis import Genesis
 from .handover import Chain, EpochState
 from .tree import RangeProof, leaf
@@ -83,24 +85,30 @@ class MessageBatch:
 
 
 @dataclass(frozen=True)
-class Delivery:
-    certificate: Certificate
+class Delivery(Acknowledgement):
     batch: MessageBatch
     proof: RangeProof
 
     def verify_range(self) -> None:
         """That the batch is in the checkpoint. The certificate is for the caller to verify."""
         checkpoint, batch = self.certificate.checkpoint, self.batch
-        known = batch.source == checkpoint.source and batch.destination < len(checkpoint.outbound)
-        require(known, "WrongLane", f"{batch.source}/{batch.destination}")
+        require(
+            batch.source == checkpoint.source, "WrongLane", f"{batch.source}/{batch.destination}"
+        )
         leaves = [message.leaf() for message in batch.messages]
-        self.proof.verify(checkpoint.outbound[batch.destination], batch.first, leaves)
+        self.proof.verify(self.row(batch.destination).outbound, batch.first, leaves)
 
 
 @dataclass(frozen=True)
-class MessageProof:
+class MessageProof(FileContent):
     chain: Chain
-    delivery: Delivery
+    delivery: Annotated[Delivery, AnyForm()]
+
+    CONTENT: ClassVar[int] = 0
+
+    @property
+    def rules(self) -> int:
+        return max(self.chain.rules, self.delivery.rules)
 
     @property
     def rests_on_governors(self) -> bool:

@@ -5,91 +5,21 @@ light client, which knows whether it has followed the committee.
 """
 
 from dataclasses import dataclass
-from typing import Literal
+from typing import Annotated, ClassVar, Literal
 
-from .checkpoint import Certificate, Checkpoint, Vote
-from .committee_change import Admission, CommitteeChange, root_of, verify_admission
-from .encoding import U16, U64, Digest, decode
-from .genesis import Committee, Genesis, faulty
+from .certificate import Certificate, Vote
+from .checkpoint import Checkpoint
+from .committee import Committee1, HeadAndMembers, Signers
+from .committee_change import Admission, AnyChange, root_of, verify_admission
+from .conflict import Attestation, Conflict, verify_conflict
+from .encoding import NEWEST_RULES, AnyForm, Forms, Reader, decode
+from .framing import FileContent, content_of
+from .genesis import Genesis
 from .handover import Chain, EpochState
 from .header import SignedHeader
-from .tree import Consistency, TreeHead, verify_consistency
+from .members import faulty
+from .revision import Revisions, last_terms
 from .verify_error import VerifyError, require
-
-
-@dataclass(frozen=True)
-class SameHeight:
-    def holds(self, a: Checkpoint, b: Checkpoint) -> bool:
-        return a.height == b.height and a != b
-
-
-@dataclass(frozen=True)
-class PastHandover:
-    def holds(self, a: Checkpoint, b: Checkpoint) -> bool:
-        return a.height < b.height and a.next is not None and a.epoch == b.epoch
-
-
-def _comparable(a: Checkpoint, b: Checkpoint, lane: int) -> bool:
-    return a.height < b.height and lane < min(len(a.outbound), len(b.outbound))
-
-
-@dataclass(frozen=True)
-class LaneShrank:
-    destination: U16
-
-    def holds(self, a: Checkpoint, b: Checkpoint) -> bool:
-        lane = self.destination
-        return _comparable(a, b, lane) and a.outbound[lane].size > b.outbound[lane].size
-
-
-@dataclass(frozen=True)
-class Prefix:
-    root: Digest
-    proof: Consistency
-
-
-@dataclass(frozen=True)
-class LanesDiverge:
-    destination: U16
-    size: U64
-    first: Prefix
-    second: Prefix
-
-    def holds(self, a: Checkpoint, b: Checkpoint) -> bool:
-        if not _comparable(a, b, self.destination) or self.first.root == self.second.root:
-            return False
-        try:
-            for prefix, checkpoint in (self.first, a), (self.second, b):
-                lane = checkpoint.outbound[self.destination]
-                verify_consistency(TreeHead(self.size, prefix.root), lane, prefix.proof)
-        except VerifyError:
-            return False
-        return True
-
-
-@dataclass(frozen=True)
-class TimeFell:
-    def holds(self, a: Checkpoint, b: Checkpoint) -> bool:
-        return a.height < b.height and a.time_ms > b.time_ms
-
-
-@dataclass(frozen=True)
-class EpochsDisagree:
-    def holds(self, a: Checkpoint, b: Checkpoint) -> bool:
-        two_committees = a.epoch == b.epoch and a.committee != b.committee
-        return a.height < b.height and (a.epoch > b.epoch or two_committees)
-
-
-@dataclass(frozen=True)
-class AppliedFell:
-    source: U16
-
-    def holds(self, a: Checkpoint, b: Checkpoint) -> bool:
-        lane = self.source
-        if not _comparable(a, b, lane):
-            return False
-        old, new = ((it.adopted[lane], it.applied[lane].size) for it in (a, b))
-        return old > new or (old == new and a.applied[lane] != b.applied[lane])
 
 
 @dataclass(frozen=True)
@@ -111,62 +41,77 @@ class VerifiedEvidence:
 
 @dataclass(frozen=True)
 class _Accusation:
-    first: Vote | Certificate | SignedHeader
-    second: Vote | Certificate | SignedHeader
-    conflict: (
-        SameHeight
-        | PastHandover
-        | LaneShrank
-        | LanesDiverge
-        | TimeFell
-        | EpochsDisagree
-        | AppliedFell
-    )
+    first: Attestation
+    second: Attestation
+    conflict: Conflict
+
+    @property
+    def rules(self) -> int:
+        return max(self.first.signed.rules, self.second.signed.rules)
+
+    @property
+    def by_validators(self) -> list[Vote | Certificate]:
+        """With that of the earlier epoch first. A fork has none."""
+        both = self.first.signed, self.second.signed
+        signed = (it for it in both if not isinstance(it, SignedHeader))
+        return sorted(signed, key=lambda it: it.checkpoint.epoch)
 
     @property
     def subject(self) -> Checkpoint | None:
-        """The first checkpoint that validators signed. A fork has none."""
-        both = self.first, self.second
-        return next((it.checkpoint for it in both if not isinstance(it, SignedHeader)), None)
+        """The checkpoint whose committee the evidence must bring."""
+        return next((it.checkpoint for it in self.by_validators), None)
 
     def _verify_conflict(self, genesis: Genesis) -> None:
         a, b = self.first.checkpoint, self.second.checkpoint
         genesis.verify_network(a.network)
         genesis.ledger(a.source)
         for it in (a, b):
-            genesis.verify_plausible_lane_count(a.source, it.outbound, it.applied, it.adopted)
-        require((a.network, a.source) == (b.network, b.source), "NoClash", "two sources")
-        require(a.era == b.era, "NoClash", "two eras")
-        require(self.conflict.holds(a, b), "NoClash", type(self.conflict).__name__)
-        signed = [it for it in (self.first, self.second) if not isinstance(it, SignedHeader)]
-        terms = {(it.checkpoint.epoch, it.checkpoint.committee) for it in signed}
-        require(len(terms) <= 1, "NoClash", "two committees")
-        lone_vote = len(signed) == 1 and isinstance(signed[0], Vote)
-        require(not lone_vote, "NoClash", "a vote against a finality proof")
+            genesis.verify_plausible_lane_count(a.source, it.lane_counts)
+        verify_conflict(self.conflict, self.first, self.second)
+        match self.by_validators:
+            case [Vote()]:
+                raise VerifyError("NoClash", "a vote against a finality proof")
+            case [earlier, later]:
+                a, b = earlier.checkpoint, later.checkpoint
+                may_be_paired = (a.rules, b.rules, a.epoch + 1) == (1, 2, b.epoch)
+                is_one_term = (a.epoch, a.committee) == (b.epoch, b.committee)
+                require(is_one_term or may_be_paired, "NoClash", "two committees")
 
-    def _find_offenders(self, genesis: Genesis, committee: Committee | None) -> VerifiedEvidence:
-        a, both = self.first.checkpoint, (self.first, self.second)
-        if isinstance(self.first, SignedHeader) and isinstance(self.second, SignedHeader):
+    def _verify_signers(self, genesis: Genesis, committee: Signers) -> set[int]:
+        """The members that signed all that validators have signed."""
+        signers = set(range(len(committee.members)))
+        for it in self.by_validators:
+            is_later = it.checkpoint.epoch > self.by_validators[0].checkpoint.epoch
+            if is_later and isinstance(committee, Committee1):
+                # Rule 10.4: only a switch pairs two epochs.
+                committee = genesis.switched(committee)
+                require(it.checkpoint.committee == committee.digest(), "NoClash", "no switch")
+            signers &= it.verify(committee)
+            genesis.verify_lane_count(committee, it.checkpoint.lane_counts)
+        return signers
+
+    def _find_offenders(self, genesis: Genesis, committee: Signers | None) -> VerifiedEvidence:
+        a, both = self.first.checkpoint, (self.first.signed, self.second.signed)
+        headers = [it for it in both if isinstance(it, SignedHeader)]
+        if len(headers) == 2:
             require(committee is None, "Malformed", "replicas have no committee")
-            replicas = self.first.verify(genesis) & self.second.verify(genesis)
+            replicas = headers[0].verify(genesis) & headers[1].verify(genesis)
             return VerifiedEvidence(a.source, "fork", replicas=tuple(sorted(replicas)), era=a.era)
         if committee is None:
             raise VerifyError("Malformed", "no committee")
 
-        signed = [it for it in both if not isinstance(it, SignedHeader)]
-        signers = tuple(sorted(set.intersection(*(it.verify(committee) for it in signed))))
-        genesis.verify_lane_count(committee, *(it.checkpoint.outbound for it in signed))
-        for signed_header in both:
-            if isinstance(signed_header, SignedHeader):
-                signed_header.verify(genesis)
-                return VerifiedEvidence(a.source, "dispute", era=a.era)
+        signers = tuple(sorted(self._verify_signers(genesis, committee)))
+        if headers:
+            headers[0].verify(genesis)
+            return VerifiedEvidence(a.source, "dispute", era=a.era)
 
         require(len(signers) > 0, "NoCulprit", "nobody signed both")
+        members = committee.members
         return VerifiedEvidence(
             a.source,
-            "guilty-committee" if len(signers) > faulty(len(committee)) else "equivocation",
+            "guilty-committee" if len(signers) > faulty(len(members)) else "equivocation",
             signers=signers,
-            names=tuple(genesis.name_of(committee.members[signer]) for signer in signers),
+            names=tuple(genesis.name_of(members[signer]) for signer in signers),
             era=a.era,
         )
 
@@ -175,7 +120,12 @@ class _Accusation:
 class Evidence(_Accusation):
     """What a ledger takes and keeps. Anybody can invent a committee: see `LightClient.hear`."""
 
-    committee: Committee | None
+    committee: Annotated[Signers, Forms(Committee1, HeadAndMembers), AnyForm()] | None
+
+    @staticmethod
+    def from_standalone(data: bytes) -> "Evidence":
+        """It has the layout of its later attestation."""
+        return decode(Evidence, data, Reader(data, NEWEST_RULES).read(_Accusation).rules)
 
     def verify_signatures(self, genesis: Genesis) -> VerifiedEvidence:
         """Does not show that the committee ever answered for the source."""
@@ -184,51 +134,78 @@ class Evidence(_Accusation):
 
 
 @dataclass(frozen=True)
-class OfflineEvidence(_Accusation):
+class OfflineEvidence(_Accusation, FileContent):
     """What `tidewater evidence export` writes, and the gateway lists."""
 
     chain: Chain
+    revisions: Annotated[Revisions | None, Forms(None, Revisions)]
+
+    CONTENT: ClassVar[int] = 3
+
+    @property
+    def rules(self) -> int:
+        return max(super().rules, self.chain.rules, 2 if self.revisions else 1)
 
     def verify(self, genesis: Genesis) -> VerifiedEvidence:
         admission, source = self.chain.admission, self.first.checkpoint.source
-        genesis = genesis.at(verify_admission(admission, genesis, source))
+        first = verify_admission(admission, genesis, source)
+        genesis = self.chain.with_keys(genesis.at(first), first)
         self._verify_conflict(genesis)
+        revised = self._with_revisions(genesis)
         if (subject := self.subject) is None:
             require(self.chain == Chain(admission), "Malformed", "replicas have no handovers")
             return self._find_offenders(genesis, None)
         epoch_state = EpochState.from_chain(genesis, subject.source, self.chain)
         require(epoch_state.era == subject.era, "Malformed", f"a chain of era {epoch_state.era}")
         require(epoch_state.epoch == subject.epoch, "Malformed", f"a chain to {epoch_state.epoch}")
-        return self._find_offenders(genesis, epoch_state.committee)
+        return self._find_offenders(revised, epoch_state.committee)
+
+    def _with_revisions(self, genesis: Genesis) -> Genesis:
+        """Rule 10.6: only a dispute may rest on its source's governors alone."""
+        if not self.revisions:
+            return genesis
+        headers = [it for it in (self.first, self.second) if isinstance(it.signed, SignedHeader)]
+        require(len(headers) == 1, "Malformed", "revisions beside other evidence than a dispute")
+        ledger = last_terms(self.revisions).ledger
+        require(ledger == self.first.checkpoint.source, "WrongLedger", ledger)
+        return genesis.revised(self.revisions)
 
 
 @dataclass(frozen=True)
-class RivalChanges:
+class RivalChanges(FileContent):
     """Two changes of one epoch and committee, and the changes that lead to that committee."""
 
     path: Admission
-    first: CommitteeChange
-    second: CommitteeChange
+    first: AnyChange
+    second: AnyChange
+
+    CONTENT: ClassVar[int] = 4
+
+    @property
+    def rules(self) -> int:
+        return max(it.rules for it in (*self.path, self.first, self.second))
 
     def verify(self, genesis: Genesis) -> VerifiedEvidence:
         a, b = self.first.proposal, self.second.proposal
         require(a != b and a.epoch == b.epoch, "NoClash", "one proposal, or two epochs")
         attempts = self.first.attempt, self.second.attempt
-        require(attempts == (0, 0), "Malformed", "commit votes of a later attempt")
+        require(not any(attempts), "Malformed", "commit votes of a later attempt")
         start, committee = root_of((*self.path, self.first), genesis)
         for epoch, change in enumerate((*self.path, self.first), start):
             require(change.proposal.epoch == epoch, "EpochAhead", change.proposal.epoch)
-            change.verify(genesis, committee)
-            accused, committee = committee, change.proposal.next
+            accused, committee = committee, change.verify(genesis, committee)
         self.second.verify(genesis, accused)
-        both = accused.quorum_in(self.first.signers) & accused.quorum_in(self.second.signers)
+        members = accused.members
+        both = members.quorum_in(self.first.signers) & members.quorum_in(self.second.signers)
         signers = tuple(sorted(both))
-        names = tuple(genesis.name_of(accused.members[signer]) for signer in signers)
+        names = tuple(genesis.name_of(members[signer]) for signer in signers)
         return VerifiedEvidence(None, "guilty-committee", signers, names)
 
 
 def read_evidence_file(data: bytes) -> OfflineEvidence | RivalChanges:
-    """The unverified evidence in a file. Rival changes follow the byte 3."""
+    """The unverified evidence in a file. Under rules 1, rival changes follow the byte 3."""
+    if content_of(data) == RivalChanges.CONTENT:
+        return decode(RivalChanges, data)
     if data[:1] == b"\x03":
         return decode(RivalChanges, data[1:])
     return decode(OfflineEvidence, data)

@@ -3,13 +3,14 @@
 Checks who signed them. Cannot tell whether a ledger has carried them out.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, fields
+from itertools import pairwise
 from typing import Annotated
 
 from .ed25519 import Approvals
 from .encoding import U8, U16, U32, U64, U128, Address, AtMost, Digest, encode, tagged
 from .genesis import Genesis
-from .receipt import LimitChange
+from .receipt import Close, LimitChange, Pause, Resume, SetBudget, SetCap
 from .verify_error import require
 
 
@@ -21,6 +22,9 @@ class LimitOrder:
     change: LimitChange
     approvals: Approvals
 
+    def __post_init__(self) -> None:
+        require(not isinstance(self.change, Close), "Malformed", "a closing under rules 1")
+
     def digest(self, genesis: Genesis) -> bytes:
         lane = encode(self.source, U16) + encode(self.destination, U16)
         order = encode(self.number, U64) + encode(self.change, LimitChange)
@@ -28,7 +32,41 @@ class LimitOrder:
 
     def verify(self, genesis: Genesis) -> None:
         """That a quorum of the destination's governors approved."""
-        genesis.ledger(self.destination).verify_governed(self.approvals, self.digest(genesis))
+        genesis.terms(self.destination).verify_governed(self.approvals, self.digest(genesis))
+
+
+@dataclass(frozen=True)
+class NumberedLane:
+    source: U16
+    number: U64
+
+
+@dataclass(frozen=True)
+class LaneOrder:
+    """Rule 7.4: the same changes to several lanes into one ledger."""
+
+    destination: U16
+    lanes: Annotated[tuple[NumberedLane, ...], AtMost(1024)]
+    changes: Annotated[tuple[LimitChange, ...], AtMost(1024)]
+    revision: U32
+    approvals: Approvals
+
+    def __post_init__(self) -> None:
+        count = len(self.lanes) * len(self.changes)
+        ascend = all(a.source < b.source for a, b in pairwise(self.lanes))
+        require(ascend and 0 < count <= 16_384, "Malformed", "the lanes of an order")
+        is_plain = all(isinstance(it, SetCap | Pause | Resume | SetBudget) for it in self.changes)
+        is_closing = count == 1 and isinstance(self.changes[0], Close)
+        require(is_plain or is_closing, "Malformed", "a change that needs an order of its own")
+
+    def digest(self, genesis: Genesis) -> bytes:
+        signed = (encode(getattr(self, it.name), it.type) for it in fields(self)[:3])
+        return tagged("tidewater/lane-order/1", genesis.network, *signed)
+
+    def verify(self, genesis: Genesis) -> None:
+        """That a quorum of the destination's governors approved."""
+        ledger = genesis.terms(self.destination)
+        ledger.verify_governed(self.approvals, self.digest(genesis), self.revision)
 
 
 @dataclass(frozen=True)
@@ -89,7 +127,7 @@ class Reconciliation:
 
     def verify(self, genesis: Genesis) -> None:
         """That a quorum of the restored ledger's governors approved this page at this index."""
-        ledger = genesis.ledger(self.records.destination)
+        ledger = genesis.terms(self.records.destination)
         ledger.verify_governed(self.approvals, self.digest(genesis))
         named = self.records.pages[self.index : self.index + 1]
         page = tagged("tidewater/reconciliation-page/2", encode(self.page))

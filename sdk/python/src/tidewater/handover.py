@@ -3,81 +3,34 @@
 Assumes that retired committees erased their keys. Cannot tell that a chain is the latest.
 """
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Annotated
 
-from .checkpoint import Aggregate, Certificate, Checkpoint
-from .committee_change import Admission, verify_admission, verify_eligible
-from .ed25519 import Approvals
-from .encoding import U16, U64, U64_MAX, AtMost, encode, tagged
-from .genesis import Addresses, Committee, Genesis
-from .header import SignedHeader
+from .certificate import Certificate, verify_committee
+from .checkpoint import Checkpoint
+from .committee import Committee
+from .committee_change import Admission, verify_admission
+from .encoding import NEWEST_RULES, U64_MAX, AnyForm, AtMost, Forms
+from .genesis import Genesis
+from .key_proof import KeyProofs
+from .recovery import RecoveryProof
+from .revision import last_terms
+from .step import Step, Successor, next_committee
 from .verify_error import require
 
 
 @dataclass(frozen=True)
-class Recovery:
-    """A source's governors' order to begin a new era."""
-
-    source: U16
-    era: U64
-    epoch: U64
-    committee: Committee
-    addresses: Addresses
-    approvals: Approvals
-
-    def verify(self, genesis: Genesis) -> None:
-        self.verify_order(genesis)
-        self.verify_committee(genesis)
-
-    def verify_committee(self, genesis: Genesis) -> None:
-        recovered = genesis.at(self.committee)
-        recovered.entries.verify_agrees(genesis.entries)
-        recovered.entries.verify_sound()
-        recovered.ledger(self.source)
-        self.committee.verify_possession()
-
-    def verify_order(self, genesis: Genesis) -> None:
-        digest = tagged(
-            "tidewater/recovery/2",
-            genesis.network,
-            encode(self.source, U16),
-            encode(self.era, U64),
-            encode(self.epoch, U64),
-            self.committee.digest(),
-            encode(self.addresses, Addresses),
-        )
-        genesis.ledger(self.source).verify_governed(self.approvals, digest)
-        require(self.epoch < 2**32, "Malformed", f"a recovery in epoch {self.epoch}")
-        self.committee.verify_addresses(self.addresses)
-        size = len(self.committee)
-        require(size >= genesis.min_committee, "CommitteeTooSmall", size)
-
-
-@dataclass(frozen=True)
-class RecoveryProof:
-    recovery: Recovery
-    signed_header: SignedHeader
-
-    def verify(self, genesis: Genesis) -> None:
-        self.verify_began(genesis)
-        self.recovery.verify_committee(genesis)
-
-    def verify_began(self, genesis: Genesis) -> None:
-        """All but the register and the proofs of possession. Earlier eras are then over."""
-        order, header = self.recovery, self.signed_header.header
-        ordered = order.source, order.era, order.epoch, order.committee.digest()
-        found = header.ledger, header.era, header.epoch, header.committee
-        require(found == ordered, "NotARecovery", f"the header at height {header.height}")
-        genesis.verify_lane_count(order.committee, header.outbound)
-        self.signed_header.verify(genesis)
-        order.verify_order(genesis)
-
-
-@dataclass(frozen=True)
 class Handover:
-    certificate: Certificate
-    next: Committee
+    certificate: Annotated[Certificate, AnyForm()]
+    next: Successor
+
+    @property
+    def rules(self) -> int:
+        return 2 if isinstance(self.next, Step) else 1
+
+    @property
+    def next_rules(self) -> int:
+        return self.next.head.rules if isinstance(self.next, Step) else 1
 
 
 @dataclass(frozen=True)
@@ -85,8 +38,35 @@ class Chain:
     """With a recovery, whatever the chain leads to rests on the word of the source's governors."""
 
     admission: Admission = ()
-    recovery: RecoveryProof | None = None
-    handovers: Annotated[tuple[Handover, ...], AtMost()] = ()
+    keys: Annotated[KeyProofs | None, Forms(None, KeyProofs)] = field(default=(), compare=False)
+    recovery: Annotated[RecoveryProof, AnyForm()] | None = None
+    handovers: Annotated[tuple[Annotated[Handover, AnyForm()], ...], AtMost()] = ()
+
+    @property
+    def rules(self) -> int:
+        """The latest that any of its parts needs."""
+        parts = [it.rules for it in self.admission] + [it.rules for it in self.handovers]
+        return max([*parts, self.recovery.rules if self.recovery else 1, 2 if self.keys else 1])
+
+    def admit(self, genesis: Genesis, *ledgers: int) -> Genesis:
+        """`genesis` with the keys of `ledgers`, for what their replicas have signed."""
+        require(self == Chain(self.admission), "Malformed", "replicas have no handovers")
+        if not self.admission:
+            return self.with_keys(genesis, genesis.committee)
+        first = verify_admission(self.admission, genesis, max(ledgers), ledgers)
+        return self.with_keys(genesis.at(first), first)
+
+    @property
+    def first_epoch(self) -> int:
+        return self.admission[-1].proposal.epoch + 1 if self.admission else 0
+
+    def with_keys(self, genesis: Genesis, first: Committee) -> Genesis:
+        """Rule 11.2. `first` is the committee to which the verified admission leads."""
+        for proof in self.keys or ():
+            terms = last_terms(proof.revisions)
+            if terms.number > genesis.terms(terms.ledger).number:
+                genesis = proof.verify(genesis, (self.first_epoch, first))
+        return genesis
 
 
 EMPTY = Chain()
@@ -112,8 +92,8 @@ class EpochState:
     ) -> "EpochState":
         """The chain begins with the admission of `source`, or of `peer` if that joined later."""
         first = verify_admission(chain.admission, genesis, max(source, peer), (source, peer))
-        epoch = chain.admission[-1].proposal.epoch + 1 if chain.admission else 0
-        epoch_state = EpochState(genesis.at(first), source, epoch, first)
+        genesis = chain.with_keys(genesis.at(first), first)
+        epoch_state = EpochState(genesis, source, chain.first_epoch, first)
         if chain.recovery:
             epoch_state = epoch_state.recover(chain.recovery)
         for handover in chain.handovers:
@@ -127,22 +107,21 @@ class EpochState:
         require(checkpoint.era == self.era, "OtherEra", checkpoint.era)
         require(checkpoint.epoch >= self.epoch, "EpochOver", checkpoint.epoch)
         require(checkpoint.epoch <= self.epoch, "EpochAhead", checkpoint.epoch)
-        checkpoint.verify_committee(self.committee)
-        lists = checkpoint.outbound, checkpoint.applied, checkpoint.adopted
-        self.genesis.verify_lane_count(self.committee, *lists)
-        require(checkpoint.height > self.began, "BeforeHandover", checkpoint.height)
+        verify_committee(checkpoint, self.committee)
+        self.genesis.verify_lane_count(self.committee, checkpoint.lane_counts)
+        require(checkpoint.number > self.began, "BeforeHandover", checkpoint.height)
         certificate.verify(self.committee)
 
     def apply_handover(self, handover: Handover) -> "EpochState":
         self.verify(handover.certificate)
         last = handover.certificate.checkpoint
         names_it = last.next == handover.next.digest()
-        is_aggregate = isinstance(handover.certificate.signature, Aggregate)
+        is_aggregate = handover.certificate.votes.is_aggregate
         require(is_aggregate, "NotAHandover", "its certificate is not an aggregate")
         require(names_it and last.epoch < U64_MAX, "NotAHandover", f"at height {last.height}")
-        handover.next.added.verify_extends(self.committee.added)
-        verify_eligible(handover.next, self.genesis)
-        return replace(self, epoch=last.epoch + 1, committee=handover.next, began=last.height)
+        committee = next_committee(self.genesis, self.committee, handover.next)
+        require(committee.rules <= NEWEST_RULES, "RulesAhead", committee.rules)
+        return replace(self, epoch=last.epoch + 1, committee=committee, began=last.number)
 
     def recover(self, proof: RecoveryProof) -> "EpochState":
         order = proof.recovery

@@ -6,17 +6,17 @@ A refusal changes nothing. Keeps its state in memory only, and fetches nothing.
 from dataclasses import dataclass
 from typing import Annotated
 
-from .checkpoint import Certificate
+from .certificate import Acknowledgement, Certificate
 from .delivery import Delivery, Message
 from .ed25519 import Approvals
-from .encoding import U16, U64, AtMost, Digest, encode, sha256, tagged
+from .encoding import NEWEST_RULES, U16, U64, AtMost, Digest, Forms, encode, tagged
 from .evidence import Evidence
 from .genesis import Genesis
-from .handover import EpochState, Handover, RecoveryProof
-from .tree import Consistency, RangeProof, TreeHead, verify_consistency
+from .handover import EpochState, Handover
+from .recovery import RecoveryProof
+from .row import Opening
+from .tree import EMPTY_TREE, Consistency, RangeProof, TreeHead, verify_consistency
 from .verify_error import require
-
-EMPTY_TREE = TreeHead(0, sha256(b""))
 
 
 @dataclass(frozen=True)
@@ -48,6 +48,7 @@ class Resumption:
 class Adoption:
     destination: U16
     proof: RecoveryProof
+    opening: Annotated[Opening | None, Forms(None, Opening | None)]
     resumption: Resumption
     approvals: Approvals
 
@@ -60,9 +61,21 @@ class Adoption:
             encode(self.resumption.list_from, U64),
         )
 
+    def sent(self) -> TreeHead:
+        """Rule 6.7: the lane's head at the recovery, whose header may be older than the lane."""
+        first = self.proof.signed_header.checkpoint
+        is_covered = self.destination < first.lane_counts[0]
+        needs_row = is_covered and first.rules > 1
+        require((self.opening is not None) == needs_row, "Malformed", "a row too many or too few")
+        return first.row(self.destination, self.opening).outbound if is_covered else EMPTY_TREE
+
 
 class LightClient:
-    def __init__(self, genesis: Genesis, source: int, destination: int) -> None:
+    def __init__(
+        self, genesis: Genesis, source: int, destination: int, rules: int = NEWEST_RULES
+    ) -> None:
+        """`rules` are the destination's own. The client follows its source to no later ones."""
+        self.rules = rules
         self.epoch_state = EpochState.from_chain(genesis, source)
         self.destination = destination
         self.applied = EMPTY_TREE
@@ -102,17 +115,16 @@ class LightClient:
             message for message in batch.messages[stale:] if message.leaf() not in self._reopened
         ]
 
-    def acknowledge(self, certificate: Certificate, sent: int, era: int = 0) -> None:
+    def acknowledge(self, acknowledgement: Acknowledgement, sent: int, era: int = 0) -> None:
         """`sent` is the size of the reverse lane, and `era` is the destination's own."""
-        self._verify_good(certificate)
-        applied = [head.size for head in certificate.checkpoint.applied]
-        require(self.destination < len(applied), "WrongLane", self.destination)
-        adopted = certificate.checkpoint.adopted[self.destination]
-        require(adopted == era, "OtherEra", adopted)
-        require(applied[self.destination] <= sent, "NeverSent", applied[self.destination])
-        self.acknowledged = max(self.acknowledged, applied[self.destination])
+        self._verify_good(acknowledgement.certificate)
+        row = acknowledgement.row(self.destination)
+        require(row.adopted == era, "OtherEra", row.adopted)
+        require(row.applied.size <= sent, "NeverSent", row.applied.size)
+        self.acknowledged = max(self.acknowledged, row.applied.size)
 
     def apply_handover(self, handover: Handover) -> None:
+        require(handover.next_rules <= self.rules, "RulesAhead", handover.next_rules)
         self._verify_open()
         self._outgoing, self.epoch_state = (
             (self.epoch_state, handover),
@@ -133,8 +145,10 @@ class LightClient:
                 self.epoch_state.epoch,
                 self.epoch_state.committee.digest(),
             )
-            claimed = subject.era, subject.epoch, subject.committee
-            require(claimed in {current, *self._ended}, "UnknownCommittee", subject.epoch)
+            # Rule 10.5: across a switch, either of the two committees will do.
+            signed = (it.checkpoint for it in evidence.by_validators)
+            claimed = {(it.era, it.epoch, it.committee) for it in signed}
+            require(bool(claimed & {current, *self._ended}), "UnknownCommittee", subject.epoch)
         found = evidence.verify_signatures(self.epoch_state.genesis)
         self.frozen |= found.era == self.epoch_state.era and found.freezes
 
@@ -148,12 +162,12 @@ class LightClient:
 
     def adopt(self, adoption: Adoption) -> None:
         require(adoption.destination == self.destination, "WrongLedger", adoption.destination)
-        governors = self.epoch_state.genesis.ledger(self.destination)
+        require(adoption.proof.rules <= self.rules, "RulesAhead", adoption.proof.rules)
+        governors = self.epoch_state.genesis.terms(self.destination)
         governors.verify_governed(adoption.approvals, adoption.digest())
         epoch_state = self.epoch_state.recover(adoption.proof)
         require(epoch_state.era >= self.newest_era, "EraReached", self.newest_era)
-        lanes, resumption = adoption.proof.signed_header.header.outbound, adoption.resumption
-        sent = lanes[self.destination] if self.destination < len(lanes) else EMPTY_TREE
+        sent, resumption = adoption.sent(), adoption.resumption
         listed = self.cursor if self._listed is None else self._listed
         resumption.verify(self.applied, sent, listed, epoch_state.era > self.epoch_state.era + 1)
         self._reopened.update(resumption.reopened)

@@ -5,7 +5,7 @@ applied, and an inclusion proof under that head binds it to the bytes.
 """
 
 from dataclasses import dataclass
-from typing import Literal
+from typing import Annotated, ClassVar, Literal
 
 from .body import (
     UNSTAMPED,
@@ -17,10 +17,13 @@ from .body import (
     RepeatedRefusal,
     Transfer,
 )
-from .checkpoint import Certificate
+from .certificate import Acknowledgement
+from .checkpoint import RowProof
+from .committee import Committee1
 from .committee_change import Admission, verify_admission
 from .delivery import Message, MessageBatch, MessageId, MessageProof
-from .encoding import U8, U64, Reader, decode
+from .encoding import U8, AnyForm, Forms, Reader, decode
+from .framing import FileContent, content_of
 from .genesis import Genesis
 from .handover import Chain, EpochState
 from .header import SignedHeader
@@ -58,7 +61,7 @@ class BatchWithProof:
 @dataclass(frozen=True)
 class BoundReceipt:
     batch_with_proof: BatchWithProof
-    receipt: Receipt
+    receipt: Annotated[Receipt, AnyForm()]
 
     def verify(self, genesis: Genesis) -> Refused | None:
         """The destination's refusal of the proved message, or `None` if that took effect."""
@@ -83,28 +86,47 @@ class Verified:
 
 
 @dataclass(frozen=True)
-class Sent:
+class HeaderWithRow:
     signed_header: SignedHeader
+    opening: RowProof
+
+    @property
+    def rules(self) -> int:
+        return self.signed_header.rules
+
+
+@dataclass(frozen=True)
+class Sent:
+    final: Annotated[HeaderWithRow, AnyForm()]
     batch_with_proof: BatchWithProof
+
+    @property
+    def rules(self) -> int:
+        return self.final.rules
 
     def message(self) -> Message:
         """Unverified."""
         return self.batch_with_proof.message()
 
     def verify(self, genesis: Genesis) -> Verified:
-        header, batch = self.signed_header.header, self.batch_with_proof.batch
-        known = batch.source == header.ledger and batch.destination < len(header.outbound)
-        require(known, "WrongLane", f"{batch.source}/{batch.destination}")
-        self.batch_with_proof.verify(header.outbound[batch.destination])
-        self.signed_header.verify(genesis)
+        checkpoint, batch = self.final.signed_header.checkpoint, self.batch_with_proof.batch
+        require(
+            batch.source == checkpoint.source, "WrongLane", f"{batch.source}/{batch.destination}"
+        )
+        self.batch_with_proof.verify(checkpoint.row(batch.destination, self.final.opening).outbound)
+        self.final.signed_header.verify(genesis)
         return Verified(self.batch_with_proof.message(), "sent, outcome not shown")
 
 
 @dataclass(frozen=True)
 class Settled:
     certified: MessageProof
-    receipt: Receipt
+    receipt: Annotated[Receipt, AnyForm()]
     refund: BoundReceipt | None
+
+    @property
+    def rules(self) -> int:
+        return max(self.certified.rules, self.receipt.rules, (self.refund or self).receipt.rules)
 
     def message(self) -> Message:
         """Unverified."""
@@ -143,6 +165,10 @@ class Settled:
 class Certified:
     certified: MessageProof
 
+    @property
+    def rules(self) -> int:
+        return self.certified.rules
+
     def message(self) -> Message:
         """Unverified."""
         return self.certified.delivery.batch.messages[0]
@@ -152,41 +178,51 @@ class Certified:
 
 
 @dataclass(frozen=True)
-class FromSource:
+class _UntaggedReceipt(Receipt):
+    """Rules 1 leave out the event's tag in a source's receipt."""
+
+    entry: Learnt
+
+
+@dataclass(frozen=True)
+class FromSource(FileContent):
     """The source's receipt: see docs/reference/protocol.md, section 7, "Outcomes"."""
 
     chain: Chain
-    certificate: Certificate
+    certified: Annotated[Acknowledgement, AnyForm()]
     batch_with_proof: BatchWithProof
-    signed_header: SignedHeader
-    index: U64
-    learnt: Learnt
-    path: RangeProof
+    receipt: Annotated[Receipt, Forms(_UntaggedReceipt, Annotated[Receipt, AnyForm()])]
     inclusion: RangeProof
+
+    CONTENT: ClassVar[int] = 1
+
+    @property
+    def rules(self) -> int:
+        return max(self.chain.rules, self.certified.rules, self.receipt.rules)
 
     def message(self) -> Message:
         """Unverified."""
         return self.batch_with_proof.message()
 
     def verify(self, genesis: Genesis) -> Verified:
-        message, learnt = self.message(), self.learnt
+        message, learnt = self.message(), self.receipt.entry
+        if not isinstance(learnt, Learnt):
+            raise VerifyError("WrongEntry", "a receipt for no outcome")
         name, content, reason = message.id, _content(message), None
         if learnt.refusal is not None and name.sequence + 1 == learnt.sequences.end:
             reason = REASONS[learnt.refusal]
-        lane = self.signed_header.header.ledger, learnt.destination
+        lane = self.receipt.signed_header.header.ledger, learnt.destination
         covers = lane == (name.source, name.destination) and name.sequence in learnt.sequences
         is_answer = isinstance(content, Refusal | RepeatedRefusal | Disclaimer | Announcement)
         is_known = reason != "AppliedEarlier" and not is_answer
         require(covers and is_known, "WrongEntry", f"an entry without the outcome of {name}")
 
-        applied = self.certificate.checkpoint.applied
-        require(name.source < len(applied), "WrongLane", name)
-        self.batch_with_proof.verify(applied[name.source])
+        self.batch_with_proof.verify(self.certified.row(name.source).applied)
         epoch_state = EpochState.from_chain(genesis, name.destination, self.chain, peer=name.source)
-        epoch_state.verify(self.certificate)
+        epoch_state.verify(self.certified.certificate)
 
         self.inclusion.verify(learnt.head, name.sequence, [message.leaf()])
-        Receipt(self.signed_header, self.index, learnt, self.path).verify(genesis, name.source)
+        self.receipt.verify(genesis, name.source)
         # The source is the payer's ledger, and only it attests whether a refusal came back.
         if reason is None:
             return Verified(message, "applied, and delivered on its source's word")
@@ -213,22 +249,43 @@ def _is_refund_of(returned: Message, message: Message, refused: Refused) -> bool
 
 
 @dataclass(frozen=True)
-class OutcomeProof:
+class OutcomeProof(FileContent):
     """The file that `tidewater proof` writes."""
 
-    version: U8
+    version: Annotated[int | None, Forms(U8, None)]
+    chain: Annotated[Chain | None, Forms(None, Chain)]
+    """The admission of the newer ledger. Under rules 1 that follows the proof."""
     shown: Sent | Settled | Certified | FromSource
 
+    CONTENT: ClassVar[int] = 6
+
     def __post_init__(self) -> None:
-        require(self.version == 3, "Malformed", f"a proof file of version {self.version}")
+        require(self.version in (None, 3), "Malformed", f"a proof file of version {self.version}")
+
+    @property
+    def rules(self) -> int:
+        return max(self.shown.rules, self.chain.rules if self.chain else 1)
+
+    @property
+    def lane(self) -> tuple[int, int]:
+        if isinstance(self.shown, Sent | FromSource):
+            batch = self.shown.batch_with_proof.batch
+        else:
+            batch = self.shown.certified.delivery.batch
+        return batch.source, batch.destination
+
+    def admitted(self, genesis: Genesis) -> Genesis:
+        return self.chain.admit(genesis, *self.lane) if self.chain else genesis
 
     def verify(self, genesis: Genesis) -> Verified:
-        return self.shown.verify(genesis)
+        return self.shown.verify(self.admitted(genesis))
 
     def source_era(self) -> int:
         """The era of the source in which the proof shows its message."""
-        if isinstance(self.shown, Sent | FromSource):
-            return self.shown.signed_header.header.era
+        if isinstance(self.shown, Sent):
+            return self.shown.final.signed_header.header.era
+        if isinstance(self.shown, FromSource):
+            return self.shown.receipt.signed_header.header.era
         return self.shown.certified.delivery.certificate.checkpoint.era
 
     def with_added(self, genesis: Genesis) -> Genesis:
@@ -242,7 +299,12 @@ class OutcomeProof:
         chain = shown.chain if isinstance(shown, FromSource) else shown.certified.chain
         if not chain.handovers:
             return genesis
-        certified = genesis.at(chain.handovers[-1].next)
+        name = shown.message().id
+        if isinstance(shown, FromSource):
+            reached = EpochState.from_chain(genesis, name.destination, chain, peer=name.source)
+        else:
+            reached = EpochState.from_chain(genesis, name.source, chain)
+        certified = genesis.at(reached.committee)
         return max(genesis, certified, key=lambda it: len(it.ledgers) + len(it.assets))
 
     @property
@@ -256,19 +318,18 @@ class OutcomeProof:
 def read_proof_file(data: bytes, genesis: Genesis) -> tuple[OutcomeProof, Genesis]:
     """The unverified proof in a file, and the genesis to verify it against.
 
-    If the proof names a ledger that joined, that ledger's admission follows it and is verified.
+    If the proof names a ledger that joined, that ledger's admission comes with it and is verified.
     """
+    if content_of(data) is not None:
+        proof = decode(OutcomeProof, data)
+        return proof, proof.admitted(genesis)
     reader = Reader(data)
-    proof: OutcomeProof = reader.read(OutcomeProof)
+    proof = reader.read(OutcomeProof)
     if reader.remaining == 0:
         return proof, genesis
     admission: Admission = reader.read(Admission)
     require(bool(admission) and reader.remaining == 0, "Malformed", "bytes after the proof")
-    newest = len(genesis.at(admission[-1].proposal.next).ledgers) - 1
-    shown = proof.shown
-    if isinstance(shown, Sent | FromSource):
-        batch = shown.batch_with_proof.batch
-    else:
-        batch = shown.certified.delivery.batch
-    named = batch.source, batch.destination
-    return proof, genesis.at(verify_admission(admission, genesis, newest, named))
+    last = admission[-1].proposal.next
+    assert isinstance(last, Committee1)
+    newest = len(genesis.at(last).ledgers) - 1
+    return proof, genesis.at(verify_admission(admission, genesis, newest, proof.lane))

@@ -4,14 +4,32 @@ Assumes that at most f of that ledger's replicas are faulty, and nothing of the 
 A receipt does not show that no other exists.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, fields
 from itertools import pairwise
-from typing import Annotated
+from typing import Annotated, ClassVar
 
 from .delivery import MessageId
-from .encoding import U8, U16, U32, U64, U128, Address, AtMost, Digest, encode
+from .encoding import (
+    U8,
+    U16,
+    U32,
+    U64,
+    U128,
+    Address,
+    AnyForm,
+    AtMost,
+    Digest,
+    Forms,
+    Reader,
+    Width,
+    decode,
+    encode,
+)
+from .framing import FileContent, content_of, mark, read_marked
 from .genesis import Genesis
+from .handover import Chain
 from .header import SignedHeader
+from .row import LogOpening, Opening
 from .tree import Consistency, RangeProof, Span, TreeHead, leaf
 from .verify_error import require
 
@@ -56,6 +74,13 @@ class DeadlinePassed:
 
 
 @dataclass(frozen=True)
+class Leaving:
+    """The lane is closing or closed."""
+
+    destination: U16
+
+
+@dataclass(frozen=True)
 class LaneSpan:
     destination: U16
     sequences: Span
@@ -78,7 +103,16 @@ class Opened:
 
 @dataclass(frozen=True)
 class Rejected:
-    why: Overdraft | LaneFull | InvalidContract | OverCap | OverQuota | NotOwner | DeadlinePassed
+    why: (
+        Overdraft
+        | LaneFull
+        | InvalidContract
+        | OverCap
+        | OverQuota
+        | NotOwner
+        | DeadlinePassed
+        | Leaving
+    )
 
 
 @dataclass(frozen=True)
@@ -258,15 +292,46 @@ class SetHoldLimit:
 
 
 @dataclass(frozen=True)
-class Skip:
-    """The messages from `start` to the end of `head`, which the rest proves, are lost."""
-
-    start: U64
+class Confirmation1:
     source: U16
     destination: U16
     signed_header: SignedHeader
     head: TreeHead
     proof: Consistency
+
+
+@dataclass(frozen=True)
+class Part:
+    head: TreeHead
+    proof: Consistency
+
+
+@dataclass(frozen=True)
+class Confirmation2:
+    signed_header: SignedHeader
+    opening: Opening
+    log: LogOpening | None
+    sent: Part | None
+    received: Part | None
+
+
+@dataclass(frozen=True)
+class Skip:
+    """The messages from `start` to the end of the head that `to` proves are lost."""
+
+    start: int
+    to: Confirmation1 | Confirmation2
+
+    @staticmethod
+    def read_from(reader: Reader) -> "Skip":
+        start = reader.read(U64)
+        return Skip(
+            start, read_marked(reader, Annotated[object, Forms(Confirmation1, Confirmation2)])
+        )
+
+    def __bytes__(self) -> bytes:
+        rules = self.to.signed_header.rules
+        return encode(self.start, U64) + mark(rules) + encode(self.to, rules=rules)
 
 
 @dataclass(frozen=True)
@@ -289,6 +354,24 @@ class ClaimLost:
     transfers: Annotated[tuple[LostTransfer, ...], AtMost()]
 
 
+@dataclass(frozen=True)
+class SetQueue:
+    size: U64
+
+
+@dataclass(frozen=True)
+class SetWindow:
+    always_binds: bool
+
+
+@dataclass(frozen=True)
+class Close:
+    """Both lanes end. The transfers of the reverse lane from `start` on become claims."""
+
+    TAG: ClassVar[int] = 16
+    start: U64
+
+
 LimitChange = (
     SetCap
     | Pause
@@ -303,6 +386,9 @@ LimitChange = (
     | Skip
     | DebitLost
     | ClaimLost
+    | SetQueue
+    | SetWindow
+    | Close
 )
 
 
@@ -326,6 +412,59 @@ class Learnt:
         require((self.refusal or 0) < len(REASONS), "Malformed", f"the reason {self.refusal}")
 
 
+@dataclass(frozen=True)
+class Passed:
+    """The cursor passed these messages, and applied none of them."""
+
+    TAG: ClassVar[int] = 16
+    source: U16
+    sequences: Span
+
+
+@dataclass(frozen=True)
+class Adopted:
+    TAG: ClassVar[int] = 17
+    source: U16
+    era: U64
+    start: TreeHead
+
+
+@dataclass(frozen=True)
+class Revised:
+    TAG: ClassVar[int] = 19
+    source: U16
+    number: U32
+
+
+@dataclass(frozen=True)
+class LaneState:
+    """The lanes with `peer` became open (0), closing (1) or closed (2)."""
+
+    TAG: ClassVar[int] = 18
+    peer: U16
+    state: U8
+
+    def __post_init__(self) -> None:
+        require(self.state <= 2, "Malformed", f"the state {self.state}")
+
+
+@dataclass(frozen=True)
+class Listed:
+    """The transfers among these messages to `peer` became claims, unless they had been refused."""
+
+    TAG: ClassVar[int] = 20
+    peer: U16
+    sequences: Span
+
+
+@dataclass(frozen=True)
+class EraKnown:
+    TAG: ClassVar[int] = 21
+    source: U16
+    era: U64
+    answers_end: U64
+
+
 Entry = (
     Executed
     | Applied
@@ -336,20 +475,68 @@ Entry = (
     | Acknowledged
     | LimitsChanged
     | Learnt
+    | Passed
+    | Adopted
+    | Revised
+    | LaneState
+    | Listed
+    | EraKnown
 )
+
+Salt = Annotated[bytes, Width(16)]
+
+
+def entry_leaf(salt: bytes | None, entry: Entry) -> bytes:
+    """Only the entries under a header of rules 2 have a salt."""
+    return leaf((salt or b"") + encode(entry, Entry))
 
 
 @dataclass(frozen=True)
 class Receipt:
     signed_header: SignedHeader
     index: U64
+    salt: Annotated[bytes | None, Forms(None, Salt)]
     entry: Entry
     path: RangeProof
+
+    @staticmethod
+    def from_standalone(data: bytes) -> "Receipt":
+        """From a node's answer, or from a file about a ledger of genesis."""
+        if content_of(data) is not None:
+            file = decode(ReceiptFile, data)
+            require(file.chain == Chain(), "Malformed", "an admission: decode a ReceiptFile")
+            return file.receipt
+        signed = SignedHeader.read_served(reader := Reader(data))
+        rest = [reader.read_under(signed.rules, it.type) for it in fields(Receipt)[1:]]
+        reader.finish()
+        return Receipt(signed, *rest)
+
+    def to_standalone(self) -> bytes:
+        return encode(self, rules=1) if self.rules == 1 else encode(ReceiptFile(Chain(), self))
+
+    @property
+    def rules(self) -> int:
+        return self.signed_header.rules
 
     def verify(self, genesis: Genesis, ledger: int) -> Entry:
         """The entry, which is final on `ledger`. What it is about is for the caller to see."""
         header = self.signed_header.header
         require(header.ledger == ledger, "WrongLedger", header.ledger)
-        self.path.verify(header.entries, self.index, [leaf(encode(self.entry, Entry))])
+        self.path.verify(header.entries, self.index, [entry_leaf(self.salt, self.entry)])
         self.signed_header.verify(genesis)
         return self.entry
+
+
+@dataclass(frozen=True)
+class ReceiptFile(FileContent):
+    chain: Chain
+    receipt: Annotated[Receipt, AnyForm()]
+
+    CONTENT: ClassVar[int] = 2
+
+    @property
+    def rules(self) -> int:
+        return max(self.chain.rules, self.receipt.rules)
+
+    def verify(self, genesis: Genesis, ledger: int) -> Entry:
+        return self.receipt.verify(self.chain.admit(genesis, ledger), ledger)

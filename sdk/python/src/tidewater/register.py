@@ -6,15 +6,17 @@ An entry's id is its position, and entries are only appended.
 import re
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Annotated
+from typing import Annotated, ClassVar
 
-from .ed25519 import Approvals, EdKey, approvers
-from .encoding import U8, U16, U32, U64, AtMost
+from .ed25519 import EdKey
+from .encoding import U8, U16, U32, U64, AtMost, Digest, encode
 from .verify_error import require
 
 
 @dataclass(frozen=True)
 class LedgerInfo:
+    """Its keys are the first ones, which may be retired. `Genesis.terms` has the current ones."""
+
     name: str
     kind: U8
     replicas: Annotated[tuple[EdKey, ...], AtMost()]
@@ -23,11 +25,42 @@ class LedgerInfo:
     max_clock_skew_ms: U64
     max_payload: U32
 
-    def __post_init__(self) -> None:
-        require(self.kind < 2, "Malformed", f"a ledger of kind {self.kind}")
+    KINDS: ClassVar[int] = 2
 
-    def verify_governed(self, approvals: Approvals, digest: bytes) -> None:
-        approvers(approvals, max(2, self.governor_quorum), self.governors, digest)
+    def __post_init__(self) -> None:
+        require(self.kind < self.KINDS, "Malformed", f"a ledger of kind {self.kind}")
+
+    def has_sound_limits(self) -> bool:
+        return 2**16 <= self.max_payload <= 2**20
+
+
+@dataclass(frozen=True)
+class LedgerEntry(LedgerInfo):
+    """The `Entry` of rules 2, which states the limits that rules 1 took from `kind`."""
+
+    max_fuel: U32
+    max_unconfirmed: U32
+    window_ms: U32
+    prompt_acks: bool
+
+    KINDS: ClassVar[int] = 3
+
+    @staticmethod
+    def converted(old: LedgerInfo) -> "LedgerEntry":
+        if isinstance(old, LedgerEntry):
+            return old
+        is_connector = old.kind == 1
+        return LedgerEntry(
+            **vars(old),
+            max_fuel=1_000_000,
+            max_unconfirmed=2**19 if is_connector else 2**22,
+            window_ms=12_000 if is_connector else 0,
+            prompt_acks=is_connector,
+        )
+
+    def has_sound_limits(self) -> bool:
+        sizes = 2**10 <= self.max_payload <= 2**20 and 2**16 <= self.max_unconfirmed <= 2**22
+        return sizes and self.window_ms <= 600_000
 
 
 @dataclass(frozen=True)
@@ -46,6 +79,10 @@ class Entries:
 
     def __add__(self, later: "Entries") -> "Entries":
         return Entries(self.ledgers + later.ledgers, self.assets + later.assets)
+
+    def converted(self) -> "Entries":
+        """In the form of rules 2, in which registers of either form can be compared."""
+        return Entries(tuple(map(LedgerEntry.converted, self.ledgers)), self.assets)
 
     def verify_agrees(self, other: "Entries") -> None:
         """Both have the same entry under every id that both have."""
@@ -69,10 +106,46 @@ class Entries:
             has_quorums = len(it.replicas) > 0 and 2 <= it.governor_quorum <= len(it.governors)
             fits = max(len(it.replicas), len(it.governors)) <= 1024
             require(number < 1024 and distinct and has_quorums and fits, "UnsoundLedger", number)
-            require(2**16 <= it.max_payload <= 2**20, "UnsoundLedger", number)
+            require(it.has_sound_limits(), "UnsoundLedger", number)
         for number, asset in enumerate(self.assets):
             is_sound = number < 1024 and asset.home < len(self.ledgers) and asset.decimals <= 30
             require(is_sound, "UnsoundAsset", number)
+
+
+@dataclass(frozen=True)
+class Standing:
+    status: U8 = 0
+    """Active, leaving or gone."""
+    revision: Digest = bytes(32)
+
+    def __post_init__(self) -> None:
+        require(self.status < 3, "Malformed", f"the status {self.status}")
+
+
+@dataclass(frozen=True)
+class Registered:
+    entry: LedgerEntry
+    standing: Standing = Standing()
+
+
+@dataclass(frozen=True)
+class Register:
+    """The whole register, as a committee of rules 2 holds it."""
+
+    ledgers: Annotated[tuple[Registered, ...], AtMost(1024)]
+    assets: Annotated[tuple[AssetInfo, ...], AtMost(1024)]
+
+    @property
+    def entries(self) -> Entries:
+        return Entries(tuple(it.entry for it in self.ledgers), self.assets)
+
+    @property
+    def has_standings(self) -> bool:
+        return any(it.standing != Standing() for it in self.ledgers)
+
+    def verify_sound(self) -> None:
+        self.entries.verify_sound()
+        require(len(encode(self)) <= 524_288, "Malformed", "a register of over 512 KiB")
 
 
 def _verify_names(names: Sequence[str]) -> None:

@@ -5,6 +5,7 @@ and fuel are the ledger's to enforce.
 """
 
 from dataclasses import dataclass, replace
+from functools import cached_property
 from typing import Annotated
 
 from . import body as bodies
@@ -94,6 +95,10 @@ class Transaction:
     signature: EdSignature
 
     def hash(self) -> bytes:
+        return self._hash
+
+    @cached_property
+    def _hash(self) -> bytes:
         return sha256(encode(self))
 
     def id(self) -> str:

@@ -19,6 +19,9 @@ class TreeHead:
     root: Digest
 
 
+EMPTY_TREE = TreeHead(0, sha256(b""))
+
+
 @dataclass(frozen=True)
 class Span:
     """Half-open."""
@@ -84,6 +87,33 @@ class RangeProof:
         root = _walk(head.size, start, leaves, left, right)
         require(not [*left, *right], "ProofShape", "too many hashes")
         require(root == head.root, "WrongRoot", root.hex())
+
+
+def root_of(leaves: Sequence[bytes]) -> bytes:
+    return RangeProof((), ()).head_after(0, leaves).root
+
+
+@dataclass(frozen=True)
+class IndexedPath:
+    """An inclusion proof whose shape the leaf's index and the tree's size fix (protocol-2.md)."""
+
+    siblings: Annotated[tuple[Digest, ...], AtMost(10)]
+
+    def root(self, own: bytes, index: int, count: int) -> bytes:
+        require(index < count, "OutsideTree", f"{index} of {count}")
+        downwards = reversed(self.siblings)
+
+        def climb(index: int, count: int) -> bytes:
+            if count == 1:
+                return own
+            half, sibling = _split(count), _next(downwards)
+            if index < half:
+                return node(climb(index, half), sibling)
+            return node(sibling, climb(index - half, count - half))
+
+        root = climb(index, count)
+        require(not [*downwards], "ProofShape", "too many hashes")
+        return root
 
 
 def verify_consistency(old: TreeHead, new: TreeHead, proof: Consistency) -> None:

@@ -11,8 +11,8 @@ use tidewater_connector::{Destination, SubmitResult};
 use tidewater_ledger_state::{AssetId, Body, Content, MessageError};
 use tidewater_net::{Dialer, Network};
 use tidewater_protocol::{
-    Certificate, Committee, ConflictKind, Encode, Evidence, Handover, MAX_LEDGERS, Sequence,
-    SigningKey, Submission, TreeHead, ValidatorIndex, ValidatorInfo, VoteKey,
+    Certificate, ConflictKind, Encode, Evidence, Handover, MAX_LEDGERS, Sequence, SigningKey,
+    Submission, TreeHead, ValidatorIndex, ValidatorInfo, VoteKey,
 };
 use tokio::time::sleep;
 
@@ -78,11 +78,12 @@ impl Attacker {
 
     /// Announces a handover to a committee of its own, and offers it to the other ledgers, signed by that committee.
     async fn usurp(&self, counters: &Counters) -> Result<()> {
-        let founders = self.network.genesis().committee.len();
-        let keys = Vec::from_iter((0..founders).map(|index| VoteKey::from_seed([index as u8; 32])));
+        let founders = self.network.genesis().committee.clone();
+        let keys =
+            Vec::from_iter((0..founders.len()).map(|index| VoteKey::from_seed([index as u8; 32])));
         let identity = SigningKey::from_seed([0; 32]).verifying_key();
         let member = |key| ValidatorInfo::new(key, identity);
-        let next = Committee::new(keys.iter().map(member).collect())?;
+        let next = founders.with_members(keys.iter().map(member).collect())?;
         let finality = {
             let branch = self.branch();
             let mut branch = branch.lock();
@@ -95,7 +96,11 @@ impl Attacker {
         let votes = Vec::from_iter(keys.iter().map(|key| key.sign(&checkpoint.digest())));
         let certificate =
             Certificate::aggregate(checkpoint, &next, (0..).map(ValidatorIndex).zip(&votes))?;
-        self.submit(Submission::Handover(Handover::certified(certificate, next)), counters).await;
+        self.submit(
+            Submission::Handover(Handover::certified(certificate, &founders, &next)),
+            counters,
+        )
+        .await;
         Ok(())
     }
 
@@ -142,14 +147,20 @@ impl Attacker {
             let branch = branch.lock();
             let checkpoint = &certificate.checkpoint;
             let mut header = branch.tip.clone();
-            (header.height, header.outbound) = (checkpoint.height, checkpoint.outbound.clone());
+            (header.height, header.outbound) =
+                (checkpoint.height, checkpoint.lanes().map(|(_, head)| head).collect());
             // The certificate may be for the tip itself.
             header.time_ms = checkpoint.time_ms + 1;
             branch.finalize(header)
         };
         let (first, second) = (certificate.into(), finality.into());
         let committee = Some(self.network.genesis().committee.clone());
-        let evidence = Evidence { first, second, conflict: ConflictKind::SameHeight, committee };
+        let evidence = Evidence {
+            first,
+            second,
+            conflict: ConflictKind::SameHeight,
+            committee: committee.map(Into::into),
+        };
         self.submit(Submission::Evidence(evidence), counters).await;
         Some(())
     }

@@ -133,7 +133,11 @@ impl Branch {
     /// Signs `header` with a quorum of the stolen keys.
     pub fn finalize(&self, header: Header) -> SignedHeader {
         let signatures = (0..).zip(self.keys.iter().map(|key| header.sign(key)));
-        SignedHeader { signatures: signatures.take(quorum(self.keys.len())).collect(), header }
+        SignedHeader {
+            revision: 0,
+            signatures: signatures.take(quorum(self.keys.len())).collect(),
+            header,
+        }
     }
 
     pub fn consistency(&self, destination: usize, old: u64, new: u64) -> Option<ConsistencyProof> {

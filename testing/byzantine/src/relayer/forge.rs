@@ -12,8 +12,8 @@ use futures::{StreamExt, future::join_all};
 use tidewater_aggregator::{CommitteeHistory, read_committees};
 use tidewater_connector::Source;
 use tidewater_protocol::{
-    Certificate, Checkpoint, Committee, Delivery, Handover, LedgerId, SignerBitmap, Submission,
-    ValidatorIndex, VoteKey,
+    BatchPath, Certificate, Checkpoint, Committee, Delivery, Handover, LedgerId, SignerBitmap,
+    Submission, ValidatorIndex, Versioned, VoteKey,
 };
 use tokio::time::Instant;
 
@@ -31,8 +31,8 @@ pub(super) async fn attack(
     colluding_keys: &ColludingKeys,
     only_from: Option<LedgerId>,
 ) {
-    let Ok(attacker_committee) =
-        &forged_handover::attacker_committee(relayer.network.genesis().committee.len())
+    let founders = &relayer.network.genesis().committee;
+    let Ok(attacker_committee) = &forged_handover::attacker_committee(founders, founders.len())
     else {
         return;
     };
@@ -63,7 +63,8 @@ async fn forge(
             let last = forged_handover::checkpoint(&truth, time_ms, attacker_committee);
             let handover = Handover::certified(
                 certify(colluding_keys, committee, last),
-                attacker_committee.clone(),
+                committee,
+                attacker_committee,
             );
             destinations.for_each(|to| relayer.send(to, Submission::Handover(handover.clone())));
             continue;
@@ -71,8 +72,10 @@ async fn forge(
         let lies = join_all(destinations.map(|to| forgery::continuation(source, &truth, to))).await;
         let (mut checkpoint, mut batches) = (truth.clone(), Vec::new());
         for (lie, excerpt) in lies.into_iter().flatten() {
-            let lane = excerpt.messages.lane().destination.index();
-            checkpoint.outbound[lane] = lie.outbound[lane];
+            let lane = excerpt.messages.lane().destination;
+            checkpoint.edit_rows(|rows| {
+                rows.outbound[lane.index()] = lie.lane(lane).copied().unwrap_or_default()
+            });
             batches.push(excerpt);
         }
         let certificate = certify(colluding_keys, committee, checkpoint);
@@ -98,6 +101,9 @@ fn certify(
 /// A certificate with no signers, and a signature from an unrelated key.
 pub(super) fn unsigned(checkpoint: Checkpoint, committee: &Committee) -> Certificate {
     let signature = VoteKey::from_seed(rand::random()).sign(&checkpoint.digest()).compact();
-    let signature = tidewater_protocol::CertificateSignature::Aggregate(signature);
+    let signature = tidewater_protocol::CertificateSignature::Aggregate(
+        BatchPath::alone(checkpoint.rules()),
+        signature,
+    );
     Certificate { checkpoint, signers: SignerBitmap::none(committee.len()), signature }
 }

@@ -114,11 +114,11 @@ impl Opportunities {
         if !self.ledgers.contains(&checkpoint.source) {
             return;
         }
-        let heads = self.ledgers.clone().into_iter().zip(&checkpoint.outbound);
+        let heads = checkpoint.lanes().take(self.ledgers.len());
         for (destination, head) in heads.filter(|(to, _)| *to != checkpoint.source) {
             let lane = Lane { source: checkpoint.source, destination };
             let before = self.lanes.entry(lane).or_default().certified.replace(certified.clone());
-            if before.is_none_or(|it| it.checkpoint().lane(destination) != Some(head)) {
+            if before.is_none_or(|it| it.checkpoint().lane(destination) != Some(&head)) {
                 self.offer(self.opportunity(lane));
             }
         }

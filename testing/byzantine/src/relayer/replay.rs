@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
-use tidewater_protocol::{Delivery, Submission};
+use tidewater_protocol::{Delivery, Narrow, Submission};
 use tokio::time::sleep;
 
 use super::{ByzantineRelayer, opportunities::Opportunities};
@@ -40,7 +40,10 @@ async fn replay(relayer: &ByzantineRelayer, kept: &Mutex<Vec<Delivery>>) {
         let Some(delivery) = kept.lock().choose(&mut rand::rng()).cloned() else { continue };
         if rand::random_ratio(1, 8) {
             let destination = delivery.lane().destination;
-            relayer.send(destination, Submission::Acknowledgement(delivery.certificate));
+            relayer.send(
+                destination,
+                Submission::Acknowledgement(delivery.certificate.narrowed(destination)),
+            );
         } else {
             relayer.deliver(delivery);
         }

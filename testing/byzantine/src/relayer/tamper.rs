@@ -58,8 +58,10 @@ fn add_a_signer(delivery: &mut Delivery) -> Option<()> {
 /// Would make the destination prune a message of its own that has not been applied.
 fn acknowledge_more(delivery: &mut Delivery) -> Option<()> {
     let destination = delivery.lane().destination;
-    delivery.certificate.checkpoint.applied.get_mut(destination.index())?.size += 1;
-    Some(())
+    delivery.certificate.checkpoint.edit_rows(|rows| {
+        rows.applied.get_mut(destination.index())?.size += 1;
+        Some(())
+    })
 }
 
 #[cfg(test)]

@@ -10,11 +10,11 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use commonware_codec::{DecodeExt, Encode as _};
 use commonware_consensus::Viewable;
-use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::{Finalize, Notarize, Proposal, Vote};
 use commonware_cryptography::sha256;
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
+use tidewater_ledger_node::hooks::Scheme;
 use tidewater_ledger_node::hooks::{Channel, IoHooks, Links, SigningScheme, message::Frame};
 use tidewater_ledger_rpc::{Class, Mesh};
 use tidewater_ledger_state::Block;
@@ -38,7 +38,7 @@ pub struct Equivocator {
 impl Equivocator {
     pub fn new(config: &LedgerConfig, key: &SigningKey, counters: Counters) -> Result<Self> {
         let seats = SigningScheme::new(config, key).context("not one of the ledger's keys")?;
-        let replicas = (0..).zip(&config.genesis.ledger(config.ledger)?.replicas);
+        let replicas = (0..).zip(&config.genesis.keys(config.ledger)?.replicas);
         let peers = replicas.filter(|(_, known)| **known != key.verifying_key()).map(|it| it.0);
         Ok(Self { seats, peers: peers.collect(), counters })
     }

@@ -81,6 +81,6 @@ fn empty_messages(
     let mut frontier = proof.frontier(first.0)?;
     run.leaf_hashes().for_each(|leaf| frontier.append(leaf));
     checkpoint.source = lane.source;
-    checkpoint.outbound[lane.destination.index()] = frontier.head();
+    checkpoint.edit_rows(|rows| rows.outbound[lane.destination.index()] = frontier.head());
     Some(BatchWithProof { messages: run, proof })
 }

@@ -156,6 +156,7 @@ retold! {
         limits(pb::LimitsRequest) -> pb::LimitsReply;
         evidence(pb::EvidenceRequest) -> pb::EvidenceReply;
         trusted_certificates(pb::TrustedCertificatesRequest) -> pb::TrustedCertificatesReply;
+        read_lanes(pb::ReadLanesRequest) -> pb::ReadLanesReply;
         past_certificates(pb::PastCertificatesRequest) -> pb::PastCertificatesReply;
         chain_link(pb::ChainLinkRequest) -> pb::ChainLinkReply;
         outcome(pb::OutcomeRequest) -> pb::OutcomeReply;

@@ -40,7 +40,7 @@ pub fn run(file: &Path, behaviour: Behaviour, counters: &Path) -> Result<()> {
         Behaviour::Censor => run_with(&config, &Censor(counters)),
         Behaviour::Starve => run_with(&config, &Starve(counters)),
         Behaviour::Flood => {
-            let replicas = genesis.ledger(config.ledger)?.replicas.len().try_into()?;
+            let replicas = genesis.ledger(config.ledger)?.replica_count().try_into()?;
             run_with(&config, &Flooder::new(replicas, &key, counters)?)
         }
         Behaviour::Forge => run_with(&config, &Forger::new(counters)),

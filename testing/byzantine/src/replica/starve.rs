@@ -47,7 +47,8 @@ impl Starver {
 
     pub fn strip(&self, checkpoint: pb::CheckpointUpdate) -> pb::CheckpointUpdate {
         self.counters.withheld(1);
-        pb::CheckpointUpdate { consistency_proofs: Vec::new(), batches: Vec::new(), ..checkpoint }
+        let (consistency_proofs, appended, frontiers, batches) = Default::default();
+        pb::CheckpointUpdate { consistency_proofs, appended, frontiers, batches, ..checkpoint }
     }
 
     pub fn grant(&self, pb::ClaimRequest { source, size, .. }: pb::ClaimRequest) -> pb::ClaimReply {

@@ -1,5 +1,7 @@
 //! `keys`: submits the largest committee that may be decoded. Each of its BLS keys costs a subgroup check.
 
+use std::sync::LazyLock;
+
 use futures::stream;
 use tidewater_connector::pb;
 use tidewater_protocol::{
@@ -11,6 +13,8 @@ use super::HostileUser;
 
 /// The tag of `Submission::CommitteeChange`.
 const COMMITTEE_CHANGE: u8 = 4;
+
+pub(super) static SUBMISSION: LazyLock<Bytes> = LazyLock::new(submission);
 
 /// A change of committee that ends after its members, so that it fails only when all are decoded.
 fn submission() -> Bytes {
@@ -26,7 +30,7 @@ fn submission() -> Bytes {
 }
 
 pub async fn attack(user: &HostileUser) {
-    let request = pb::SubmitRequest { submission: submission(), ..Default::default() };
+    let request = pb::SubmitRequest { submission: SUBMISSION.clone(), ..Default::default() };
     let mut unanswered = JoinSet::new();
     user.repeat(|_| {
         // Each has a new connection, which has not been penalized yet.

@@ -41,6 +41,8 @@ pub struct HostileUser {
     pub network: Network,
     /// The ledger that is attacked.
     pub ledger: LedgerId,
+    /// The network's gateways.
+    pub gateways: Vec<std::net::SocketAddr>,
     /// Where its messages go.
     pub destinations: Vec<LedgerId>,
     /// What it does.
@@ -54,6 +56,15 @@ pub struct HostileUser {
 }
 
 impl HostileUser {
+    /// Generates what `behaviour` sends, if that takes long, so that its attack begins on time.
+    pub fn prepare(behaviour: Behaviour) {
+        match behaviour {
+            Behaviour::Keys => _ = std::sync::LazyLock::force(&keys::SUBMISSION),
+            Behaviour::Deploy => _ = std::sync::LazyLock::force(&transactions::MODULES),
+            _ => {}
+        }
+    }
+
     /// Attacks until it is dropped.
     pub async fn attack(&self, accounts: &Accounts) -> Result<()> {
         match self.behaviour {

@@ -45,7 +45,7 @@ const FORWARDED_FUEL: usize = 250_000;
 const UNSENT: usize = 8;
 
 /// They take a second to generate.
-static MODULES: LazyLock<Vec<costly_modules::CostlyModule>> =
+pub(super) static MODULES: LazyLock<Vec<costly_modules::CostlyModule>> =
     LazyLock::new(costly_modules::costly_to_deploy);
 
 /// The hostile users' accounts on every ledger, and the contracts that they have deployed.

@@ -13,7 +13,8 @@ use tidewater_aggregator::{CommitteeHistory, read_committees};
 use tidewater_connector::{Destination, Source, SubmitResult, connect_all};
 use tidewater_net::{Dialer, Network, keyfile};
 use tidewater_protocol::{
-    Certificate, Checkpoint, Committee, Header, Submission, ValidatorIndex, Vote, VoteKey,
+    Certificate, Checkpoint, Committee, Header, LedgerId, Narrow, Submission, ValidatorIndex, Vote,
+    VoteKey,
 };
 use tidewater_validator::Config;
 
@@ -116,6 +117,7 @@ impl ByzantineValidator {
         *pressed_at = Some(Instant::now());
         let Some(certificate) = make() else { return };
         let next_ledger = (certificate.checkpoint.source.index() + 1) % self.destinations.len();
+        let certificate = certificate.narrowed(LedgerId(next_ledger as u16));
         let (destination, counters) =
             (self.destinations[next_ledger].clone(), self.counters.clone());
         tokio::spawn(async move {

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use futures::StreamExt;
 use tidewater_protocol::{
-    BatchPath, Certificate, CheckpointSignature, Digest, Encode, ValidatorIndex, Vote,
+    BatchPath, Certificate, CheckpointSignature, Digest, Encode, ValidatorIndex, Versioned, Vote,
 };
 
 use super::ByzantineValidator;
@@ -16,16 +16,17 @@ const OVERSIZED: u32 = 500;
 
 pub async fn attack(validator: &ByzantineValidator) {
     let digest = Digest::of(b"something else");
-    let signatures = [
-        CheckpointSignature::Bls(validator.key.sign(&digest)),
-        CheckpointSignature::Batch(
-            BatchPath::default(),
-            validator.key.batch_key().sign_digest(&digest),
-        ),
-    ];
+    let (bls, ed25519) =
+        (validator.key.sign(&digest), validator.key.batch_key().sign_digest(&digest));
     let mut duties = validator.duties();
     while let Some(duty) = duties.next().await {
-        let signature = &signatures[rand::random_range(0..signatures.len())];
+        let rules = duty.truth.rules();
+        let signature = &match rand::random() {
+            true => CheckpointSignature::Bls(BatchPath::alone(rules), bls),
+            false => {
+                CheckpointSignature::Batch(BatchPath::of_each(rules, &[digest]).remove(0), ed25519)
+            }
+        };
         let vote = |seat| {
             Vote { checkpoint: duty.truth.clone(), signer: seat, signature: signature.clone() }
                 .to_bytes()

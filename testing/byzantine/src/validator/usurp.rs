@@ -9,9 +9,10 @@ use crate::forged_handover;
 pub async fn attack(validator: &ByzantineValidator) -> Result<()> {
     let genesis = validator.network.genesis();
     // Making the attackers' keys is slow, so connecting to the ledgers does not wait for it.
-    let size = genesis.committee.len();
-    let attacker_committee =
-        tokio::task::spawn_blocking(move || forged_handover::attacker_committee(size));
+    let founders = genesis.committee.clone();
+    let attacker_committee = tokio::task::spawn_blocking(move || {
+        forged_handover::attacker_committee(&founders, founders.len())
+    });
     let mut duties = validator.duties().inspect(|_| validator.counters.withheld(1));
     let (attacker_committee, first) = tokio::join!(attacker_committee, duties.next());
     let (attacker_committee, mut duties) =

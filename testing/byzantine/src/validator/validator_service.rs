@@ -59,7 +59,10 @@ impl Validator for ValidatorService {
                 match frames.recv().await {
                     Ok((votes, audience)) if audience(listener) => {
                         counters.sent(votes.len() as u64);
-                        return Some((Ok(pb::VoteBatch { votes }), (frames, counters)));
+                        return Some((
+                            Ok(pb::VoteBatch { votes, batches: Vec::new() }),
+                            (frames, counters),
+                        ));
                     }
                     Ok((votes, _)) => counters.withheld(votes.len() as u64),
                     Err(RecvError::Lagged(unread)) => counters.refused(unread),

@@ -1,7 +1,7 @@
 //! An attacker that holds a quorum of a committee's keys, and of each committee that it elects
 //! afterwards.
 
-use tidewater_byzantine::forged_handover::{attacker_committee, attacker_key};
+use tidewater_byzantine::forged_handover::{attacker_committee, attacker_key, bls_message};
 use tidewater_protocol::*;
 
 use crate::colluding_validators::ColludingValidators;
@@ -20,9 +20,10 @@ impl Quorum {
         Self { committee, keys: ColludingValidators::keys(workspace).into() }
     }
 
-    pub fn of_attackers(size: usize) -> Self {
+    /// A quorum of the attacker's own keys, with this committee's rules and register.
+    pub fn of_attackers(&self, size: usize) -> Self {
         let keys = (0..quorum(size)).map(attacker_key).collect();
-        Self { committee: attacker_committee(size).unwrap(), keys }
+        Self { committee: attacker_committee(&self.committee, size).unwrap(), keys }
     }
 
     fn sign(&self, digest: &Digest) -> Vec<VoteSignature> {
@@ -35,7 +36,7 @@ impl Quorum {
     }
 
     pub fn certify(&self, checkpoint: &Checkpoint) -> Certificate {
-        let signatures = self.sign(&checkpoint.digest());
+        let signatures = self.sign(&bls_message(checkpoint));
         let votes = (0..).map(ValidatorIndex).zip(&signatures);
         Certificate::aggregate(checkpoint.clone(), &self.committee, votes).unwrap()
     }
@@ -61,8 +62,9 @@ impl Quorum {
         next: &Committee,
         addresses: Addresses,
     ) -> CommitteeChange {
-        let (current, next) = (self.committee.digest(), next.clone());
-        let proposal = Proposal { epoch, current, next, addresses };
+        let (current, next) =
+            (self.committee.digest(), NextCommittee::between(&self.committee, next));
+        let proposal = Proposal { revisions: Vec::new(), epoch, current, next, addresses };
         let signatures = self.sign(&CommitteeChange::commit_digest(proposal.digest(network), 0));
         let commits =
             QuorumSignature::aggregate(&self.committee, (0..).map(ValidatorIndex).zip(&signatures));
@@ -78,7 +80,7 @@ impl Quorum {
         });
         let later = (1..).map(|it| colluders.header_at(Height(before.height.0 + it)).header);
         let last = later.into_iter().find(|header| header.next.is_some()).unwrap();
-        Handover::certified(self.certify(&last.checkpoint()), next.clone())
+        Handover::certified(self.certify(&last.checkpoint()), &self.committee, next)
     }
 
     /// Has ledger 1 apply a forged message, which must then freeze its lane. Returns the checkpoint.

@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use tidewater_byzantine::forged_handover::bls_message;
 use tidewater_byzantine::forgery;
 use tidewater_connector::{Destination, Source, SubmitResult, connect_all};
 use tidewater_net::{Network, keyfile};
@@ -23,7 +24,8 @@ pub struct ColludingValidators {
 impl ColludingValidators {
     pub fn of(workspace: &Workspace) -> Self {
         let network = workspace.network_dir().network().clone();
-        let keys = Self::keys(workspace);
+        network.load_ring(&network.ring_path().unwrap()).unwrap();
+        let (network, keys) = (network.latest(), Self::keys(workspace));
         let runtime = Runtime::new().unwrap();
         let (sources, destinations) =
             runtime.block_on(async { connect_all(&network, workspace.network_dir().dialer(), 0) });
@@ -72,8 +74,8 @@ impl ColludingValidators {
         let governor = |ledger, index| faucet.governor(LedgerId(ledger), index);
         let (source, era, addresses) =
             (LedgerId(0), Era(1), crate::byzantine_quorum::nowhere(committee));
-        let (committee, approvals) = (committee.clone(), Vec::new());
-        let mut recovery = Recovery { source, era, epoch, committee, addresses, approvals };
+        let committee = committee.clone();
+        let mut recovery = Recovery::new(source, era, epoch, committee, addresses);
         (0..2).for_each(|index| recovery.approve(self.network.id(), index, &governor(0, index)));
         // A read may fail on a busy machine, so the first proof that arrives is kept.
         let proof = std::cell::OnceCell::new();
@@ -116,7 +118,7 @@ impl ColludingValidators {
 
     /// The last message to ledger 1 under `truth`.
     pub fn true_delivery(&self, truth: &Checkpoint) -> Submission {
-        let head = truth.outbound[1];
+        let head = truth.lane(LedgerId(1)).copied().unwrap();
         let last = Sequence(head.size - 1)..Sequence(head.size);
         let excerpt = self.runtime.block_on(self.sources[0].read(LedgerId(1), last, head, 0));
         self.delivery(truth, excerpt.unwrap())
@@ -125,8 +127,8 @@ impl ColludingValidators {
     /// Ledger 0's word that it has applied one more of ledger 1's messages than it has.
     pub fn forged_acknowledgement(&self, truth: &Checkpoint) -> Submission {
         let mut forged = truth.clone();
-        forged.applied[1].size += 1;
-        Submission::Acknowledgement(self.certify(&forged))
+        forged.edit_rows(|rows| rows.applied[1].size += 1);
+        Submission::Acknowledgement(self.certify(&forged).narrowed(LedgerId(1)))
     }
 
     /// Evidence against validator 0 alone.
@@ -150,7 +152,7 @@ impl ColludingValidators {
     pub fn usurpation(&self, last: &Checkpoint) -> Submission {
         let next = self.network.genesis().committee.clone();
         let last = Checkpoint { next: Some(next.digest()), ..last.clone() };
-        Submission::Handover(Handover::certified(self.certify(&last), next))
+        Submission::Handover(Handover::certified(self.certify(&last), &next, &next))
     }
 
     /// The delivery of `excerpt`, under their own certificate.
@@ -159,7 +161,7 @@ impl ColludingValidators {
     }
 
     pub fn certify(&self, checkpoint: &Checkpoint) -> Certificate {
-        let signatures = self.keys.each_ref().map(|key| key.sign(&checkpoint.digest()));
+        let signatures = self.keys.each_ref().map(|key| key.sign(&bls_message(checkpoint)));
         let (votes, committee) =
             ((0..).map(ValidatorIndex).zip(&signatures), &self.network.genesis().committee);
         Certificate::aggregate(checkpoint.clone(), committee, votes).unwrap()

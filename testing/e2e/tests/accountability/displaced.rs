@@ -12,7 +12,7 @@ fn the_sender_of_a_displaced_payment_is_not_given_the_forgerys_receipt() {
     let _up = workspace.up(THREE_LEDGERS);
     let colluders = ColludingValidators::of(workspace);
     pay(workspace, 0, 1, 1, "--wait");
-    let far = Checkpoint { height: Height(1 << 40), ..colluders.truth() };
+    let far = Checkpoint { height: Height(1 << 39), ..colluders.truth() };
     colluders.show(&colluders.forged_delivery(&far));
     workspace.wait_for("lanes", "/lanes/0/applied", 2);
 

@@ -34,7 +34,7 @@ fn a_quorum_that_fills_the_record_and_leaves_office_is_named() {
     let workspace = &Workspace::new();
     let (_up, colluders, founders) = start(workspace);
     let early = colluders.truth();
-    let successors = Quorum::of_attackers(400);
+    let successors = founders.of_attackers(400);
     let change = founders.change(&colluders.header(), &successors.committee);
     let handover = Submission::Handover(founders.hand_over(&colluders, &successors.committee));
     let twins = |truth: &Checkpoint| {
@@ -46,7 +46,7 @@ fn a_quorum_that_fills_the_record_and_leaves_office_is_named() {
             first,
             second,
             conflict: ConflictKind::SameHeight,
-            committee,
+            committee: committee.map(Into::into),
         })
     };
     // One after another, the successors accuse themselves of what freezes nothing. That all but fills

@@ -28,7 +28,7 @@ fn a_ledger_that_contradicts_a_true_certificate_freezes_itself_and_gets_no_valid
             workspace.path(format!(".tidewater/hosts/local/keys/ledger-0-{index}.identity.key"));
         (index, header.sign(&keyfile::read_signing_key(&key).unwrap()))
     };
-    let second = SignedHeader { signatures: (0..3).map(sign).collect(), header };
+    let second = SignedHeader { revision: 0, signatures: (0..3).map(sign).collect(), header };
     let (dispute, _) =
         Evidence::find(&genesis, certificate, second.clone(), Some(&genesis.committee), &[])
             .unwrap();

@@ -2,6 +2,7 @@
 
 use serde_json::json;
 use tidewater_byzantine::forged_handover;
+use tidewater_byzantine::forged_handover::bls_message;
 use tidewater_connector::SubmitResult;
 use tidewater_protocol::*;
 
@@ -19,13 +20,15 @@ fn a_handover_at_a_far_height_is_convicted_by_a_relayer_with_an_empty_disk() {
     pay(workspace, 0, 1, 1, "--wait");
     workspace.run("nodes stop relayer/0");
 
+    let founders = &workspace.network_dir().network().genesis().committee.clone();
     let (truth, attacker_committee) =
-        (colluders.truth(), forged_handover::attacker_committee(4).unwrap());
+        (colluders.truth(), forged_handover::attacker_committee(founders, 4).unwrap());
     let hand_over = |time_ms| {
         let last = forged_handover::checkpoint(&truth, time_ms, &attacker_committee);
         colluders.show(&Submission::Handover(Handover::certified(
             colluders.certify(&last),
-            attacker_committee.clone(),
+            founders,
+            &attacker_committee,
         )))
     };
     assert!(
@@ -34,11 +37,11 @@ fn a_handover_at_a_far_height_is_convicted_by_a_relayer_with_an_empty_disk() {
     assert_eq!(hand_over(truth.time_ms + 2000), SubmitResult::Redundant);
 
     // The attacker's committee mints in the place of the next true payment.
-    let (epoch, committee, height) = (Epoch(1), attacker_committee.digest(), Height(u64::MAX));
+    let (epoch, committee, height) = (Epoch(1), attacker_committee.digest(), Height((1 << 40) - 1));
     let (checkpoint, excerpt) =
         colluders.continuation(&Checkpoint { epoch, committee, height, ..truth });
     let signatures =
-        [0, 1, 2].map(|seat| forged_handover::attacker_key(seat).sign(&checkpoint.digest()));
+        [0, 1, 2].map(|seat| forged_handover::attacker_key(seat).sign(&bls_message(&checkpoint)));
     let votes = (0..).map(ValidatorIndex).zip(&signatures);
     let certificate = Certificate::aggregate(checkpoint, &attacker_committee, votes).unwrap();
     colluders.show(&Submission::Delivery(Delivery { certificate, batch: excerpt }));

@@ -8,6 +8,7 @@ use tidewater_ledger_state::{AccountId, Action, Payload, SendRequest, Transactio
 use tidewater_protocol::*;
 
 use crate::colluding_validators::ColludingValidators;
+use crate::cut::Cut;
 use crate::driver::{OPENING_BALANCE, Workspace, eur, eventually};
 use crate::pay;
 
@@ -42,6 +43,7 @@ fn messages_under_a_forged_acknowledgement_outlive_the_retention_and_arrive_afte
     (topology.parameters.recovery_delay_ms, topology.parameters.limits.bytes_per_s) = (0, 64 << 20);
     tidewater_deploy::init(&topology, &workspace.path(".tidewater")).unwrap();
     let _up = workspace.up("");
+    let _cut = Cut::of(workspace, "");
     workspace.run("nodes stop relayer/0");
     let (colluders, nonce) = (ColludingValidators::of(workspace), &mut 0);
     pay(workspace, 1, 0, 10, "");
@@ -53,12 +55,12 @@ fn messages_under_a_forged_acknowledgement_outlive_the_retention_and_arrive_afte
     std::thread::sleep(std::time::Duration::from_secs(1));
     let truth = colluders.truth();
     let mut forged = truth.clone();
-    forged.applied[1] = colluders.header_of(1).outbound[0];
+    forged.edit_rows(|rows| rows.applied[1] = colluders.header_of(1).outbound[0]);
     let (certificate, header) = (colluders.certify(&forged), colluders.header_at(truth.height));
     let genesis = workspace.network_dir().network().genesis().clone();
     let committee = Some(&genesis.committee);
     let dispute = Evidence::find(&genesis, certificate.clone(), header, committee, &[]).unwrap().0;
-    colluders.show_until_accepted(&Submission::Acknowledgement(certificate));
+    colluders.show_until_accepted(&Submission::Acknowledgement(certificate.narrowed(LedgerId(1))));
     let mut outlive_the_retention = || {
         let now = colluders.header_of(1).height;
         eventually(|| {

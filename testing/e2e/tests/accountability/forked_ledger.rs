@@ -8,6 +8,7 @@ use tidewater_connector::pb::{ValidatorStatusRequest, validator_client::Validato
 use tidewater_net::Dialer;
 
 use crate::colluding_validators::ColludingValidators;
+use crate::cut::Cut;
 use crate::driver::{OPENING_BALANCE, Workspace, signal};
 use crate::governors::govern;
 use crate::{THREE_LEDGERS, each, pay};
@@ -17,7 +18,8 @@ const TWINS: [&str; 2] = ["ledger/0/0", "ledger/0/1"];
 /// A snapshot of a whole disk keeps inodes and birth times. So do hard links to the seals.
 const SNAPSHOT: &str = r#"cp -a "$0" "$0.aside"; ln -f "$0"/engine/seal-? "$0.aside/engine""#;
 const ROLL_BACK: &str = r#"mv "$0" "$0.newer"; mv "$0.aside" "$0"
-    mv "$0"/engine/* "$0.newer/engine"; rmdir "$0/engine"; mv "$0.newer/engine" "$0""#;
+    mv "$0"/engine/* "$0.newer/engine"; rmdir "$0/engine"; mv "$0.newer/engine" "$0"
+    rm "$0/../../keys/${0##*/}".*votes-mark"#;
 
 /// Runs a script on each twin's data folder.
 fn on_disks(workspace: &Workspace, script: &str) {
@@ -88,6 +90,7 @@ fn assert_names_the_twins(charge: &Value) {
 fn a_relayer_proves_a_forked_ledger_against_its_replicas_and_no_validator() {
     let workspace = &Workspace::new();
     let up = workspace.up(THREE_LEDGERS);
+    let _cut = Cut::of(workspace, "");
     fork(workspace, &["relayer"], "validator/0..3");
     await_evidence(workspace);
     let listed = workspace.run("evidence list")["evidence"][0].clone();
@@ -114,6 +117,7 @@ fn validators_sign_nothing_on_a_forked_ledgers_second_branch_and_a_relayer_that_
 {
     let workspace = &Workspace::new();
     let _up = workspace.up(THREE_LEDGERS);
+    let _cut = Cut::of(workspace, "");
     let last_of_first_branch = fork(workspace, &["validator"], "relayer/0");
     workspace.run("nodes start relayer/0");
     pay(workspace, 2, 1, 1, "--wait");
@@ -132,6 +136,7 @@ fn validators_sign_nothing_on_a_forked_ledgers_second_branch_and_a_relayer_that_
 fn a_forked_ledger_goes_on_in_a_new_era_with_the_same_committee() {
     let workspace = &Workspace::new();
     let _up = workspace.up(THREE_LEDGERS);
+    let _cut = Cut::of(workspace, "");
     fork(workspace, &["validator", "relayer"], "");
     await_evidence(workspace);
     assert_eq!(workspace.run("recovery propose plan.toml")["epoch"], 0);

@@ -30,10 +30,15 @@ fn governors_wait_out_the_delay_bind_no_other_ledger_and_replay_nothing() {
     // Neither the command nor the ledger takes a committee below the minimum size.
     workspace.assert_fails("recovery propose small.toml --remove validator/1..3", "at least");
     let mut lone = Recovery {
+        revision: 0,
+        jumped: Default::default(),
         source: destination,
         era: Era(1),
         epoch: Epoch(1),
-        committee: Committee::new(genesis.committee.members()[..1].to_vec()).unwrap(),
+        committee: genesis
+            .committee
+            .with_members(genesis.committee.members()[..1].to_vec())
+            .unwrap(),
         addresses: Addresses::new(genesis.addresses.validators[..1].to_vec()),
         approvals: Vec::new(),
     };

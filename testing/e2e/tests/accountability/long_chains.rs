@@ -20,6 +20,7 @@ const HANDOVERS: usize = 14;
 fn make_chain(workspace: &Workspace, colluders: &ColludingValidators) -> Quorum {
     pay(workspace, 0, 1, 1, "--wait");
     workspace.run("nodes stop relayer/0 validator/0..2");
+    let genesis = workspace.network_dir().network().genesis().clone();
     let largest = (1..HANDOVERS).map(|round| {
         let keys =
             Vec::from_iter((0..MAX_MEMBERS).map(|it| attacker_key(round * MAX_MEMBERS + it)));
@@ -28,6 +29,9 @@ fn make_chain(workspace: &Workspace, colluders: &ColludingValidators) -> Quorum 
         // Decoding checks no proof of possession.
         let added = tidewater_protocol::RegisterEntries::default();
         let committee = Committee::from_bytes((Vec::from_iter(members), added).to_bytes()).unwrap();
+        let committee = genesis
+            .committee_under(genesis.committee.rules(), &committee, Default::default())
+            .unwrap();
         Quorum { committee, keys }
     });
     largest.chain([Quorum::of_founders(workspace)]).fold(
@@ -54,7 +58,12 @@ fn evidence_at_the_end_of_a_long_chain_can_be_exported() {
     let lie = Checkpoint { block: Digest::of(b"another"), ..truth.clone() };
     let [first, second] = [truth, lie].map(|it| founders.certify(&it).into());
     let committee = Some(founders.committee);
-    let evidence = Evidence { first, second, conflict: ConflictKind::SameHeight, committee };
+    let evidence = Evidence {
+        first,
+        second,
+        conflict: ConflictKind::SameHeight,
+        committee: committee.map(Into::into),
+    };
     let id = evidence.id().to_string();
     colluders.show_until_accepted(&Submission::Evidence(evidence));
     workspace.wait_for("lanes", "/lanes/0/frozen", true);

@@ -3,6 +3,7 @@
 
 mod byzantine_quorum;
 mod colluding_validators;
+mod cut;
 mod displaced;
 #[path = "../driver/mod.rs"]
 mod driver;
@@ -21,6 +22,7 @@ mod private_handover;
 mod recovery;
 mod repeated_forgery;
 mod replaced_forgery;
+mod revised_keys;
 mod rotation;
 mod rotation_under_faults;
 mod stolen_keys;

@@ -20,8 +20,10 @@ fn an_off_chain_committee_is_never_dialled_or_followed_and_its_ledger_is_served_
     let workspace = &Workspace::new();
     let _up = workspace.up(&format!("{THREE_LEDGERS} --recovery-delay 0"));
     let (dir, source) = (workspace.network_dir(), LedgerId(0));
-    let (committee, listener) =
-        (attacker_committee(7).unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (committee, listener) = (
+        attacker_committee(&dir.network().genesis().committee, 7).unwrap(),
+        TcpListener::bind("127.0.0.1:0").unwrap(),
+    );
     let endpoint = listener.local_addr().unwrap().to_string();
     let addresses = Addresses::new(
         (0..7).map(|number| Address { number, endpoint: endpoint.clone() }).collect(),
@@ -29,9 +31,8 @@ fn an_off_chain_committee_is_never_dialled_or_followed_and_its_ledger_is_served_
     let attacker =
         StolenKeys::new(workspace, committee.clone(), (0..5).map(attacker_key).collect());
 
-    let (era, epoch, approvals) = (Era(1), Epoch(1), Vec::new());
-    let mut recovery =
-        Recovery { source, era, epoch, committee, addresses: addresses.clone(), approvals };
+    let (era, epoch) = (Era(1), Epoch(1));
+    let mut recovery = Recovery::new(source, era, epoch, committee, addresses.clone());
     for index in 0..2 {
         recovery.approve(dir.network().id(), index, &dir.faucet().unwrap().governor(source, index));
     }

@@ -88,7 +88,7 @@ fn a_source_never_calls_delivered_what_a_forgery_displaced_until_a_recovery_appl
     let colluders = ColludingValidators::of(workspace);
     pay(workspace, 0, 1, 1, "--wait");
     workspace.run("nodes stop relayer/0");
-    let far = Checkpoint { height: Height(1 << 40), ..colluders.truth() };
+    let far = Checkpoint { height: Height(1 << 39), ..colluders.truth() };
     colluders.show_until_accepted(&colluders.forged_delivery(&far));
     workspace.wait_for("lanes", "/lanes/0/applied", 2);
     pay(workspace, 0, 1, 10, "");

@@ -13,7 +13,7 @@ use crate::{THREE_LEDGERS, await_offence, each, pay, vote_key};
 
 /// In what `lanes` prints: the lanes from ledger 0.
 const FROZEN: [&str; 2] = ["/lanes/0/frozen", "/lanes/1/frozen"];
-const FAR: Height = Height(1 << 40);
+const FAR: Height = Height(1 << 39);
 
 pub fn sign(workspace: &Workspace, what: &str, ledger: u16, governor: u16) -> bool {
     // A governor signs nothing about a ledger that does not answer, and then repeats the command.
@@ -151,7 +151,9 @@ fn a_replica_that_is_shown_both_sides_freezes_the_lane_with_no_relayer_to_tell_i
     colluders.show(&colluders.true_delivery(&truth));
     workspace.wait_for("lanes", "/lanes/0/applied", 2);
     // Its message is already applied, so nothing but its certificate is worth a look.
-    colluders.show(&colluders.forged_delivery(&Checkpoint { outbound: before.outbound, ..truth }));
+    let mut earlier = truth;
+    earlier.edit_rows(|rows| rows.outbound = before.lanes().map(|(_, head)| head).collect());
+    colluders.show(&colluders.forged_delivery(&earlier));
     workspace.wait_for("lanes", FROZEN[0], true);
     workspace.wait_for("evidence list", "/evidence/1/kind", "two certificates");
 

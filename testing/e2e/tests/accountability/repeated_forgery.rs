@@ -53,7 +53,9 @@ fn a_forgery_that_repeats_every_other_message_does_not_keep_the_governors_from_r
         (0..MESSAGES).for_each(|number| _ = run.push(&[(number % 2 * era.0) as u8]));
         let excerpt = BatchWithProof { messages: run.finish(), proof: RangeProof::default() };
         let mut forged = Checkpoint { era, ..colluders.truth() };
-        forged.outbound[1] = MemoryTree::from_iter(excerpt.messages.leaf_hashes()).head();
+        forged.edit_rows(|rows| {
+            rows.outbound[1] = MemoryTree::from_iter(excerpt.messages.leaf_hashes()).head()
+        });
         colluders.show_until_accepted(&colluders.delivery(&forged, excerpt));
         workspace.wait_for("lanes", "/lanes/0/applied", MESSAGES);
         recover(workspace);

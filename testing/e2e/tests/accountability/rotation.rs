@@ -89,9 +89,10 @@ fn one_of_two_rival_proposals_takes_effect_and_a_ledger_that_missed_three_handov
     workspace.wait_for("status 1/0/0", "/stage", "applied");
     pay(workspace, 1, 2, 1, "--wait");
 
-    let outbound = colluders.truth().outbound;
-    for height in [founding.height, colluders.truth().height, Height(1 << 40)] {
-        let late = Checkpoint { height, outbound: outbound.clone(), ..founding.clone() };
+    let outbound = Vec::from_iter(colluders.truth().lanes().map(|(_, head)| head));
+    for height in [founding.height, colluders.truth().height, Height(1 << 39)] {
+        let mut late = Checkpoint { height, ..founding.clone() };
+        late.edit_rows(|rows| rows.outbound = outbound.clone());
         assert!(matches!(
             colluders.show(&colluders.forged_delivery(&late)),
             SubmitResult::Invalid(_)

@@ -12,7 +12,9 @@ use tidewater_ledger_rpc::pb::{
     validator_client::ValidatorClient,
 };
 use tidewater_net::{Dialer, keyfile};
-use tidewater_protocol::{CommitteeChange, Digest, Encode, Epoch, Proposal, QuorumSignature};
+use tidewater_protocol::{
+    CommitteeChange, Digest, Encode, Epoch, NextCommittee, Proposal, QuorumSignature,
+};
 use tokio::{runtime::Runtime, time::sleep};
 
 use crate::driver::{OPENING_BALANCE, Workspace, eur, eventually};
@@ -58,8 +60,13 @@ fn offer_false_changes(workspace: &Workspace, liar: u16) {
     let commits =
         QuorumSignature::aggregate(committee, committee.indices().map(|it| (it, &signature)));
     let (epoch, sitting) = (Epoch(0), committee.digest());
-    let proposal =
-        Proposal { epoch, current: sitting, next: committee.clone(), addresses: addresses.clone() };
+    let proposal = Proposal {
+        revisions: Vec::new(),
+        epoch,
+        current: sitting,
+        next: NextCommittee::between(committee, committee),
+        addresses: addresses.clone(),
+    };
     let offer = Offer::Change(CommitteeChange { proposal, attempt: 0, commits: commits.unwrap() });
     let message = Request { epoch, committee: sitting, offer: Some(offer) }.to_bytes();
     let identity = workspace.path(vote_key(liar).replace("vote", "identity"));

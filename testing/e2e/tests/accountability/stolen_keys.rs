@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use tidewater_byzantine::forged_handover::bls_message;
 use tidewater_connector::{
     Destination, Source, connect_all,
     pb::{self, validator_client::ValidatorClient},
@@ -35,8 +36,15 @@ impl StolenKeys {
 
     /// Has ledger 0 end `epoch` in favour of the same committee, and returns the handover's block.
     pub fn end_epoch(&self, epoch: Epoch, addresses: &Addresses) -> VerifiedHeader {
-        let (sitting, next) = (self.committee.digest(), self.committee.clone());
-        let proposal = Proposal { epoch, current: sitting, next, addresses: addresses.clone() };
+        let (sitting, next) =
+            (self.committee.digest(), NextCommittee::between(&self.committee, &self.committee));
+        let proposal = Proposal {
+            revisions: Vec::new(),
+            epoch,
+            current: sitting,
+            next,
+            addresses: addresses.clone(),
+        };
         let signed = CommitteeChange::commit_digest(proposal.digest(self.network.id()), 0);
         let commits = self.sign(&signed);
         let commits =
@@ -59,13 +67,13 @@ impl StolenKeys {
     /// The certified handover that ends with `last`.
     pub fn certify(&self, last: &VerifiedHeader) -> Handover {
         let checkpoint = last.header().checkpoint();
-        let votes = self.sign(&checkpoint.digest());
+        let votes = self.sign(&bls_message(&checkpoint));
         let certificate = Certificate::aggregate(
             checkpoint,
             &self.committee,
             (0..).map(ValidatorIndex).zip(&votes),
         );
-        Handover::certified(certificate.unwrap(), self.committee.clone())
+        Handover::certified(certificate.unwrap(), &self.committee, &self.committee)
     }
 
     pub fn submit(&self, submission: Submission) {

@@ -3,6 +3,7 @@
 //! with no state.
 
 use rustix::process::Signal;
+use tidewater_byzantine::forged_handover::attacker_key;
 use tidewater_connector::SubmitResult;
 use tidewater_protocol::*;
 
@@ -15,7 +16,7 @@ use crate::{THREE_LEDGERS, each, pay};
 fn a_forgery_after_a_handover_that_only_the_destination_was_given_freezes_its_source() {
     let workspace = &Workspace::new();
     let (_up, colluders, founders) = start(workspace);
-    let successors = Quorum::of_attackers(4);
+    let successors = founders.of_attackers(4);
     let handover = founders.hand_over(&colluders, &successors.committee);
     colluders.show_until_accepted(&Submission::Handover(handover));
     successors.forge(workspace, &colluders);
@@ -26,7 +27,7 @@ fn a_forgery_after_a_handover_that_only_the_destination_was_given_freezes_its_so
 fn a_batch_certificate_of_a_handover_is_refused_by_the_source_and_hides_no_forgery() {
     let workspace = &Workspace::new();
     let (_up, colluders, founders) = start(workspace);
-    let successors = Quorum::of_attackers(4);
+    let successors = founders.of_attackers(4);
     let handover = founders.hand_over(&colluders, &successors.committee);
     let certificate = founders.certify_in_batches(&handover.checkpoint());
     let batched = Submission::Handover(Handover { certificate, ..handover.clone() });
@@ -41,9 +42,16 @@ fn a_batch_certificate_of_a_handover_is_refused_by_the_source_and_hides_no_forge
 fn a_forgery_after_more_handovers_than_a_submission_can_hold_freezes_its_lane_and_is_named() {
     let workspace = &Workspace::new();
     let (_up, colluders, founders) = start(workspace);
-    let (successors, mut bytes) = (Quorum::of_attackers(200), 0);
+    // Two committees with no common member take turns, so that each handover holds every key.
+    let keys = Vec::from_iter((200..400).map(attacker_key));
+    let members = keys.iter().map(|it| ValidatorInfo::new(it, it.batch_key().verifying_key()));
+    let mut outgoing =
+        Quorum { committee: founders.committee.with_members(members.collect()).unwrap(), keys };
+    let (mut successors, mut bytes) = (founders.of_attackers(200), 0);
+    outgoing.keys.truncate(quorum(200));
     while bytes <= MAX_SUBMISSION_BYTES {
-        let sitting = if bytes == 0 { &founders } else { &successors };
+        std::mem::swap(&mut outgoing, &mut successors);
+        let sitting = if bytes == 0 { &founders } else { &outgoing };
         let handover = Submission::Handover(sitting.hand_over(&colluders, &successors.committee));
         bytes += handover.to_bytes().len();
         std::thread::scope(|scope| {
@@ -57,7 +65,12 @@ fn a_forgery_after_more_handovers_than_a_submission_can_hold_freezes_its_lane_an
     let truth = colluders.header_at(forged.height).header.checkpoint();
     let [first, second] = [truth, forged].map(|it| successors.certify(&it).into());
     let committee = Some(successors.committee.clone());
-    let evidence = Evidence { first, second, conflict: ConflictKind::SameHeight, committee };
+    let evidence = Evidence {
+        first,
+        second,
+        conflict: ConflictKind::SameHeight,
+        committee: committee.map(Into::into),
+    };
     colluders.show_until_accepted(&Submission::Evidence(evidence));
     let verified = verify_offline(workspace, "guilty-committee");
     assert_eq!(each(&verified["validators"], "key").len(), quorum(200));
@@ -68,7 +81,7 @@ fn a_forgery_after_more_handovers_than_a_submission_can_hold_freezes_its_lane_an
 fn a_quorum_cannot_fill_a_ledger_with_true_handovers() {
     let workspace = &Workspace::new();
     let (_up, colluders, founders) = start(workspace);
-    let largest = Quorum::of_attackers(MAX_MEMBERS);
+    let largest = founders.of_attackers(MAX_MEMBERS);
     for sitting in [&founders].into_iter().chain([&largest; 15]) {
         sitting.hand_over(&colluders, &largest.committee);
     }
@@ -91,7 +104,7 @@ fn a_forged_handover_at_height_zero_freezes_a_source_that_was_given_a_rival_deci
         (ColludingValidators::of(workspace), Quorum::of_founders(workspace));
     let before = colluders.header();
     let [rivals, successors, attacker_committee] =
-        [4, 5, 6].map(|it| Quorum::of_attackers(it).committee);
+        [4, 5, 6].map(|it| founders.of_attackers(it).committee);
     colluders.show_to(2, &Submission::CommitteeChange(founders.change(&before, &rivals)));
     founders.hand_over(&colluders, &successors);
     eventually(|| colluders.header().epoch == Epoch(1));
@@ -106,8 +119,11 @@ fn a_forged_handover_at_height_zero_freezes_a_source_that_was_given_a_rival_deci
 
     let (height, next) = (Height(0), Some(attacker_committee.digest()));
     let last = founders.certify(&Checkpoint { height, next, ..before.checkpoint() });
-    colluders
-        .show_until_accepted(&Submission::Handover(Handover::certified(last, attacker_committee)));
+    colluders.show_until_accepted(&Submission::Handover(Handover::certified(
+        last,
+        &founders.committee,
+        &attacker_committee,
+    )));
     workspace.wait_for("lanes", "/lanes/0/frozen", true);
 }
 
@@ -120,11 +136,11 @@ fn a_forgery_by_a_committee_that_is_not_on_the_relayers_chain_freezes_its_lane()
     workspace.run("nodes stop relayer/0");
     let (dir, colluders) = (workspace.network_dir(), ColludingValidators::of(workspace));
     let governor = |ledger, index| dir.faucet().unwrap().governor(LedgerId(ledger), index);
-    let [seated, successors] = [4, 7].map(Quorum::of_attackers);
+    let [seated, successors] = [4, 7].map(|it| Quorum::of_founders(workspace).of_attackers(it));
 
     let (source, era, epoch, committee) = (LedgerId(0), Era(1), Epoch(1), seated.committee.clone());
-    let (addresses, approvals) = (nowhere(&committee), Vec::new());
-    let mut recovery = Recovery { source, era, epoch, committee, addresses, approvals };
+    let addresses = nowhere(&committee);
+    let mut recovery = Recovery::new(source, era, epoch, committee, addresses);
     (0..2).for_each(|index| recovery.approve(dir.network().id(), index, &governor(0, index)));
     let order = Submission::Recovery { recovery, lost: None };
     colluders.upload(0, order, || colluders.recovery().is_some());

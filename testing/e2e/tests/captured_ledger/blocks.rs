@@ -93,14 +93,14 @@ fn no_delivery_can_take_a_whole_block_from_the_other_lanes() {
 fn a_ledger_that_begins_era_after_era_gets_little_room_in_the_others_blocks() {
     let capture = Capture::after(|_| {});
     let (dir, victim) = (capture.workspace.network_dir(), capture.victim());
-    let committee = attacker_committee(MAX_MEMBERS).unwrap();
+    let committee = attacker_committee(&dir.network().genesis().committee, MAX_MEMBERS).unwrap();
     let address = |number| Address { number, endpoint: "a".repeat(255) };
     let addresses = Addresses::new((0..MAX_MEMBERS as u16).map(address).collect());
     let era_ended = |era| {
-        let (source, epoch, approvals) = (CAPTURED, Epoch(0), Vec::new());
+        let (source, epoch) = (CAPTURED, Epoch(0));
         let (committee, addresses) = (committee.clone(), addresses.clone());
         let header = Header { era, committee: committee.digest(), ..capture.next_header() };
-        let mut recovery = Recovery { source, era, epoch, committee, addresses, approvals };
+        let mut recovery = Recovery::new(source, era, epoch, committee, addresses);
         let governor = |index| dir.faucet().unwrap().governor(source, index);
         (0..2).for_each(|index| recovery.approve(capture.network.id(), index, &governor(index)));
         Submission::EraEnded(RecoveryProof {

@@ -145,7 +145,7 @@ impl Capture {
 
 pub fn finalize(keys: &[SigningKey], header: Header) -> SignedHeader {
     let signatures = (0..3).zip(keys).map(|(index, key)| (index, header.sign(key))).collect();
-    SignedHeader { header, signatures }
+    SignedHeader { revision: 0, header, signatures }
 }
 
 pub fn encode(message: impl Message) -> Bytes {

@@ -27,7 +27,7 @@ fn stand_at(capture: &Capture, tip: &Header, acknowledged: u64) {
 /// A header with a message that no validator was shown, and a time an hour after all before it.
 fn unshown_tip(capture: &Capture) -> Header {
     let time_ms = capture.next_header().time_ms + 3_600_000;
-    let mut tip = Header { height: Height(1 << 40), time_ms, ..capture.tip.clone() };
+    let mut tip = Header { height: Height(1 << 39), time_ms, ..capture.tip.clone() };
     tip.outbound[1].size += 1;
     tip
 }

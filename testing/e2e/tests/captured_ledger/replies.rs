@@ -8,7 +8,8 @@ use axum::body::Bytes;
 use futures::{StreamExt, stream};
 use tidewater_ledger_rpc::pb;
 use tidewater_ledger_state::{
-    AccountId, Action, Applied, LedgerEvent, MessageError, MessageFailure, Transaction, events_head,
+    AccountId, Action, Applied, LedgerEvent, LedgerEvents, MessageError, MessageFailure,
+    Transaction,
 };
 use tidewater_net::MAX_ITEMS;
 use tidewater_protocol::*;
@@ -131,10 +132,13 @@ fn receipts_for_messages_that_nobody_sent_do_not_pile_up_in_a_session() {
         let blocks = stream::iter(1..=300).map(move |number: u16| {
             let entries = [entry(if number.is_multiple_of(2) { 1 } else { 2 + number })];
             let height = Height(tip.height.0 + u64::from(number));
-            let header = Header { height, entries: events_head(&entries), ..tip.clone() };
+            let entries = LedgerEvents::new(tip.rules(), Default::default(), entries.to_vec());
+            let header = Header { height, entries: entries.head(), ..tip.clone() };
             count.fetch_max(number, Relaxed);
-            let (finality, entries) =
-                (finalize(&keys, header).to_bytes(), vec![entries[0].to_bytes()]);
+            let (finality, entries) = (
+                finalize(&keys, header).to_bytes(),
+                entries.salted().map(|it| it.to_bytes()).collect(),
+            );
             encode(pb::FinalBlock { finality, entries, ..Default::default() })
         });
         blocks.chain(stream::pending())

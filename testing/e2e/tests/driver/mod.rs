@@ -109,7 +109,11 @@ impl Workspace {
         if step == "adopt" {
             self.network_dir().network().ledgers().for_each(|it| line += &format!(" --from {it}"));
         }
-        self.run(&format!("{line} --key .tidewater/faucet/governor-{ledger}-{governor}.key"))
+        line += &format!(" --key .tidewater/faucet/governor-{ledger}-{governor}.key");
+        let (succeeded, result) = self.attempt(&line);
+        let mut lanes = result["lanes"].as_array().into_iter().flatten();
+        assert_eq!(succeeded, lanes.all(|it| it["stage"] != "unanswered"), "`{line}`: {result}");
+        result
     }
 
     /// Sends something, and waits until it is applied.
@@ -189,6 +193,11 @@ impl Workspace {
 }
 
 impl Up {
+    /// Any process that runs nodes until it is told to end.
+    pub fn of(process: std::process::Child) -> Self {
+        Self { process, ready: Value::Null }
+    }
+
     /// Its nodes' processes, when it became ready.
     pub fn pids(&self) -> Vec<u64> {
         self.ready["pids"].as_object().expect("pids").values().filter_map(Value::as_u64).collect()

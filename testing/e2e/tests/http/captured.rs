@@ -9,12 +9,14 @@ use tidewater_ledger_rpc::pb::{
     ledger_server::{Ledger, LedgerServer},
 };
 use tidewater_ledger_state::{
-    AccountId, ExecutionError, LedgerEvent, Receipt, TransactionEvent, TransactionResult,
-    events_head,
+    AccountId, ExecutionError, LedgerEvent, LedgerEvents, Receipt, TransactionEvent,
+    TransactionResult,
 };
 use tidewater_net::tonic::{Request, Response, Status, Streaming, service::Routes};
 use tidewater_net::{async_trait, keyfile, listen, serve};
-use tidewater_protocol::{Decode, Digest, Encode, Header, LedgerId, SignedHeader, SigningKey};
+use tidewater_protocol::{
+    Decode, Digest, Encode, Header, LedgerId, SignedHeader, SigningKey, Versioned,
+};
 use tokio::runtime::Runtime;
 
 use crate::client::Gateway;
@@ -35,8 +37,8 @@ macro_rules! refusing {
             type FollowStream = Frames<pb::FinalBlock>;
 
             async fn lookup(&self, _: Request<pb::LookupRequest>) -> Reply<pb::LookupReply> {
-                let Receipt { signed_header: finality, event: entry, path, .. } = &self.0;
-                let (finality, entry, path) = (finality.to_bytes(), entry.to_bytes(), path.to_bytes());
+                let Receipt { signed_header: finality, salt, event: entry, path, .. } = &self.0;
+                let (finality, entry, path) = (finality.to_bytes(), (salt, entry).to_bytes(), path.to_bytes());
                 let held = pb::Held::Here.into();
                 Ok(Response::new(pb::LookupReply { held, finality, entry, path, ..Default::default() }))
             }
@@ -85,6 +87,7 @@ refusing! {
         limits(pb::LimitsRequest) -> pb::LimitsReply;
         evidence(pb::EvidenceRequest) -> pb::EvidenceReply;
         trusted_certificates(pb::TrustedCertificatesRequest) -> pb::TrustedCertificatesReply;
+        read_lanes(pb::ReadLanesRequest) -> pb::ReadLanesReply;
         past_certificates(pb::PastCertificatesRequest) -> pb::PastCertificatesReply;
         chain_link(pb::ChainLinkRequest) -> pb::ChainLinkReply;
         outcome(pb::OutcomeRequest) -> pb::OutcomeReply;
@@ -99,9 +102,10 @@ fn rejection(hash: Digest, header: Header, keys: &[SigningKey]) -> Receipt {
         id: hash,
         result: verdict,
     })];
-    let header = Header { entries: events_head(&entries), ..header };
+    let entries = LedgerEvents::new(header.rules(), Default::default(), entries.to_vec());
+    let header = Header { entries: entries.head(), ..header };
     let signatures = (0..).zip(keys).map(|(index, key)| (index, header.sign(key))).collect();
-    Receipt::build(&SignedHeader { header, signatures }, &entries, 0).unwrap()
+    Receipt::build(&SignedHeader { revision: 0, header, signatures }, &entries, 0).unwrap()
 }
 
 #[test]

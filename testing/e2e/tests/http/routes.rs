@@ -66,6 +66,15 @@ fn every_outcome_can_be_checked_without_trusting_the_gateway() {
     let nobody = notice(&network, u64::MAX, 0, "hello", &key);
     gateway.post("/v1/transactions", &nobody).refused(422, "invalid");
 
+    let batch = [&theft, &json!({ "transaction": "00" }), &signed, &rival, &signed];
+    let batch = json!({ "transactions": batch.map(|it| &it["transaction"]) });
+    let results = gateway.post("/v1/batches", &batch).ok()["results"].take();
+    let statuses = [0, 1, 2, 3, 4].map(|it| results[it]["problem"]["status"].as_u64());
+    assert_eq!(statuses, [Some(422), Some(400), None, Some(409), None], "{results}");
+    assert!([2, 4].iter().all(|&it| results[it]["receipt"]["spans"] == sent["spans"]));
+    let too_many = json!({ "transactions": vec!["00"; 1025] });
+    gateway.post("/v1/batches", &too_many).refused(400, "malformed");
+
     let receipt = gateway.get("/v1/messages/0/1/0/receipt?wait_ms=30000").ok();
     decode::<Receipt>(&receipt["receipt"]).verify(network.genesis()).unwrap();
     let proof = decode::<OutcomeProof>(&gateway.get("/v1/messages/0/1/0/proof").ok()["proof"]);
@@ -231,4 +240,16 @@ fn equal_faucet_requests_each_pay_and_their_nonces_leave_no_gap() {
     });
     nonces.sort_unstable();
     assert_eq!(nonces, [1, 2, 3, 4]);
+}
+
+#[test]
+fn a_load_with_only_http_passes_the_audit_beside_invalid_transactions_and_held_connections() {
+    let report = crate::driver::play(
+        "network = { ledgers = 2, replicas = 1, validators = 4, relayers = 1, gateways = 2 }
+        traffic = { accounts = 100, polls = 0.1, invalid = 0.1, resubmitted = 0.1, refused = 0.1 }
+        phase = [{ seconds = 3, rate = 300 }]
+        fault = [{ at = 0, do = 'abuse', who = ['ledger/0'], behaviour = ['connections'], rate = 10 }]",
+    );
+    assert!(report["load"]["applied"].as_u64() > Some(700), "{report:#}");
+    assert!(report["usage"]["gateways"]["cores"].as_f64() > Some(0.0), "{report:#}");
 }

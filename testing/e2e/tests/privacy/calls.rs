@@ -12,7 +12,7 @@ use tidewater_ledger_rpc::pb::{self, lookup_request::Subject};
 use tidewater_ledger_state::{AccountId, Action, Transaction};
 use tidewater_net::tonic::{Code, Response, Status, Streaming};
 use tidewater_net::{Channel, keyfile};
-use tidewater_protocol::{Bytes, Decode, Header, LedgerId, SignedHeader};
+use tidewater_protocol::{AddressRecord, Bytes, Decode, Encode, Header, LedgerId, SignedHeader};
 use tokio::runtime::Runtime;
 
 use crate::network::{OUTSIDERS, Payments, PrivateNetwork, has_a_secret};
@@ -69,7 +69,9 @@ pub fn pay_while_all_subscribe(network: &PrivateNetwork) -> Payments {
         let mut streams = Vec::new();
         for (own, (caller, rank)) in (0..2).flat_map(|own| callers(own).map(move |it| (own, it))) {
             let mut relay = Stub::new(channel(network, caller, own)).relay();
-            let opened = relay.checkpoints(pb::CheckpointsRequest { with_messages: true }).await;
+            let opened = relay
+                .checkpoints(pb::CheckpointsRequest { with_messages: true, ..Default::default() })
+                .await;
             let mut updates = opened.unwrap().into_inner();
             updates.message().await.unwrap();
             streams.push((own, caller, rank, updates, relay));
@@ -122,12 +124,13 @@ pub fn try_all(network: &PrivateNetwork, payments: &Payments) {
             }
             let expected: &[&str] = match (rank, own) {
                 (Rank::Outsider, _) => &[],
-                (Rank::Relayer, _) => &["Relay/ReadMessages"],
+                (Rank::Relayer, _) => &["Relay/ReadLanes", "Relay/ReadMessages"],
                 (_, 0) => &[
                     "Ledger/Follow",
                     "Ledger/Lookup",
                     "Relay/Limits",
                     "Relay/Outcome",
+                    "Relay/ReadLanes",
                     "Relay/ReadMessages",
                 ],
                 _ => &[
@@ -136,6 +139,7 @@ pub fn try_all(network: &PrivateNetwork, payments: &Payments) {
                     "History/Receipt",
                     "Relay/Limits",
                     "Relay/Outcome",
+                    "Relay/ReadLanes",
                     "Relay/ReadMessages",
                 ],
             };
@@ -150,6 +154,8 @@ pub fn try_all(network: &PrivateNetwork, payments: &Payments) {
     defined_calls(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../crates"), &mut defined);
     // A connector serves only its agent, on a Unix socket.
     defined.retain(|call| !call.starts_with("Connector/"));
+    // Only sealers serve this, and the sealers' own tests try it with each kind of caller.
+    defined.remove("Sealing/Seal");
     assert_eq!(tried, defined, "every call must be tried here");
 }
 
@@ -229,12 +235,14 @@ async fn attempts(
     let lanes = [(None, Rank::Own), (Some(end.peer), Rank::Peer), (Some(2), third)];
     relay_calls(&mut all, node.clone(), end).await;
     limits_calls(&mut all, node.clone(), lanes).await;
+    directory_calls(&mut all, node.clone(), network).await;
     match end.own {
         0 => replica_calls(&mut all, node, end, lanes, payments, forged_transaction(network)).await,
         _ => agent_calls(&mut all, node, end, lanes).await,
     }
     let folder = network.folder(caller);
     let validator = folder.dialer().channel(&folder.network().file().validators[1].contact());
+    directory_calls(&mut all, validator.clone(), network).await;
     validator_calls(&mut all, validator, end).await;
     all.0
 }
@@ -248,7 +256,7 @@ async fn relay_calls(all: &mut Attempts, node: Channel, end: &End) {
     all.add("Relay/Status", anybody, relay.status(pb::StatusRequest {}).await);
     all.add("Relay/LatestHeader", anybody, relay.latest_header(pb::LatestHeaderRequest {}).await);
     all.add("Relay/HeaderAt", anybody, relay.header_at(pb::HeaderAtRequest { height }).await);
-    let request = pb::CheckpointsRequest { with_messages: true };
+    let request = pb::CheckpointsRequest { with_messages: true, ..Default::default() };
     all.add("Relay/Checkpoints", anybody, first(relay.checkpoints(request).await).await);
     let request = pb::ConsistencyRequest { destination: peer, old_size: sent, new_size: sent + 1 };
     all.add("Relay/Consistency", anybody, relay.consistency(request).await);
@@ -257,6 +265,10 @@ async fn relay_calls(all: &mut Attempts, node: Channel, end: &End) {
         let request = pb::ReadMessagesRequest { destination, sequences, size, max_bytes: 1 << 20 };
         all.add("Relay/ReadMessages", needs, relay.read_messages(request).await);
     }
+    let (sequences, size) = (Some(pb::Span { start: 0, end: sent + 1 }), sent + 1);
+    let lanes = vec![pb::ReadMessagesRequest { destination: peer, sequences, size, max_bytes: 0 }];
+    let request = pb::ReadLanesRequest { lanes, max_bytes: 1 << 20 };
+    all.add("Relay/ReadLanes", Rank::Relayer, relay.read_lanes(request).await);
     let request = pb::OutcomeRequest { destination: peer, sequence: sent };
     all.add("Relay/Outcome", Rank::Peer, relay.outcome(request).await);
     all.add("Relay/Handovers", anybody, relay.handovers(pb::HandoversRequest::default()).await);
@@ -274,15 +286,36 @@ async fn relay_calls(all: &mut Attempts, node: Channel, end: &End) {
     all.add("Relay/PastCertificates", anybody, relay.past_certificates(request).await);
     all.add("Relay/ChainLink", anybody, relay.chain_link(pb::ChainLinkRequest::default()).await);
 
+    let mut archive = Stub::new(node.clone()).archive();
+    let history = archive.checkpoint_history(pb::CheckpointHistoryRequest::default()).await;
+    all.add("Archive/CheckpointHistory", anybody, history);
+    all.add("Archive/Revisions", anybody, archive.revisions(pb::RevisionsRequest::default()).await);
+
     let mut diagnostics = pb::diagnostics_client::DiagnosticsClient::new(node);
     all.add("Diagnostics/Condition", anybody, diagnostics.condition(pb::ConditionRequest {}).await);
     let request = pb::WitnessRequest { source: peer, ..Default::default() };
     all.add("Diagnostics/Witness", anybody, diagnostics.witness(request).await);
 }
 
+/// Anybody may pass on a node's record. This one names the address that its validator has.
+async fn directory_calls(all: &mut Attempts, node: Channel, network: &PrivateNetwork) {
+    let key = network.workspace.path(".tidewater/hosts/local/keys/validator-0.identity.key");
+    let (key, folder) = (keyfile::read_signing_key(&key).unwrap(), network.folder("london"));
+    let endpoint = folder.network().file().validators[0].address.clone();
+    let record = AddressRecord::sign(folder.network().id(), &key, 0, endpoint).to_bytes();
+    let mut directory = pb::directory_client::DirectoryClient::new(node);
+    let announced = directory.announce(pb::AnnounceRequest { record }).await;
+    all.add("Directory/Announce", Rank::Outsider, announced);
+    all.add("Directory/Records", Rank::Outsider, directory.records(pb::RecordsRequest {}).await);
+}
+
 async fn limits_calls(all: &mut Attempts, node: Channel, lanes: Lanes) {
-    let (mut relay, plain) = (Stub::new(node).relay(), pb::LimitsRequest::default());
+    let (mut relay, plain) = (Stub::new(node.clone()).relay(), pb::LimitsRequest::default());
     for (lane, needs) in lanes {
+        if let Some(source) = lane {
+            let request = pb::InboxRequest { source, ..Default::default() };
+            all.add("Archive/Inbox", needs, Stub::new(node.clone()).archive().inbox(request).await);
+        }
         for request in [
             pb::LimitsRequest { summary_of: lane, ..plain },
             pb::LimitsRequest { claims_of_source: lane, ..plain },

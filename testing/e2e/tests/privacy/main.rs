@@ -10,6 +10,7 @@ mod commands;
 mod driver;
 mod network;
 mod routes;
+mod sessions;
 
 use network::PrivateNetwork;
 

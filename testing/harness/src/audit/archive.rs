@@ -51,7 +51,7 @@ impl Archive {
     ) -> Arc<Self> {
         let network = dir.network();
         let admissions = network.ledgers().filter_map(|ledger| network.admission(ledger)?.0.pop());
-        let admitting = admissions.map(|change| change.proposal.next);
+        let admitting = admissions.map(|change| change.committee);
         let empty = |id| Ledger::new(id, network.ledgers().len()).into();
         Arc::new(Self {
             unrecorded: hostile.clone(),

@@ -15,11 +15,13 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_ledger_rpc::pb;
 use tidewater_ledger_state::{
-    Applied, Block, ExecutionError, Item, LedgerEvent, Settled, TransactionEvent, TransactionResult,
+    Applied, Block, EventSalt, ExecutionError, Item, LedgerEvent, Settled, TransactionEvent,
+    TransactionResult,
 };
 use tidewater_protocol::{
     Certificate, Checkpoint, Committee, Decode, Delivery, Digest, Encode, Frontier, Genesis,
-    Header, Lane, LedgerId, LimitChange, MessageId, Sequence, SignedHeader, Submission, leaf_hash,
+    Header, Lane, LedgerId, LimitChange, MessageId, Sequence, SignedHeader, Submission, Versioned,
+    leaf_hash,
 };
 
 use super::{DeliveryBytes, ExecutedTransaction, Findings, Ledger, MessageSummary, Promise};
@@ -70,10 +72,14 @@ impl BlockVerifier {
     /// Notes the committees that `block` followed handovers or adopted recoveries to. Call it for each block, in order,
     /// before that block is examined.
     pub fn learn_committees(&self, block: &pb::FinalBlock) {
+        let Ok(rules) = SignedHeader::from_bytes(block.finality.clone()).map(|it| it.rules())
+        else {
+            return;
+        };
         let is_handover = |entry: &Bytes| {
             matches!(
-                LedgerEvent::from_bytes(entry.clone()),
-                Ok(LedgerEvent::HandoverFollowed { .. })
+                EventSalt::split(rules, entry.clone()),
+                Ok((_, LedgerEvent::HandoverFollowed { .. }))
             )
         };
         if block.entries.iter().any(is_handover)
@@ -81,11 +87,17 @@ impl BlockVerifier {
         {
             for item in block.items {
                 let Item::Submission(submission) = item else { continue };
-                self.committees.lock().extend(match *submission {
-                    Submission::Handover(handover) => Some(handover.next),
+                let mut committees = self.committees.lock();
+                let next = match *submission {
+                    Submission::Handover(handover) => {
+                        (committees.iter().chain([&self.genesis.committee]))
+                            .find(|it| it.digest() == handover.certificate.checkpoint.committee)
+                            .and_then(|current| handover.next.resolve(&self.genesis, current).ok())
+                    }
                     Submission::Adoption(adoption) => Some(adoption.proof.recovery.committee),
                     _ => None,
-                });
+                };
+                committees.extend(next);
             }
         }
     }
@@ -115,7 +127,7 @@ impl BlockVerifier {
         let (mut rulings, mut applied, mut frozen) = (Vec::new(), Vec::new(), Vec::new());
         let (mut limits, mut unrecorded, mut settled) = (Vec::new(), Vec::new(), Vec::new());
         for entry in &block.entries {
-            match LedgerEvent::from_bytes(entry.clone())? {
+            match EventSalt::split(header.rules(), entry.clone())?.1 {
                 LedgerEvent::Transaction(TransactionEvent {
                     id, result: verdict, account, ..
                 }) => {
@@ -136,6 +148,12 @@ impl BlockVerifier {
                 LedgerEvent::Settled(entry) => settled.push(entry),
                 LedgerEvent::HandedOver { .. }
                 | LedgerEvent::HandoverFollowed { .. }
+                | LedgerEvent::LaneState { .. }
+                | LedgerEvent::Listed { .. }
+                | LedgerEvent::Passed { .. }
+                | LedgerEvent::Adopted { .. }
+                | LedgerEvent::Revised { .. }
+                | LedgerEvent::EraKnown { .. }
                 | LedgerEvent::EvidenceRecorded { .. }
                 | LedgerEvent::Acknowledged { .. } => {}
                 LedgerEvent::LimitsChanged { source, change, .. } => limits.push((source, change)),
@@ -196,7 +214,7 @@ impl BlockVerifier {
             && run.first() <= entry.sequences.start
             && entry.sequences.end <= run.end()
             && (checkpoint.network, checkpoint.source) == (self.genesis.network, entry.source)
-            && checkpoint.height == entry.certified
+            && checkpoint.signed_height() == entry.certified
             && checkpoint.lane(destination) == Some(&entry.head)
             && delivery.batch.verify(&entry.head).is_ok()
             && self.certifies(&delivery.certificate);
@@ -229,8 +247,10 @@ fn answer(verdict: &TransactionResult) -> TransactionOutcome {
 
 fn weigh(deliveries: &[&Delivery]) -> DeliveryBytes {
     let proof = |it: &&Delivery| (&it.certificate, &it.batch.proof).to_bytes().len() as u64;
+    let sizes = || deliveries.iter().map(|it| it.batch.messages.packed().len() as u64);
     DeliveryBytes {
-        body_bytes: deliveries.iter().map(|it| it.batch.messages.packed().len() as u64).sum(),
+        body_bytes: sizes().sum(),
+        backlog_bytes: sizes().filter(|it| *it >= tidewater_connector::LARGE_DELIVERY as u64).sum(),
         proof_bytes: deliveries.iter().map(proof).sum(),
     }
 }
@@ -273,6 +293,7 @@ impl Ledger {
         self.settled.extend(settled);
         self.unrecorded.extend(unrecorded);
         self.carried.body_bytes += carried.body_bytes;
+        self.carried.backlog_bytes += carried.backlog_bytes;
         self.carried.proof_bytes += carried.proof_bytes;
         self.headers.push(header);
         Ok(())

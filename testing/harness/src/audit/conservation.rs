@@ -35,9 +35,10 @@ pub(super) fn check_balances(case: AuditInputs, ledger: &Ledger, findings: &mut 
     let mut due = Vec::from_iter((0..funded).map(opening));
     due.resize(at_rest(ledger).map(|(_, balances)| balances.len()).fold(funded, usize::max), 0);
     let names = description.ledgers[ledger.id.index()].addresses.iter();
-    let named = BTreeMap::from_iter(names.map(|(name, number)| (address_key(name), *number)));
-    let mut change = |key: u32, asset: AssetId, amount: i128| {
-        let account = named.get(&key).copied().unwrap_or(key.into());
+    let mut named = BTreeMap::from_iter(names.map(|(name, number)| (address_key(name), *number)));
+    named.extend(ledger.tables.iter().flat_map(|it| it.numbers.iter().copied()));
+    let mut change = |key: u64, asset: AssetId, amount: i128| {
+        let account = named.get(&key).copied().unwrap_or(key);
         let place = (account as usize).saturating_mul(assets).saturating_add(asset.index());
         if let Some(balance) = due.get_mut(place) {
             *balance += amount;

@@ -143,7 +143,7 @@ fn applied(
 pub(super) fn check(case: AuditInputs, ledger: &Ledger, findings: &mut Findings) {
     let Some(tables) = &ledger.tables else { return };
     for discrepancy in &tables.discrepancies {
-        findings.add(Promise::Conserved, || format!("database/{} {discrepancy}", ledger.id));
+        findings.add(Promise::Conserved, || format!("ledger/{} {discrepancy}", ledger.id));
     }
     let mut rows = vec![0; ledger.outboxes.len()];
     for row in &tables.sends {
@@ -165,6 +165,7 @@ pub(super) fn check(case: AuditInputs, ledger: &Ledger, findings: &mut Findings)
         let is_ours = inbox.messages.get(sequence.0 as usize) == Some(&row.message);
         let held =
             inbox.outcome(sequence).filter(|_| is_ours).map(|(_, it)| it.map_or(Ok(()), Err));
+        let held = held.filter(|it| it.is_err() || !tables.shows_only_refusals);
         let may_not_know =
             case.committee_is_lost() || inbox.frozen || case.contents.inbox(lane.reverse()).frozen;
         if row.outcome != held

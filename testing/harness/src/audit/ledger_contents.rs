@@ -102,6 +102,8 @@ pub struct ReplicaReport {
 pub struct DeliveryBytes {
     /// Message bodies.
     pub body_bytes: u64,
+    /// Those of them that are in large deliveries.
+    pub backlog_bytes: u64,
     /// All else: certificates and range proofs.
     pub proof_bytes: u64,
 }
@@ -114,9 +116,9 @@ pub struct MessageSummary {
     /// What it does.
     pub kind: Kind,
     /// The `address_key` of the sender.
-    pub from: u32,
+    pub from: u64,
     /// The `address_key` of the recipient.
-    pub to: u32,
+    pub to: u64,
     /// The asset that it moves.
     pub asset: AssetId,
     /// How much of it. A forged amount counts for at most 2⁹⁶, so that sums do not overflow.
@@ -142,12 +144,12 @@ pub enum Kind {
     Other,
 }
 
-/// A short form of an address: the account's number if it is below 2³¹, and otherwise a hash with
+/// A short form of an address: the account's number if it is below 2⁶³, and otherwise a hash with
 /// its highest bit set.
-pub fn address_key(address: &[u8]) -> u32 {
-    let number = AccountId::from_address(address).and_then(|it| i32::try_from(it.0).ok());
-    let hash = || u32::from_be_bytes(Digest::of(address).0.as_chunks().0[0]) | 1 << 31;
-    number.map_or_else(hash, i32::cast_unsigned)
+pub fn address_key(address: &[u8]) -> u64 {
+    let number = AccountId::from_address(address).and_then(|it| i64::try_from(it.0).ok());
+    let hash = || u64::from_be_bytes(Digest::of(address).0.as_chunks().0[0]) | 1 << 63;
+    number.map_or_else(hash, i64::cast_unsigned)
 }
 
 impl MessageSummary {

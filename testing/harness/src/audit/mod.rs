@@ -1,7 +1,8 @@
 //! The audit: compares what clients sent and were told with what the ledgers hold.
 //!
 //! [`survey`] reads the replicas through their public API and verifies every proof again, without
-//! the code that executed the blocks. Of a PostgreSQL ledger it reads the agent and the tables. [`judge`] then compares, and does no I/O.
+//! the code that executed the blocks. Of a PostgreSQL ledger it reads the agent and the tables,
+//! and of an EVM ledger a sealer and the chain. [`judge`] then compares, and does no I/O.
 //!
 //! It assumes that the load has stopped, and that each ledger's whole history is in the [`Archive`]
 //! or within the retention of some replica. Otherwise the audit fails and says that it could not be
@@ -10,6 +11,7 @@
 
 mod archive;
 mod block_verifier;
+mod chain_logs;
 mod conservation;
 mod database;
 mod destination;

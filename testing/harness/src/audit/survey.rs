@@ -13,11 +13,13 @@ use futures::{
 use parking_lot::Mutex;
 use tidewater_deploy::NetworkDir;
 use tidewater_net::NodeName;
-use tidewater_protocol::{Digest, Evidence, Header, Lane, LedgerId, MessageId, TreeHead};
+use tidewater_protocol::{
+    Digest, Evidence, Header, Lane, LedgerId, LedgerKind, MessageId, TreeHead,
+};
 use tokio::{task::spawn_blocking, time::sleep};
 
 use super::{
-    Archive, Ledger, LedgerContents, Promise, ReplicaReport, Tables, database, outbox,
+    Archive, Ledger, LedgerContents, Promise, ReplicaReport, Tables, chain_logs, database, outbox,
     replica::{ATTEMPTS, BETWEEN_ATTEMPTS, Replica, is_not_found},
 };
 use crate::stats::ClockReading;
@@ -215,11 +217,16 @@ impl Survey {
         ledger
     }
 
-    /// Reads the tables of an agent's database, and what the agent relies on.
+    /// Reads the tables of an agent's database or the logs of a sealer's chain, and what that node relies on.
     async fn database(&self, agent: &Replica, ledger: &mut Ledger) -> Result<()> {
         let (archive, id) = (&self.archive, ledger.id);
-        let url = crate::database::url(&archive.dir, id)?;
-        let mut tables = Tables::read(&archive.network, id, &url).await?;
+        let mut tables = match archive.network.ledger(id).map(|it| it.kind) {
+            Some(LedgerKind::Evm) => chain_logs::read(&archive.dir, id).await?,
+            _ => {
+                Tables::read(&archive.network, id, &crate::database::url(&archive.dir, id)?).await?
+            }
+        };
+        ledger.trusted.append(&mut tables.checkpoints);
         let after = agent.standing().await.context("the agent does not answer")?;
         anyhow::ensure!(
             lanes(&after.0) == lanes(self.tip(agent)),
@@ -230,10 +237,8 @@ impl Survey {
             let certificates = agent.trusted_certificates(source).await?;
             ledger.trusted.extend(certificates.into_iter().map(|it| it.checkpoint));
         }
-        let unrecorded = tables
-            .sends
-            .iter()
-            .filter(|row| archive.unrecorded.contains(&u64::from(row.message.from)));
+        let unrecorded =
+            tables.sends.iter().filter(|row| archive.unrecorded.contains(&row.message.from));
         // The tables are read whole, so this replaces what an earlier reading found.
         ledger.unrecorded.clear();
         ledger.unrecorded.extend(unrecorded.filter_map(|row| {

@@ -11,7 +11,7 @@ use tidewater_postgres::{
     Database,
     tokio_postgres::{Client, Row},
 };
-use tidewater_protocol::{Encode, Height, LedgerId, Register, Sequence};
+use tidewater_protocol::{Checkpoint, Encode, Height, LedgerId, Register, Sequence};
 
 use super::{Kind, MessageSummary};
 use crate::{database, record::Fingerprint};
@@ -35,7 +35,7 @@ const POSTINGS: &str = "
     union all
     select 'has no cause for the posting ' || it::text from (table posted except all table due) it";
 
-/// What a database holds.
+/// What a database holds, or a chain.
 #[derive(Clone, Debug, Default)]
 pub struct Tables {
     /// The rows of `tidewater.sends`, in the order of their keys.
@@ -46,6 +46,12 @@ pub struct Tables {
     pub balances: Vec<u128>,
     /// Each posting and balance that is wrong in itself, as the end of a sentence.
     pub discrepancies: Vec<String>,
+    /// Whether a send that was delivered has no outcome, as on a chain.
+    pub shows_only_refusals: bool,
+    /// On a chain, each genesis account's number, by the `address_key` of its address.
+    pub numbers: Vec<(u64, u64)>,
+    /// On a chain, the checkpoint of each delivery.
+    pub checkpoints: Vec<Checkpoint>,
 }
 
 /// A send, with what the database says became of it.

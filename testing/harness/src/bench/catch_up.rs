@@ -2,7 +2,8 @@
 //! of its peers.
 //!
 //! A node is level once it has come as far as its peers had a second earlier: a replica in height, and
-//! a validator in the heights that it has signed. A node that another fault has taken down is not waited for.
+//! a validator in the heights that it has signed. A node that another fault has taken down is not waited for,
+//! and no validator is expected to sign for a ledger that it cannot reach.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -67,7 +68,8 @@ impl CatchUp {
             let answers = join_all(
                 asked.map(async |(&node, channel)| Some((node, ask(node, channel).await?))),
             );
-            let now = Progress::from_iter(answers.await.into_iter().flatten());
+            let mut now = Progress::from_iter(answers.await.into_iter().flatten());
+            keep_reachable_ledgers(&mut now, channels.keys().filter(|it| injector.is_sound(**it)));
             history.retain(|(at, _)| at.elapsed() <= ALLOWED_LAG);
             history.push_back((Instant::now(), now.clone()));
             for (_, ended_us) in
@@ -112,6 +114,15 @@ async fn ask(node: NodeName, channel: &Channel) -> Option<BTreeMap<u32, u64>> {
         Some(status.into_inner().sources.iter().map(|it| (it.source, it.signed)).collect())
     };
     timeout(ANSWER_TIMEOUT, answer).await.ok()?
+}
+
+/// Drops the heights of each ledger that has no replica among the `sound` nodes.
+fn keep_reachable_ledgers<'a>(progress: &mut Progress, sound: impl Iterator<Item = &'a NodeName>) {
+    let reachable = BTreeSet::from_iter(sound.filter_map(|node| match node {
+        NodeName::Replica(ledger, _) => Some(u32::from(ledger.0)),
+        _ => None,
+    }));
+    progress.values_mut().for_each(|heights| heights.retain(|it, _| reachable.contains(it)));
 }
 
 fn is_level(node: NodeName, now: &Progress, earlier: &Progress) -> bool {

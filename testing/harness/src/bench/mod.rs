@@ -5,49 +5,44 @@
 //! does, even if its future is dropped. The caller must remove the folder.
 
 mod catch_up;
+mod founding;
+pub mod hosts;
 mod page;
 mod report;
 mod table;
+mod traffic;
 mod watch;
 
 use std::{
     collections::BTreeSet,
     fs,
-    net::Ipv4Addr,
     path::Path,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail};
-use futures::future::try_join_all;
-use tidewater_connector::{SubmitResult, connect_all};
-use tidewater_deploy::{Faucet, Host, NetworkDir, Shape, Topology};
+use anyhow::{Context, Result};
+use tidewater_deploy::Host;
 use tidewater_net::{Dialer, NodeName};
-use tidewater_protocol::{
-    Budget, Lane, LedgerId, LimitChange, LimitOrder, Share, SigningKey, Submission,
-};
+use tidewater_protocol::{LedgerId, SigningKey};
 use tokio::task::{JoinSet, block_in_place};
-use tokio::time::{sleep, timeout};
 
+use founding::{found, set_shares};
 pub use page::Page;
 pub use report::{CheckedExpectation, NetworkActivity, Report};
+pub use traffic::RoleTraffic;
 
 use crate::{
     audit::{self, Archive, RunContext},
     faults::{Binaries, FaultInjector},
     load::{GovernorSettings, Load, Options},
-    scenario::{Action, Episode, Scenario, Size},
+    scenario::{Action, Episode, Scenario},
     seed::Seed,
     stats::{Latency, LoadTimeline, Skew, Timings},
 };
 
 /// Time for the load to connect and to sign its first transactions.
 const RUN_UP: Duration = Duration::from_secs(1);
-/// How often the governors' order is handed in, and for how long.
-const ORDER_REPEAT: Duration = Duration::from_millis(100);
-const ORDER_TIMEOUT: Duration = Duration::from_secs(60);
-
 /// Plays `scenario` in `folder`, which must be empty, on a runtime with several threads.
 /// `say` is told how far it has come, about once a second.
 pub async fn play(
@@ -60,15 +55,17 @@ pub async fn play(
     say(&format!("seed {seed}: making keys for {} accounts", scenario.accounts));
     let auditor = SigningKey::from_seed(rand::random());
     let settings = GovernorSettings::of(scenario, &Options::new(seed));
-    let dir = block_in_place(|| found(scenario, folder, &auditor, settings.budget))?;
+    let dir = block_in_place(|| found(scenario, folder, &auditor, &settings))?;
     let host = dir.local()?;
     let episodes = scenario.episodes(seed);
     let is_lasting_cut =
         |it: &Episode| it.end.is_none() && matches!(it.action, Action::Partition { .. });
     let partitioned = episodes.iter().any(is_lasting_cut);
+    let launched = Instant::now();
     let injector = block_in_place(|| FaultInjector::prepare(&dir, binaries, scenario, seed))?;
     say(&format!("starting {} processes", injector.supervisor().pids().len()));
     watch::readiness(&dir, &injector).await?;
+    let ready_s = launched.elapsed().as_secs_f64();
     set_shares(&dir, &settings.shares).await?;
     // From here on, the network includes the ledgers that are to join.
     let dir = dir.latest();
@@ -93,11 +90,12 @@ pub async fn play(
     }
     let watched = watch::run(scenario, (&dir, &host), &injector, &honest, &load, start, say).await;
     let disk_bytes = watched.disk.peak_bytes();
+    let disk_gb_by_role = watched.disk.peak_gb_by_role();
     drop(watched.disk);
     following.shutdown().await;
     let (progress, lateness, answers) = (load.progress(), load.lateness(), load.answer_times());
     let mut record = load.finish().context("the load kept no record")?;
-    let uploaded_bytes = watch::uploaded_bytes(&host, &honest).await;
+    let uploaded_bytes = traffic::uploaded_bytes(&host, &honest).await;
 
     say("auditing");
     injector.stop_hostile_users();
@@ -141,6 +139,9 @@ pub async fn play(
         latency: block_in_place(|| Latency::of(journeys, &load_timeline)),
         pulse: NetworkActivity::of(&contents, &load_timeline, uploaded_bytes),
         usage: watched.network.by_role(),
+        traffic: watched.traffic,
+        disk_gb_by_role,
+        ready_s,
         resources: watched.resources,
         load: progress,
         load_lateness: lateness,
@@ -156,56 +157,6 @@ pub async fn play(
         ..Report::default()
     };
     Ok(report.judged(&scenario.expect, watched.network.total(), disk_bytes))
-}
-
-fn found(
-    scenario: &Scenario,
-    folder: &Path,
-    auditor: &SigningKey,
-    budget: Budget,
-) -> Result<NetworkDir> {
-    let Size { ledgers, kinds, replicas, validators, relayers } = scenario.network;
-    let accounts = scenario.unrecorded_accounts().end * u64::from(ledgers);
-    let shape = Shape { ledgers, replicas, validators, relayers, accounts };
-    let mut topology =
-        Topology::local_with_kinds(shape, kinds.first(ledgers), Ipv4Addr::LOCALHOST.into())?;
-    topology.timings = true;
-    topology.parameters.checkpoint_ms =
-        scenario.checkpoint_ms.unwrap_or(topology.parameters.checkpoint_ms);
-    topology.listed.push(auditor.verifying_key());
-    topology.retention_s = Some(scenario.retention_s());
-    topology.proof_retention_s = scenario.proof_retention_s;
-    topology.keep_bytes = scenario.keep_bytes();
-    topology.parameters.limits.bytes_per_s = budget.bytes_per_s;
-    topology.parameters.limits.fuel_per_s = budget.fuel_per_s;
-    Ok(tidewater_deploy::init(&topology, folder)?)
-}
-
-/// Has each ledger's governors order `shares`, and waits until that is executed.
-async fn set_shares(dir: &NetworkDir, shares: &[Share]) -> Result<()> {
-    if shares.is_empty() {
-        return Ok(());
-    }
-    let (network, faucet) = (dir.network(), dir.faucet()?);
-    let (_, destinations) = connect_all(network, dir.dialer(), rand::random());
-    let orders = network.ledgers().zip(destinations).map(async |(ledger, destination)| {
-        let lane = Lane { source: ledger, destination: ledger };
-        let mut order = LimitOrder::new(lane, 0, LimitChange::SetShares { shares: shares.into() });
-        for index in 0..Faucet::GOVERNORS {
-            order.approve(network.id(), index, &faucet.governor(ledger, index));
-        }
-        loop {
-            match destination.submit(Submission::LimitOrder(order.clone())).await {
-                SubmitResult::Redundant => return Ok(()),
-                SubmitResult::Invalid(why) | SubmitResult::Undecided(why) => {
-                    bail!("ledger {ledger} refused the shares: {why}")
-                }
-                _ => sleep(ORDER_REPEAT).await,
-            }
-        }
-    });
-    let executed = timeout(ORDER_TIMEOUT, try_join_all(orders)).await;
-    executed.context("a ledger did not execute its governors' order")?.map(drop)
 }
 
 /// The last distinct lines in the logs of a database and its agent, which go when the folder does.

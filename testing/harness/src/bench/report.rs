@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
+use super::RoleTraffic;
 use crate::{
     audit::{Audit, LedgerContents},
     faults,
@@ -38,6 +39,12 @@ pub struct Report {
     pub latency: Latency,
     /// Cores and memory by role.
     pub usage: BTreeMap<&'static str, Usage>,
+    /// The honest nodes' traffic by role.
+    pub traffic: BTreeMap<&'static str, RoleTraffic>,
+    /// Each role's part of the peak disk space.
+    pub disk_gb_by_role: BTreeMap<&'static str, f64>,
+    /// From the launch of the first process until every node was ready.
+    pub ready_s: f64,
     /// CPU, memory and disk, second by second.
     pub resources: Vec<ResourceSample>,
     /// The rates of blocks and checkpoints, and the bytes that were delivered.
@@ -89,13 +96,16 @@ pub struct NetworkActivity {
     pub delivered_bytes: u64,
     /// What the honest relayers uploaded for that, counting one replica of each destination.
     pub uploaded_bytes: Option<u64>,
+    /// The bytes that they uploaded for each one in a block, in large deliveries only. Relayers share
+    /// those, whereas each of them uploads every small one.
+    pub backlog_upload_ratio: Option<f64>,
 }
 
 impl NetworkActivity {
     pub(super) fn of(
         contents: &LedgerContents,
         load_timeline: &LoadTimeline,
-        uploaded_bytes: Option<u64>,
+        [uploaded_bytes, uploaded_backlog]: [Option<u64>; 2],
     ) -> Self {
         let ledgers = || contents.ledgers.iter();
         let headers = ledgers().flat_map(|ledger| &ledger.headers);
@@ -103,6 +113,7 @@ impl NetworkActivity {
         let ledger_seconds = load_timeline.measured_s() * ledgers().len() as f64;
         let proof_bytes: u64 = ledgers().map(|ledger| ledger.carried.proof_bytes).sum();
         let body_bytes: u64 = ledgers().map(|ledger| ledger.carried.body_bytes).sum();
+        let backlog_bytes: u64 = ledgers().map(|ledger| ledger.carried.backlog_bytes).sum();
         let applied: usize = contents.lanes().map(|it| contents.inbox(it).messages.len()).sum();
         let ratio = |count: usize, over: f64| (over > 0.0).then(|| count as f64 / over);
         Self {
@@ -114,6 +125,8 @@ impl NetworkActivity {
             proof_bytes_per_message: ratio(proof_bytes as usize, applied as f64),
             delivered_bytes: proof_bytes + body_bytes,
             uploaded_bytes,
+            backlog_upload_ratio: uploaded_backlog
+                .and_then(|it| ratio(it as usize, backlog_bytes as f64)),
         }
     }
 }
@@ -152,6 +165,7 @@ impl Report {
             ("worst_second_p99_ms", self.latency.worst_second_p99_ms),
             ("unexplained_p99_ms", self.unexplained_p99_ms()),
             ("resent", Some(self.load.resent as f64 / sent.max(1) as f64)),
+            ("lane_full", Some(self.audit.lane_full as f64)),
             ("catch_up_s", self.catch_up_s),
             ("cores", usage.cores),
             ("memory_gb", usage.memory_gb),

@@ -61,10 +61,16 @@ impl Report {
     }
 
     fn costs(&self, f: &mut Formatter<'_>) -> Result {
-        writeln!(f, "{:<20}{:>10}{:>10}", "", "cores", "GB")?;
+        let mut row = |title: &str, cells: [String; 5]| {
+            writeln!(f, "{title:<20}{}", cells.map(|cell| format!("{cell:>10}")).concat())
+        };
+        row("", ["cores", "GB", "disk GB", "MB/s in", "MB/s out"].map(String::from))?;
         let roles = self.usage.iter().map(|(&role, &usage)| (role, usage));
         for (role, Usage { cores, memory_gb }) in roles.chain([("(the load)", self.load_usage)]) {
-            writeln!(f, "{role:<20}{:>10}{:>10}", shown(cores, 2), shown(memory_gb, 2))?;
+            let disk_gb = self.disk_gb_by_role.get(role).copied();
+            let traffic = self.traffic.get(role).map(|it| (it.received_mb_s, it.sent_mb_s));
+            let (received, sent) = traffic.unzip();
+            row(role, [cores, memory_gb, disk_gb, received, sent].map(|it| shown(it, 2)))?;
         }
         let (pulse, load) = (&self.pulse, &self.load);
         writeln!(
@@ -72,7 +78,8 @@ impl Report {
             "\nA ledger made {} blocks and {} checkpoints a second. Proofs took {} bytes a message.\n\
              Honest relayers uploaded {} MB, and blocks hold {:.1} MB of deliveries.\n\
              Messages: {load}, {} of them refused. {} times a transaction was sent again.\n\
-             The load ran {} ms late at p99, and {} ms at worst. The drain took {:.1} s.",
+             The load ran {} ms late at p99, and {} ms at worst. The drain took {:.1} s.\n\
+             The network started in {:.1} s.",
             shown(pulse.blocks_per_s, 1),
             shown(pulse.checkpoints_per_s, 1),
             shown(pulse.proof_bytes_per_message, 1),
@@ -83,7 +90,11 @@ impl Report {
             shown(self.load_lateness.map(|it| it.p99_ms), 1),
             shown(self.load_lateness.map(|it| it.max_ms), 1),
             self.drain_s,
+            self.ready_s,
         )?;
+        if let Some(ratio) = pulse.backlog_upload_ratio {
+            writeln!(f, "Honest relayers uploaded {ratio:.2} bytes for each byte of backlog.")?;
+        }
         self.changed_limits.iter().try_for_each(|change| writeln!(f, "{change}"))?;
         if load.polls > 0 {
             writeln!(f, "{} of {} status queries were answered.", load.polls_answered, load.polls)?;

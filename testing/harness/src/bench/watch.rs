@@ -1,24 +1,22 @@
 //! Watches a run: until the network is ready, through the phases, and until the lanes are empty.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use tidewater_connector::pb::{self, validator_client::ValidatorClient};
 use tidewater_deploy::{Host, NetworkDir};
 use tidewater_net::NodeName;
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
-    time::{sleep, sleep_until, timeout},
-};
+use tokio::time::{sleep, sleep_until, timeout};
 
 use super::catch_up::CatchUp;
+use super::traffic::{RoleTraffic, TrafficReading};
 use crate::{
     audit::standings,
     faults::FaultInjector,
     load::{Load, drained},
-    scenario::Scenario,
+    scenario::{Phase, Scenario},
     stats::{DATABASES, DiskMeter, Meter, ResourceSample},
 };
 
@@ -31,19 +29,37 @@ pub(super) struct Observations {
     /// This process: the load, and the proxy through which faults are played.
     pub(super) load: Meter,
     pub(super) disk: DiskMeter,
+    pub(super) traffic: BTreeMap<&'static str, RoleTraffic>,
     pub(super) resources: Vec<ResourceSample>,
     pub(super) drain: Duration,
     pub(super) catch_up_s: Option<f64>,
     pub(super) violations: Vec<String>,
 }
 
-/// Waits until every replica has caught up and every validator answers.
+impl Observations {
+    pub(super) fn start(scenario: &Scenario, host: &Host, injector: &FaultInjector) -> Self {
+        let folder = |name| (role(scenario, injector, name), host.data(name));
+        Self {
+            network: Meter::default(),
+            load: Meter::default(),
+            disk: DiskMeter::start(host.nodes().into_iter().map(folder).collect()),
+            traffic: BTreeMap::new(),
+            resources: Vec::new(),
+            drain: Duration::ZERO,
+            catch_up_s: None,
+            violations: Vec::new(),
+        }
+    }
+}
+
+/// Waits until every replica of the injector has caught up, and every validator answers.
 pub(super) async fn readiness(dir: &NetworkDir, injector: &FaultInjector) -> Result<()> {
     let supervisor = injector.supervisor();
     let mut replicas = Vec::from_iter(supervisor.pids().into_keys());
     replicas.retain(|name| matches!(name, NodeName::Replica(..)));
     let standings = standings(dir, &replicas);
-    let members = &dir.network().file().validators;
+    let (mut members, running) = (dir.network().file().validators.clone(), supervisor.pids());
+    members.retain(|it| running.contains_key(&it.name));
     let dial = |it: &tidewater_net::ValidatorEntry| dir.dialer().channel(&it.contact());
     let validators = Vec::from_iter(members.iter().map(dial).map(ValidatorClient::new));
     let began = Instant::now();
@@ -76,15 +92,7 @@ pub(super) async fn run(
     start: Instant,
     say: &dyn Fn(&str),
 ) -> Observations {
-    let mut watched = Observations {
-        network: Meter::default(),
-        load: Meter::default(),
-        disk: DiskMeter::start(host.nodes().into_iter().map(|name| host.data(name)).collect()),
-        resources: Vec::new(),
-        drain: Duration::ZERO,
-        catch_up_s: None,
-        violations: Vec::new(),
-    };
+    let mut watched = Observations::start(scenario, host, injector);
     let end = start + scenario.length();
     let draining = async {
         sleep_until(end.into()).await;
@@ -105,69 +113,84 @@ pub(super) async fn run(
         timeout(scenario.drain_timeout, drained).await
     };
     let mut catch_up = CatchUp::default();
-    let outcome = tokio::select! {
+    let metering = traffic(scenario, host, injector, honest, start);
+    let (mut applied_before, mut seconds) = (0, 0);
+    let show = |now: Duration| {
+        let (progress, elapsed) = (load.progress(), now.as_secs() - seconds);
+        let phase = scenario.phase_at(now - TICK).map_or("draining", |phase| &phase.name);
+        let rate = (progress.applied - applied_before) / elapsed;
+        (applied_before, seconds) = (progress.applied, now.as_secs());
+        say(&format!("{seconds:>4} s  {phase}: {progress}, {rate} a second"));
+    };
+    let (outcome, traffic) = tokio::select! {
         never = catch_up.watch(dir, injector) => match never {},
-        outcome = draining => outcome,
-        never = sample(scenario, injector, load, start, &mut watched, say) => match never {},
+        ended = join(draining, metering) => ended,
+        never = sample(scenario, injector, start, &mut watched, show) => match never {},
     };
     if outcome.is_err() {
         let limit = scenario.drain_timeout;
         watched.violations.push(format!("the network had not come to rest after {limit:?}"));
     }
-    Observations { drain: end.elapsed(), catch_up_s: catch_up.longest_s(), ..watched }
+    Observations { drain: end.elapsed(), catch_up_s: catch_up.longest_s(), traffic, ..watched }
 }
 
-async fn sample(
+/// The traffic of the `honest` nodes, from the first measured phase to the end of the last phase.
+pub(super) async fn traffic(
+    scenario: &Scenario,
+    host: &Host,
+    injector: &FaultInjector,
+    honest: &[NodeName],
+    start: Instant,
+) -> BTreeMap<&'static str, RoleTraffic> {
+    let is_measured = |it: &Phase| it.measured;
+    sleep_until(start.into()).await;
+    while !scenario.phase_at(start.elapsed()).is_none_or(is_measured) {
+        sleep(TICK).await;
+    }
+    let first = TrafficReading::take(host, honest).await;
+    sleep_until((start + scenario.length()).into()).await;
+    TrafficReading::take(host, honest).await.since(&first, |name| role(scenario, injector, name))
+}
+
+fn role(scenario: &Scenario, injector: &FaultInjector, name: NodeName) -> &'static str {
+    match name {
+        _ if !injector.is_honest(name) => "attackers",
+        NodeName::Replica(ledger, _) if scenario.network.kinds.is_database(ledger) => "agents",
+        NodeName::Replica(ledger, _) if scenario.network.kinds.is_chain(ledger) => "sealers",
+        NodeName::Replica(..) => "replicas",
+        NodeName::Validator(_) => "validators",
+        NodeName::Relayer(_) => "relayers",
+        NodeName::Database(_) => DATABASES,
+        NodeName::Chain(_) => "chains",
+    }
+}
+
+/// Samples the processes until it is dropped, and calls `each_second` with the time since `start`.
+pub(super) async fn sample(
     scenario: &Scenario,
     injector: &FaultInjector,
-    load: &Load,
     start: Instant,
     watched: &mut Observations,
-    say: &dyn Fn(&str),
+    mut each_second: impl FnMut(Duration),
 ) -> std::convert::Infallible {
-    let (mut before, mut applied_before, mut seconds) = (Duration::ZERO, 0, 0);
+    let (mut before, mut seconds) = (Duration::ZERO, 0);
     let mut ticks = tokio::time::interval_at(start.into(), TICK);
     loop {
         ticks.tick().await;
         let now = start.elapsed();
         let measured = scenario.phase_at((before + now) / 2).is_some_and(|phase| phase.measured);
         let measured_s = (measured && !before.is_zero()).then(|| (now - before).as_secs_f64());
-        let role = |name| match name {
-            _ if !injector.is_honest(name) => "attackers",
-            NodeName::Replica(ledger, _) if scenario.network.kinds.is_database(ledger) => "agents",
-            NodeName::Replica(..) => "replicas",
-            NodeName::Validator(_) => "validators",
-            NodeName::Relayer(_) => "relayers",
-            NodeName::Database(_) => DATABASES,
-        };
+        let role = |name| role(scenario, injector, name);
         let pids = injector.supervisor().pids().into_iter().map(|(name, pid)| (role(name), pid));
+        let pids = pids.chain(injector.gateways().map(|pid| ("gateways", pid)));
         watched.network.sample(&Vec::from_iter(pids), measured_s);
         watched.load.sample(&[("load", std::process::id())], measured_s);
         before = now;
         if now.as_secs() > seconds {
             let Observations { network, load: bench, disk, resources, .. } = watched;
             resources.push(ResourceSample::new(now.as_secs_f64(), network, bench, disk.latest()));
-            let (progress, elapsed) = (load.progress(), now.as_secs() - seconds);
-            let phase = scenario.phase_at(now - TICK).map_or("draining", |phase| &phase.name);
-            let rate = (progress.applied - applied_before) / elapsed;
-            (applied_before, seconds) = (progress.applied, now.as_secs());
-            say(&format!("{seconds:>4} s  {phase}: {progress}, {rate} a second"));
+            seconds = now.as_secs();
+            each_second(now);
         }
     }
-}
-
-/// What the honest relayers say that they have uploaded since each last started.
-pub(super) async fn uploaded_bytes(host: &Host, honest: &[NodeName]) -> Option<u64> {
-    let scrape = async |name| {
-        let mut socket = TcpStream::connect(host.metrics(name)?).await.ok()?;
-        socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await.ok()?;
-        let mut page = String::new();
-        socket.read_to_string(&mut page).await.ok()?;
-        let samples =
-            page.lines().filter(|it| !it.starts_with('#') && it.contains("uploaded_bytes"));
-        samples.filter_map(|line| line.rsplit(' ').next()?.parse().ok()).reduce(u64::saturating_add)
-    };
-    let relayers = honest.iter().filter(|name| matches!(name, NodeName::Relayer(_)));
-    let counts = join_all(relayers.map(|&name| timeout(4 * TICK, scrape(name)))).await;
-    counts.into_iter().flatten().flatten().reduce(u64::saturating_add)
 }

@@ -1,19 +1,19 @@
 //! `tidewater audit`: compares the records of `tidewater load` with a running network.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tidewater_aggregator::discover;
 use tidewater_cli::Output;
-use tidewater_net::{Network, NodeName};
+use tidewater_net::NodeName;
 
 use super::NetworkDirArg;
 use crate::audit::{Archive, RunContext, judge, replica_names, survey};
 use crate::record::Record;
-use crate::stats::{Latency, LoadTimeline, Skew, Timings};
+use crate::stats::{Latency, LoadTimeline, Timings};
 
 #[derive(clap::Args)]
 #[command(
@@ -61,7 +61,13 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         Ok(record)
     };
     let mut records = args.records.iter().map(read).collect::<Result<Vec<_>>>()?;
-    let on_its_clock = |record| timings(network, &args.timings, record);
+    let names = args.timings.iter().map(|it| replica_of(it)).collect::<Result<Vec<_>>>()?;
+    let text = |it: &PathBuf| {
+        fs::read_to_string(it).with_context(|| format!("cannot read {}", it.display()))
+    };
+    let files = || names.iter().copied().zip(args.timings.iter().map(text));
+    let on_its_clock =
+        |it: &Record| Timings::by_ledger(network.ledgers().len(), files(), &it.clocks);
     let timed = records.iter().map(on_its_clock).collect::<Result<Vec<_>>>()?;
     let mut replicas = replica_names(network);
     replicas.retain(|name| !args.down.contains(name) && !args.byzantine.contains(name));
@@ -88,24 +94,11 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-/// Each ledger's timings on the clock of the load that made `record`, and the worst clock's error.
-fn timings(
-    network: &Network,
-    files: &[PathBuf],
-    record: &Record,
-) -> Result<(Vec<Timings>, Option<u64>)> {
-    let mut by_ledger = vec![Vec::new(); network.ledgers().len()];
-    for path in files {
-        let (file, stem) = (path.display(), path.file_stem().unwrap_or_default());
-        let name = stem.to_string_lossy().replace('-', "/").parse();
-        let Ok(name @ NodeName::Replica(ledger, _)) = name else {
-            bail!("{file} is not named for a replica, as ledger-2-1.timings is");
-        };
-        let (skew, own) = Skew::of(name, &record.clocks)
-            .zip(by_ledger.get_mut(ledger.index()))
-            .with_context(|| format!("{name} never told the load the time: leave out {file}"))?;
-        own.push((fs::read_to_string(path).with_context(|| format!("cannot read {file}"))?, skew));
-    }
-    let error_us = by_ledger.iter().flatten().map(|(_, skew)| skew.error_us).max();
-    Ok((by_ledger.iter().map(|files| Timings::merge(files)).collect(), error_us))
+/// The replica that a file of timings is named for.
+fn replica_of(path: &Path) -> Result<NodeName> {
+    let (file, stem) = (path.display(), path.file_stem().unwrap_or_default());
+    let Ok(name @ NodeName::Replica(..)) = stem.to_string_lossy().replace('-', "/").parse() else {
+        bail!("{file} is not named for a replica, as ledger-2-1.timings is");
+    };
+    Ok(name)
 }

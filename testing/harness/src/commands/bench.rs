@@ -90,7 +90,7 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<ExitCode> {
 }
 
 /// Honest nodes run `TIDEWATER_BIN`, or else the `tidewater` beside this binary.
-fn binaries() -> anyhow::Result<Binaries> {
+pub fn binaries() -> anyhow::Result<Binaries> {
     let harness = std::env::current_exe()?;
     let tidewater = std::env::var_os("TIDEWATER_BIN")
         .map_or_else(|| harness.with_file_name("tidewater"), PathBuf::from);

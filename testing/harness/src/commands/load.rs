@@ -2,23 +2,19 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use serde_json::json;
 use tidewater_aggregator::discover;
 use tidewater_cli::Output;
-use tokio::time::{sleep, timeout_at};
 
 use super::NetworkDirArg;
-use crate::audit::{clocks, replica_names};
-use crate::load::{Load, NextNonces, Options, Share, drained, unix_us};
+use crate::load::{NextNonces, Options, Played, Share, play_share, unix_us};
 use crate::seed::Seed;
 use crate::stats::{Latency, LoadTimeline};
 
 const RUN_UP: Duration = Duration::from_secs(2);
-const READ_CLOCKS_EVERY: Duration = Duration::from_millis(400);
 
 #[derive(clap::Args)]
 #[command(
@@ -63,7 +59,6 @@ async fn play(args: Args, out: Output) -> Result<ExitCode> {
     let (scenario, dir) = (super::bench::read(&args.file)?, args.dir.open()?);
     discover(dir.network(), dir.dialer()).await;
     let dir = dir.latest();
-    let (network, faucet) = (dir.network(), dir.faucet()?);
     let nonces = NextNonces::read(&dir).await?;
     let (seed, now_us) = (args.seed.unwrap_or_else(Seed::fresh), unix_us());
     let wait = args.start_at.map_or(Some(RUN_UP), |time| {
@@ -72,34 +67,8 @@ async fn play(args: Args, out: Output) -> Result<ExitCode> {
     let start = Instant::now() + wait.context("--start-at has passed")?;
     let share = Share { index: args.share, of: args.of };
     let options = Options { seed, share, record: true };
-    let keyring = Arc::new(move |ledger, account| faucet.seed(ledger, account));
-    let load = Load::resume(&dir, keyring, &scenario, options, start, nonces)?;
-
-    let replicas = replica_names(network);
-    let deadline = start + scenario.length() + scenario.drain_timeout;
-    let showing = async {
-        loop {
-            sleep(Duration::from_secs(1)).await;
-            tracing::info!("{}", load.progress());
-        }
-    };
-    let (read_clocks, mut readings) = (clocks(&dir, &replicas), Vec::new());
-    let reading = async {
-        loop {
-            sleep(READ_CLOCKS_EVERY).await;
-            readings.extend(read_clocks().await);
-        }
-    };
-    let captured = Default::default();
-    let complete = tokio::select! {
-        drain = timeout_at(deadline.into(), drained(&load, &dir, &replicas, &captured, false, || true)) => drain.is_ok(),
-        _ = tokio::signal::ctrl_c() => false,
-        never = showing => never,
-        never = reading => never,
-    };
-    let (progress, lateness) = (load.progress(), load.lateness());
-    let mut record = load.finish().context("the load kept no record")?;
-    record.clocks = readings;
+    let Played { is_at_rest: complete, progress, lateness, record, .. } =
+        play_share(&dir, &scenario, options, start..start, nonces).await?;
     if let Some(path) = &args.record {
         record.save(path).with_context(|| format!("cannot write {}", path.display()))?;
     }

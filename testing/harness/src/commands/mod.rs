@@ -4,6 +4,7 @@ mod attack;
 mod audit;
 mod bench;
 mod capture;
+mod hosts;
 mod load;
 
 use std::path::PathBuf;
@@ -32,6 +33,9 @@ enum Command {
     Load(load::Args),
     /// Check the records of `load` against the ledgers
     Audit(audit::Args),
+    /// Play a scenario on several machines
+    #[command(subcommand)]
+    Hosts(hosts::Command),
     /// Run a Byzantine node, as `bench` does
     Attack(attack::Args),
     /// Run a captured ledger, as `bench` does
@@ -45,6 +49,7 @@ pub fn main() -> ExitCode {
         Command::Bench(args) => bench::run(args, out),
         Command::Load(args) => load::run(args, out),
         Command::Audit(args) => audit::run(args, out),
+        Command::Hosts(command) => hosts::run(command, out),
         Command::Attack(args) => attack::run(args, out),
         Command::Capture(args) => capture::run(args, out),
     })

@@ -24,6 +24,15 @@ use tidewater_byzantine::user::{Accounts, HostileUser};
 
 const CHECK_EVERY: Duration = Duration::from_millis(50);
 
+/// Does the hostile users' slow preparations, before the run's clock starts.
+pub fn prepare(episodes: &[Episode]) {
+    for episode in episodes {
+        if let Action::Abuse(abuse) = &episode.action {
+            abuse.behaviours.iter().copied().for_each(HostileUser::prepare);
+        }
+    }
+}
+
 /// Plays every such episode until it ends, or until the hostile users are told to stop.
 /// Their accounts are the last ones that are funded, and each episode has its own.
 pub fn play(cluster: &Cluster, dir: &NetworkDir, start: Instant) -> Result<()> {
@@ -85,6 +94,7 @@ async fn play_episode(
                 network: network.clone(),
                 destinations: abuse.to.iter().copied().filter(|&it| it != ledger).collect(),
                 counters: cluster.attackers.user_counters(NodeName::Replica(ledger, 0), behaviour),
+                gateways: cluster.gateways.addresses.clone(),
                 rate: abuse.rate,
                 opened: 0.into(),
                 ledger,

@@ -15,13 +15,14 @@ use tidewater_protocol::LedgerId;
 
 use super::Binaries;
 use super::attackers::Attackers;
+use super::gateways::Gateways;
 use crate::load::unix_us;
 use crate::scenario::Episode;
 
 const KNOCK_EVERY: Duration = Duration::from_millis(10);
 
 /// When an episode really began and ended, in Unix microseconds.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub struct Times {
     pub began_us: Option<u64>,
     pub ended_us: Option<u64>,
@@ -36,6 +37,7 @@ pub struct Cluster {
     /// The nodes that were there before any rotation.
     pub founders: Vec<NodeName>,
     pub attackers: Attackers,
+    pub gateways: Gateways,
     binary: Box<Path>,
     record: Mutex<Record>,
     changed: Condvar,
@@ -57,6 +59,7 @@ impl Cluster {
         episodes: Vec<Episode>,
         length: Duration,
         founders: Vec<NodeName>,
+        gateways: Gateways,
     ) -> Result<Self> {
         let record = Mutex::new(Record {
             times: vec![Times::default(); episodes.len()],
@@ -74,6 +77,7 @@ impl Cluster {
             episodes,
             length,
             founders,
+            gateways,
             record,
         })
     }

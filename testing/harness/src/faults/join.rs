@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::{join, join_all};
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_connector::{Destination, SubmitResult, connect_all};
 use tidewater_deploy::{Faucet, JoiningLedger, Kind, LedgerPlan, NetworkDir, ReplicaSettings};
@@ -12,10 +13,12 @@ use tidewater_ledger_client::{Client, Wallet};
 use tidewater_ledger_state::{AccountId, Action, SendRequest, limits::LaneSummary};
 use tidewater_net::{LedgerEntry, Network, NodeName};
 use tidewater_protocol::{
-    Lane, LedgerId, LedgerInfo, LedgerKind, LimitChange, LimitOrder, Submission,
+    Lane, LedgerId, LedgerInfo, LedgerKind, LimitChange, LimitOrder, Sequence, Submission,
 };
 use tokio::time::sleep;
 
+use super::chain_owner;
+use crate::chain;
 use crate::database::{self, Call, Connection, Names};
 use crate::load::{Options, funding};
 use crate::record::Fingerprint;
@@ -51,7 +54,7 @@ impl Join {
             name: LedgerInfo::default_name(ledger),
             plan: LedgerPlan { kind, ..LedgerPlan::default() },
             accounts: scenario.unrecorded_accounts().end,
-            placements: JoiningLedger::local_placements(if kind == Kind::Reference {
+            placements: JoiningLedger::local_placements(if kind.has_replicas() {
                 scenario.network.replicas
             } else {
                 1
@@ -72,7 +75,12 @@ impl Join {
         let account =
             scenario.hostile_accounts().end + u64::from(ledger.0 - scenario.network.ledgers);
         let assets = dir.network().register().asset_count();
-        let transfers = funding(scenario, &Options::new(seed), ledger, assets);
+        let (mut transfers, faucet) =
+            (funding(scenario, &Options::new(seed), ledger, assets), dir.faucet()?);
+        for transfer in transfers.iter_mut().filter(|_| kind == Kind::Evm) {
+            let number = AccountId::from_address(&transfer.to).context("no account")?;
+            transfer.to = chain::account_address(faucet.evm_key(ledger, number.0).address());
+        }
         Ok(Self { ledger, entry: joining.create(dir)?, funder: (funder, account), transfers })
     }
 
@@ -89,7 +97,12 @@ impl Join {
         let lanes = lanes.flat_map(|lane| [lane, lane.reverse()]);
         let open =
             |lane: Lane| open(network, &faucet, lane, &*destinations[lane.destination.index()]);
-        join(join_all(lanes.map(open)), self.fund(dir, &faucet)).await.1
+        let owners = dir.local()?.chains().into_iter().map(|it| chain_owner::approve_all(dir, it));
+        let mut owners = FuturesUnordered::from_iter(owners);
+        tokio::select! {
+            (_, funded) = join(join_all(lanes.map(open)), self.fund(dir, &faucet)) => funded,
+            Some(Err(error)) = owners.next() => Err(error),
+        }
     }
 
     /// Sends the transfers once the newcomer has announced its caps, and waits until it has applied them.
@@ -101,8 +114,13 @@ impl Join {
         while !client.limits(ledger).await.is_ok_and(|lanes| lanes.iter().any(has_room)) {
             sleep(RETRY).await;
         }
-        if dir.network().ledger(ledger).is_some_and(|it| it.kind != LedgerKind::Reference) {
-            return self.fund_from_database(dir).await;
+        match dir.network().ledger(ledger).context("no such ledger")?.kind {
+            LedgerKind::Reference => {}
+            LedgerKind::Connector => return self.fund_from_database(dir).await,
+            LedgerKind::Evm => {
+                let last = chain_owner::fund(dir, self.funder, &self.transfers).await?;
+                return self.await_applied(&client, last).await;
+            }
         }
         let (network, key) = (dir.network().id(), faucet.key(ledger, number));
         let mut wallet = Wallet { network, ledger, account: AccountId(number), key, nonce: 0 };
@@ -113,7 +131,12 @@ impl Join {
         let sent: Vec<_> =
             sent.try_collect().await.context("cannot fund the ledger that joined")?;
         let sequences = sent.iter().flat_map(|it| &it.messages).map(|it| it.id.sequence);
-        let Some(last) = sequences.max() else { return Ok(()) };
+        self.await_applied(&client, sequences.max()).await
+    }
+
+    /// Waits until the newcomer has applied the funder's message `last`, if there is one.
+    async fn await_applied(&self, client: &Client, last: Option<Sequence>) -> Result<()> {
+        let (Some(last), ledger) = (last, self.funder.0) else { return Ok(()) };
         let is_applied =
             |it: &tidewater_connector::InboundLane| it.source == ledger && it.cursor > last;
         while !client.inbound(self.ledger).await.is_ok_and(|lanes| lanes.iter().any(is_applied)) {

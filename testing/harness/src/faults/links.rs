@@ -13,8 +13,9 @@ use crate::scenario::{Action, Episode};
 
 /// The links that any episode ever touches.
 pub fn affected(episodes: &[Episode], everyone: &[NodeName]) -> BTreeSet<Link> {
-    // A database has no link but the one to its own agent, which no fault touches.
-    let nodes = || everyone.iter().filter(|it| !matches!(it, NodeName::Database(_)));
+    // A database has no link but the one to its own agent, which no fault touches. Nor has a chain.
+    let nodes =
+        || everyone.iter().filter(|it| !matches!(it, NodeName::Database(_) | NodeName::Chain(_)));
     let links = nodes().flat_map(|&from| nodes().map(move |&to| (from, to)));
     links.filter(|&link| episodes.iter().any(|episode| touches(episode, link))).collect()
 }

@@ -7,8 +7,10 @@
 mod abuse;
 mod allowance;
 mod attackers;
+mod chain_owner;
 mod cluster;
 mod disk;
+mod gateways;
 mod join;
 mod links;
 mod node;
@@ -27,14 +29,14 @@ use std::time::Instant;
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use tidewater_deploy::{NetworkDir, Supervisor};
+use tidewater_deploy::{Host, NetworkDir, Supervisor};
 use tidewater_net::NodeName;
 use tidewater_protocol::{Committee, LedgerId};
 
 use self::cluster::Cluster;
 use self::node::NodeController;
 use self::proxy::Proxy;
-pub use self::report::{PlayedEpisode, Report};
+pub use self::report::{HostReport, PlayedEpisode, Report};
 use self::rotation::Rotation;
 use crate::scenario::{Action, Episode, Scenario};
 use crate::seed::Seed;
@@ -65,9 +67,32 @@ impl FaultInjector {
         scenario: &Scenario,
         seed: Seed,
     ) -> Result<Self> {
-        let episodes = scenario.episodes(seed);
-        let host = dir.local()?;
+        Self::start(dir, dir.local()?, binaries, (scenario, seed), scenario.episodes(seed))
+    }
+
+    /// The same for one host of several, which suffers only the faults of its own nodes.
+    pub fn prepare_part(
+        dir: &NetworkDir,
+        host: &Host,
+        binaries: &Binaries,
+        scenario: &Scenario,
+        seed: Seed,
+    ) -> Result<Self> {
+        let own = host.nodes();
+        let episodes = scenario.episodes(seed).iter().map(|it| it.among(&own)).collect();
+        Self::start(dir, host.clone(), binaries, (scenario, seed), episodes)
+    }
+
+    fn start(
+        dir: &NetworkDir,
+        host: Host,
+        binaries: &Binaries,
+        (scenario, seed): (&Scenario, Seed),
+        episodes: Vec<Episode>,
+    ) -> Result<Self> {
         host.create_databases(dir.network())?;
+        host.create_chains(dir.network())?;
+        abuse::prepare(&episodes);
         let founders = host.nodes();
         let rotations = rotation::plan(dir, &host, (scenario, seed), &episodes)?;
         let everyone = host.nodes();
@@ -79,8 +104,15 @@ impl FaultInjector {
             }
         }
 
-        let cluster =
-            Arc::new(Cluster::new(host, binaries, episodes, scenario.length(), founders)?);
+        let gateways = gateways::Gateways::start(dir, &binaries.tidewater, scenario.gateways)?;
+        let cluster = Arc::new(Cluster::new(
+            host,
+            binaries,
+            episodes,
+            scenario.length(),
+            founders,
+            gateways,
+        )?);
         let mut actors = Vec::new();
         for name in everyone {
             let joins = rotations.iter().find(|rotation| rotation.brings(name));
@@ -99,6 +131,11 @@ impl FaultInjector {
     /// The processes.
     pub fn supervisor(&self) -> Arc<Supervisor> {
         self.cluster.supervisor.clone()
+    }
+
+    /// The process ids of the gateways.
+    pub fn gateways(&self) -> impl Iterator<Item = u32> {
+        self.cluster.gateways.pids()
     }
 
     /// Begins to play, counting from `start`, and returns at once.
@@ -194,6 +231,11 @@ impl FaultInjector {
     /// What has been played so far.
     pub fn report(&self) -> Report {
         Report::of(&self.cluster, &self.rotations)
+    }
+
+    /// The same, in the form from which [`Report::of_hosts`] makes that of the whole network.
+    pub fn host_report(&self) -> HostReport {
+        HostReport { report: self.report(), times: self.cluster.times() }
     }
 
     /// Stops playing and lifts every kill, pause, partition and delay. Attackers stay.

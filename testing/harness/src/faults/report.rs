@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tidewater_net::NodeName;
 use tidewater_protocol::LedgerId;
 
@@ -13,10 +13,11 @@ use super::attackers::Counters;
 use super::cluster::{Cluster, Times};
 use super::rotation::{self, Rotation};
 use super::tolerance::tolerates;
-use crate::scenario::{Action, Behaviour, Disk, Episode};
+use crate::scenario::{Action, Behaviour, Disk, Episode, Scenario};
+use crate::seed::Seed;
 
 /// An episode that has begun. Times are Unix microseconds, read when the fault was applied.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PlayedEpisode {
     /// The fault, in words.
     pub what: String,
@@ -30,7 +31,7 @@ pub struct PlayedEpisode {
 }
 
 /// The player's account of a run.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
     /// The episodes that have begun, in order.
     pub episodes: Vec<PlayedEpisode>,
@@ -53,22 +54,64 @@ pub struct Report {
     pub violations: Vec<String>,
 }
 
+/// The account of one host among several.
+#[derive(Serialize, Deserialize)]
+pub struct HostReport {
+    pub(super) report: Report,
+    /// Those of each episode, on this host.
+    pub(super) times: Vec<Times>,
+}
+
 impl Report {
-    pub(super) fn of(cluster: &Cluster, rotations: &[Rotation]) -> Self {
-        let times = cluster.times();
+    /// The account of a network of `everyone`, from those of all its `hosts`.
+    pub fn of_hosts<'a>(
+        hosts: impl Iterator<Item = &'a HostReport> + Clone,
+        scenario: &Scenario,
+        seed: Seed,
+        everyone: &[NodeName],
+    ) -> Self {
+        let episodes = scenario.episodes(seed);
+        let times = Vec::from_iter((0..episodes.len()).map(|number| {
+            let each = hosts.clone().filter_map(|it| it.times.get(number));
+            Times {
+                began_us: each.clone().filter_map(|it| it.began_us).min(),
+                ended_us: each.filter_map(|it| it.ended_us).max(),
+            }
+        }));
+        let mut whole = Self::timed(&episodes, &times, scenario.length(), |_| everyone.to_vec());
+        for part in hosts.map(|it| it.report.clone()) {
+            whole.byzantine.extend(part.byzantine);
+            whole.counters.extend(part.counters);
+            whole.violations.extend(part.violations);
+        }
+        whole
+    }
+
+    /// What follows from the episodes' times. `needed` gives the nodes that the network counts on at a time.
+    fn timed(
+        episodes: &[Episode],
+        times: &[Times],
+        length: Duration,
+        needed: impl Fn(Duration) -> Vec<NodeName>,
+    ) -> Self {
         let played = |(episode, times): (&Episode, &Times)| {
             let (what, who) = (describe(&episode.action), episode.who.clone());
             Some(PlayedEpisode { what, who, began_us: times.began_us?, ended_us: times.ended_us })
         };
-        let needed = |time| needed(cluster, rotations, time);
-        let allowances = allowance::by_second(&cluster.episodes, cluster.length, needed);
-        let mut report = Self {
-            episodes: cluster.episodes.iter().zip(&times).filter_map(played).collect(),
-            recoveries_us: recoveries(cluster, rotations, &times),
+        let allowances = allowance::by_second(episodes, length, &needed);
+        Self {
+            episodes: episodes.iter().zip(times).filter_map(played).collect(),
+            recoveries_us: recoveries(episodes, times, &needed),
             allowances_ms: allowances.iter().map(Duration::as_millis).collect(),
-            violations: cluster.failures(),
             ..Self::default()
-        };
+        }
+    }
+
+    pub(super) fn of(cluster: &Cluster, rotations: &[Rotation]) -> Self {
+        let (times, needed) = (cluster.times(), |time| needed(cluster, rotations, time));
+        let mut report = Self::timed(&cluster.episodes, &times, cluster.length, needed);
+        report.violations = cluster.failures();
+        report.violations.extend(cluster.gateways.exits());
         report
             .violations
             .extend(cluster.supervisor.unexpected_exits().iter().map(ToString::to_string));
@@ -118,17 +161,21 @@ impl Report {
 
 /// Tolerance is judged by the script, so that two faults that end together do so exactly; the clock
 /// then starts when the last episode that was to end at that moment really did.
-fn recoveries(cluster: &Cluster, rotations: &[Rotation], times: &[Times]) -> Vec<u64> {
+fn recoveries(
+    episodes: &[Episode],
+    times: &[Times],
+    needed: impl Fn(Duration) -> Vec<NodeName>,
+) -> Vec<u64> {
     let mut ends = BTreeMap::new();
-    for (episode, times) in cluster.episodes.iter().zip(times) {
+    for (episode, times) in episodes.iter().zip(times) {
         if let Some((end, ended_us)) = episode.end.zip(times.ended_us) {
             let latest = ends.entry(end).or_insert(ended_us);
             *latest = ended_us.max(*latest);
         }
     }
     let tolerable = |&time: &_| {
-        let in_force: Vec<_> = cluster.episodes.iter().filter(|it| it.covers(time)).collect();
-        tolerates(&needed(cluster, rotations, time), &in_force)
+        let in_force: Vec<_> = episodes.iter().filter(|it| it.covers(time)).collect();
+        tolerates(&needed(time), &in_force)
     };
     // A fault that ends beyond tolerance shares the clock of the next one that ends within it.
     ends.into_iter().filter(|(end, _)| tolerable(end)).map(|(_, ended_us)| ended_us).collect()
@@ -158,5 +205,6 @@ fn describe(action: &Action) -> String {
         Action::Capture(_) => "capture".into(),
         Action::Rotate => "rotate".into(),
         Action::Join(_) => "join".into(),
+        Action::Switch => "switch".into(),
     }
 }

@@ -30,6 +30,7 @@ pub struct Rotation {
     pub start: Duration,
     /// The committee afterwards.
     pub members: Vec<ValidatorEntry>,
+    committee: Committee,
     episode: usize,
     /// Who leaves, and who comes.
     swaps: Vec<(NodeName, NodeName)>,
@@ -52,6 +53,7 @@ pub fn plan(
     let (genesis, mut sitting) =
         (dir.network().genesis(), dir.network().genesis().committee.clone());
     let (mut members, mut epoch) = (dir.network().file().validators.clone(), Epoch(0));
+    let mut addresses = genesis.addresses.clone();
     let mut number = u16::try_from(members.len())?;
     let (mut rotations, mut ledgers) = (Vec::new(), Vec::new());
     for (place, episode) in
@@ -72,23 +74,31 @@ pub fn plan(
         };
         ledgers.extend(join.iter().map(|it| it.entry.clone()));
         let mut approved = None;
-        if !swaps.is_empty() || join.is_some() {
-            let mut file = ProposalFile::new(genesis.network, epoch, u64::MAX, members.clone());
+        let switches = matches!(episode.action, Action::Switch);
+        if !swaps.is_empty() || join.is_some() || switches {
+            let mut file = ProposalFile::new(genesis, epoch, u64::MAX, members.clone());
             file.ledgers = ledgers.clone();
+            file.rules = if switches { sitting.rules().next() } else { sitting.rules() };
             let mut inboxes = Vec::new();
             for &name in &names[..sitting.quorum()] {
                 let config = Config::load(host.config(name))?;
-                file.approve(genesis, &sitting, &keyfile::read_vote_key(&config.vote_key)?)?;
+                file.approve(
+                    genesis,
+                    (&sitting, &addresses),
+                    &keyfile::read_vote_key(&config.vote_key)?,
+                )?;
                 inboxes.push(ProposalInbox::beside(&config.vote_key, genesis.network));
             }
-            let change = file.approved(genesis, &sitting)?;
-            dir.network().extend(Epoch(0), &change.proposal.next, &change.proposal.addresses);
-            (sitting, epoch) = (change.proposal.next.clone(), epoch.next());
+            let change = file.approved(genesis, (&sitting, &addresses))?;
+            (sitting, epoch) = (change.proposal.check(genesis, &sitting)?, epoch.next());
+            addresses = change.proposal.addresses_after(&addresses);
+            dir.network().extend(Epoch(0), &sitting, &addresses);
             approved = Some((change, inboxes));
         }
         rotations.push(Rotation {
             start: episode.start,
             members: members.clone(),
+            committee: sitting.clone(),
             episode: place,
             swaps,
             join,
@@ -129,11 +139,11 @@ pub fn play(
 
 impl Rotation {
     pub fn committee(&self) -> Option<Committee> {
-        self.approved.as_ref().map(|(approved, _)| approved.proposal.next.clone())
+        self.approved.as_ref().map(|_| self.committee.clone())
     }
 
     pub fn brings(&self, name: NodeName) -> bool {
-        let is_replica = |it: &Join| matches!(name, NodeName::Replica(of, _) | NodeName::Database(of) if of == it.ledger);
+        let is_replica = |it: &Join| matches!(name, NodeName::Replica(of, _) | NodeName::Database(of) | NodeName::Chain(of) if of == it.ledger);
         self.swaps.iter().any(|&(_, newcomer)| newcomer == name) || self.join.iter().any(is_replica)
     }
 

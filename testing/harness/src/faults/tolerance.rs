@@ -1,12 +1,13 @@
 //! Whether the faults in force leave a network what it needs to deliver on every lane.
 //!
-//! It needs, of its sound nodes: in each ledger, a quorum of replicas that hear a quorum; a relayer
-//! that reaches those of every ledger; and a quorum of validators that each reach those of every
-//! ledger, and that relayer, directly or through one other. Delay is always tolerated.
+//! It needs, of its sound nodes: in each ledger, a quorum of replicas that hear a quorum; for each
+//! destination, a relayer that serves it and reaches those of every ledger; and a quorum of validators
+//! that each reach those of every ledger, and that relayer, directly or through one other. Delay is
+//! always tolerated.
 
 use std::collections::BTreeMap;
 
-use tidewater_net::NodeName;
+use tidewater_net::{NodeName, Shard};
 use tidewater_protocol::quorum;
 
 use super::links::condition;
@@ -23,8 +24,8 @@ pub fn tolerates(nodes: &[NodeName], in_force: &[&Episode]) -> bool {
             NodeName::Replica(ledger, _) => ledgers.entry(ledger).or_insert(Vec::new()).push(node),
             NodeName::Validator(_) => validators.push(node),
             NodeName::Relayer(_) => relayers.push(node),
-            NodeName::Database(_) if sound(&node) => {}
-            NodeName::Database(_) => return false,
+            NodeName::Database(_) | NodeName::Chain(_) if sound(&node) => {}
+            NodeName::Database(_) | NodeName::Chain(_) => return false,
         }
     }
 
@@ -44,10 +45,18 @@ pub fn tolerates(nodes: &[NodeName], in_force: &[&Episode]) -> bool {
         sound(node) && ledgers.values().all(reaches)
     };
     validators.retain(useful);
-    relayers.into_iter().filter(useful).any(|relayer| {
+    let counts = (relayers.len() as u16, ledgers.keys().next_back().map_or(0, |last| last.0 + 1));
+    relayers.retain(useful);
+    relayers.retain(|&relayer| {
         let near: Vec<_> = validators.iter().filter(|&&it| linked(relayer, it)).collect();
         let heard = |validator: &&NodeName| near.iter().any(|&&it| linked(it, **validator));
         validators.iter().filter(heard).count() >= needed
+    });
+    ledgers.keys().all(|&destination| {
+        let serves = |index| {
+            Shard::by_default(index, counts.0, counts.1).is_none_or(|it| it.serves(destination))
+        };
+        relayers.iter().any(|it| matches!(it, NodeName::Relayer(index) if serves(*index)))
     })
 }
 
@@ -74,6 +83,21 @@ mod tests {
             ("pause", "ledger/0..5/2"),
             ("partition", "relayer/0..1"),
         ]));
+    }
+
+    #[test]
+    fn sharded_relayers_may_fail_while_each_destination_keeps_one() {
+        let tolerated = |who: &str| {
+            let text = format!(
+                "network = {{ ledgers = 12, relayers = 12 }}\nphase = [{{ seconds = 1, rate = 1 }}]\n\
+                 fault = [{{ at = 0, do = 'kill', who = [{who}] }}]"
+            );
+            let episodes = text.parse::<Scenario>().unwrap().episodes(Seed(0));
+            let shape = tidewater_deploy::Shape { ledgers: 12, relayers: 12, ..Default::default() };
+            tolerates(&shape.nodes(&[]), &Vec::from_iter(&episodes))
+        };
+        assert!(tolerated("'relayer/1..4', 'relayer/7..10'"));
+        assert!(!tolerated("'relayer/3..5'"));
     }
 
     #[test]

@@ -3,6 +3,7 @@
 
 use tidewater_ledger_state::budget::{MessageCost, Response};
 use tidewater_ledger_state::local_cost;
+use tidewater_net::Parameters;
 use tidewater_protocol::{Budget, MAX_SHARES, Share};
 
 use super::compose::{ORDER_OVERHEAD, batch, mean_fuel, mean_size};
@@ -13,6 +14,8 @@ use crate::scenario::{Scenario, Traffic};
 const HEADROOM: f64 = 4.0;
 /// Hostile users take all that is left over, so governors who expect them leave less.
 const HEADROOM_UNDER_ABUSE: f64 = 1.5;
+/// A lane holds so many times all that the load is expected to send on the busiest.
+const LANE_HEADROOM: f64 = 1.1;
 /// A transaction's length without its orders.
 const ENVELOPE_BYTES: f64 = 120.0;
 /// The quota for gaps in nonces that the weighted senders have together.
@@ -23,16 +26,29 @@ const QUOTA_BYTES: f64 = (128 << 20) as f64;
 pub struct GovernorSettings {
     /// The budget of every source.
     pub budget: Budget,
+    /// The most messages that may wait on a lane.
+    pub lane_limit: u64,
     /// The busiest senders' weights and quotas, by their load. None unless there are hostile users.
     pub shares: Vec<Share>,
+}
+
+impl Default for GovernorSettings {
+    fn default() -> Self {
+        let Parameters { limits, lane_limit, .. } = Parameters::default();
+        Self { budget: limits.budget(), lane_limit, shares: Vec::new() }
+    }
 }
 
 impl GovernorSettings {
     /// The provisions for `scenario`.
     pub fn of(scenario: &Scenario, options: &Options) -> Self {
+        if scenario.default_limits {
+            return Self::default();
+        }
         let is_abused = !scenario.hostile_accounts().is_empty();
         let headroom = if is_abused { HEADROOM_UNDER_ABUSE } else { HEADROOM };
-        let mut budget = Budget::default();
+        let Self { mut budget, lane_limit, .. } = Self::default();
+        let mut longest_lane = 0.0;
         for (phase, matrix) in
             scenario.phases.iter().zip(TrafficMatrix::by_phase(scenario, options))
         {
@@ -41,8 +57,10 @@ impl GovernorSettings {
             let bytes = f64::max(source * bytes_at_home(traffic), lane * bytes_on_lane(traffic));
             budget.bytes_per_s = budget.bytes_per_s.max((rate * bytes) as u64);
             budget.fuel_per_s = budget.fuel_per_s.max((rate * lane * mean_fuel(traffic)) as u64);
+            longest_lane += lane * phase.rate.max(phase.ramp_to) * phase.length.as_secs_f64();
         }
-        Self { budget, shares: if is_abused { shares(scenario) } else { Vec::new() } }
+        let lane_limit = lane_limit.max((LANE_HEADROOM * longest_lane) as u64);
+        Self { budget, lane_limit, shares: if is_abused { shares(scenario) } else { Vec::new() } }
     }
 
     /// How they differ from the product's defaults, in sentences.
@@ -55,7 +73,9 @@ impl GovernorSettings {
             let count = self.shares.len();
             format!("Each ledger's {count} busiest honest senders were given weights and quotas by their load.")
         });
-        raised.into_iter().chain(weighted).collect()
+        let lengthened = (self.lane_limit != Self::default().lane_limit)
+            .then(|| format!("The lane limit was raised to {} messages.", self.lane_limit));
+        raised.into_iter().chain(lengthened).chain(weighted).collect()
     }
 }
 

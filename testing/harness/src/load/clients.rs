@@ -1,16 +1,70 @@
-//! The load's clients: one session for the reference ledgers, and an application for each database.
+//! The load's clients: one sender for the reference ledgers, an application for each database,
+//! and wallets for each chain.
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use bytes::Bytes;
 use tidewater_ledger_client::Session;
 use tidewater_protocol::LedgerId;
 
-use super::{Composed, Content, application::Application};
+use super::{
+    Composed, Content,
+    application::Application,
+    http::{HttpClient, Submission},
+    wallets::Wallets,
+};
+
+/// The client of the reference ledgers.
+#[derive(Clone)]
+pub(super) enum Sender {
+    Session(Session),
+    Http(Arc<HttpClient>),
+}
+
+impl Sender {
+    pub(super) fn resent(&self) -> u64 {
+        match self {
+            Self::Session(session) => session.resent(),
+            Self::Http(client) => client.resent(),
+        }
+    }
+
+    /// Hands on the `bytes` of a transaction, and its second copy if it has one. False if the client is busy.
+    fn submit(&self, Composed { draft, content, .. }: &Composed, bytes: &Bytes, tag: u64) -> bool {
+        let source = LedgerId(draft.source);
+        let session = match self {
+            Self::Session(session) => session,
+            Self::Http(client) => {
+                for tag in [Some(tag)].into_iter().chain(draft.resubmitted.then_some(None)) {
+                    client.submit(
+                        source,
+                        Submission { bytes: bytes.clone(), tag, gives_up: draft.gives_up },
+                    );
+                }
+                return true;
+            }
+        };
+        let Some(transaction) = content.transaction() else {
+            return session.submit_raw(source, bytes.clone(), tag).is_ok();
+        };
+        let is_taken = match draft.gives_up {
+            true => {
+                session.has_credit(source) && session.try_submit(transaction.clone(), tag).is_ok()
+            }
+            false => session.submit(transaction.clone(), tag).is_ok(),
+        };
+        if is_taken && draft.resubmitted {
+            session.submit_copy(transaction.clone());
+        }
+        is_taken
+    }
+}
 
 #[derive(Clone)]
 pub(super) struct Clients {
-    pub(super) session: Session,
+    pub(super) sender: Sender,
     pub(super) applications: BTreeMap<LedgerId, Arc<Application>>,
+    pub(super) wallets: BTreeMap<LedgerId, Arc<Wallets>>,
     /// By phase, the status queries for each message.
     pub(super) polls: Vec<f64>,
 }
@@ -18,24 +72,18 @@ pub(super) struct Clients {
 impl Clients {
     /// Hands a transaction to the client of its source. False if that client is busy.
     pub(super) fn submit(&self, composed: &Composed, tag: u64) -> bool {
-        let (session, draft) = (&self.session, &composed.draft);
-        let source = LedgerId(draft.source);
-        let is_taken = match &composed.content {
-            Content::Signed(transaction) if draft.gives_up => {
-                session.has_credit(source) && session.try_submit(transaction.clone(), tag).is_ok()
+        let (source, draft) = (LedgerId(composed.draft.source), &composed.draft);
+        match &composed.content {
+            Content::Signed(transaction) => self.sender.submit(composed, transaction.bytes(), tag),
+            Content::Raw(bytes) => self.sender.submit(composed, bytes, tag),
+            Content::Evm(requests) => {
+                self.wallets[&source].submit(composed, requests, tag, self.polls[draft.phase]);
+                true
             }
-            Content::Signed(transaction) => session.submit(transaction.clone(), tag).is_ok(),
-            Content::Raw(bytes) => session.submit_raw(source, bytes.clone(), tag).is_ok(),
             Content::Sql(requests) => {
                 self.applications[&source].submit(composed, requests, tag, self.polls[draft.phase]);
                 true
             }
-        };
-        if let Some(transaction) =
-            composed.content.transaction().filter(|_| is_taken && draft.resubmitted)
-        {
-            session.submit_copy(transaction.clone());
         }
-        is_taken
     }
 }

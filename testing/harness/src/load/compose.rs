@@ -6,8 +6,9 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use rand::{Rng, RngCore, SeedableRng};
 use rand_distr::StandardNormal;
+use tidewater_evm::AccountKey;
 use tidewater_ledger_state::{
-    AccountId, Action, AssetId, FastSigningKey, MAX_SEND_REQUESTS, MAX_TRANSACTION,
+    AccountAddress, AccountId, Action, AssetId, FastSigningKey, MAX_SEND_REQUESTS, MAX_TRANSACTION,
     MAX_TRANSACTION_FUEL, MessageError, Payload, SendRequest, Transaction, netting,
 };
 use tidewater_net::Network;
@@ -15,6 +16,7 @@ use tidewater_protocol::{Decode, Encode, LedgerId, NetworkId, Sequence};
 
 use super::{Options, PlannedTransaction, traffic_matrix::TrafficMatrix};
 use crate::{
+    chain::account_address,
     record::{Fingerprint, Intent, MessageRecord},
     scenario::{self, Kinds, Scenario, Traffic},
     seed::Stream,
@@ -40,7 +42,7 @@ pub struct Composed {
     pub draft: PlannedTransaction,
     /// What is sent.
     pub content: Content,
-    /// The fingerprint of its bytes. For a database, a random number that begins its idempotency keys.
+    /// The fingerprint of its bytes. For a database or a chain, a random number that begins its keys.
     pub id: Fingerprint,
     /// What to expect of its messages, if it is valid.
     pub messages: Vec<MessageRecord>,
@@ -54,6 +56,8 @@ pub enum Content {
     Raw(Bytes),
     /// The sends of one SQL transaction.
     Sql(Vec<SendRequest>),
+    /// The sends of an account on an EVM chain, each of which is a transaction there.
+    Evm(Vec<SendRequest>),
 }
 
 impl Content {
@@ -75,6 +79,8 @@ pub struct Composer {
     phases: Vec<(Traffic, TrafficMatrix)>,
     keyring: Keyring,
     kept: Vec<Vec<OnceLock<Box<FastSigningKey>>>>,
+    /// By ledger and account, the addresses on a chain. Other ledgers have none.
+    addresses: Vec<Vec<OnceLock<AccountAddress>>>,
 }
 
 /// The messages in one transaction: as many as asked for, unless so many would seldom fit.
@@ -112,7 +118,12 @@ impl Composer {
     ) -> Self {
         let description = network.file();
         let traffic = scenario.phases.iter().map(|phase| phase.traffic.clone());
+        let addresses = network.ledgers().zip(&description.ledgers).map(|(id, entry)| {
+            let is_chain = scenario.network.kinds.is_chain(id);
+            vec![OnceLock::new(); if is_chain { entry.accounts as usize } else { 0 }]
+        });
         Self {
+            addresses: addresses.collect(),
             network: network.id(),
             assets: description.assets.len() as u16,
             founders: network.genesis().founding_ledgers(),
@@ -143,7 +154,9 @@ impl Composer {
         }
         for (order, intended) in drawn {
             body.clear();
-            order.body(&AccountId(draft.account).address()).encode(&mut body);
+            order
+                .body(&self.address(LedgerId(draft.source), AccountId(draft.account)))
+                .encode(&mut body);
             messages.extend(valid.then(|| MessageRecord {
                 body: Fingerprint::of(&body),
                 sequence: Sequence(0),
@@ -158,6 +171,10 @@ impl Composer {
         if is_sql {
             let id = Fingerprint(rand::random());
             return Composed { draft, content: Content::Sql(orders), id, messages };
+        }
+        if self.kinds.is_chain(LedgerId(draft.source)) {
+            let id = Fingerprint(rand::random());
+            return Composed { draft, content: Content::Evm(orders), id, messages };
         }
         let (id, content) = match spoil(self.sign(&draft, orders), draft.intent) {
             Ok(transaction) => (transaction.id().into(), Content::Signed(transaction)),
@@ -204,7 +221,22 @@ impl Composer {
             let intended = refused.then_some(failure);
             ((self.contracts[destination.index()], intended), call(amount, &data, intended))
         };
-        (SendRequest { destination, to: to.into(), expires_ms: None, payload }, intended)
+        (
+            SendRequest {
+                destination,
+                to: self.address(destination, to),
+                expires_ms: None,
+                payload,
+            },
+            intended,
+        )
+    }
+
+    fn address(&self, ledger: LedgerId, account: AccountId) -> AccountAddress {
+        let derive =
+            || account_address(AccountKey::from_seed((self.keyring)(ledger, account.0)).address());
+        let on_chain = self.addresses[ledger.index()].get(account.index());
+        on_chain.map_or_else(|| account.address(), |it| *it.get_or_init(derive))
     }
 
     fn sign(&self, draft: &PlannedTransaction, orders: Vec<SendRequest>) -> Transaction {

@@ -1,6 +1,6 @@
 //! Status queries on top of the load's own tracking, as impatient senders make them.
 //!
-//! They use connections of their own, and go to the destination's replicas in turn. Their answers
+//! They use connections of their own, and go to the destination's replicas, or to the gateways, in turn. Their answers
 //! are counted and not read. A query that finds too many others in flight is counted as unanswered.
 
 use std::{
@@ -11,10 +11,13 @@ use std::{
     time::Duration,
 };
 
+use http_body_util::BodyExt;
 use tidewater_ledger_rpc::pb::{self, ledger_client::LedgerClient, lookup_request::Subject};
 use tidewater_net::{Channel, Dialer, Network};
 use tidewater_protocol::{LedgerId, LedgerKind, MessageId};
 use tokio::{sync::Semaphore, time::timeout};
+
+use super::http::Gateways;
 
 const IN_FLIGHT: usize = 4096;
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -22,6 +25,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 pub(super) struct Polls {
     /// By ledger. A database has none.
     replicas: Vec<Vec<LedgerClient<Channel>>>,
+    gateways: Option<Arc<Gateways>>,
     slots: Arc<Semaphore>,
     /// Queries that are due, short of a whole one.
     owed: f64,
@@ -32,7 +36,7 @@ pub(super) struct Polls {
 }
 
 impl Polls {
-    pub(super) fn new(network: &Network, dialer: &Dialer) -> Self {
+    pub(super) fn new(network: &Network, dialer: &Dialer, gateways: Option<Arc<Gateways>>) -> Self {
         let clients = |ledger| {
             let mut contacts = network.replica_contacts(ledger);
             contacts.retain(|_| {
@@ -42,6 +46,7 @@ impl Polls {
         };
         Self {
             replicas: network.ledgers().map(clients).collect(),
+            gateways,
             slots: Arc::new(Semaphore::new(IN_FLIGHT)),
             owed: 0.0,
             turn: 0,
@@ -58,6 +63,21 @@ impl Polls {
             self.asked += 1;
             self.turn += 1;
             let Ok(slot) = self.slots.clone().try_acquire_owned() else { continue };
+            if let Some(gateways) = self.gateways.clone() {
+                let (path, answered) = (
+                    format!("/v1/messages/{message}/receipt?any_bytes=true"),
+                    self.answered.clone(),
+                );
+                tokio::spawn(async move {
+                    let read = async { anyhow::Ok(gateways.get(&path).await?.collect().await?) };
+                    answered.fetch_add(
+                        matches!(timeout(PATIENCE, read).await, Ok(Ok(_))).into(),
+                        Relaxed,
+                    );
+                    drop(slot);
+                });
+                continue;
+            }
             // A database has no such query, so the source is asked instead.
             let (lane, sequence) = (message.lane, message.sequence.0);
             let place = |ledger: LedgerId| pb::LanePlace { ledger: ledger.0.into(), sequence };

@@ -80,7 +80,7 @@ impl Recorder {
             Event::Declined { tag, .. } => {
                 self.answered(*tag, TransactionOutcome::TurnedAway, Height(0))
             }
-            Event::Deferred { .. } => {}
+            Event::Deferred { .. } | Event::Unreadable { .. } => {}
             Event::TooOld { tag, .. } => self.answered(*tag, TransactionOutcome::TooOld, Height(0)),
             // The audit finds that the message has no receipt, and judges whether it should.
             Event::Displaced(id) | Event::ReceiptTooOld(id) => {

@@ -7,7 +7,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tidewater_ledger_client::{Event, Events};
 use tidewater_ledger_rpc::pb::Declined;
 use tidewater_ledger_state::MessageError;
@@ -18,7 +18,7 @@ use super::{Composed, Recorder, polls::Polls};
 use crate::{record::TransactionOutcome, scenario::Scenario, stats::Times};
 
 /// How far a load has come.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Progress {
     /// Transactions sent, valid or not. Second copies are not counted.
     pub transactions: u64,
@@ -56,6 +56,22 @@ pub struct Progress {
 }
 
 impl Progress {
+    /// Adds the counts of another share.
+    pub fn add(&mut self, other: &Self) {
+        self.transactions += other.transactions;
+        self.valid += other.valid;
+        self.answered += other.answered;
+        self.messages += other.messages;
+        self.given_up += other.given_up;
+        self.not_sent += other.not_sent;
+        self.accepted += other.accepted;
+        self.applied += other.applied;
+        self.refused += other.refused;
+        self.resent += other.resent;
+        self.polls += other.polls;
+        self.polls_answered += other.polls_answered;
+    }
+
     /// Whether every transaction has been sent and answered.
     pub fn all_answered(&self) -> bool {
         self.all_sent && self.answered >= self.transactions
@@ -161,7 +177,7 @@ impl State {
             Event::Failed { .. } | Event::Declined { .. } | Event::TooOld { .. } => {
                 progress.answered += 1
             }
-            Event::Deferred { .. } => {}
+            Event::Deferred { .. } | Event::Unreadable { .. } => {}
             Event::Displaced(id) | Event::ReceiptTooOld(id) => {
                 let awaited = progress.awaited.entry(id.lane).or_default();
                 *awaited = awaited.saturating_sub(1);

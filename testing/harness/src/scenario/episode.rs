@@ -30,6 +30,17 @@ impl Episode {
         self.start <= time && self.end.is_none_or(|end| time < end)
     }
 
+    /// Its part that affects `nodes`. Each attacker keeps its behaviour.
+    pub fn among(&self, nodes: &[NodeName]) -> Self {
+        let mut part = self.clone();
+        part.who.retain(|it| nodes.contains(it));
+        if let Action::Byzantine(behaviours) = &mut part.action {
+            let own = self.attackers().filter(|(node, _)| nodes.contains(node));
+            *behaviours = own.map(|(_, behaviour)| behaviour).collect();
+        }
+        part
+    }
+
     /// Whether the episode kills or pauses `node` or makes it Byzantine, as opposed to affecting
     /// its links or its membership.
     pub fn disables(&self, node: NodeName) -> bool {

@@ -7,7 +7,7 @@ use toml::Spanned;
 
 use super::spanned::{SpannedError, bounded};
 
-const KEYS: [&str; 16] = [
+const KEYS: [&str; 17] = [
     "p50_ms",
     "p99_ms",
     "max_ms",
@@ -23,6 +23,7 @@ const KEYS: [&str; 16] = [
     "worst_second_p99_ms",
     "unexplained_p99_ms",
     "resent",
+    "lane_full",
     "catch_up_s",
 ];
 

@@ -71,12 +71,14 @@ pub enum Action {
     Rotate,
     /// A new ledger of this kind joins, and takes the next free number.
     Join(Kind),
+    /// The committee switches to the next rules.
+    Switch,
 }
 
 impl Action {
     /// Whether it is a decision of the committee, which ends when every ledger has carried it out.
     pub fn is_committee_change(&self) -> bool {
-        matches!(self, Self::Rotate | Self::Join(_))
+        matches!(self, Self::Rotate | Self::Join(_) | Self::Switch)
     }
 }
 
@@ -139,7 +141,7 @@ impl Fault {
 fn targets(who: &[NodeName], whole_ledgers: bool) -> Vec<&[NodeName]> {
     let together = |a: &_, b: &_| match (a, b) {
         (NodeName::Replica(a, _), NodeName::Replica(b, _)) => whole_ledgers && a == b,
-        (NodeName::Replica(a, _), NodeName::Database(b)) => a == b,
+        (NodeName::Replica(a, _), NodeName::Database(b) | NodeName::Chain(b)) => a == b,
         _ => false,
     };
     who.chunk_by(together).collect()
@@ -158,6 +160,7 @@ enum Verb {
     Capture,
     Rotate,
     Join,
+    Switch,
 }
 
 #[derive(Deserialize)]
@@ -240,7 +243,7 @@ impl FaultKeys {
         self.refuse_strays()?;
         let who = match (&self.who, self.verb.get_ref()) {
             (Some(names), _) => size.resolve(names)?,
-            (None, Verb::Join) => Vec::new(),
+            (None, Verb::Join | Verb::Switch) => Vec::new(),
             (None, _) => return Err(SpannedError::at(self.verb.span(), "this fault needs `who`")),
         };
         let whole_ledgers = matches!(self.verb.get_ref(), Verb::Capture | Verb::Abuse);
@@ -289,8 +292,9 @@ impl FaultKeys {
         }
         let verb = *self.verb.get_ref();
         let stale = matches!(self.disk.as_ref().map(Spanned::get_ref), Some(DiskKey::Stale));
-        stray(&self.who, verb != Verb::Join, "a fault that is aimed at nodes")?;
-        stray(&self.pick, verb != Verb::Join, "a fault that is aimed at nodes")?;
+        let is_aimed = !matches!(verb, Verb::Join | Verb::Switch);
+        stray(&self.who, is_aimed, "a fault that is aimed at nodes")?;
+        stray(&self.pick, is_aimed, "a fault that is aimed at nodes")?;
         stray(&self.kind, verb == Verb::Join, "`join`")?;
         stray(&self.disk, verb == Verb::Kill, "`kill`")?;
         stray(&self.stale_s, stale, "`disk = \"stale\"`")?;
@@ -311,7 +315,7 @@ impl FaultKeys {
         )?;
         stray(
             &self.seconds,
-            !matches!(verb, Verb::Rotate | Verb::Capture | Verb::Join),
+            !matches!(verb, Verb::Rotate | Verb::Capture | Verb::Join | Verb::Switch),
             "a fault that can end",
         )
     }
@@ -322,6 +326,7 @@ impl FaultKeys {
         Ok(match self.verb.get_ref() {
             Verb::Kill => Action::Kill(self.disk()?),
             Verb::Pause => Action::Pause,
+            Verb::Switch => Action::Switch,
             Verb::Join => {
                 Action::Join(self.kind.as_ref().map_or(Ok(Kind::Reference), kinds::playable)?)
             }
@@ -415,8 +420,10 @@ impl FaultKeys {
     fn behaviours(&self, who: &[NodeName], pick: usize) -> Result<Vec<Behaviour>, SpannedError> {
         let key = self.behaviour_key()?;
         let listed = key.get_ref();
-        for (turn, &node) in
-            who.iter().enumerate().filter(|it| !matches!(it.1, NodeName::Database(_)))
+        for (turn, &node) in who
+            .iter()
+            .enumerate()
+            .filter(|it| !matches!(it.1, NodeName::Database(_) | NodeName::Chain(_)))
         {
             // After a draw, any behaviour may fall to any node.
             let possible =

@@ -1,4 +1,4 @@
-//! The `kinds` key, and the faults that mean nothing on a PostgreSQL ledger.
+//! The `kinds` key, and the faults that mean nothing on a PostgreSQL or EVM ledger.
 
 use tidewater_deploy::Kind;
 use tidewater_net::NodeName;
@@ -14,13 +14,13 @@ use super::{
 /// The most ledgers that a scenario starts with.
 pub(super) const MAX_LEDGERS: u16 = 256;
 
-/// The kind of every ledger, including those that join. A scenario has reference ledgers and PostgreSQL ledgers.
+/// The kind of every ledger, including those that join.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Kinds([Kind; MAX_LEDGERS as usize + MAX_JOINS]);
 
 /// Fails on a kind that a scenario cannot start.
 pub(super) fn playable(kind: &Spanned<Kind>) -> Result<Kind, SpannedError> {
-    let why = "a scenario cannot start a third party's ledger: use reference or postgres";
+    let why = "a scenario cannot start a third party's ledger: use reference, postgres or evm";
     Some(*kind.get_ref())
         .filter(|&it| it != Kind::Connector)
         .ok_or(SpannedError::at(kind.span(), why))
@@ -65,18 +65,31 @@ impl Kinds {
         self.of(ledger) == Kind::Postgres
     }
 
-    /// Whether both ends of a lane are reference ledgers, which alone have contracts.
+    /// Whether `ledger` is an EVM chain.
+    pub fn is_chain(&self, ledger: LedgerId) -> bool {
+        self.of(ledger) == Kind::Evm
+    }
+
+    /// Whether both ends of a lane are reference ledgers, which alone have the example contract.
     pub fn carries_calls(&self, (source, destination): (u16, u16)) -> bool {
-        !self.is_database(LedgerId(source)) && !self.is_database(LedgerId(destination))
+        [source, destination].iter().all(|&end| self.of(LedgerId(end)) == Kind::Reference)
     }
 
     /// Says why `action` means nothing on one of `who`, if it does not.
     pub(super) fn check_fault(&self, action: &Action, who: &[NodeName]) -> Result<(), String> {
         for &node in who {
-            let (NodeName::Replica(ledger, _) | NodeName::Database(ledger)) = node else {
+            let (NodeName::Replica(ledger, _)
+            | NodeName::Database(ledger)
+            | NodeName::Chain(ledger)) = node
+            else {
                 continue;
             };
             let is_server_alone = !who.contains(&NodeName::Replica(ledger, 0));
+            if self.is_chain(ledger)
+                && let Some(why) = meaningless_on_chain(action, node, is_server_alone)
+            {
+                return Err(format!("ledger/{ledger} is an EVM ledger, which {why}"));
+            }
             let why = match action {
                 _ if !self.is_database(ledger) => continue,
                 Action::Kill(Disk::Empty | Disk::Stale(_) | Disk::Damaged) => {
@@ -96,5 +109,25 @@ impl Kinds {
             return Err(format!("ledger/{ledger} is a PostgreSQL ledger, which {why}"));
         }
         Ok(())
+    }
+}
+
+/// Why `action` means nothing on `node`, which is an EVM ledger's chain or one of its sealers.
+fn meaningless_on_chain(action: &Action, node: NodeName, is_alone: bool) -> Option<&'static str> {
+    match action {
+        Action::Byzantine(_) | Action::Capture(_) => Some("has no Byzantine behaviours"),
+        Action::Abuse(_) => Some("has no hostile users"),
+        _ if !matches!(node, NodeName::Chain(_)) => None,
+        Action::Kill(Disk::Empty | Disk::Stale(_) | Disk::Damaged) => {
+            Some("has no restore for its chain")
+        }
+        Action::Throttle(throttle) if !throttle.sync.is_zero() => {
+            Some("has no `sync_ms` for its chain")
+        }
+        Action::Throttle(throttle) if throttle.bytes_per_s.is_none() => None,
+        Action::Partition { .. } | Action::Delay { .. } | Action::Throttle(_) if is_alone => {
+            Some("reaches other nodes only through its sealers")
+        }
+        _ => None,
     }
 }

@@ -40,12 +40,18 @@ pub struct Scenario {
     pub drain_timeout: Duration,
     /// How many nodes of each kind start.
     pub network: Size,
+    /// How many gateways the load uses in place of the Rust client, if any.
+    pub gateways: u16,
     /// The time between checkpoints, if not the default.
     pub checkpoint_ms: Option<NonZeroU64>,
     /// How long replicas keep their history, if not for longer than the run.
     pub retention_s: Option<u64>,
     /// How much longer they keep the nodes for consistency proofs, if not for their default.
     pub proof_retention_s: Option<u64>,
+    /// The rules under which the network begins, if not the newest.
+    pub rules: Option<u16>,
+    /// Whether the bench raises no budget, quota or backlog limit for the load.
+    pub default_limits: bool,
     /// How many accounts are funded at genesis, over all the ledgers.
     pub accounts: u64,
     /// The load, one phase after another. Never empty.
@@ -161,6 +167,7 @@ impl File {
             about: self.about,
             drain_timeout: seconds(&self.drain_timeout_s)?.unwrap_or(Duration::from_secs(120)),
             network,
+            gateways: spanned::or(&self.network.gateways, 0, 0..=64)?,
             checkpoint_ms: self.network.checkpoint_ms.as_ref().map(|it| *it.get_ref()),
             retention_s: self.network.retention_s.as_ref().map(retention).transpose()?,
             proof_retention_s: self
@@ -169,6 +176,8 @@ impl File {
                 .as_ref()
                 .map(retention)
                 .transpose()?,
+            rules: self.network.rules,
+            default_limits: self.network.default_limits,
             accounts: self.traffic.accounts(network)?,
             faults: fault::faults(&self.fault, network, length)?,
             expect: self.expect.check()?,

@@ -33,9 +33,13 @@ pub(super) struct SizeKeys {
     replicas: Key<u16>,
     validators: Key<u16>,
     relayers: Key<u16>,
+    pub(super) gateways: Key<u16>,
     pub(super) checkpoint_ms: Key<NonZeroU64>,
     pub(super) retention_s: Key<u64>,
     pub(super) proof_retention_s: Key<u64>,
+    pub(super) rules: Option<u16>,
+    #[serde(default)]
+    pub(super) default_limits: bool,
 }
 
 impl SizeKeys {
@@ -73,12 +77,12 @@ impl Size {
         Ok(nodes)
     }
 
-    /// A ledger's name alone stands for all its replicas, or for its agent and its database.
+    /// A ledger's name alone stands for all its replicas, its agent and its database, or its sealers and its chain.
     fn named(self, name: &str) -> Result<Vec<NodeName>, String> {
         let is_ledger = name.strip_prefix("ledger/").is_some_and(|rest| !rest.contains('/'));
         let Names(mut nodes) = format!("{name}{}", if is_ledger { "/0" } else { "" }).parse()?;
         let of_ledger = |node: NodeName| match node {
-            NodeName::Replica(id, _) | NodeName::Database(id) => {
+            NodeName::Replica(id, _) | NodeName::Database(id) | NodeName::Chain(id) => {
                 self.kinds.of(id).nodes(id, self.replicas)
             }
             _ => Vec::new(),
@@ -87,7 +91,7 @@ impl Size {
             nodes = nodes.into_iter().flat_map(of_ledger).collect();
         }
         let exists = |node: &NodeName| match *node {
-            NodeName::Replica(ledger, _) | NodeName::Database(ledger) => {
+            NodeName::Replica(ledger, _) | NodeName::Database(ledger) | NodeName::Chain(ledger) => {
                 ledger.0 < self.ledgers && of_ledger(*node).contains(node)
             }
             NodeName::Validator(number) => number < self.validators,

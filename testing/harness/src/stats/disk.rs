@@ -1,6 +1,7 @@
 //! The disk space that some folders take together, sampled by a thread of its own.
 
 use std::{
+    collections::BTreeMap,
     fs,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
@@ -20,6 +21,8 @@ pub struct DiskMeter(Arc<Mutex<Samples>>);
 struct Samples {
     latest: DiskUsage,
     peak_bytes: u64,
+    /// By role, the bytes at the time of the peak.
+    at_peak: BTreeMap<&'static str, u64>,
 }
 
 /// What some folders hold.
@@ -32,16 +35,23 @@ pub struct DiskUsage {
 }
 
 impl DiskMeter {
-    /// Starts sampling `folders`. One that does not exist counts as empty.
-    pub fn start(folders: Vec<PathBuf>) -> Self {
+    /// Starts sampling `folders`, each given with its role. One that does not exist counts as empty.
+    pub fn start(folders: Vec<(&'static str, PathBuf)>) -> Self {
         let samples = Arc::new(Mutex::new(Samples::default()));
         let wanted = Arc::downgrade(&samples);
         thread::spawn(move || {
             while let Some(samples) = wanted.upgrade() {
-                let mut latest = DiskUsage::default();
-                folders.iter().for_each(|folder| latest.add(folder));
-                let peak_bytes = latest.bytes.max(samples.lock().peak_bytes);
-                *samples.lock() = Samples { latest, peak_bytes };
+                let (mut latest, mut by_role) = (DiskUsage::default(), BTreeMap::new());
+                for (role, folder) in &folders {
+                    let before = latest.bytes;
+                    latest.add(folder);
+                    *by_role.entry(*role).or_default() += latest.bytes - before;
+                }
+                samples.lock().latest = latest;
+                if latest.bytes >= samples.lock().peak_bytes {
+                    *samples.lock() =
+                        Samples { latest, peak_bytes: latest.bytes, at_peak: by_role };
+                }
                 drop(samples);
                 thread::sleep(INTERVAL);
             }
@@ -52,6 +62,11 @@ impl DiskMeter {
     /// The newest sample.
     pub fn latest(&self) -> DiskUsage {
         self.0.lock().latest
+    }
+
+    /// Each role's part of the greatest sample so far, in units of 10⁹ bytes.
+    pub fn peak_gb_by_role(&self) -> BTreeMap<&'static str, f64> {
+        self.0.lock().at_peak.iter().map(|(&role, &bytes)| (role, bytes as f64 / 1e9)).collect()
     }
 
     /// The greatest sample so far.

@@ -1,14 +1,14 @@
 //! A distribution of times. Every value counts, and a percentile errs upwards, by 0.1% at most.
 
 use hdrhistogram::Histogram;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// Collects times in microseconds.
 #[derive(Clone)]
 pub struct Times(Histogram<u64>);
 
 /// What a report says of a distribution.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Distribution {
     /// How many times there were.
     pub count: u64,

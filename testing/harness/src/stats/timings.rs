@@ -6,7 +6,10 @@
 
 use std::collections::BTreeMap;
 
-use super::Skew;
+use anyhow::{Context, Result};
+use tidewater_net::NodeName;
+
+use super::{ClockReading, Skew};
 
 /// One ledger's times, in Unix microseconds.
 #[derive(Debug, Default)]
@@ -16,6 +19,26 @@ pub struct Timings {
 }
 
 impl Timings {
+    /// Each of so many ledgers' timings, from their replicas' `files`, on the clock of the load that took
+    /// the `readings`. Also returns the worst clock's error, in microseconds.
+    pub fn by_ledger(
+        ledgers: usize,
+        files: impl Iterator<Item = (NodeName, Result<String>)>,
+        readings: &[ClockReading],
+    ) -> Result<(Vec<Self>, Option<u64>)> {
+        let mut by_ledger = vec![Vec::new(); ledgers];
+        for (name, text) in files {
+            let NodeName::Replica(ledger, _) = name else { continue };
+            let (skew, own) =
+                Skew::of(name, readings).zip(by_ledger.get_mut(ledger.index())).with_context(
+                    || format!("{name} never told the load the time: leave out its timings"),
+                )?;
+            own.push((text?, skew));
+        }
+        let error_us = by_ledger.iter().flatten().map(|(_, skew)| skew.error_us).max();
+        Ok((by_ledger.iter().map(|files| Self::merge(files)).collect(), error_us))
+    }
+
     /// Merges the files' texts, one for each replica, each with the skew of the clock that wrote it.
     pub fn merge(files: &[(String, Skew)]) -> Self {
         let mut noted = BTreeMap::<u64, (u64, Vec<u64>)>::new();

@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeMap, fs};
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::DiskUsage;
 
@@ -38,12 +38,25 @@ struct Sums {
 }
 
 /// What some processes used together.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Usage {
     /// Mean CPU over the measured phases, if there were any.
     pub cores: Option<f64>,
     /// The peak of their summed resident memory, in units of 10⁹ bytes.
     pub memory_gb: Option<f64>,
+}
+
+impl std::ops::Add for Usage {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        let sum =
+            |both: [Option<f64>; 2]| both.into_iter().flatten().reduce(|one, other| one + other);
+        Self {
+            cores: sum([self.cores, other.cores]),
+            memory_gb: sum([self.memory_gb, other.memory_gb]),
+        }
+    }
 }
 
 /// What a network used at one moment. Sizes are in units of 10⁹ bytes.

@@ -56,6 +56,7 @@ pub fn network() -> Network {
         ..LedgerEntry::new(info, std::iter::repeat("127.0.0.1:1".into()))
     });
     let description = NetworkFile {
+        rules: Default::default(),
         earlier_changes: Vec::new(),
         addresses: Default::default(),
         access: None,
@@ -190,7 +191,7 @@ impl InMemoryRun {
             self.chains[id.index()].push(pb::FinalBlock {
                 lane: None,
                 finality: testing::finalize(&executed.header).to_bytes(),
-                entries: executed.events.iter().map(Encode::to_bytes).collect(),
+                entries: executed.events.salted().map(|it| it.to_bytes()).collect(),
                 block: block.to_bytes(),
             });
             self.sent.extend(executed.sent.into_iter().filter(|run| run.lane().destination != id));

@@ -26,7 +26,7 @@ fn a_message_under_an_adopted_committee_is_proven() {
     let executed = books.execute(&block, &mut UncachedVerifier);
     let served = FinalBlock {
         finality: finalize(&executed.header).to_bytes(),
-        entries: executed.events.iter().map(Encode::to_bytes).collect(),
+        entries: executed.events.salted().map(|it| it.to_bytes()).collect(),
         block: block.to_bytes(),
         lane: None,
     };

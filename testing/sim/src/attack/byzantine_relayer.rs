@@ -79,7 +79,8 @@ impl ByzantineRelayer {
         let (mut source, mut checkpoint) = (NETWORK.source(truth.source), truth.clone());
         let size = truth.lane(destination)?.size + 1;
         (0..size).for_each(|_| _ = source.send(destination, b"forged"));
-        checkpoint.outbound[destination.index()] = source.tree(destination).head();
+        checkpoint
+            .edit_rows(|rows| rows.outbound[destination.index()] = source.tree(destination).head());
         // Both kinds of certificate are forged, in turn.
         let is_aggregate = truth.height.0.is_multiple_of(2);
         let sign = |key: VoteKey| {

@@ -7,15 +7,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use commonware_codec::{DecodeExt, Encode as _};
-use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::{Notarize, Vote};
 use commonware_cryptography::sha256;
 use parking_lot::Mutex;
+use tidewater_ledger_node::hooks::Scheme;
 use tidewater_ledger_node::hooks::message::Frame;
 use tidewater_ledger_node::hooks::{Channel, SigningScheme};
 use tidewater_ledger_state::LedgerConfig;
 use tidewater_ledger_state::{Block, Item, Transaction};
-use tidewater_protocol::testing::replica_key;
+use tidewater_protocol::SigningKey;
 use tidewater_protocol::{Decode as _, Digest, Encode, LedgerId};
 
 use crate::world::World;
@@ -28,9 +28,9 @@ pub struct ByzantineReplica {
 }
 
 impl ByzantineReplica {
-    pub fn new(config: &LedgerConfig, index: u16) -> Self {
+    pub fn new(config: &LedgerConfig, key: &SigningKey) -> Self {
         let ledger = config.ledger;
-        let seats = SigningScheme::new(config, &replica_key(ledger, index));
+        let seats = SigningScheme::new(config, key);
         let scheme = seats.expect("the test network's keys are sound").scheme().clone();
         Self { ledger, scheme, swapped: Mutex::default() }
     }

@@ -41,7 +41,11 @@ pub fn reveal(world: &World, (from, to): (Name, Name), reply: &mut Handovers) {
         if seats.len() >= QUORUM {
             world.note("attacks: a private handover", (from, to));
             let certificate = certify_by(&last, committee_of(&last), seats);
-            reply.certified.push(Handover::certified(certificate, awaited.next.clone()));
+            reply.certified.push(Handover::certified(
+                certificate,
+                committee_of(&last),
+                &awaited.next,
+            ));
         }
     }
 }

@@ -3,9 +3,9 @@
 
 use commonware_codec::{Decode as _, DecodeExt};
 use commonware_consensus::Viewable;
-use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::{Certificate, Vote};
 use commonware_cryptography::sha256;
+use tidewater_ledger_node::hooks::Scheme;
 use tidewater_ledger_node::hooks::message::{Frame, PeerResponse};
 use tidewater_ledger_node::hooks::{Channel, leader_of};
 use tidewater_ledger_state::Block;

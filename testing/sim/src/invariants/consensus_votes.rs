@@ -16,10 +16,10 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use commonware_codec::DecodeExt;
 use commonware_consensus::Viewable;
-use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::Vote;
 use commonware_cryptography::sha256;
-use tidewater_protocol::{Height, LedgerId, Signature};
+use tidewater_ledger_node::hooks::Scheme;
+use tidewater_protocol::{Header, Height, LedgerId, Signature, VerifyingKey};
 
 use crate::storage::DriveId;
 
@@ -60,7 +60,9 @@ type Ballot = ((LedgerId, u16), u64, Question);
 #[derive(Default)]
 pub struct ConsensusVotes {
     answers: BTreeMap<Ballot, (Option<sha256::Digest>, DriveId)>,
-    headers: BTreeMap<((LedgerId, u16), Height), Signature>,
+    headers: BTreeMap<(VerifyingKey, Height), Signature>,
+    /// The digest of each header that a replica has signed, with any of its keys.
+    signed: BTreeMap<((LedgerId, u16), Height), tidewater_protocol::Digest>,
     /// The replicas that are Byzantine or have ever lost a disk.
     unreliable: BTreeSet<(LedgerId, u16)>,
     newest_views: BTreeMap<LedgerId, u64>,
@@ -101,12 +103,20 @@ impl ConsensusVotes {
     /// Ed25519 is deterministic, so another signature means another header.
     pub fn on_header(
         &mut self,
-        seat: (LedgerId, u16),
+        (seat, key): ((LedgerId, u16), VerifyingKey),
         height: Height,
         signature: Signature,
     ) -> Result<()> {
-        let first = self.headers.entry((seat, height)).or_insert(signature);
+        let first = self.headers.entry((key, height)).or_insert(signature);
         ensure!(*first == signature, "replica {seat:?} signed two headers at height {height}");
+        Ok(())
+    }
+
+    /// A replica's new key may sign no other header than its old one did.
+    pub fn on_header_digest(&mut self, seat: (LedgerId, u16), header: &Header) -> Result<()> {
+        let (height, digest) = (header.height, header.digest());
+        let first = self.signed.entry((seat, height)).or_insert(digest);
+        ensure!(*first == digest, "replica {seat:?} signed two headers at height {height}");
         Ok(())
     }
 

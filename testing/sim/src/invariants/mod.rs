@@ -24,7 +24,9 @@ use validator_votes::Votes;
 
 use crate::net::Name;
 use crate::storage::DriveId;
-use crate::world::{ADMITTING, ALL_LEDGERS, JOINED, NETWORK, SUCCESSORS, Setup};
+use crate::world::{
+    ADMITTING, ALL_LEDGERS, ENDORSEMENT, JOINED, NETWORK, SUCCESSORS, Setup, SimRules, rules,
+};
 
 pub const QUORUM: usize = 27;
 
@@ -32,8 +34,9 @@ pub const QUORUM: usize = 27;
 pub fn committee_of(checkpoint: &Checkpoint) -> &'static Committee {
     match checkpoint.epoch {
         Epoch(0) => &NETWORK.genesis.committee,
-        _ if checkpoint.outbound.len() == ALL_LEDGERS => &ADMITTING,
-        _ => &SUCCESSORS,
+        _ if checkpoint.ledgers() == ALL_LEDGERS => &ADMITTING,
+        _ if checkpoint.committee == SUCCESSORS.digest() || rules() != SimRules::Two => &SUCCESSORS,
+        _ => &ENDORSEMENT.1,
     }
 }
 

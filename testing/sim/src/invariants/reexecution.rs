@@ -20,6 +20,8 @@ pub struct Chain {
     pub applied: [u64; ALL_LEDGERS],
     /// The inbound messages that were refused, by source.
     refused: [BTreeMap<u64, MessageError>; ALL_LEDGERS],
+    /// How far the pages of each closed outbound lane have come, by destination.
+    listed: [u64; ALL_LEDGERS],
     /// The nonces that clients have signed with, and that no block has used yet.
     pub pending: BTreeSet<u64>,
     /// Deliveries that were in a block and had no effect.
@@ -35,6 +37,7 @@ impl Chain {
             sent: Default::default(),
             applied: Default::default(),
             refused: Default::default(),
+            listed: Default::default(),
             pending,
             skipped: 0,
             nonces: 0,
@@ -66,6 +69,12 @@ impl Chain {
         check: impl Fn(&Certificate) -> Result<()>,
     ) -> Result<()> {
         let Header { ledger, height, .. } = *header;
+        for (peer, _) in header.lanes().filter(|it| self.books.relay_state().is_closed(it.0)) {
+            ensure!(
+                header.row(peer) == self.header().row(peer),
+                "block {ledger}/{height} moves a closed lane"
+            );
+        }
         let executed = self.books.execute(block, &mut UncachedVerifier);
         ensure!(
             executed.header == *header,
@@ -133,11 +142,19 @@ impl Chain {
                         "ledger {ledger} has learnt false outcomes: {settled:?}"
                     );
                 }
+                LedgerEvent::Listed { peer, sequences } => {
+                    self.listed[peer.index()] = sequences.end.0
+                }
                 LedgerEvent::Frozen { source } => {
                     bail!("the lane from {source} froze with no fork")
                 }
                 LedgerEvent::HandedOver { .. }
                 | LedgerEvent::HandoverFollowed { .. }
+                | LedgerEvent::LaneState { .. }
+                | LedgerEvent::Passed { .. }
+                | LedgerEvent::Adopted { .. }
+                | LedgerEvent::Revised { .. }
+                | LedgerEvent::EraKnown { .. }
                 | LedgerEvent::EvidenceRecorded { .. }
                 | LedgerEvent::Acknowledged { .. }
                 | LedgerEvent::LimitsChanged { .. } => {}
@@ -152,7 +169,7 @@ impl Chain {
             );
             let acknowledged = executed.acknowledged.get(from.index()).copied().unwrap_or(0);
             ensure!(
-                acknowledged <= source.applied[ledger.index()],
+                acknowledged <= source.applied[ledger.index()].max(self.listed[from.index()]),
                 "ledger {ledger} takes {acknowledged} messages for applied"
             );
         }
@@ -173,7 +190,7 @@ fn certificate(item: &Item) -> Option<&Certificate> {
 fn holds(delivery: &Delivery, applied: &Applied, sent: &[Vec<u8>]) -> bool {
     let (checkpoint, range) = (&delivery.certificate.checkpoint, delivery.range());
     let mut bodies = delivery.batch.messages.iter();
-    (checkpoint.source, checkpoint.height) == (applied.source, applied.certified)
+    (checkpoint.source, checkpoint.signed_height()) == (applied.source, applied.certified)
         && (range.start <= applied.sequences.start && range.end == applied.sequences.end)
         && bodies.all(|(at, body)| sent.get(at.0 as usize).is_some_and(|sent| sent == body))
 }

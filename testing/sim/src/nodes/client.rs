@@ -53,9 +53,15 @@ pub fn pay_on(world: Arc<World>, me: Name, lane: Lane, transfers: u64) -> impl F
 
 /// Hands the validators an approved proposal, until a ledger has handed over to `next`.
 pub async fn propose(world: Arc<World>, me: Name, next: &Committee) {
+    let proposal = proposal(Epoch(0), &world.genesis.committee, next);
+    offer(world, me, proposal).await;
+}
+
+/// Like [`propose`], for any proposal to the founders.
+pub async fn offer(world: Arc<World>, me: Name, proposal: tidewater_protocol::Proposal) {
     world.note("rotations", me);
     let founders = &world.genesis.committee;
-    let approved = approve(world.genesis.network, proposal(Epoch(0), founders, next), founders);
+    let approved = approve(world.genesis.network, proposal, founders);
     let request = Request {
         epoch: Epoch(0),
         committee: founders.digest(),

@@ -1,4 +1,4 @@
-//! The ledgers' governors. A source's order a recovery, and a destination's adopt it or open a lane.
+//! The ledgers' governors. A source's order a recovery, and a destination's adopt it, or open or close a lane.
 
 use std::sync::Arc;
 
@@ -6,8 +6,8 @@ use tidewater_aggregator::CommitteeHistory;
 use tidewater_ledger_state::LedgerState;
 use tidewater_protocol::testing::{adoption, governor_key};
 use tidewater_protocol::{
-    AssetId, ConsistencyProof, Epoch, Era, Lane, LedgerId, LimitChange, LimitOrder, MemoryTree,
-    MessageId, RecoveryProof, Resumption, Sequence, Submission,
+    AssetId, ConsistencyProof, Epoch, Era, Lane, LaneOrder, LedgerId, LimitChange, LimitOrder,
+    MemoryTree, MessageId, RecoveryProof, Resumption, Sequence, Submission,
 };
 
 use super::client::retry_until;
@@ -54,6 +54,18 @@ pub async fn open(world: Arc<World>, me: Name, lane: Lane) {
         retry_until(Caller { world: world.clone(), me }, lane.destination, packet, is_executed)
             .await;
     }
+}
+
+/// Closes the lanes of `ledger` with the other founder, with claims from message `from` on.
+pub async fn close(world: Arc<World>, me: Name, ledger: LedgerId, from: Sequence) {
+    let (lanes, changes) = (vec![(other(ledger), 0)], vec![LimitChange::Close { from }]);
+    let mut order =
+        LaneOrder { destination: ledger, lanes, changes, revision: 0, approvals: Vec::new() };
+    let digest = order.digest(world.genesis.network);
+    order.approvals.extend((0..2).map(|it| (it, governor_key(ledger, it).sign_digest(&digest))));
+    let packet = || Packet::Submission(Submission::LaneOrder(order.clone()));
+    let is_closed = |books: &LedgerState| books.relay_state().is_closed(other(ledger));
+    retry_until(Caller { world, me }, ledger, packet, is_closed).await;
 }
 
 /// Resumes at the cursor as the referee has it. The destination refuses that if it has moved on.

@@ -11,12 +11,13 @@ use tidewater_ledger_node::Replica;
 use tidewater_ledger_store::Lookup;
 use tidewater_protocol::{
     BatchWithProof, ConsistencyProof, Header, Height, Lane, LedgerId, RecoveryProof, Sequence,
-    TreeHead, VerifiedHeader, faults,
+    SignedHeader, TreeHead, VerifiedHeader, VerifyError, faults,
 };
+use tidewater_server::FinalChain;
 
 use crate::attack::private_handover;
 use crate::net::Name;
-use crate::world::{JOINED, World};
+use crate::world::{JOINED, REVISED, World};
 
 /// How long a request waits for one replica before it tries the next.
 const REPLICA_TIMEOUT: Duration = Duration::from_millis(100);
@@ -85,9 +86,25 @@ impl Caller {
                 None => replica.store().finality(height),
             }
         };
-        let finality = self.ask(ledger, read).await?;
+        let (replica, finality) = self.ask_whom(ledger, read).await?;
         self.world.check_invariants(|invariants| invariants.on_final(&finality.header));
-        finality.verify(&JOINED).map_err(|it| LedgerError::Unavailable(it.to_string()))
+        self.renew(replica, finality).await.map_err(|it| LedgerError::Unavailable(it.to_string()))
+    }
+
+    /// Has the replica that showed a stored header sign it again, if it needs a retired key.
+    async fn renew(
+        &self,
+        name: Name,
+        mut signed: SignedHeader,
+    ) -> Result<VerifiedHeader, VerifyError> {
+        let is_stale =
+            self.world.revised.lock().contains(&name) && signed.verify(&REVISED).is_err();
+        let replica = self.world.replicas.lock().get(&name).filter(|_| is_stale).cloned();
+        if let Some(replica) = replica {
+            self.world.note("headers signed again", signed.header.height);
+            replica.sign_again(vec![&mut signed], None).await;
+        }
+        verify(&signed)
     }
 
     pub async fn consistency(&self, lane: Lane, old: u64, new: u64) -> Answer<ConsistencyProof> {
@@ -132,12 +149,14 @@ impl Caller {
                     finality.map(|finality| RecoveryProof { recovery, signed_header: finality }),
                 );
             }
+            handovers
+                .changes
+                .extend(books.relay_state().changes_through(books.relay_state().era()).cloned());
             for ending in books.relay_state().epoch_changes() {
                 self.world.check_invariants(|invariants| invariants.on_final(&ending.header));
                 let stored = replica.store().finality(ending.header.height)?.found();
                 let finality = ending.signed_header.clone().or(stored);
-                handovers.changes.push(ending.change.clone());
-                match (ending.handover(), finality.map(|it| it.verify(&JOINED))) {
+                match (ending.handover(), finality.as_ref().map(verify)) {
                     (Some(handover), _) => handovers.certified.push(handover),
                     (None, Some(Ok(finality))) => {
                         let next = ending.next().clone();
@@ -149,10 +168,20 @@ impl Caller {
             Ok(Lookup::Found(handovers))
         };
         let (replica, mut handovers) = self.ask_whom(roster.source(), read).await?;
+        for awaited in &mut handovers.awaited {
+            if let Ok(renewed) = self.renew(replica, awaited.finality.proof().clone()).await {
+                awaited.finality = renewed;
+            }
+        }
         private_handover::reveal(&self.world, (replica, self.me), &mut handovers);
         roster.update(handovers);
         Ok(roster)
     }
+}
+
+/// Accepts retired keys too, so that a validator's signing rules alone must refuse them.
+fn verify(signed: &SignedHeader) -> Result<VerifiedHeader, VerifyError> {
+    signed.verify(&JOINED).or_else(|_| signed.verify(&REVISED))
 }
 
 fn is_sealed(tip: &Header, lane: Lane, size: u64) -> bool {

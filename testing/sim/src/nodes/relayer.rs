@@ -31,6 +31,7 @@ use crate::world::other;
 enum Answer {
     Read(ReadRequest, Option<BatchWithProof>),
     Claim(Lane, ClaimResponse),
+    Probe(Lane, bool),
     Roster(Box<CommitteeHistory>),
     Inputs(Box<EvidenceRequest>, EvidenceInputs),
     /// What the other ledger relies on from this source, and that ledger's own newest header.
@@ -70,7 +71,7 @@ pub async fn live(caller: Caller, mut mailbox: Mailbox) -> Result<()> {
 }
 
 /// Relays among the ledgers that `chain` has admitted. Returns the chain once it has admitted
-/// another, since the product's relayer then starts its tasks again.
+/// another or new keys, since the product's relayer then starts its tasks again.
 async fn relay(caller: Caller, chain: CommitteeChain, mailbox: &mut Mailbox) -> CommitteeChain {
     let (world, genesis) = (caller.world.clone(), Arc::new(chain.current_genesis()));
     let ledgers = genesis.ledger_ids().map(|ledger| Followed {
@@ -95,7 +96,9 @@ async fn relay(caller: Caller, chain: CommitteeChain, mailbox: &mut Mailbox) -> 
         calls,
     };
     let (mut packets, mut repeat_at, mut confirm_at) = (Vec::new(), world.now(), world.now());
-    while genesis.lane_count(relayer.chain.current()) == genesis.ledger_count() {
+    while genesis.lane_count(relayer.chain.current()) == genesis.ledger_count()
+        && *relayer.chain.ring() == genesis.ring
+    {
         tokio::select! {
             biased;
             Some(answer) = relayer.calls.next() => answer.into_iter().for_each(|it| relayer.on_answer(it)),
@@ -178,6 +181,7 @@ impl Relayer {
                 self.scheduler.on_read(now, read_request, excerpt)
             }
             Answer::Claim(lane, grant) => self.scheduler.on_claim(now, lane, grant),
+            Answer::Probe(lane, has_arrived) => self.scheduler.on_probe(now, lane, has_arrived),
             Answer::Roster(roster) => {
                 let roster = *roster;
                 self.chain.merge(roster.committee_chain());
@@ -255,13 +259,12 @@ impl Relayer {
                 };
                 let with_committee = |certificate: &Certificate| {
                     let claimed = &certificate.checkpoint;
-                    let link =
-                        books.relay_state().chain_link(source, claimed.era, claimed.epoch)?;
-                    let founders = &books.config().genesis.committee;
-                    Some((
-                        certificate.clone(),
-                        link.committees().next().unwrap_or(founders).clone(),
-                    ))
+                    let committee = books.relay_state().followed_committee(
+                        source,
+                        claimed.era,
+                        claimed.epoch,
+                    )?;
+                    Some((certificate.clone(), committee))
                 };
                 let trusted = client.trusted_certificates(0..usize::MAX);
                 let newest = replica.tip().borrow().as_ref().map(|tip| tip.finality.clone());
@@ -343,8 +346,24 @@ impl Relayer {
                     .await;
                 Some(Answer::Read(read_request, excerpt))
             }),
+            Action::Probe { lane, end } => self.call(async move |caller| {
+                caller.world.counters.lock().add("probes for overdue messages", 1);
+                let awaited = caller.ask(lane.destination, |it, _| {
+                    Ok(Lookup::Found(
+                        it.with_pool(|pool| pool.lane(lane.source).map(|it| it.awaited())),
+                    ))
+                });
+                Some(Answer::Probe(lane, awaited.await.ok().flatten() >= Some(end)))
+            }),
             Action::Claim { lane, size, max_messages } => self.call(async move |caller| {
                 caller.world.counters.lock().add("claims on a backlog", 1);
+                // Every other relayer is listed, and so has a rank and a window.
+                let key = match caller.me {
+                    Name::Relayer(number) if number % 2 == 0 => {
+                        Some(tidewater_protocol::VerifyingKey([number as u8; 32]))
+                    }
+                    _ => None,
+                };
                 let grant = caller.ask(lane.destination, |it, _| {
                     Ok(Lookup::Found(it.with_pool(|pool| {
                         pool.claim(
@@ -352,7 +371,7 @@ impl Relayer {
                             lane.source,
                             tidewater_protocol::Sequence(size),
                             max_messages,
-                            None,
+                            key,
                         )
                     })))
                 });

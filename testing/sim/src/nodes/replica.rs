@@ -17,8 +17,8 @@ use tidewater_ledger_node::hooks::{Channel, ConsensusWal, Links, Setup};
 use tidewater_ledger_rpc::Class;
 use tidewater_ledger_state::Block;
 use tidewater_ledger_store::Store;
-use tidewater_protocol::testing::replica_key;
-use tidewater_protocol::{Decode, LedgerId, Submission};
+use tidewater_protocol::testing::{replica_key, spare_key};
+use tidewater_protocol::{Decode, LedgerId, Submission, VerifyingKey};
 use tidewater_server::Reputation;
 use tokio::sync::mpsc;
 
@@ -27,7 +27,7 @@ use crate::attack::{ByzantineReplica, Stall};
 use crate::invariants::Voter;
 use crate::net::{Mailbox, Name, Packet};
 use crate::storage::{Drive, DriveId};
-use crate::world::World;
+use crate::world::{REKEYED, REVISED, World};
 
 pub async fn live(
     context: Context,
@@ -40,7 +40,15 @@ pub async fn live(
     let store = Store::open(Arc::new(drive.disk.clone()), world.setup.store(ledger))?;
     world
         .check_invariants(|invariants| invariants.on_store_opened(me, drive.id, store.committed()));
+    let (mut config, is_revised) =
+        (world.setup.charter(ledger), world.revised.lock().contains(&me));
+    if is_revised {
+        config.genesis.ring = REVISED.ring.clone();
+    }
+    let is_rekeyed = REKEYED.contains(&index);
+    let key = if is_revised && is_rekeyed { spare_key(index) } else { replica_key(ledger, index) };
     let wires = PeerLinks {
+        key: key.verifying_key(),
         caller: caller.clone(),
         seat,
         drive: drive.id,
@@ -51,7 +59,7 @@ pub async fn live(
             .setup
             .byzantine_replicas
             .contains(&seat)
-            .then(|| ByzantineReplica::new(&world.setup.charter(ledger), index)),
+            .then(|| ByzantineReplica::new(&config, &key)),
     };
     let (inlet, inbox) = mpsc::channel(1024);
     let wal = ConsensusWal::with_laps_of(64 << 10, &drive.votes)?;
@@ -59,8 +67,8 @@ pub async fn live(
         wal.record_first_start()?;
     }
     let setup = Setup {
-        config: world.setup.charter(ledger),
-        key: replica_key(ledger, index),
+        config,
+        key,
         store,
         wal,
         links: Arc::new(wires),
@@ -75,6 +83,12 @@ pub async fn live(
     let receiving = async {
         while let Some((from, packet)) = mailbox.recv().await {
             if let (Packet::Frame(frame), Name::Replica { index, .. }) = (&*packet, from) {
+                // A link needs each end to know the other's key.
+                if world.revised.lock().contains(&from) != is_revised
+                    && (is_rekeyed || REKEYED.contains(&index))
+                {
+                    continue;
+                }
                 let decoded = Frame::from_bytes(frame.clone());
                 if let (Some(stall), Ok(decoded)) = (stall_of(&world, seat), &decoded)
                     && !stall.hears(seat.1, decoded)
@@ -124,6 +138,7 @@ fn stall_of(world: &World, seat: (LedgerId, u16)) -> Option<Stall> {
 struct PeerLinks {
     caller: Caller,
     seat: (LedgerId, u16),
+    key: VerifyingKey,
     drive: DriveId,
     started: Duration,
     first_vote: OnceLock<Duration>,
@@ -154,8 +169,14 @@ impl Links for PeerLinks {
             }
             (Ok(Frame::Signature { height, signature, .. }), None) => {
                 world.check_invariants(|invariants| {
-                    invariants.consensus_votes.on_header(*seat, height, signature)
+                    invariants.consensus_votes.on_header((*seat, self.key), height, signature)
                 });
+                let replica = world.replicas.lock().get(me).cloned();
+                if let Some(header) = replica.and_then(|it| it.store().header(height).ok()?.found())
+                {
+                    world
+                        .check_invariants(|it| it.consensus_votes.on_header_digest(*seat, &header));
+                }
                 world.invariants.lock().on_header_signed(*drive, height);
             }
             _ => {}

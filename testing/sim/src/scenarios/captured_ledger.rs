@@ -172,7 +172,9 @@ fn is_tip_certified(world: &World) -> Result<()> {
     let invariants = world.invariants.lock();
     let tip = invariants.chains[CAPTURED.index()].header();
     let found = invariants.votes.cast.iter().any(|(it, votes)| {
-        (it.source, &it.outbound) == (CAPTURED, &tip.outbound) && votes.len() >= QUORUM
+        it.source == CAPTURED
+            && it.lanes().map(|(_, head)| head).eq(tip.outbound.iter().copied())
+            && votes.len() >= QUORUM
     });
     found.then_some(()).context("the newest checkpoint has no certificate")
 }
@@ -200,7 +202,7 @@ fn check_votes(world: &World) -> Result<()> {
     let cast = &world.invariants.lock().votes.cast;
     let signed = || cast.iter().filter(|(it, _)| it.source == CAPTURED);
     for (checkpoint, seats) in signed() {
-        let is_sound = checkpoint.outbound.len() == LEDGERS.len()
+        let is_sound = checkpoint.ledgers() == LEDGERS.len()
             && checkpoint.era == Era(0)
             && checkpoint.next.is_none_or(|next| next == SUCCESSORS.digest())
             && [world.genesis.committee.digest(), SUCCESSORS.digest()]

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use commonware_runtime::deterministic::Context;
-use tidewater_protocol::testing::{certify_by, committee};
+use tidewater_protocol::testing::certify_by;
 use tidewater_protocol::{Checkpoint, Epoch, Handover, Height, LedgerId, Offence, Submission};
 
 use super::assemble;
@@ -17,7 +17,7 @@ use crate::invariants::QUORUM;
 use crate::net::{LinkConditions, Name};
 use crate::nodes::client;
 use crate::rng::SimRng;
-use crate::world::{Setup, World};
+use crate::world::{NETWORK, Setup, World};
 
 const SOURCE: LedgerId = LedgerId(0);
 const DESTINATION: LedgerId = LedgerId(1);
@@ -49,7 +49,7 @@ pub async fn play(context: Context, rng: SimRng) -> Result<Cluster> {
     (0..2).for_each(|number| cluster.stop(Name::Relayer(number), FOR_GOOD));
 
     let truth = world.invariants.lock().chains[SOURCE.index()].header().checkpoint();
-    let puppets = committee(100..140);
+    let puppets = NETWORK.committee(100..140);
     let forged = Checkpoint {
         height: Height(1 << 60),
         time_ms: truth.time_ms + world.rng.within(0..3000),
@@ -57,7 +57,8 @@ pub async fn play(context: Context, rng: SimRng) -> Result<Cluster> {
         ..truth
     };
     let certificate = certify_by(&forged, &world.genesis.committee, byzantine_validators);
-    let handover = Submission::Handover(Handover::certified(certificate, puppets));
+    let handover =
+        Submission::Handover(Handover::certified(certificate, &world.genesis.committee, &puppets));
     // The audit of blocks holds only within the fault model.
     world.invariants.lock().forked = Some(SOURCE);
     let is_followed = |cluster: &Cluster| {

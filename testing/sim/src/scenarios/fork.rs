@@ -96,7 +96,7 @@ pub async fn play(context: Context, rng: SimRng, twins: usize) -> Result<Cluster
 }
 
 fn size(checkpoint: &Checkpoint) -> u64 {
-    checkpoint.outbound[DESTINATION.index()].size
+    checkpoint.lane(DESTINATION).map_or(0, |head| head.size)
 }
 
 fn send(cluster: &Cluster, client: u16) {

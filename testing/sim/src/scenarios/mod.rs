@@ -2,20 +2,23 @@
 
 mod absence;
 mod captured_ledger;
+mod closing;
 mod far_handover;
 mod fork;
 mod join;
 mod lost_disks;
 mod random_faults;
+mod revision;
 
 use anyhow::Result;
 use commonware_runtime::deterministic::Context;
+use tidewater_protocol::Digest;
 
-use crate::Counters;
 use crate::cluster::Cluster;
 use crate::net::Name;
 use crate::rng::SimRng;
 use crate::world::JOINING;
+use crate::{Counters, restores};
 use random_faults::Governance;
 
 /// A kind of run.
@@ -27,6 +30,8 @@ pub enum Scenario {
     Recovery,
     /// Random faults while a third ledger joins.
     Join,
+    /// Random faults while a ledger's keys are replaced. It needs rules 2.
+    Revision,
     /// A source forks, and some validators sign both branches.
     Fork {
         /// How many validators sign both branches: 13 or 14.
@@ -42,6 +47,11 @@ pub enum Scenario {
     /// Nodes are away, often for longer than the retention, while a Byzantine replica tries to halt
     /// its ledger for good.
     Absence,
+    /// Both ledgers' governors close their lanes under load and crashes. It needs rules 2.
+    Closing,
+    /// Reference ledgers and databases go back to their backups under load, and their governors and owners
+    /// follow the runbooks.
+    Restores,
 }
 
 impl Scenario {
@@ -64,6 +74,15 @@ impl Scenario {
     /// The seeds of [`Scenario::Absence`].
     pub const ABSENCE_SEEDS: std::ops::Range<u64> = 5_000_000..6_000_000;
 
+    /// The seeds of [`Scenario::Closing`].
+    pub const CLOSING_SEEDS: std::ops::Range<u64> = 8_000_000..9_000_000;
+
+    /// The seeds of [`Scenario::Revision`].
+    pub const REVISION_SEEDS: std::ops::Range<u64> = 9_000_000..10_000_000;
+
+    /// The seeds of [`Scenario::Restores`].
+    pub const RESTORE_SEEDS: std::ops::Range<u64> = 10_000_000..11_000_000;
+
     /// Other seeds that end in 8 or 9 fork a source.
     /// Those of [`Self::RECOVERY_SEEDS`] recover one.
     pub fn of(seed: u64) -> Self {
@@ -74,22 +93,35 @@ impl Scenario {
             _ if Self::JOIN_SEEDS.contains(&seed) => Self::Join,
             _ if Self::LOST_DISK_SEEDS.contains(&seed) => Self::LostDisks,
             _ if Self::ABSENCE_SEEDS.contains(&seed) => Self::Absence,
+            _ if Self::CLOSING_SEEDS.contains(&seed) => Self::Closing,
+            _ if Self::REVISION_SEEDS.contains(&seed) => Self::Revision,
+            _ if Self::RESTORE_SEEDS.contains(&seed) => Self::Restores,
             8 => Self::Fork { twins: 13 },
             9 => Self::Fork { twins: 14 },
             _ => Self::RandomFaults,
         }
     }
 
-    pub(crate) async fn play(self, context: Context, seed: u64) -> Result<Counters> {
+    /// Returns what happened, and the fingerprint of a scenario that has no tasks.
+    pub(crate) async fn play(
+        self,
+        context: Context,
+        seed: u64,
+    ) -> Result<(Counters, Option<Digest>)> {
         let rng = SimRng::new(seed);
         let cluster = match self {
+            Self::Restores => {
+                return restores::play(rng).map(|(counters, it)| (counters, Some(it)));
+            }
             Self::RandomFaults => random_faults::play(context, rng, None).await?,
             Self::Recovery => random_faults::play(context, rng, Some(Governance::Recovery)).await?,
             Self::Join => random_faults::play(context, rng, Some(Governance::Join)).await?,
+            Self::Revision => random_faults::play(context, rng, Some(Governance::Revision)).await?,
             Self::Fork { twins } => fork::play(context, rng, twins).await?,
             Self::Capture => captured_ledger::play(context, rng).await?,
             Self::LostDisks => lost_disks::play(context, rng).await?,
             Self::Absence => absence::play(context, rng).await?,
+            Self::Closing => closing::play(context, rng).await?,
             Self::FarHandover => far_handover::play(context, rng).await?,
         };
         let (mut counters, invariants) =
@@ -101,7 +133,7 @@ impl Scenario {
         }
         counters.add("votes in doubt after a lost disk", invariants.consensus_votes.excused);
         counters.add("simulated milliseconds", cluster.world.now().as_millis() as u64);
-        Ok(counters)
+        Ok((counters, None))
     }
 }
 

@@ -15,7 +15,7 @@ use commonware_runtime::deterministic::Context;
 use tidewater_ledger_store::Fault;
 use tidewater_protocol::{Epoch, Era, Height, LedgerId};
 
-use super::{assemble, join};
+use super::{assemble, join, revision};
 use crate::cluster::{Cluster, FOR_GOOD};
 use crate::invariants::QUORUM;
 use crate::net::{LinkConditions, Name, Side};
@@ -34,6 +34,8 @@ pub enum Governance {
     Recovery,
     /// A third ledger joins, and the committee changes with it.
     Join,
+    /// Two replicas of ledger 0 get new keys, which a change of committee endorses.
+    Revision,
 }
 
 /// Runs the scenario.
@@ -56,7 +58,8 @@ pub async fn play(context: Context, rng: SimRng, change: Option<Governance>) -> 
         byzantine_validators: others[..rng.one_of([0, 4, 13, 13])].iter().copied().collect(),
         byzantine_replicas: byzantine_replicas.into_iter().flatten().collect(),
     };
-    let rotates = rng.percent(25) && !recovers || joins;
+    let revises = change == Some(Governance::Revision);
+    let rotates = rng.percent(25) && !recovers || joins || revises;
     let mut cluster = Cluster::new(context, rng, setup);
     let world = cluster.world.clone();
     world.withholds_handovers.store(rotates, Relaxed);
@@ -80,6 +83,8 @@ pub async fn play(context: Context, rng: SimRng, change: Option<Governance>) -> 
         }
         if rotation == Some(step) && joins {
             join::begin(&mut cluster, CLIENT);
+        } else if rotation == Some(step) && revises {
+            revision::begin(&cluster, CLIENT);
         } else if rotation == Some(step) {
             cluster.spawn(|world| client::propose(world, CLIENT, &SUCCESSORS));
         }
@@ -100,6 +105,11 @@ pub async fn play(context: Context, rng: SimRng, change: Option<Governance>) -> 
     if joins {
         cluster.reach(PROMISED, join::is_open).await?;
         join::send(&cluster, CLIENT);
+    }
+    if revises {
+        cluster.reach(PROMISED, revision::is_known).await?;
+        revision::fork_with_retired_keys(&cluster, CLIENT);
+        LEDGERS.into_iter().for_each(|ledger| send(&cluster, ledger));
     }
     let (healed, epoch) = (world.now(), Epoch(rotates.into()));
     let heights =

@@ -6,7 +6,10 @@
 //! epoch.
 
 mod candidate;
+mod gone;
+mod revisions;
 mod show;
+mod switch;
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -18,7 +21,7 @@ use serde_json::json;
 use tidewater_aggregator::{CommitteeChain, ask_for_change, largest_proposal};
 use tidewater_cli::Output;
 use tidewater_net::keyfile;
-use tidewater_protocol::{ApprovedProposal, Genesis};
+use tidewater_protocol::{ApprovedProposal, Committee, Genesis};
 use tidewater_validator::{ProposalFile, ProposalInbox};
 use tokio::time::{Instant, sleep};
 
@@ -52,14 +55,21 @@ enum Subcommand {
     },
     /// Create a new validator's keys and configuration, and the public file for `propose --add`
     Candidate(candidate::Args),
-    /// Write a proposal to change the committee's members, or to add ledgers and assets
+    /// Write a proposal to change the committee's members, to add ledgers and assets, to endorse
+    /// new keys, or to switch the rules
     Propose {
         /// The file to create
         proposal: PathBuf,
         #[command(flatten)]
         change_args: ChangeArgs,
         #[command(flatten)]
+        revision_args: revisions::RevisionArgs,
+        #[command(flatten)]
         register_args: RegisterArgs,
+        #[command(flatten)]
+        switch_args: switch::SwitchArgs,
+        #[command(flatten)]
+        gone_args: gone::GoneArgs,
         /// How long the proposal's approvals stay valid [default: a week]
         #[arg(long, value_name = "SECONDS", default_value = "604800", hide_default_value = true)]
         expires_in: u32,
@@ -95,7 +105,7 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
             Subcommand::Show { proposal: Some(file) } => {
                 let (mut proposal, chain) = (ProposalFile::load(&file)?, chain.await?);
                 proposal.check(genesis.network, chain.epoch())?;
-                proposal.drop_invalid_approvals(genesis, chain.current())?;
+                proposal.drop_invalid_approvals(genesis, chain.newest())?;
                 print_pending(
                     &summary(&proposal, &file, &chain)?,
                     &proposal,
@@ -105,23 +115,37 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
                     out,
                 )
             }
-            Subcommand::Propose { proposal: file, change_args, register_args, expires_in } => {
+            Subcommand::Propose {
+                proposal: file,
+                revision_args,
+                change_args,
+                register_args,
+                switch_args,
+                gone_args,
+                expires_in,
+            } => {
                 ensure!(!file.exists(), "{} exists: name a new file", file.display());
                 let chain = chain.await?;
                 let expires_ms = now_ms() + 1000 * u64::from(expires_in);
                 let unchanged = ProposalFile::unchanged(&chain, chain.epoch(), expires_ms);
                 let (mut proposal, most) = (unchanged.clone(), largest_proposal(genesis));
+                revision_args.apply_to(&mut proposal, &chain)?;
+                revisions::check_recoveries(&proposal, &chain, governance).await?;
                 proposal.members = change_args.apply_to(&unchanged.members)?;
                 register_args.apply_to(&mut proposal, genesis)?;
+                switch_args.apply_to(&mut proposal, governance).await?;
+                gone_args
+                    .apply_to(&mut proposal, chain.current(), &genesis.register, client)
+                    .await?;
                 ensure!(
                     proposal != unchanged,
-                    "the proposal changes nothing: use --remove, --add, --add-ledger or --add-asset"
+                    "the proposal changes nothing: use --remove, --add, --add-ledger, --add-asset, --revision, --gone or --rules"
                 );
                 ensure!(
                     proposal.members.len() <= most,
                     "a proposal may have at most {most} members"
                 );
-                proposal.proposal(genesis, chain.current())?;
+                proposal.proposal(genesis, chain.newest())?;
                 proposal.save(&file)?;
                 print_pending(
                     &summary(&proposal, &file, &chain)?,
@@ -134,6 +158,8 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
             }
             Subcommand::Approve { proposal: file, key, timeout } => {
                 let chain = chain.await?;
+                revisions::check_recoveries(&ProposalFile::load(&file)?, &chain, governance)
+                    .await?;
                 let proposal = approve(&file, &key, genesis, &chain, out)?;
                 let is_over = chain.epoch() > proposal.epoch;
                 if is_over || proposal.approvers().len() >= chain.current().quorum() {
@@ -158,11 +184,10 @@ fn approve(
     let mut proposal = ProposalFile::load(file)?;
     proposal.check(genesis.network, chain.epoch().min(proposal.epoch))?;
     if proposal.epoch == chain.epoch() {
-        proposal.proposal(genesis, chain.current())?;
+        proposal.proposal(genesis, chain.newest())?;
         ask_to_sign(&summary(&proposal, file, chain)?, out)?;
         for key in keys {
-            let approved =
-                proposal.approve(genesis, chain.current(), &keyfile::read_vote_key(key)?);
+            let approved = proposal.approve(genesis, chain.newest(), &keyfile::read_vote_key(key)?);
             approved.with_context(|| format!("cannot approve with {}", key.display()))?;
         }
         proposal.save(file)?;
@@ -184,14 +209,27 @@ fn time_until_expiry(proposal: &ProposalFile) -> Result<Duration> {
 
 /// Everything that an approval covers and that differs from the sitting committee.
 fn summary(proposal: &ProposalFile, file: &Path, chain: &CommitteeChain) -> Result<String> {
+    let revised = revisions::describe(proposal, chain)?;
     let change = CommitteeDiff::between(&chain.validators(chain.epoch()), &proposal.members);
     let added = RegisterDiff::of(proposal, chain, chain.epoch());
+    let switch =
+        describe_switch(proposal, chain.current()) + &gone::describe(proposal, chain.current());
     let (file, epoch, left) = (file.display(), proposal.epoch, time_until_expiry(proposal)?);
     Ok(format!(
-        "{file} would end epoch {epoch}:\n\n{added}{}{change}\nIts approvals expire in {}.\n",
+        "{file} would end epoch {epoch}:\n\n{switch}{revised}{added}{}{change}\nIts approvals expire in {}.\n",
         added.note(),
         HumanDuration(left)
     ))
+}
+
+/// A paragraph on the switch that `proposal` makes, if it makes one.
+fn describe_switch(proposal: &ProposalFile, sitting: &Committee) -> String {
+    match (sitting.rules(), proposal.rules) {
+        (from, to) if from == to => String::new(),
+        (from, to) => format!(
+            "The network switches from rules {from} to rules {to}. That cannot be undone.\n\n"
+        ),
+    }
 }
 
 /// Prints the `summary`, and how many approvals the proposal lacks.
@@ -216,7 +254,7 @@ fn print_pending(
     );
     let result = json!({
         "file": file, "change": change, "added": added, "approved_by": approvers, "needed": needed,
-        "expires_ms": proposal.expires_ms, "in_effect": false,
+        "expires_ms": proposal.expires_ms, "rules": proposal.rules, "in_effect": false,
     });
     out.result(&result, text)
 }
@@ -252,7 +290,7 @@ async fn submit_and_wait(
 ) -> Result<()> {
     let (ended, epoch) = (proposal.epoch, proposal.epoch.next());
     if chain.epoch() == ended {
-        submit_to_validators(&proposal.approved(genesis, chain.current())?, keys, genesis)?;
+        submit_to_validators(&proposal.approved(genesis, chain.newest())?, keys, genesis)?;
         let (dialer, deadline) = (dir_arg.open()?.dialer().clone(), Instant::now() + timeout);
         while !ask_for_change(genesis, &dialer, &mut chain, ANSWER_TIMEOUT).await {
             ensure!(
@@ -263,7 +301,7 @@ async fn submit_and_wait(
             sleep(POLL_INTERVAL).await;
         }
     }
-    let (sitting, decided) = chain.committee(ended).zip(chain.change(ended)).with_context(|| {
+    let (sitting, decided) = chain.entry(ended).zip(chain.change(ended)).with_context(|| {
         format!(
             "a recovery has replaced the committee of epoch {ended}, and this folder cannot tell what that had decided. See `{}`",
             dir_arg.suggest("committee show")
@@ -275,14 +313,15 @@ async fn submit_and_wait(
     );
     let change = CommitteeDiff::between(&chain.validators(ended), &proposal.members);
     let added = RegisterDiff::of(proposal, &chain, ended);
+    let switch = describe_switch(proposal, sitting.0) + &gone::describe(proposal, sitting.0);
     let text = format!(
-        "Decided: this is the committee of epoch {epoch}, and each ledger hands over to it automatically.\n\n{added}{}{change}\n\
+        "Decided: this is the committee of epoch {epoch}, and each ledger hands over to it automatically.\n\n{switch}{added}{}{change}\n\
          Removed validators must keep running until every ledger has handed over. To check:\n  {}",
         added.note(),
         dir_arg.suggest("committee show"),
     );
     out.result(
-        &json!({ "change": change, "added": added, "epoch": epoch, "in_effect": true }),
+        &json!({ "change": change, "added": added, "epoch": epoch, "rules": proposal.rules, "in_effect": true }),
         text,
     )
 }

@@ -34,7 +34,8 @@ impl LedgerProgress {
     ) -> Self {
         let (ledger, epoch) = (history.source(), history.epoch());
         let destinations = |words: &str, test: &dyn Fn(&InboundLane) -> bool| {
-            let ours = |lane: &InboundLane| lane.source == ledger && test(lane);
+            let ours =
+                |lane: &InboundLane| lane.source == ledger && !lane.is_closed() && test(lane);
             let found = inbound.iter().filter(|(_, lanes)| lanes.iter().flatten().any(ours));
             let found = comma_separated(found.map(|(destination, _)| names::ledger(*destination)));
             (!found.is_empty()).then(|| format!("{words} ledger {found}"))
@@ -67,7 +68,8 @@ impl LedgerProgress {
 
 pub async fn run(governance: &GovernanceClient, client: &Client, out: Output) -> Result<()> {
     let ids = || governance.genesis.ledger_ids();
-    let inbound = ids().map(async |to| (to, client.inbound(to).await.ok()));
+    let inbound =
+        governance.network.present_ledgers().map(async |to| (to, client.inbound(to).await.ok()));
     let (histories, inbound) = join(governance.histories(), join_all(inbound)).await;
     ensure!(histories.iter().any(Option::is_some), "no ledger answers. {NETWORK_DOWN_HINT}");
     let (chain, successor) = match governance.chain_and_successor().await? {
@@ -81,6 +83,7 @@ pub async fn run(governance: &GovernanceClient, client: &Client, out: Output) ->
             Some(history) => LedgerProgress::of(history, committee, &inbound),
             None => LedgerProgress::silent(ledger),
         }));
+    ledger_progress.retain(|it| !committee.is_gone(it.ledger));
     if successor == Successor::Unknown {
         let doubt = "cannot tell whether a later committee was decided: too few validators answer";
         let settled = ledger_progress.iter_mut().filter(|it| it.outstanding.is_empty());
@@ -107,13 +110,15 @@ pub async fn run(governance: &GovernanceClient, client: &Client, out: Output) ->
     }
     let (size, quorum, faults) = (committee.len(), committee.quorum(), committee.faults());
     let text = format!(
-        "Epoch {epoch} has {size} members, of whom {quorum} must sign and {faults} may be faulty.\n\n{members}\n{progress}"
+        "Epoch {epoch} has {size} members, of whom {quorum} must sign and {faults} may be faulty. It is under rules {}.\n\n{members}\n{progress}",
+        committee.rules()
     );
     let result = json!({
         "epoch": epoch,
         "committee": committee.digest(),
         "members": chain.validators(epoch),
         "quorum": quorum,
+        "rules": committee.rules(),
         "ledgers": ledger_progress,
         "settled": ledger_progress.iter().all(|it| it.outstanding.is_empty()),
     });

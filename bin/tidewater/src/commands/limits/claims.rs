@@ -9,7 +9,7 @@ use tidewater_ledger_client::{Client, Error};
 use tidewater_ledger_state::AccountId;
 use tidewater_ledger_state::limits::{Cause, Claim, ClaimsPage};
 use tidewater_net::Network;
-use tidewater_protocol::{AssetId, Lane, LedgerId, MessageId};
+use tidewater_protocol::{AssetId, Lane, LedgerId, MessageId, Sequence};
 
 use crate::connection::{retry, with_client};
 use crate::names;
@@ -34,11 +34,16 @@ pub fn list(lane: &str, dir_arg: &NetworkDirArg, out: Output) -> Result<()> {
                 break;
             }
         }
+        let mut decided = Sequence(0);
+        if claims.iter().any(|(_, it)| matches!(it.cause, Cause::Closed(_))) {
+            let log = async || client.outcome_log(lane.reverse()).await;
+            decided = retry(PAGE_TIMEOUT, is_transient, log).await?.decided;
+        }
         let (mut table, mut rows) =
             (Table::new(["claim", "account", "amount", "transfer"]), vec![]);
         let mut advices = BTreeSet::new();
         for (number, Claim { account, asset, amount, cause }) in claims {
-            let (transfer, cause, advice) = explain(cause, lane);
+            let (transfer, cause, advice) = explain(cause, lane, decided);
             advices.extend(advice);
             table.row([
                 number.to_string(),
@@ -58,8 +63,13 @@ pub fn list(lane: &str, dir_arg: &NetworkDirArg, out: Output) -> Result<()> {
     })
 }
 
-/// The transfer that a claim on `lane` concerns, a word for its cause, and what resolves it.
-fn explain(cause: Cause, lane: Lane) -> (Option<MessageId>, &'static str, Option<&'static str>) {
+/// The transfer that a claim on `lane` concerns, a word for its cause, and what resolves it. The
+/// reverse lane's messages before `decided` have had an outcome.
+fn explain(
+    cause: Cause,
+    lane: Lane,
+    decided: Sequence,
+) -> (Option<MessageId>, &'static str, Option<&'static str>) {
     let [inbound, outbound] =
         [lane, lane.reverse()].map(|lane| move |sequence| Some(MessageId { lane, sequence }));
     match cause {
@@ -84,6 +94,20 @@ fn explain(cause: Cause, lane: Lane) -> (Option<MessageId>, &'static str, Option
             "lost_credit",
             Some(
                 "lost_credit: its source says that it has debited that payment, which the backup lacks. No certificate shows it, so ask the source's operators, and then `tidewater limits pay-out` it.",
+            ),
+        ),
+        Cause::Closed(it) if it < decided => (
+            outbound(it),
+            "closed_after_settling",
+            Some(
+                "closed_after_settling: a certificate had covered that payment before the lane was closed. `tidewater limits dismiss` it, unless that certificate was forged and the other ledger never applied it.",
+            ),
+        ),
+        Cause::Closed(it) => (
+            outbound(it),
+            "closed",
+            Some(
+                "closed: the lane was closed before that payment had an outcome. The other ledger may have applied it, and still can if it runs again. `tidewater limits pay-out` it only if it never will, and otherwise `tidewater limits dismiss` it.",
             ),
         ),
         Cause::LostRefund(of) => (

@@ -26,7 +26,7 @@ pub async fn debit(
     let read = async || client.lost_transfers(lane.source, lane.destination, u64::MAX).await;
     let sent = retry(timeout, is_transient, read).await?.sent;
     let newest = retry(timeout, is_transient, async || client.newest(lane.source).await).await?;
-    let (debited, _) = debited_from(sent, lane, client, timeout).await?;
+    let debited = debited_from(sent, lane, client, timeout).await?.transfers;
     plan_debits(&stated, lane, sent, newest.header().era, &debited).context("nothing was signed")
 }
 
@@ -48,7 +48,7 @@ pub async fn credit(
     // Only a source that has been restored has debited anything again.
     let debited = match eras.newest {
         Era(0) => Vec::new(),
-        _ => debited_from(applied, lane, client, timeout).await?.0,
+        _ => debited_from(applied, lane, client, timeout).await?.transfers,
     };
     let last_era_with = |sequence| match eras.has_later_use(applied.0, sequence) {
         true => eras.newest,

@@ -3,17 +3,21 @@
 
 mod backups;
 mod claims;
+mod close;
 mod lost;
+mod open;
 mod order;
+mod order_file;
 mod show;
 
 use std::{path::Path, process::ExitCode};
 
 use anyhow::{Result, ensure};
 use tidewater_cli::Output;
+use tidewater_governance::plan_pay_out;
 use tidewater_ledger_client::Client;
 use tidewater_net::Network;
-use tidewater_protocol::{AccountAddress, Budget, Lane, LimitChange, Share};
+use tidewater_protocol::{AccountAddress, Budget, Lane, LimitChange, QUEUE_BYTES, Share};
 
 use self::order::SigningArgs;
 use crate::address::Address;
@@ -30,7 +34,7 @@ pub struct Args {
 }
 
 const HELP: &str = "A lane is written SOURCE/DESTINATION, and only its destination's governors give \
-orders about it, except for `debit`. Give --key once for each governor who is present. If that is too few, add \
+orders about it, except for `queue` and `debit`. Give --key once for each governor who is present. If that is too few, add \
 --order FILE, and pass the file on to the next, who reads it with `tidewater limits show FILE` \
 and signs it with `tidewater limits approve FILE --key KEY`.";
 
@@ -71,6 +75,25 @@ enum Subcommand {
         #[arg(long, value_name = "FUEL")]
         fuel_per_s: u64,
     },
+    /// As the governors of a lane's source, set how much of its disk the lane's backlog may take. The
+    /// lane N/N sets it for every lane that has no share of its own
+    #[command(mut_arg("keys", |it| it.help("The key of one of the source's governors. Repeat it for several")))]
+    Queue {
+        #[command(flatten)]
+        target: Target,
+        /// Bytes of message cost, at least 1048576
+        #[arg(long, value_parser = clap::value_parser!(u64).range(QUEUE_BYTES))]
+        bytes: u64,
+    },
+    /// As governors, choose what a lane's source does while its destination is out
+    Window {
+        #[command(flatten)]
+        target: Target,
+        /// `false`: it queues messages, as it does at first. `true`: senders wait at the lane's window,
+        /// so that whatever is final is applied within seconds of the outage's end
+        #[arg(long, action = clap::ArgAction::Set, required = true)]
+        always_binds: bool,
+    },
     /// As governors, set the weight and state quota of a sponsor: a genesis account and the
     /// accounts that it opens
     Share {
@@ -93,6 +116,18 @@ enum Subcommand {
     Pause(Target),
     /// As governors, resume a paused lane
     Resume(Target),
+    /// As governors, set the caps of many lanes into your ledger and resume them, with one order
+    Open(open::OpenArgs),
+    /// As governors, close both lanes with a ledger that is dead or captured. Your transfers to it that
+    /// have no outcome become claims. This cannot be undone
+    Close {
+        #[command(flatten)]
+        target: Target,
+        /// The number of your first message to it that becomes a claim, if it is a transfer that was
+        /// not refused [default: the first whose outcome is missing or in doubt]
+        #[arg(long, value_name = "NUMBER")]
+        from: Option<u64>,
+    },
     /// As governors, pay one claim from a lane's suspense account. A claim is paid at most once
     PayOut {
         #[command(flatten)]
@@ -170,6 +205,13 @@ struct Target {
     signing: SigningArgs,
 }
 
+impl Target {
+    /// The target of an order that the lane's source gives, which is numbered on the reverse lane.
+    fn reversed(self) -> Self {
+        Self { lane: Vec::from_iter(self.lane.rsplit('/')).join("/"), ..self }
+    }
+}
+
 pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> {
     let create = |target, change: &dyn Fn(&Network) -> Result<LimitChange>| {
         order::create(target, async |network, _, _| change(network), &dir_arg, out)
@@ -190,6 +232,12 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
         Subcommand::Budget { target, bytes_per_s, fuel_per_s } => {
             create(target, &|_| Ok(LimitChange::SetBudget(Budget { bytes_per_s, fuel_per_s })))
         }
+        Subcommand::Queue { target, bytes } => {
+            create(target.reversed(), &|_| Ok(LimitChange::SetQueue { bytes }))
+        }
+        Subcommand::Window { target, always_binds } => {
+            create(target, &|_| Ok(LimitChange::SetWindow { always_binds }))
+        }
         Subcommand::Share { sponsor, weight, quota, order, signing } => {
             let ledger = sponsor.split('/').next().unwrap_or_default();
             create(Target { lane: format!("{ledger}/{ledger}"), order, signing }, &|network| {
@@ -197,6 +245,8 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
                 Ok(LimitChange::SetShares { shares: vec![Share { sponsor, weight, quota }] })
             })
         }
+        Subcommand::Open(args) => open::run(args, &dir_arg, out),
+        Subcommand::Close { target, from } => close::run(target, from, &dir_arg, out),
         Subcommand::Pause(target) => create(target, &|_| Ok(LimitChange::Pause)),
         Subcommand::Resume(target) => create(target, &|_| Ok(LimitChange::Resume)),
         Subcommand::PayOut { target, claim, to, amount } => {
@@ -209,14 +259,7 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
                 let debt =
                     claims::lost_debt(network, client, lane.destination, &to, found.asset, timeout)
                         .await?;
-                let repayment = debt.map(|it| it.min(found.amount));
-                let amount = part.transpose()?.or(repayment).unwrap_or(found.amount);
-                let is_repayment = repayment.is_some_and(|it| (1..=it).contains(&amount));
-                ensure!(
-                    is_repayment || found.is_settled_by(amount),
-                    "that amount cannot settle claim {claim}"
-                );
-                Ok(LimitChange::PayOut { claim, asset: found.asset, to, amount })
+                plan_pay_out(claim, &found, to, part.transpose()?, debt)
             };
             order::create(target, change, &dir_arg, out)
         }
@@ -236,12 +279,11 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
             order::create(target, change, &dir_arg, out)
         }
         Subcommand::Debit { target, statement } => {
-            let lane = Vec::from_iter(target.lane.rsplit('/')).join("/");
             let timeout = target.signing.wait.timeout;
             let change = async |network: &Network, client: &Client, lane: Lane| {
                 lost::debit(network, client, lane.reverse(), &statement, timeout).await
             };
-            order::create(Target { lane, ..target }, change, &dir_arg, out)
+            order::create(target.reversed(), change, &dir_arg, out)
         }
         Subcommand::Credit { target, statement } => {
             let timeout = target.signing.wait.timeout;

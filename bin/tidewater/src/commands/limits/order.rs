@@ -3,23 +3,23 @@
 //! Until then, governors pass the order to each other as a file of its canonical bytes. An order
 //! whose outcome is unknown is kept in a file too, because only the same bytes are safe to repeat.
 
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::HumanCount;
 use serde_json::json;
 use tidewater_cli::Output;
 use tidewater_connector::LedgerError;
 use tidewater_deploy::NetworkDir;
 use tidewater_gateway::Gone;
+use tidewater_governance::{Order, valid_approvals};
 use tidewater_ledger_client::Client;
-use tidewater_net::{Network, durable_file, keyfile};
+use tidewater_net::{Network, keyfile};
 use tidewater_protocol::{
-    Decode, Encode, Genesis, Lane, LimitChange, LimitOrder, Sequence, Share, Signature, Submission,
+    Digest, Genesis, Lane, LedgerId, LimitChange, LimitOrder, Sequence, Share, Signature,
 };
 
-use super::Target;
+use super::{Target, order_file};
 use crate::commands::recovery::owed::describe_transfers;
 use crate::connection::{retry, with_client};
 use crate::consent::ask_to_sign;
@@ -37,6 +37,13 @@ pub struct SigningArgs {
     pub wait: TimeoutArg,
 }
 
+impl SigningArgs {
+    /// The network's directory, as the first of these governors opens it.
+    pub fn caller(&self, dir_arg: &NetworkDirArg) -> NetworkDirArg {
+        dir_arg.for_governor(self.keys.first())
+    }
+}
+
 /// Creates and signs the lane's next order.
 pub(super) fn create(
     Target { lane, order: file, signing }: Target,
@@ -44,24 +51,20 @@ pub(super) fn create(
     dir_arg: &NetworkDirArg,
     out: Output,
 ) -> Result<()> {
-    if let Some(file) = &file {
-        ensure!(!file.exists(), "{} exists: name a new file, or `approve` it", file.display());
-    }
-    with_client(dir_arg, async |dir, client| {
+    check_is_new(file.as_deref())?;
+    with_client(&signing.caller(dir_arg), async |dir, client| {
         let lane = dir.network().register().parse_lane(&lane)?;
         let change = change(dir.network(), client, lane).await?;
-        let order = LimitOrder::new(lane, next_order(lane, client, &signing).await?, change);
+        let number = next_numbers(&[lane], client, &signing).await?[0];
+        let order = Order::Single(LimitOrder::new(lane, number, change));
         sign(order, file.as_deref(), &signing, dir, client, dir_arg, out).await
     })
 }
 
 /// Prints what the order in `file` says, and signs nothing.
 pub fn show(file: &Path, dir_arg: &NetworkDirArg, out: Output) -> Result<()> {
-    let order = load(file)?;
-    with_client(dir_arg, async |_, _| {
-        let (lane, number, what) = (order.lane, order.number, describe(order.lane, &order.change));
-        out.result(&json!({ "lane": lane, "number": number, "order": what }), summary(&order))
-    })
+    let order = order_file::load(file)?;
+    with_client(dir_arg, async |_, _| out.result(&fields(&order), summary(&order)))
 }
 
 pub fn approve(
@@ -70,35 +73,42 @@ pub fn approve(
     dir_arg: &NetworkDirArg,
     out: Output,
 ) -> Result<()> {
-    let order = load(file)?;
-    with_client(dir_arg, async |dir, client| {
+    let order = order_file::load(file)?;
+    with_client(&signing.caller(dir_arg), async |dir, client| {
         sign(order, Some(file), signing, dir, client, dir_arg, out).await
     })
 }
 
-async fn next_order(lane: Lane, client: &Client, signing: &SigningArgs) -> Result<u64> {
+pub(super) fn check_is_new(file: Option<&Path>) -> Result<()> {
+    if let Some(file) = file {
+        ensure!(!file.exists(), "{} exists: name a new file, or `approve` it", file.display());
+    }
+    Ok(())
+}
+
+/// The number of the next order of each of `lanes`, which have one destination.
+pub(super) async fn next_numbers(
+    lanes: &[Lane],
+    client: &Client,
+    signing: &SigningArgs,
+) -> Result<Vec<u64>> {
+    let destination = lanes.first().context("there is no lane into that ledger")?.destination;
     let ask = async || {
-        let lanes = client.limits(lane.destination).await?;
-        let number = lanes.iter().find(|it| it.source == lane.source).map(|it| it.next_order);
-        let [source, destination] = [lane.source, lane.destination].map(names::ledger);
-        let why = format!("ledger {destination} has yet to get the change that admits {source}");
-        number.ok_or_else(|| LedgerError::Unavailable(why).into())
+        let limits = client.limits(destination).await?;
+        let next = |lane: &Lane| {
+            let number = limits.iter().find(|it| it.source == lane.source).map(|it| it.next_order);
+            let [source, destination] = [lane.source, destination].map(names::ledger);
+            let why =
+                format!("ledger {destination} has yet to get the change that admits {source}");
+            number.ok_or_else(|| LedgerError::Unavailable(why).into())
+        };
+        lanes.iter().map(next).collect()
     };
     Ok(retry(signing.wait.timeout, is_transient, ask).await?)
 }
 
-fn load(file: &Path) -> Result<LimitOrder> {
-    let read = || anyhow::Ok(LimitOrder::from_bytes(std::fs::read(file)?.into())?);
-    read().with_context(|| format!("cannot read an order from {}", file.display()))
-}
-
-fn save(order: &LimitOrder, file: &Path) -> Result<()> {
-    durable_file::create(file, &order.to_bytes())
-        .with_context(|| format!("cannot write {}", file.display()))
-}
-
-async fn sign(
-    mut order: LimitOrder,
+pub(super) async fn sign(
+    mut order: Order,
     file: Option<&Path>,
     signing: &SigningArgs,
     dir: &NetworkDir,
@@ -106,40 +116,34 @@ async fn sign(
     dir_arg: &NetworkDirArg,
     out: Output,
 ) -> Result<()> {
-    let (genesis, ledger) = (dir.network().genesis(), order.lane.destination);
+    let (lanes, numbers): (Vec<_>, Vec<_>) = order.numbers().into_iter().unzip();
+    let (genesis, ledger) = (dir.network().genesis(), lanes[0].destination);
     ask_to_sign(&summary(&order), out)?;
-    let (entry, digest) = (genesis.ledger(ledger)?, order.digest(genesis.network));
-    // Only valid approvals count, once each.
-    let is_valid = |(index, signature): &(u16, Signature)| {
-        let key = entry.governors.get(usize::from(*index));
-        key.is_some_and(|key| key.verify_raw(&digest.0, signature).is_ok())
-    };
-    let valid = BTreeMap::from_iter(order.approvals.drain(..).filter(is_valid));
-    order.approvals.extend(valid);
+    let (entry, digest) = (genesis.keys(ledger)?, order.digest(genesis.network));
+    let mut valid = valid_approvals(&entry.governors, digest, order.approvals().drain(..));
     let needed = usize::from(entry.governor_quorum);
-    let was_complete = order.approvals.len() >= needed;
-    signing.keys.iter().try_for_each(|key| add_approval(&mut order, key, genesis))?;
-    let signed = order.approvals.len();
-    // A claim is settled once and for good. Any other change can be ordered by others in the same words,
-    // and undone by a later order, so "executed" alone does not show that it is in effect.
-    let settles_claims =
-        matches!(order.change, LimitChange::PayOut { .. } | LimitChange::Dismiss { .. });
-    let mut later_orders = 0;
-    if signed >= needed && !settles_claims {
-        let next =
-            next_order(order.lane, client, signing).await.context("this run handed in nothing")?;
-        ensure!(
-            was_complete || next <= order.number,
-            "number {} of its lane was taken before this order had its signatures, so nothing was handed in. Look at `{}`, and give a new order if one is needed",
-            order.number,
-            dir_arg.suggest("limits")
-        );
+    let was_complete = valid.len() >= needed;
+    for key in &signing.keys {
+        valid.extend([approval(key, ledger, &digest, genesis)?]);
     }
-    file.map(|file| save(&order, file)).transpose()?;
+    let signed = valid.len();
+    order.approvals().extend(valid);
+    let mut later_orders = 0;
+    if signed >= needed && !order.is_lasting() {
+        let next =
+            next_numbers(&lanes, client, signing).await.context("this run handed in nothing")?;
+        if let Some(taken) = order.taken_number(&next).filter(|_| !was_complete) {
+            bail!(
+                "number {taken} of its lane was taken before this order had its signatures, so nothing was handed in. Look at `{}`, and give a new order if one is needed",
+                dir_arg.suggest("limits")
+            );
+        }
+    }
+    file.map(|file| order_file::save(&order, file)).transpose()?;
     let approve = |file: &Path| {
         dir_arg.suggest(&format!("limits approve {} --key GOVERNOR_KEY", file.display()))
     };
-    let (lane, number, what) = (order.lane, order.number, describe(order.lane, &order.change));
+    let number = numbers[0].start;
     let text = if signed < needed {
         let next = approve(file.with_context(|| {
             format!("the order needs {needed} governors: give more keys, or add --order FILE")
@@ -148,11 +152,10 @@ async fn sign(
             "The order has {signed} of the {needed} signatures that it needs. Another governor runs:\n  {next}"
         )
     } else {
-        let (governance, submission) =
-            (GovernanceClient::of(dir), Submission::LimitOrder(order.clone()));
+        let (governance, submission) = (GovernanceClient::of(dir), order.to_submission());
         let advice = || {
             let own = PathBuf::from(format!("{:.16}.order", digest));
-            match file.map_or_else(|| save(&order, &own).map(|()| &*own), Ok) {
+            match file.map_or_else(|| order_file::save(&order, &own).map(|()| &*own), Ok) {
                 Ok(file) => format!(
                     "It stays valid until another order takes number {number}. To learn how it ends, run `{}`: that never executes it twice",
                     approve(file)
@@ -165,36 +168,67 @@ async fn sign(
         let submitted = governance.submit_until_executed(ledger, submission, signing.wait).await;
         submitted.map_err(|error| error.advising(advice))?;
         // Others may have given this order and more while it was on its way.
-        if !settles_claims {
-            let next = next_order(lane, client, signing).await.with_context(|| {
+        if !order.is_lasting() {
+            let next = next_numbers(&lanes, client, signing).await.with_context(|| {
                 format!("ledger {} has executed it, but cannot tell whether a later order has undone it", names::ledger(ledger))
             })?;
-            later_orders = next.saturating_sub(number).saturating_sub(1);
+            later_orders = order.later_orders(&next);
         }
         let since = match later_orders {
             0 => String::new(),
             _ => format!(
-                " The lane has had {later_orders} more orders since, which may have undone it."
+                " {} had {later_orders} more orders since, which may have undone it.",
+                if lanes.len() == 1 { "The lane has" } else { "Its lanes have" }
             ),
         };
         format!("Ledger {} has executed it.{since}", names::ledger(ledger))
     };
-    let result = json!({
-        "lane": lane, "number": number, "order": what, "signed": signed, "needed": needed,
-        "executed": signed >= needed, "in_effect": signed >= needed && later_orders == 0,
+    let mut result = fields(&order);
+    let state = json!({
+        "signed": signed, "needed": needed, "executed": signed >= needed,
+        "in_effect": signed >= needed && later_orders == 0,
     });
+    for (name, value) in state.as_object().into_iter().flatten() {
+        result[name] = value.clone();
+    }
     out.result(&result, text)
 }
 
-/// Everything that a governor's signature covers.
-fn summary(LimitOrder { lane, number, change, .. }: &LimitOrder) -> String {
-    let name = names::lane(lane.source, lane.destination);
-    format!("Order {number} for lane {name}: {}.", describe(*lane, change))
+/// What the order does to each of its lanes.
+fn describe_changes(order: &Order) -> String {
+    let (lane, _) = order.numbers()[0];
+    Vec::from_iter(order.changes().iter().map(|it| describe(lane, it))).join(", then ")
 }
 
-fn add_approval(order: &mut LimitOrder, file: &Path, genesis: &Genesis) -> Result<()> {
-    let (key, ledger) = (keyfile::read_signing_key(file)?, order.lane.destination);
-    let index = genesis.ledger(ledger)?.governors.iter().position(|it| *it == key.verifying_key());
+/// The order, for `--json`.
+fn fields(order: &Order) -> serde_json::Value {
+    let what = describe_changes(order);
+    match order {
+        Order::Single(it) => json!({ "lane": it.lane, "number": it.number, "order": what }),
+        Order::Lanes(it) => {
+            let lanes = it.numbers().map(|(lane, it)| json!({ "lane": lane, "number": it.start }));
+            json!({ "lanes": Vec::from_iter(lanes), "order": what })
+        }
+    }
+}
+
+/// Everything that a governor's signature covers.
+fn summary(order: &Order) -> String {
+    let lanes = order.numbers().into_iter().map(|(lane, numbers)| {
+        format!("{} for lane {}", numbers.start, names::lane(lane.source, lane.destination))
+    });
+    format!("Order {}: {}.", Vec::from_iter(lanes).join(", "), describe_changes(order))
+}
+
+/// The signature over `digest` of the governor of `ledger` whose key is in `file`.
+fn approval(
+    file: &Path,
+    ledger: LedgerId,
+    digest: &Digest,
+    genesis: &Genesis,
+) -> Result<(u16, Signature)> {
+    let key = keyfile::read_signing_key(file)?;
+    let index = genesis.keys(ledger)?.governors.iter().position(|it| *it == key.verifying_key());
     let index = index.with_context(|| {
         format!(
             "{} is not the key of a governor of ledger {}",
@@ -202,8 +236,7 @@ fn add_approval(order: &mut LimitOrder, file: &Path, genesis: &Genesis) -> Resul
             names::ledger(ledger)
         )
     })?;
-    order.approve(genesis.network, index as u16, &key);
-    Ok(())
+    Ok((index as u16, key.sign_digest(digest)))
 }
 
 fn describe(lane: Lane, change: &LimitChange) -> String {
@@ -224,6 +257,23 @@ fn describe(lane: Lane, change: &LimitChange) -> String {
             });
             format!("give {}", Vec::from_iter(each).join(", "))
         }
+        LimitChange::SetQueue { bytes } if lane.source == lane.destination => format!(
+            "queue at most {} bytes for each ledger that has no share of its own",
+            HumanCount(bytes)
+        ),
+        LimitChange::SetQueue { bytes } => {
+            format!("queue at most {} bytes for {}", HumanCount(bytes), names::ledger(lane.source))
+        }
+        LimitChange::SetWindow { always_binds: true } => {
+            "make senders wait at the lane's window during an outage".into()
+        }
+        LimitChange::SetWindow { always_binds: false } => {
+            "let the source queue messages during an outage".into()
+        }
+        LimitChange::Close { from } => format!(
+            "close it and its reverse for good, and make claims of the transfers to {} from message {from} on",
+            names::ledger(lane.source)
+        ),
         LimitChange::Pause => "pause the lane".into(),
         LimitChange::Resume => "resume the lane".into(),
         LimitChange::PayOut { claim, asset, to, amount } => {

@@ -4,7 +4,7 @@
 //! The signed bytes include the point at which the lane resumes, as this governor computed it. Two
 //! governors' signatures therefore count together only if both saw the same state.
 
-use std::{collections::BTreeSet, fmt};
+use std::{collections::BTreeSet, fmt, process::ExitCode};
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
@@ -13,6 +13,7 @@ use tidewater_aggregator::CommitteeHistory;
 use tidewater_cli::Output;
 use tidewater_connector::SubmitResult;
 use tidewater_gateway::Gone;
+use tidewater_governance::recovery_to_adopt;
 use tidewater_ledger_client::Client;
 use tidewater_protocol::{
     Adoption, Committee, Genesis, Lane, LedgerId, Recovery, Resumption, Submission,
@@ -20,7 +21,7 @@ use tidewater_protocol::{
 
 use super::plan::Plan;
 use super::report::Report;
-use super::survey::{SILENCE_TIMEOUT, Survey};
+use super::survey::{self, SILENCE_TIMEOUT};
 use super::{REPEAT_ADVICE, SigningArgs, abandoned};
 use crate::consent::ask_to_sign;
 use crate::governance::GovernanceClient;
@@ -61,10 +62,10 @@ pub async fn run(
     governance: &GovernanceClient,
     client: &Client,
     out: Output,
-) -> Result<()> {
+) -> Result<ExitCode> {
     let (mut plan, governor) = signing.open(&governance.genesis)?;
     let destination = governor.ledger;
-    let (committee, _) = plan.committee()?;
+    let (committee, _) = plan.committee(&governance.genesis)?;
     let (mut outcomes, mut open) = (Vec::new(), Vec::new());
     ensure!(
         from != [destination],
@@ -81,9 +82,10 @@ pub async fn run(
     // The first question also shows the plan.
     let mut contents = String::new();
     if !open.is_empty() {
-        let survey = Survey::take(governance, client, SILENCE_TIMEOUT).await?;
+        let survey = survey::take(governance, client, SILENCE_TIMEOUT).await?;
         let objections = open.iter().flat_map(|(adoption, history)| {
-            let mut objections = survey.objections(history.epoch(), history.current());
+            let mut objections =
+                survey.objections(history.epoch(), history.current(), &names::register());
             objections.extend(other_members(
                 &adoption.proof.recovery,
                 &committee,
@@ -158,7 +160,9 @@ pub async fn run(
     out.result(
         &json!({ "lanes": outcomes, "in_effect": in_effect, "gone": gone }),
         lines.join("\n"),
-    )
+    )?;
+    let is_unanswered = outcomes.iter().any(|it| matches!(it.stage, Stage::Unanswered { .. }));
+    Ok(ExitCode::from(u8::from(is_unanswered)))
 }
 
 /// An objection unless `recovery` has the members of the plan's `committee`. An adoption trusts the
@@ -213,17 +217,8 @@ async fn to_adopt(
     if newest.header().era > history.era() {
         return Err(unanswered("its latest recovery could not be read yet".into()));
     }
-    // A copy of a plan may lack the era, and an earlier recovery may have had the same committee.
-    let is_awaited = match plan.era(source) {
-        Some(era) => history.era() < era,
-        None => {
-            scheduled.is_some_and(|it| it.era > history.era() && it.committee == committee.digest())
-        }
-    };
-    // The era began with the plan's committee, or has reached it by handovers.
-    let has_committee = history.committee(plan.epoch) == Some(committee);
-    let proof =
-        history.recovery().filter(|_| has_committee && !is_awaited).ok_or(Stage::Unrecovered)?;
+    let planned = (plan.era(source), plan.epoch, committee);
+    let proof = recovery_to_adopt(&history, scheduled, planned).ok_or(Stage::Unrecovered)?;
     let adoption = Adoption::new(lane.destination, proof.clone(), Resumption::default());
     // A ledger that has already adopted the recovery answers `Redundant` before it checks
     // signatures.

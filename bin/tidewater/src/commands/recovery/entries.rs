@@ -1,51 +1,20 @@
-//! The ledgers and assets that a ledger has gained since genesis, which a recovery may replace
+//! Reads the ledgers and assets that a ledger has gained since genesis, which a recovery may replace
 //! (protocol.md, section 6, "Recovery").
 //!
 //! A Byzantine quorum can give each ledger other entries, so they need not be on any node's chain.
 //! The ledger's signed header names its committee, and that holds them.
 
 use anyhow::{Context, Result, ensure};
+use tidewater_governance::{Entries, Holding, Survey};
+use tidewater_ledger_state::limits::successors;
 use tidewater_net::LedgerEntry;
-use tidewater_protocol::{AssetInfo, Committee, Epoch, Genesis, LedgerId, MAX_NAME};
+use tidewater_protocol::{Addresses, Committee, Epoch, LedgerId, NextCommittee, RegisterEntries};
 
-use super::survey::Survey;
 use crate::governance::GovernanceClient;
 use crate::names;
 
-/// Added entries, as a plan lists them.
-pub struct Entries {
-    pub ledgers: Vec<LedgerEntry>,
-    pub assets: Vec<AssetInfo>,
-}
-
-impl Entries {
-    /// These entries, and those of `other` under the ids that these lack. One whose name is taken
-    /// is renamed.
-    pub fn followed_by(mut self, other: Self, genesis: &Genesis) -> Self {
-        let founding = genesis.register.genesis_entries();
-        for ledger in other.ledgers.into_iter().skip(self.ledgers.len()) {
-            let founders = founding.ledgers.iter().map(|it| &it.name);
-            let name = unused(&ledger.name, founders.chain(self.ledgers.iter().map(|it| &it.name)));
-            self.ledgers.push(LedgerEntry { name, ..ledger });
-        }
-        for asset in other.assets.into_iter().skip(self.assets.len()) {
-            let name =
-                unused(&asset.name, founding.assets.iter().chain(&self.assets).map(|it| &it.name));
-            self.assets.push(AssetInfo { name, ..asset });
-        }
-        self
-    }
-}
-
-/// `name`, or else the first of `name-2`, `name-3` and so on that is not `taken`.
-fn unused<'a>(name: &str, taken: impl Iterator<Item = &'a String> + Clone) -> String {
-    let (mut choice, mut number) = (name.to_owned(), 1);
-    while taken.clone().any(|it| it.eq_ignore_ascii_case(&choice)) {
-        number += 1;
-        choice = format!("{name:.*}-{number}", MAX_NAME - "-1024".len());
-    }
-    choice
-}
+/// The most changes off the chain that are read from one ledger. A captured one can show any number.
+const MAX_STEPS: usize = 4096;
 
 /// Reads the entries of the committee that `ledger` has now.
 pub async fn held_by(
@@ -56,31 +25,64 @@ pub async fn held_by(
     let unknown =
         || format!("ledger {} does not show its ledgers and assets", names::ledger(ledger));
     let holding = survey.holdings.iter().find(|it| it.ledger == ledger).with_context(unknown)?;
-    let (chain, before) = (&survey.chain, Epoch(holding.epoch.0.saturating_sub(1)));
-    let shown = governance.handovers(ledger, before).await.unwrap_or_default();
-    let changes = shown.changes.iter().chain(&shown.admitted_by).map(|it| &it.proposal);
-    let recoveries = shown.recoveries.iter().map(|it| &it.recovery);
-    let mut known = (chain.entry(holding.epoch).into_iter())
-        .chain([(&governance.genesis.committee, &governance.genesis.addresses)])
-        .chain(changes.map(|it| (&it.next, &it.addresses)))
-        .chain(recoveries.map(|it| (&it.committee, &it.addresses)));
-    let found = known
-        .find(|(it, addresses)| it.digest() == holding.committee && addresses.check(it).is_ok());
-    let (committee, addresses) = found.with_context(unknown)?;
-    governance.genesis.at(committee).register.check().with_context(unknown)?;
-    let ledgers = committee.added().ledgers.iter().zip(addresses.replicas.clone());
-    let ledgers = ledgers.map(|(info, at)| LedgerEntry::new(info, at)).collect();
-    Ok(Entries { ledgers, assets: committee.added().assets.clone() })
+    let genesis = &governance.genesis;
+    let (committee, addresses) =
+        committee_held(holding, survey, governance).await.with_context(unknown)?;
+    let RegisterEntries { ledgers, assets } = genesis.added(&committee);
+    addresses.check(committee.len(), &ledgers).with_context(unknown)?;
+    genesis.at(&committee).register.check(committee.rules()).with_context(unknown)?;
+    let ledgers = ledgers.iter().zip(addresses.replicas);
+    Ok(Entries { ledgers: ledgers.map(|(info, at)| LedgerEntry::new(info, at)).collect(), assets })
 }
 
-/// A line for each of the `held` entries of `ledger` that a recovery to `committee` would replace.
+/// The committee that `holding` names, with its addresses. A change may hold only a step, so this reads
+/// the ledger's changes backwards until one follows a known committee.
+async fn committee_held(
+    holding: &Holding,
+    survey: &Survey,
+    governance: &GovernanceClient,
+) -> Option<(Committee, Addresses)> {
+    let genesis = &governance.genesis;
+    let (mut epoch, mut digest, mut steps) = (holding.epoch, holding.committee, Vec::new());
+    let first = loop {
+        let before = Epoch(epoch.0.saturating_sub(1));
+        let shown = governance.handovers(holding.ledger, before).await.unwrap_or_default();
+        let mut proposals = shown.changes.iter().map(|it| &it.proposal);
+        let whole = proposals.clone().filter_map(|it| match &it.next {
+            NextCommittee::Whole(next) => Some((next, &it.addresses)),
+            NextCommittee::Step(_) => None,
+        });
+        let mut known = (survey.chain.entry(epoch).into_iter())
+            .chain([(&genesis.committee, &genesis.addresses)])
+            .chain(whole)
+            .chain(shown.admitted_by.iter().map(|it| (&it.committee, &it.addresses)))
+            .chain(
+                shown.recoveries.iter().map(|it| (&it.recovery.committee, &it.recovery.addresses)),
+            );
+        let is_named = |(it, addresses): &(&Committee, &Addresses)| {
+            it.digest() == digest && addresses.check(it.len(), genesis.added_ledgers(it)).is_ok()
+        };
+        if let Some((committee, addresses)) = known.find(is_named) {
+            break (committee.clone(), addresses.clone());
+        }
+        let step = proposals.find(|it| (it.epoch.next(), it.next.digest()) == (epoch, digest));
+        let step = step.filter(|_| steps.len() < MAX_STEPS)?;
+        (epoch, digest) = (step.epoch, step.current);
+        steps.push(step.clone());
+    };
+    steps.iter().rev().try_fold(first, |(current, known), step| {
+        Some((step.next.resolve(genesis, &current).ok()?, step.addresses_after(&known)))
+    })
+}
+
+/// A line for each of the `held` entries of `ledger` that a recovery with the `added` ones would replace.
 /// Fails if the ledger would refuse that recovery.
 pub fn describe_replaced(
     ledger: LedgerId,
     held: &Entries,
-    committee: &Committee,
+    added: &RegisterEntries,
 ) -> Result<String> {
-    let (name, added) = (names::ledger(ledger), committee.added());
+    let name = names::ledger(ledger);
     ensure!(
         held.ledgers.len() <= added.ledgers.len() && held.assets.len() <= added.assets.len(),
         "ledger {name} has more ledgers or assets than the plan, and a recovery drops none: propose a new plan, and name {name} in `--entries-of`"
@@ -98,18 +100,9 @@ pub fn describe_replaced(
             new.name, old.name
         )
     });
-    Ok(ledgers.chain(assets).collect())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_name_that_is_taken_gets_a_number_and_stays_short_enough() {
-        let taken = ["GOLD".to_owned(), "gold-2".to_owned(), "x".repeat(MAX_NAME)];
-        assert_eq!(unused("Gold", taken.iter()), "Gold-3");
-        assert_eq!(unused("TIN", taken.iter()), "TIN");
-        assert!(unused(&taken[2], taken.iter()).len() <= MAX_NAME);
-    }
+    let moves = successors(&held.assets, &added.assets).into_iter().map(|(old, new)| {
+        let [old, new] = [&held.assets[old].name, &added.assets[new].name];
+        format!("What ledger {name} holds of the earlier {old} becomes {new}.\n")
+    });
+    Ok(ledgers.chain(assets).chain(moves).collect())
 }

@@ -9,8 +9,11 @@ mod abandoned;
 mod adopt;
 mod defer;
 mod entries;
+mod export;
+mod jumped;
 mod order;
 pub(super) mod owed;
+mod past_committees;
 mod plan;
 mod reconcile;
 mod report;
@@ -27,13 +30,14 @@ use serde_json::json;
 use tidewater_cli::Output;
 use tidewater_deploy::NetworkDir;
 use tidewater_gateway::Observer;
+use tidewater_governance::{Standing, Survey};
 use tidewater_ledger_client::Client;
 use tidewater_net::ValidatorEntry;
 use tidewater_protocol::{Era, Genesis, LedgerId};
 
 use self::plan::{Governor, Plan};
 use self::report::Report;
-use self::survey::{OverrideArg, SILENCE_TIMEOUT, Standing, Survey};
+use self::survey::{OverrideArg, SILENCE_TIMEOUT};
 use crate::committee_change::{ChangeArgs, CommitteeDiff};
 use crate::connection::{retry, with_client};
 use crate::governance::{GovernanceClient, TimeoutArg};
@@ -76,6 +80,9 @@ enum Subcommand {
         /// ones. Each number gets the entry of the first that has one [default: those that this folder knows]
         #[arg(long, value_name = "LEDGERS", num_args = 1..)]
         entries_of: Vec<String>,
+        /// Serve these ledgers again, if a guilty committee has marked them as gone
+        #[arg(long, value_name = "LEDGERS", num_args = 1..)]
+        revive: Vec<String>,
         #[command(flatten)]
         overriding: OverrideArg,
     },
@@ -109,6 +116,9 @@ enum Subcommand {
         #[arg(long, value_name = "FILE", conflicts_with = "without")]
         statement: Option<PathBuf>,
     },
+    /// Export the statement of the lost payments that a destination still shows, and that their
+    /// restored source has yet to debit
+    Statement(export::Args),
     /// As a governor, sign your ledger's adoption of other ledgers' recoveries, which unfreezes
     /// their lanes
     Adopt {
@@ -149,19 +159,31 @@ impl SigningArgs {
 }
 
 pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> {
-    with_client(&dir_arg, async |dir, client| {
+    let governor = match &subcommand {
+        Subcommand::Order(signing)
+        | Subcommand::Reconcile { signing, .. }
+        | Subcommand::Adopt { signing, .. } => Some(&signing.key),
+        _ => None,
+    };
+    with_client(&dir_arg.for_governor(governor), async |dir, client| {
         let governance = &GovernanceClient::of(dir);
         match subcommand {
             Subcommand::Examine { ledger, from } => {
                 let ledger = dir.network().register().parse_ledger(&ledger)?;
                 examine(ledger, &sources(dir, &from)?, client, out).await
             }
-            Subcommand::Propose { plan, change_args, entries_of, overriding } => {
-                let holders = entries_of.iter().map(|it| dir.network().register().parse_ledger(it));
-                let contents = (&change_args, &holders.collect::<Result<Vec<_>, _>>()?[..]);
+            Subcommand::Propose { plan, change_args, entries_of, revive, overriding } => {
+                let [holders, revived] = [entries_of, revive].map(|names| {
+                    names
+                        .iter()
+                        .map(|it| dir.network().register().parse_ledger(it))
+                        .collect::<Result<Vec<_>, _>>()
+                });
+                let contents = (&change_args, &holders?[..], &revived?[..]);
                 propose(&plan, contents, overriding, governance, client, &dir_arg, out).await
             }
             Subcommand::Show { plan } => show(&plan, governance, client, out).await,
+            Subcommand::Statement(args) => export::run(&args, governance, client, out).await,
             Subcommand::Trust(args) => trust::run(&args, dir, governance, client, out).await,
             Subcommand::Order(signing) => {
                 order::run(&signing, governance, client, &dir_arg, out).await
@@ -171,14 +193,17 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
             }
             Subcommand::Reconcile { signing, with, statement, .. } => {
                 let with = sources(dir, &with)?;
-                reconcile::run(&signing, &with, statement, governance, client, &dir_arg, out).await
+                return reconcile::run(
+                    &signing, &with, statement, governance, client, &dir_arg, out,
+                )
+                .await;
             }
             Subcommand::Adopt { signing, from } => {
-                adopt::run(&signing, &sources(dir, &from)?, governance, client, out).await
+                return adopt::run(&signing, &sources(dir, &from)?, governance, client, out).await;
             }
-        }
-    })?;
-    Ok(ExitCode::SUCCESS)
+        }?;
+        Ok(ExitCode::SUCCESS)
+    })
 }
 
 /// The ledgers that `--from` names, in order. An empty list selects all ledgers.
@@ -209,9 +234,10 @@ async fn show(
 ) -> Result<()> {
     let (plan, survey) = (
         Plan::load(file, &governance.genesis)?,
-        Survey::take(governance, client, SILENCE_TIMEOUT).await?,
+        survey::take(governance, client, SILENCE_TIMEOUT).await?,
     );
-    let objections = survey.objections(plan.epoch, &plan.committee()?.0);
+    let objections =
+        survey.objections(plan.epoch, &plan.committee(&governance.genesis)?.0, &names::register());
     let mut text = plan.describe(Some(&survey.sitting(None)), &governance.genesis)?;
     for (ledger, era) in governance.genesis.ledger_ids().filter_map(|it| Some((it, plan.era(it)?)))
     {
@@ -223,7 +249,7 @@ async fn show(
 
 async fn propose(
     file: &Path,
-    (change_args, entries_of): (&ChangeArgs, &[LedgerId]),
+    (change_args, entries_of, revived): (&ChangeArgs, &[LedgerId], &[LedgerId]),
     overriding: OverrideArg,
     governance: &GovernanceClient,
     client: &Client,
@@ -232,21 +258,23 @@ async fn propose(
 ) -> Result<()> {
     ensure!(!file.exists(), "{} exists: name a new file", file.display());
     let timeout = if overriding.is_given { SILENCE_TIMEOUT } else { PROPOSE_TIMEOUT };
-    let survey = Survey::take(governance, client, timeout).await?;
+    let survey = survey::take(governance, client, timeout).await?;
     let chain = &survey.chain;
     let sitting = chain.validators(chain.epoch());
     let next = change_args.apply_to(&sitting)?;
     let mut plan = Plan::new(chain, next.clone());
-    for ledger in entries_of.iter().rev() {
-        let held = entries::held_by(*ledger, &survey, governance).await?;
-        plan.take_entries(held, &governance.genesis);
+    revived.iter().try_for_each(|it| plan.revive(*it))?;
+    let mut held = Vec::new();
+    for ledger in entries_of {
+        held.push(entries::held_by(*ledger, &survey, governance).await?);
     }
-    let (committee, _) = plan.committee()?;
+    plan.take_entries(held, &governance.genesis);
+    let (committee, _) = plan.committee(&governance.genesis)?;
     committee.check_size(governance.genesis.min_committee)?;
     let silent = check_not_convicted(&next, &survey, overriding, governance).await?;
     // An epoch has exactly one committee, so a different committee needs the next epoch.
     let epoch = if committee == *chain.current() { chain.epoch() } else { chain.epoch().next() };
-    let mut objections = survey.objections(epoch, &committee);
+    let mut objections = survey.objections(epoch, &committee, &names::register());
     if !silent.is_empty() {
         let ledgers = comma_separated(silent.iter().copied().map(names::ledger));
         objections.push(format!(
@@ -259,6 +287,7 @@ async fn propose(
     (plan.epoch, plan.earlier_eras) = (epoch, eras.filter(|(_, era)| *era > Era(0)).collect());
     let lost = survey.holdings.iter().filter(|it| it.standing == Standing::Lost);
     plan.abandons = lost.map(|it| it.ledger).collect();
+    plan.set_jumped(&jumped::newest(&governance.network, chain, &committee));
     plan.save(file)?;
     let change = CommitteeDiff::between(&sitting, &next);
     let order = dir_arg.suggest(&format!("recovery order {} --key GOVERNOR_KEY", file.display()));
@@ -299,7 +328,10 @@ async fn check_not_convicted(
         let silent = Vec::from_iter(governance.genesis.ledger_ids().filter(is_silent));
         if silent.is_empty() || !named.is_empty() { Ok(named) } else { Err(silent) }
     };
-    let all_answer = survey.holdings.len() == governance.genesis.ledger_count();
+    let all_answer = governance
+        .network
+        .present_ledgers()
+        .all(|id| survey.holdings.iter().any(|it| it.ledger == id));
     match retry(PROPOSE_TIMEOUT, |_| all_answer && !overriding.is_given, read).await {
         Ok(named) => {
             ensure!(named.is_empty(), "evidence names {named}: a recovery must `--remove` them");

@@ -1,27 +1,30 @@
 //! `tidewater recovery reconcile`: signs, as one governor of a restored ledger, what each other ledger
 //! has recorded of its lost history (protocol.md, section 6, "After a restore").
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::path::PathBuf;
+use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use serde_json::json;
-use tidewater_aggregator::{CommitteeChain, TrustAnchor};
 use tidewater_cli::Output;
 use tidewater_gateway::Contents;
-use tidewater_governance::{Statement, add_statement};
-use tidewater_ledger_client::{Client, LostHistory};
+use tidewater_governance::{
+    DebitedAgain, LostHistory, PlannedReconciliation, ReconciliationError, ReconciliationInput,
+    Statement, plan_reconciliation, reconciliation_submissions,
+};
+use tidewater_ledger_client::Client;
 use tidewater_ledger_state::{Body, Loss};
 use tidewater_protocol::{
-    Bytes, Committee, Decimal, Digest, Encode, Epoch, Era, Lane, LedgerId, LedgerKind, LostSend,
-    MessageId, Reconciliation, ReconciliationPage, RecoveryProof, Sequence, Submission,
+    Bytes, Decimal, Digest, Encode, Era, Lane, LedgerId, LedgerKind, MessageId, Reconciliation,
+    ReconciliationPage, RecoveryProof, Sequence, Submission,
 };
 
-use super::owed::Owed;
+use super::past_committees::known_committees;
 use super::plan::Plan;
-use super::{REPEAT_ADVICE, SigningArgs, abandoned, statement};
+use super::{REPEAT_ADVICE, SigningArgs, abandoned, export, owed, statement};
 use crate::connection::retry;
 use crate::consent::ask_to_sign;
 use crate::governance::GovernanceClient;
@@ -77,7 +80,7 @@ pub async fn run(
     client: &Client,
     dir_arg: &NetworkDirArg,
     out: Output,
-) -> Result<()> {
+) -> Result<ExitCode> {
     let (mut plan, governor) = signing.open(&governance.genesis)?;
     let (ledger, timeout) = (governor.ledger, signing.wait.timeout);
     let name = names::ledger(ledger);
@@ -106,7 +109,7 @@ pub async fn run(
             let warning = abandoned::check(lane.reverse(), signing, client).await?;
             anyhow::Ok((warning, read(lane, loss, &plan, signing, governance, client).await?))
         };
-        let (warning, (mut history, adopted, cursor, owed)) = match checked.await {
+        let (warning, (history, adopted, cursor, owed)) = match checked.await {
             Ok(read) => read,
             Err(error) => {
                 writeln!(
@@ -117,40 +120,30 @@ pub async fn run(
                 continue;
             }
         };
-        add_statement(&statement, &mut history.order, &mut history.pages, loss)
-            .with_context(|| format!("about ledger {other}"))?;
-        let LostHistory { order, pages, bodies, mut claimed } = history;
-        let listed = BTreeSet::from_iter(
-            pages.iter().flat_map(|it| &it.sends).map(|it| (it.era, it.sequence)),
-        );
-        claimed.retain(|it| !listed.contains(&it.position()));
-        let claimed = (!claimed.is_empty())
-            .then(|| Statement::text(lane.reverse(), &claimed, &names::register()))
-            .transpose()?;
-        if adopted < order.source_era {
+        let source_era = history.order.source_era;
+        let input = ReconciliationInput {
+            loss,
+            statement: &statement,
+            draft: plan.reconciliation(lane, loss.new_era),
+            has_waiting_sends: !names::register().is_reference(ledger),
+            is_overridden: signing.overriding.is_given,
+        };
+        let planned = plan_reconciliation(history, input);
+        if adopted < source_era && !matches!(planned, Err(ReconciliationError::UnstatedClaims(_))) {
             let plan = signing.plan.display();
             let adopt = format!("recovery adopt {plan} --from {other} --key GOVERNOR_KEY");
             writeln!(
                 text,
-                "Ledger {name} lacks the adoption of ledger {other}'s era {}, and the lane from it stands until your governors have signed `{}`.",
-                order.source_era,
+                "Ledger {name} lacks the adoption of ledger {other}'s era {source_era}, and the lane from it stands until your governors have signed `{}`.",
                 dir_arg.suggest(&adopt)
             )?;
             unadopted.push(lane.source);
         }
-        // Records are pruned all the time, so an earlier governor may have seen more of them.
-        let is_complete = order.has_all_sends;
-        let draft = plan.reconciliation(lane, loss.new_era);
-        let (mut order, pages, unchecked) = match draft
-            .and_then(|it| with_older_sends(&order, &pages, it))
+        let PlannedReconciliation { history, unchecked, is_completeness_unchecked } = match planned
         {
-            Some(merged) if signing.overriding.is_given => merged,
-            Some((.., count)) if count > 0 => {
-                let why = format!(
-                    "the plan lists {count} older payments and notices, of which it has no record now. \
-                         Anybody who had the plan could have added them. Add --override to be shown them, and agree only if that ledger's operators confirm them. \
-                         To sign without them, delete `reconciliations` from the plan"
-                );
+            Ok(planned) => planned,
+            Err(error) => {
+                let why = explain(error, lane, dir_arg)?;
                 writeln!(
                     text,
                     "Nothing was signed about ledger {other}, so its lanes wait: {why}"
@@ -158,21 +151,28 @@ pub async fn run(
                 stages.push((lane, Stage::Unanswered { why }));
                 continue;
             }
-            _ => (order, pages, 0),
+        };
+        let LostHistory { mut order, pages, bodies, claimed } = history;
+        let claimed = match claimed.is_empty() {
+            true => None,
+            false => Some(
+                export::text(lane.reverse(), &claimed, &governance.network, client, timeout)
+                    .await?,
+            ),
         };
         let report = Report { unchecked, claimed, ..Report::of(&order, &pages, &bodies, cursor) };
         let mut question = report.describe(lane, governance, dir_arg)? + &warning;
-        if order.has_all_sends && !is_complete {
+        if is_completeness_unchecked {
             question += "That the list is complete is from the plan, and could NOT be checked. If it is not, a refund of a payment that it lacks is dropped.\n";
         }
         if loss.backup_era.next() < loss.new_era {
             question += "The lost history had a recovery. If its committee had forged messages, this list has those too.\n";
         }
-        question += &owed.describe();
+        question += &owed::describe(&owed);
         ask_to_sign(&question, out)?;
         plan.set_reconciliation(&order, &pages);
         order.approvals = plan.sign(&governor, order.digest(governance.genesis.network));
-        let mut claims = owed.orders(summary.next_order);
+        let mut claims = owed.claims(summary.next_order);
         for it in &mut claims {
             it.approvals = plan.sign(&governor, it.digest(governance.genesis.network));
         }
@@ -189,13 +189,7 @@ pub async fn run(
             stages.push((lane, Stage::Signed { signed, needed, report }));
             continue;
         }
-        // The claims come first, since a lane that is reconciled is not looked at again.
-        let pages = (0..).zip(pages).map(|(index, page)| Submission::Reconciliation {
-            order: order.clone(),
-            index,
-            page,
-        });
-        for submission in claims.into_iter().map(Submission::LimitOrder).chain(pages) {
+        for submission in reconciliation_submissions(claims, &order, pages) {
             let submitted =
                 governance.submit_until_executed(ledger, submission, signing.wait).await;
             submitted.map_err(|error| error.advising(|| REPEAT_ADVICE.into()))?;
@@ -218,7 +212,8 @@ pub async fn run(
         stage: Stage,
     }
     let in_effect = stages.iter().all(|(_, it)| matches!(it, Stage::Reconciled { .. }));
-    if stages.iter().any(|(_, it)| matches!(it, Stage::Unanswered { .. })) {
+    let is_unanswered = stages.iter().any(|(_, it)| matches!(it, Stage::Unanswered { .. }));
+    if is_unanswered {
         text += match governance.genesis.ledger(ledger)?.kind == LedgerKind::Reference {
             true => {
                 "No transfer leaves for any ledger until all are reconciled, unless your governors add --without and name the rest.\n"
@@ -229,36 +224,30 @@ pub async fn run(
         };
     }
     let lanes = Vec::from_iter(stages.into_iter().map(|(lane, stage)| Outcome { lane, stage }));
-    out.result(&json!({ "lanes": lanes, "in_effect": in_effect, "unadopted": unadopted }), text)
+    out.result(&json!({ "lanes": lanes, "in_effect": in_effect, "unadopted": unadopted }), text)?;
+    Ok(ExitCode::from(u8::from(is_unanswered)))
 }
 
-/// The `fresh` order with what the plan's draft says of blocks that have been pruned since, and the
-/// count of the sends that this adds. `None` if nothing was pruned, or the draft contradicts the rest.
-fn with_older_sends(
-    fresh: &Reconciliation,
-    fresh_pages: &[ReconciliationPage],
-    (draft, draft_pages): (Reconciliation, Vec<ReconciliationPage>),
-) -> Option<(Reconciliation, Vec<ReconciliationPage>, usize)> {
-    let [kept, listed] = [fresh_pages, &draft_pages]
-        .map(|pages| Vec::from_iter(pages.iter().flat_map(|it| it.sends.iter().cloned())));
-    // A statement's payments come first, and have no digest of a body. The earlier governor may have
-    // had another statement, or none.
-    let is_stated = |it: &&LostSend| it.body == Digest::default();
-    let (stated, proved) = kept.split_at(kept.iter().take_while(is_stated).count());
-    let older = listed.strip_suffix(proved).filter(|_| !fresh.has_all_sends)?;
-    let by_number = BTreeSet::from_iter(stated.iter().map(|it| (it.era, it.sequence)));
-    let older =
-        Vec::from_iter(older.iter().filter(|it| !by_number.contains(&(it.era, it.sequence))));
-    let listed = Vec::from_iter(stated.iter().chain(older.iter().copied()).chain(proved).cloned());
-    // The outcomes are in the other ledger's state, so they are never taken from the plan.
-    let refusals = Vec::from_iter(fresh_pages.iter().flat_map(|it| it.refusals.iter().copied()));
-    let pages = ReconciliationPage::split(&refusals, &listed);
-    let order = Reconciliation {
-        has_all_sends: draft.has_all_sends,
-        pages: pages.iter().map(ReconciliationPage::digest).collect(),
-        ..fresh.clone()
-    };
-    Some((order, pages, older.len()))
+/// What a governor can do about the `error` of one lane. A bad statement ends the whole command.
+fn explain(error: ReconciliationError, lane: Lane, dir_arg: &NetworkDirArg) -> Result<String> {
+    let [other, name] = [lane.source, lane.destination].map(names::ledger);
+    match error {
+        ReconciliationError::Statement(error) => {
+            Err(error.context(format!("about ledger {other}")))
+        }
+        ReconciliationError::UnstatedClaims(count) => {
+            let export = dir_arg.suggest(&format!("recovery statement {name}/{other} claims.csv"));
+            Ok(format!(
+                "it has made claims of {count} lost payments, which may wait in your backup, and could then leave again. \
+                 Export them with `{export}`, check that file, and add `--statement claims.csv`. If they are false, add --override"
+            ))
+        }
+        ReconciliationError::UncheckedDraft(count) => Ok(format!(
+            "the plan lists {count} older payments and notices, of which it has no record now. \
+             Anybody who had the plan could have added them. Add --override to be shown them, and agree only if that ledger's operators confirm them. \
+             To sign without them, delete `reconciliations` from the plan"
+        )),
+    }
 }
 
 /// Reads the records of the lane's source once they are final, and the lane's adopted era and cursor.
@@ -269,7 +258,7 @@ async fn read(
     signing: &SigningArgs,
     governance: &GovernanceClient,
     client: &Client,
-) -> Result<(LostHistory, Era, Sequence, Owed)> {
+) -> Result<(LostHistory, Era, Sequence, DebitedAgain)> {
     let timeout = signing.wait.timeout;
     let proof = async || -> Result<RecoveryProof> {
         match governance.history(lane.destination).await?.recovery() {
@@ -289,7 +278,8 @@ async fn read(
         "it has frozen the lane from your ledger, so a certificate does not show that your ledger sent a payment. \
          If the list is to be debited all the same, add --override, and read it before you agree"
     );
-    let committees = known_committees(plan, governance).await?;
+    let mut committees = known_committees(governance).await?;
+    committees.push(plan.committee(&governance.genesis)?.0);
     let read = async || {
         let header = client.newest(lane.destination).await?.header().clone();
         let adopted = header.adopted.get(lane.source.index()).copied().unwrap_or_default();
@@ -298,33 +288,8 @@ async fn read(
     };
     let (history, adopted, cursor) =
         retry(timeout, |_: &tidewater_ledger_client::Error| true, read).await?;
-    let owed = Owed::read(lane, history.order.source_era, governance, client, signing.wait).await?;
+    let owed = owed::read(lane, history.order.source_era, governance, client, signing.wait).await?;
     Ok((history, adopted, cursor, owed))
-}
-
-/// The committees that may have certified lost messages. Recoveries may have moved the trust anchor
-/// since the backup, so the chains from genesis and from each earlier anchor count too.
-async fn known_committees(plan: &Plan, governance: &GovernanceClient) -> Result<Vec<Committee>> {
-    let GovernanceClient { network, genesis, .. } = governance;
-    let stored = network.anchor_path().map(|it| TrustAnchor::load_all(&it, network.id()));
-    let anchors = stored.transpose()?.into_iter().flatten().chain([TrustAnchor::of(genesis)]);
-    let mut chains = Vec::from_iter(anchors.map(|it| CommitteeChain::new(genesis.clone(), it)));
-    // Each change is verified, so it does not matter which ledger supplies it.
-    for history in governance.histories().await.iter().flatten() {
-        for chain in &mut chains {
-            let mut asked = None;
-            while asked.replace(chain.epoch()) != Some(chain.epoch()) {
-                if let Ok(read) = governance.handovers(history.source(), chain.epoch()).await {
-                    chain.extend_with(&read.changes);
-                }
-            }
-        }
-    }
-    chains.push(governance.chain().await?);
-    let on_chains = chains.iter().flat_map(|chain| {
-        (0..=chain.epoch().0).rev().map_while(|it| chain.committee(Epoch(it)).cloned())
-    });
-    Ok(on_chains.chain([plan.committee()?.0]).collect())
 }
 
 impl Report {
@@ -444,40 +409,5 @@ impl Report {
             text += "Every other send that waits in the restored store is in doubt, until the owner resolves it: see docs/building/postgres.md, \"After a restore to an earlier time\".\n";
         }
         Ok(text)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tidewater_protocol::AssetId;
-
-    use super::*;
-
-    /// An order that lists the payments with these numbers. Those below 10 are from a statement.
-    fn order(numbers: &[u8]) -> (Reconciliation, Vec<ReconciliationPage>) {
-        let sends = Vec::from_iter(numbers.iter().map(|&it| LostSend {
-            era: Era(0),
-            sequence: Sequence(it.into()),
-            body: if it < 10 { Digest::default() } else { Digest::of(&[it]) },
-            from: Default::default(),
-            to: Default::default(),
-            value: Some((AssetId(0), 1)),
-            refusal: None,
-        }));
-        let pages = ReconciliationPage::split(&[], &sends);
-        let lane = Lane { source: LedgerId(1), destination: LedgerId(0) };
-        let digests = pages.iter().map(ReconciliationPage::digest).collect();
-        (Reconciliation { pages: digests, ..Reconciliation::deferral(lane, Era(1)) }, pages)
-    }
-
-    #[test]
-    fn a_statement_drops_no_payment_that_was_pruned_between_two_signatures() {
-        let ((fresh, pages), (whole, all)) = (order(&[1, 12]), order(&[1, 11, 12]));
-        for draft in [order(&[1, 11, 12]), order(&[11, 12])] {
-            let merged = with_older_sends(&fresh, &pages, draft);
-            assert_eq!(merged, Some((whole.clone(), all.clone(), 1)));
-        }
-        let unchanged = with_older_sends(&fresh, &pages, order(&[1, 12]));
-        assert_eq!(unchanged, Some((fresh, pages, 0)));
     }
 }

@@ -61,7 +61,7 @@ fn read_text(file: &Path) -> Result<String> {
 
 /// The account that `address` names on a reference ledger. A connector's accounts are known only to
 /// its owner, to whom the ledger lists each lost payment until it is debited.
-fn resolve(
+pub fn resolve(
     ledger: LedgerId,
     address: &AccountAddress,
     network: &Network,

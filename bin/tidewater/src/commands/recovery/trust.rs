@@ -17,11 +17,12 @@ use serde_json::json;
 use tidewater_aggregator::{CommitteeChain, TrustAnchor};
 use tidewater_cli::Output;
 use tidewater_deploy::NetworkDir;
+use tidewater_governance::{Holding, is_sound_anchor};
 use tidewater_ledger_client::Client;
 use tidewater_net::keyfile;
 
 use super::plan::Plan;
-use super::survey::{Holding, OverrideArg, Survey};
+use super::survey::{self, OverrideArg};
 use crate::consent::ask_to_sign;
 use crate::governance::GovernanceClient;
 
@@ -49,28 +50,29 @@ pub async fn run(
 ) -> Result<()> {
     let genesis = dir.network().genesis();
     let (plan, network) = (Plan::load(plan, genesis)?, genesis.network);
-    let (committee, addresses) = plan.committee()?;
-    let anchor = TrustAnchor { epoch: plan.epoch, committee, addresses };
+    let (committee, addresses) = plan.committee(&governance.genesis)?;
+    let jumped = plan.jumped()?;
+    jumped.verify_revisions(genesis, &committee).context("the plan's revisions are invalid")?;
+    let anchor = TrustAnchor {
+        epoch: plan.epoch,
+        committee,
+        addresses,
+        revisions: jumped.revisions().into(),
+    };
     keys.iter().try_for_each(|key| keyfile::read_vote_key(key).map(drop))?;
     let (epoch, digest, validators) = (anchor.epoch, anchor.committee.digest(), keys.len());
     let own = dir.network().anchor_path().context("the network has no folder")?;
     let mut anchors = TrustAnchor::load_all(&own, network).unwrap_or_default();
     let newest = anchors.first().cloned().unwrap_or_else(|| TrustAnchor::of(genesis));
     // The survey fails if the folder's anchors are damaged, which this command mends.
-    let (chain, holdings) = match Survey::take(governance, client, SURVEY_TIMEOUT).await {
+    let (chain, holdings) = match survey::take(governance, client, SURVEY_TIMEOUT).await {
         Ok(survey) => (survey.chain, survey.holdings),
         Err(_) => (CommitteeChain::known_to(dir.network(), newest.clone()), Vec::new()),
     };
 
     let is_superseded = epoch < newest.epoch && !overriding.is_given;
-    let is_held = holdings.iter().any(|it| (it.epoch, it.committee) == (epoch, digest));
     let is_on_chain = chain.contains(epoch, digest);
-    let is_sound = if epoch < newest.epoch {
-        // An earlier anchor overrules admissions, so a draft that was never used must not become one.
-        is_superseded && !is_held && anchors.iter().any(|it| it.is_same(&anchor))
-    } else {
-        epoch > chain.epoch() || is_on_chain || is_held
-    };
+    let is_sound = is_sound_anchor(&anchor, &anchors, &chain, &holdings, overriding.is_given);
     let objection = format!(
         "The committee of epoch {epoch} is out of date: this directory knows another, of epoch {}. Trusting the plan takes the nodes back from that one, which stops every lane unless the ledgers have the plan's committee or are recovered to it.",
         chain.epoch()
@@ -88,7 +90,8 @@ pub async fn run(
         }
         withdrawn.extend(anchors.extract_if(.., |it| is_displaced(it)));
     }
-    let needs_restart = withdrawn.iter().any(|it| !it.committee.added().is_empty());
+    let needs_restart =
+        withdrawn.iter().any(|it| !governance.genesis.added(&it.committee).is_empty());
     // A chain that began at this committee would lack the changes that lead to it. A ledger that is
     // behind still needs those, and so does each proof about one that joined.
     let root = anchors.first().cloned().unwrap_or_else(|| TrustAnchor::of(genesis));
@@ -152,7 +155,7 @@ async fn count_unused(
 }
 
 /// The chain from `root`, as far as the ledgers that answered prove it.
-async fn read_chain(
+pub async fn read_chain(
     root: TrustAnchor,
     holdings: &[Holding],
     governance: &GovernanceClient,

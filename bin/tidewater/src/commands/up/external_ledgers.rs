@@ -1,5 +1,5 @@
 //! What `tidewater up` prints about the ledgers that are not reference ledgers: how to reach each
-//! database with `psql`, and where each third party's connector must listen.
+//! database with `psql` and each local chain, and where each third party's connector must listen.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -8,17 +8,21 @@ use std::path::PathBuf;
 use anyhow::Result;
 use serde::Serialize;
 use tidewater_deploy::Host;
+use tidewater_evm::{Address, ChainFile};
 use tidewater_net::{Network, NodeName};
 use tidewater_postgres::Login;
+
+use crate::evm_ledger::is_evm;
 
 /// The ways into a host's ledgers, by each ledger's name.
 #[derive(Serialize)]
 pub struct ExternalLedgers {
     databases: BTreeMap<String, Urls>,
     sockets: BTreeMap<String, PathBuf>,
-    /// The ledger that the example payment goes to.
+    chains: BTreeMap<String, Chain>,
+    /// The ledger and the account that the example payment goes to.
     #[serde(skip)]
-    payee: Option<String>,
+    payee: Option<(String, String)>,
     #[serde(skip)]
     order: Vec<String>,
 }
@@ -27,6 +31,13 @@ pub struct ExternalLedgers {
 struct Urls {
     application: String,
     owner: String,
+}
+
+#[derive(Serialize)]
+struct Chain {
+    rpc: String,
+    chain_id: u64,
+    gateway: Address,
 }
 
 impl ExternalLedgers {
@@ -40,12 +51,23 @@ impl ExternalLedgers {
                 Urls { application: server.url(Login::App), owner: server.url(Login::Owner) };
             databases.insert(name(id), urls);
         }
+        let mut chains = BTreeMap::new();
+        for id in host.chains() {
+            let file = ChainFile::load(&ChainFile::path(host.folder(), id))?;
+            let gateway = file.deployed()?.gateway;
+            chains.insert(name(id), Chain { rpc: file.rpc, chain_id: file.chain_id, gateway });
+        }
         let socket = |id| Some((name(id), host.socket(NodeName::Replica(id, 0))?));
         let others = network.ledgers().filter(|id| Some(id) != ids.first());
+        let payee = ids.iter().copied().skip(1).chain(others).next();
+        // SQL writes bytes that are not text with a leading \x.
+        let account =
+            |id| if is_evm(network, id) { format!("\\x{}", "77".repeat(20)) } else { "7".into() };
         Ok(Self {
             databases,
+            chains,
             sockets: network.ledgers().filter_map(socket).collect(),
-            payee: ids.iter().copied().skip(1).chain(others).next().map(name),
+            payee: payee.map(|id| (name(id), account(id))),
             order: ids.into_iter().map(name).collect(),
         })
     }
@@ -56,7 +78,15 @@ impl fmt::Display for ExternalLedgers {
         for (name, socket) in &self.sockets {
             writeln!(f, "The agent of {name} expects its connector on {}\n", socket.display())?;
         }
-        let (Some(payer), Some(payee)) = (self.order.first(), &self.payee) else { return Ok(()) };
+        for (name, Chain { rpc, chain_id, gateway }) in &self.chains {
+            writeln!(
+                f,
+                "Ledger {name} is chain {chain_id} at {rpc}, and its gateway is {gateway}\n"
+            )?;
+        }
+        let (Some(payer), Some((payee, account))) = (self.order.first(), &self.payee) else {
+            return Ok(());
+        };
         writeln!(f, "Reach each database as an application (--json also gives its owner's URL):")?;
         for name in &self.order {
             writeln!(f, "  {name:<10} psql '{}'", self.databases[name].application)?;
@@ -64,7 +94,7 @@ impl fmt::Display for ExternalLedgers {
         writeln!(
             f,
             "On {payer}, try:\n  \
-             select ledger.pay('invoice-1', '0', '{payee}', '7', 'EUR', 12.50, 'Invoice 1');\n  \
+             select ledger.pay('invoice-1', '0', '{payee}', '{account}', 'EUR', 12.50, 'Invoice 1');\n  \
              select sequence, status from tidewater.sends where key = 'invoice-1';\n"
         )
     }

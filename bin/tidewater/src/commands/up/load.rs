@@ -1,10 +1,12 @@
 //! `tidewater up --load`: an open-loop traffic generator. Each reference ledger has a thread on the
-//! client SDK, and each PostgreSQL ledger an application.
+//! client SDK, each PostgreSQL ledger an application, and each EVM ledger a few accounts.
 //!
 //! The funded accounts send transfers (80%), notices (15%) and contract calls (5%), spread evenly over
 //! the lanes. Only reference ledgers exchange calls, and a third party's ledger only receives. Low
 //! account numbers are the busiest. Nothing is recorded: to measure, use `tidewater bench`.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
@@ -13,6 +15,7 @@ use futures::future::try_join_all;
 use rand::Rng;
 use rand::distr::{Alphanumeric, SampleString};
 use tidewater_deploy::{Faucet, Host, NetworkDir};
+use tidewater_evm::Address;
 use tidewater_ledger_client::{Client, Session, SessionOptions};
 use tidewater_ledger_state::{
     AccountId, Action, AssetId, FastSigningKey, Payload, SendRequest, Transaction, netting,
@@ -21,8 +24,10 @@ use tidewater_net::Network;
 use tidewater_postgres::Login;
 use tidewater_protocol::{LedgerId, LedgerKind};
 
+use super::chain_load;
 use super::database_load::{self, Payment};
 use crate::connection::retry;
+use crate::evm_ledger::EvmAccount;
 use crate::sender::is_transient;
 
 /// The size of a reference or a notice, in bytes.
@@ -32,16 +37,29 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 /// How long a ledger that has just started may take to list its accounts' nonces.
 const NONCES_TIMEOUT: Duration = Duration::from_secs(120);
 
+/// The addresses of each EVM ledger's funded accounts.
+type Holders = BTreeMap<LedgerId, Vec<Address>>;
+
 /// Starts sending `rate` messages a second, until the process ends.
 pub async fn start(dir: &NetworkDir, host: &Host, rate: u32) -> Result<()> {
     let (network, client) = (dir.network(), Client::new(dir.network(), dir.dialer()));
     let references = Vec::from_iter(network.ledgers().filter(|&it| is_reference(network, it)));
-    let databases = host.databases();
-    let interval = Duration::from_secs((references.len() + databases.len()) as u64) / rate;
+    let (databases, chains) = (host.databases(), host.chains());
+    let interval =
+        Duration::from_secs((references.len() + databases.len() + chains.len()) as u64) / rate;
+    let holders = chains.iter().map(|&id| Ok((id, dir.genesis_accounts(id)?)));
+    let holders = Arc::new(holders.collect::<Result<Holders>>()?);
+    for source in chains {
+        let (network, holders) = (network.clone(), holders.clone());
+        chain_load::start(dir, source, interval, move || {
+            request(&network, &holders, source, &mut rand::rng())
+        })?;
+    }
     for source in databases {
         let (database, network) = (host.database(source)?.database(Login::App)?, network.clone());
+        let holders = holders.clone();
         database_load::start(&database, interval, move || {
-            payment(&network, source, &mut rand::rng())
+            payment(&network, &holders, source, &mut rand::rng())
         });
     }
     let read_nonces = async |ledger| {
@@ -54,8 +72,13 @@ pub async fn start(dir: &NetworkDir, host: &Host, rate: u32) -> Result<()> {
     // A session stalls unless its events are read.
     tokio::spawn(async move { while events.recv().await.is_some() {} });
     for (source, nonces) in references.into_iter().zip(nonces) {
-        let generator =
-            Generator { network: network.clone(), faucet: dir.faucet()?, source, nonces };
+        let generator = Generator {
+            network: network.clone(),
+            holders: holders.clone(),
+            faucet: dir.faucet()?,
+            source,
+            nonces,
+        };
         let session = session.clone();
         thread::Builder::new()
             .name("load".into())
@@ -67,6 +90,7 @@ pub async fn start(dir: &NetworkDir, host: &Host, rate: u32) -> Result<()> {
 /// The traffic of one source ledger.
 struct Generator {
     network: Network,
+    holders: Arc<Holders>,
     faucet: Faucet,
     source: LedgerId,
     /// The next nonce of each funded account.
@@ -87,28 +111,7 @@ impl Generator {
     }
 
     fn next_transaction(&mut self, rng: &mut impl Rng) -> Transaction {
-        let destination = other_ledger(&self.network, self.source, rng);
-        let accounts = funded(&self.network, destination);
-        let (recipient, amount) = (skewed_account(accounts, rng), rng.random_range(1..=1000));
-        let asset = AssetId(rng.random_range(0..self.network.file().assets.len() as u16).into());
-        let data = rng.random::<[u8; DATA_BYTES]>().to_vec();
-        let (to, payload) = match rng
-            .random_range(0..if is_reference(&self.network, destination) { 100 } else { 95 })
-        {
-            0..80 => (recipient, Payload::Transfer { asset, amount, reference: data.into() }),
-            80..95 => (recipient, Payload::Notice { text: data.into() }),
-            // The example contract's account follows the funded ones.
-            _ => {
-                let input = netting::declare(amount as u64, &data);
-                (AccountId(accounts), Payload::Call { fuel: netting::FUEL, input })
-            }
-        };
-        let action = Action::Send(vec![SendRequest {
-            destination,
-            to: to.into(),
-            expires_ms: None,
-            payload,
-        }]);
+        let action = Action::Send(vec![request(&self.network, &self.holders, self.source, rng)]);
         let sender = skewed_account(funded(&self.network, self.source), rng);
         let key = FastSigningKey::from_seed(self.faucet.seed(self.source, sender.0));
         let nonce = self.nonces[sender.index()];
@@ -118,8 +121,41 @@ impl Generator {
     }
 }
 
+/// A message from a reference ledger or an EVM ledger.
+fn request(
+    network: &Network,
+    holders: &Holders,
+    source: LedgerId,
+    rng: &mut impl Rng,
+) -> SendRequest {
+    let destination = other_ledger(network, source, rng);
+    let accounts = funded(network, destination);
+    let (recipient, amount) = (skewed_account(accounts, rng), rng.random_range(1..=1000));
+    let asset = AssetId(rng.random_range(0..network.file().assets.len() as u16).into());
+    let data = rng.random::<[u8; DATA_BYTES]>().to_vec();
+    let has_calls = is_reference(network, source) && is_reference(network, destination);
+    let (to, payload) = match rng.random_range(0..if has_calls { 100 } else { 95 }) {
+        0..80 => (recipient, Payload::Transfer { asset, amount, reference: data.into() }),
+        80..95 => (recipient, Payload::Notice { text: data.into() }),
+        // The example contract's account follows the funded ones.
+        _ => {
+            let input = netting::declare(amount as u64, &data);
+            (AccountId(accounts), Payload::Call { fuel: netting::FUEL, input })
+        }
+    };
+    let on_chain = holders
+        .get(&destination)
+        .map(|it| EvmAccount { ledger: destination, address: it[to.index()] });
+    SendRequest {
+        destination,
+        to: on_chain.map_or(to.into(), EvmAccount::in_message),
+        expires_ms: None,
+        payload,
+    }
+}
+
 /// A transfer or a notice from a PostgreSQL ledger.
-fn payment(network: &Network, source: LedgerId, rng: &mut impl Rng) -> Payment {
+fn payment(network: &Network, holders: &Holders, source: LedgerId, rng: &mut impl Rng) -> Payment {
     let (destination, file) = (other_ledger(network, source, rng), network.file());
     let [from, to] = [source, destination].map(|it| skewed_account(funded(network, it), rng));
     let asset = &file.assets[rng.random_range(0..file.assets.len())];
@@ -127,7 +163,9 @@ fn payment(network: &Network, source: LedgerId, rng: &mut impl Rng) -> Payment {
     let (asset, amount) = rng.random_ratio(80, 95).then(|| (asset.name.clone(), amount)).unzip();
     let ledger = file.ledgers[destination.index()].name.clone();
     let text = Alphanumeric.sample_string(rng, DATA_BYTES);
-    [Some(from.to_string()), Some(ledger), Some(to.to_string()), asset, amount, Some(text)]
+    let to =
+        holders.get(&destination).map_or(to.to_string(), |it| format!("\\x{:x}", it[to.index()]));
+    [Some(from.to_string()), Some(ledger), Some(to), asset, amount, Some(text)]
 }
 
 fn other_ledger(network: &Network, source: LedgerId, rng: &mut impl Rng) -> LedgerId {

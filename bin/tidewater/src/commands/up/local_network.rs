@@ -8,8 +8,10 @@ use anyhow::{Context, Result, bail};
 use clap::value_parser;
 use indicatif::HumanCount;
 use tidewater_deploy::{Host, Kind, NetworkDir, Shape, Topology};
+use tidewater_evm::Anvil;
 use tidewater_net::NodeName;
 use tidewater_postgres::ServerPrograms;
+use tidewater_protocol::Rules;
 
 use super::status_display::StatusDisplay;
 use crate::network_dir::NetworkDirArg;
@@ -20,12 +22,12 @@ pub struct LocalNetworkArgs {
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(2..=256))]
     ledgers: Option<u16>,
 
-    /// The kinds of the first ledgers: reference, postgres, or connector (your own, on a socket).
+    /// The kinds of the first ledgers: reference, postgres, evm, or connector (your own, on a socket).
     /// The others are reference ledgers
     #[arg(long, value_name = "KIND,...", value_delimiter = ',')]
     kinds: Vec<Kind>,
 
-    /// The number of replicas in each reference ledger [default: 4]
+    /// The number of replicas in each reference ledger, and of sealers in each EVM ledger [default: 4]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=64))]
     replicas: Option<u16>,
 
@@ -37,7 +39,7 @@ pub struct LocalNetworkArgs {
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(0..=256))]
     relayers: Option<u16>,
 
-    /// The number of funded accounts, over all ledgers [default: 2000000]
+    /// The number of funded accounts, over all ledgers. An EVM ledger has at most 1000 [default: 2000000]
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..=100_000_000))]
     accounts: Option<u64>,
 
@@ -54,6 +56,10 @@ pub struct LocalNetworkArgs {
     /// 604800]
     #[arg(long, value_name = "SECONDS")]
     handover_deadline: Option<u32>,
+
+    /// The version of the rules under which the network begins [default: the newest]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=i64::from(Rules::NEWEST.0)))]
+    rules: Option<u16>,
 
     /// The address of this machine that the nodes listen on [default: 127.0.0.1]
     #[arg(long, value_name = "IP")]
@@ -81,6 +87,9 @@ impl LocalNetworkArgs {
         if self.kinds.contains(&Kind::Postgres) {
             ServerPrograms::find()?;
         }
+        if self.kinds.contains(&Kind::Evm) {
+            Anvil::find()?;
+        }
         if let Some(ledgers) = self.ledgers.filter(|&it| usize::from(it) < self.kinds.len()) {
             bail!("--kinds lists {} ledgers, and --ledgers allows {ledgers}", self.kinds.len());
         }
@@ -103,6 +112,7 @@ impl LocalNetworkArgs {
         display.progress(format!("Generating the keys of {} accounts", HumanCount(shape.accounts)));
         let ip = self.listen.unwrap_or(Ipv4Addr::LOCALHOST.into());
         let mut topology = Topology::local_with_kinds(shape, &self.kinds, ip)?;
+        topology.rules = self.rules.map_or(topology.rules, Rules);
         let parameters = &mut topology.parameters;
         parameters.checkpoint_ms =
             self.checkpoint_ms.unwrap_or(parameters.checkpoint_ms.max(shortest_interval_ms()));
@@ -140,7 +150,7 @@ impl LocalNetworkArgs {
         let kinds = Vec::from_iter(dir.network().ledgers().map(kind));
         let mut asked_kinds = self.kinds.clone();
         asked_kinds.resize(kinds.len().max(self.kinds.len()), Kind::Reference);
-        let reference = network_file.ledgers.iter().zip(&kinds).find(|it| *it.1 == Kind::Reference);
+        let reference = network_file.ledgers.iter().zip(&kinds).find(|it| it.1.has_replicas());
         let found = Shape {
             ledgers: network_file.ledgers.len().try_into()?,
             replicas: reference.map_or(self.replicas.unwrap_or(1), |it| it.0.replicas.len() as u16),
@@ -153,7 +163,9 @@ impl LocalNetworkArgs {
             accounts: network_file.ledgers.iter().map(|ledger| ledger.accounts).sum(),
         };
         let mut asked = self.override_defaults(found);
-        asked.accounts = asked.accounts.next_multiple_of(found.ledgers.into());
+        if let Some(share) = self.accounts.map(|all| all.div_ceil(found.ledgers.into())) {
+            asked.accounts = kinds.iter().map(|kind| kind.funded_accounts(share)).sum();
+        }
         let ip = nodes.iter().find_map(|&name| host.listen(name)).map(|address| address.ip());
         let delay_ms = network_file.parameters.recovery_delay_ms;
         if asked != found
@@ -163,6 +175,7 @@ impl LocalNetworkArgs {
             || self
                 .handover_deadline_ms()
                 .is_some_and(|ms| ms != network_file.parameters.handover_deadline_ms)
+            || self.rules.is_some_and(|rules| rules != network_file.rules.0)
             || self.listen.is_some_and(|listen| Some(listen) != ip)
         {
             let Shape { ledgers, replicas, validators, relayers, accounts } = found;

@@ -3,6 +3,7 @@
 //! It creates the network if there is none, and otherwise resumes from the stored data. The nodes
 //! end with this process, however it ends.
 
+mod chain_load;
 mod database_load;
 mod external_ledgers;
 mod load;
@@ -79,6 +80,9 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     };
     if !host.databases().is_empty() {
         display.progress("Preparing the PostgreSQL servers".into());
+    }
+    if !host.chains().is_empty() {
+        display.progress("Preparing the EVM chains".into());
     }
     let is_resuming = host.has_run();
     let runner = HostRunner::start(host, dir.network(), &std::env::current_exe()?)?;
@@ -161,6 +165,7 @@ impl Up {
             // One replica can show a block, but a client needs a quorum that is ready.
             let is_ready = |it: &&LedgerHealth| {
                 it.height.is_some() && it.margin >= 0
+                    || it.gone
                     || absent.contains(&NodeName::Replica(LedgerId(it.ledger), 0))
             };
             // A ledger that has joined runs elsewhere, and stands in for no founder.
@@ -183,7 +188,7 @@ impl Up {
                 replicas.retain(|it| matches!(it, NodeName::Replica(of, _) if *of == ledger));
                 replicas.iter().filter(|it| has_failed(it)).count() > faults(replicas.len())
             }
-            NodeName::Database(_) => has_failed(&node),
+            NodeName::Database(_) | NodeName::Chain(_) => has_failed(&node),
             _ => false,
         }
     }
@@ -206,11 +211,13 @@ impl Up {
         let (balance, notices) = (format!("balance {second}/0"), format!("notices {first}/0"));
         let external = ExternalLedgers::of(network, host)?;
         text += &external.to_string();
-        let has_accounts =
-            network.file().ledgers[..2].iter().all(|it| it.kind == LedgerKind::Reference);
+        let has = |kind| network.file().ledgers[..2].iter().any(|it| it.kind == kind);
         let tips: &[_] = match self.args.host {
             Some(_) => &["nodes", "lanes"],
-            None if !has_accounts => &["lanes", "nodes", "nodes stop validator/0", "health"],
+            None if has(LedgerKind::Connector) => {
+                &["lanes", "nodes", "nodes stop validator/0", "health"]
+            }
+            None if has(LedgerKind::Evm) => &[&pay, &balance, "nodes stop validator/0", "health"],
             None => &[&pay, &balance, &call, &notices, "nodes stop validator/0", "health"],
         };
         text += "In another terminal, try:\n";

@@ -7,9 +7,9 @@ use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
 use tidewater_net::{NodeName, Parameters};
-use tidewater_protocol::LedgerId;
+use tidewater_protocol::{LedgerId, Rules};
 
-use super::{AssetPlan, HostPlan, LedgerPlan, Names, Placement, Shape, Topology};
+use super::{AssetPlan, DEFAULT_RULES, HostPlan, LedgerPlan, Names, Placement, Shape, Topology};
 use crate::error::{Error, Result};
 use crate::files::read_toml;
 
@@ -18,6 +18,7 @@ const FIRST_PORT: u16 = 7100;
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct TopologyFile {
+    rules: Option<Rules>,
     accounts: Option<u64>,
     retention_s: Option<u64>,
     proof_retention_s: Option<u64>,
@@ -68,11 +69,12 @@ impl Topology {
         let ledgers = keys.ledger.into_iter().map(|(id, plan)| {
             let account_keys = plan.account_keys.as_ref().map(beside);
             // Nothing here can fund the accounts of a ledger that exists already.
-            let exists = plan.database.is_some() || plan.socket.is_some();
+            let exists = plan.database.is_some() || plan.socket.is_some() || plan.chain.is_some();
             let accounts = plan.accounts.or(exists.then_some(0));
             (LedgerId(id), LedgerPlan { account_keys, accounts, ..plan })
         });
-        let topology = Self {
+        let mut topology = Self {
+            rules: keys.rules.unwrap_or(DEFAULT_RULES),
             hosts,
             ledgers: ledgers.collect(),
             assets: keys.assets,
@@ -86,6 +88,10 @@ impl Topology {
             timings: keys.timings,
         };
         topology.check().map_err(invalid)?;
+        let written: toml::Table = read_toml(path)?;
+        if written.get("parameters").and_then(|it| it.get("checkpoint_ms")).is_none() {
+            topology.fit_checkpoint_interval();
+        }
         Ok(topology)
     }
 }
@@ -114,9 +120,9 @@ impl HostSection {
             let Some((port, metrics)) = ports.next().zip(ports.next()) else {
                 return Err(format!("{name} runs out of ports: lower its `first_port`"));
             };
-            // A database serves only its own host, because its connections have no TLS.
+            // A database or a chain serves only its own host, because its connections have no TLS.
             let ip = match node {
-                NodeName::Database(_) => Ipv4Addr::LOCALHOST.into(),
+                NodeName::Database(_) | NodeName::Chain(_) => Ipv4Addr::LOCALHOST.into(),
                 _ => self.listen.unwrap_or(anywhere),
             };
             let placement = Placement {

@@ -10,8 +10,11 @@ use std::num::NonZeroU64;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
+use tidewater_evm::ChainFile;
 use tidewater_net::{NodeName, Parameters};
-use tidewater_protocol::{AccountAddress, AssetInfo, LedgerId, LedgerInfo, VerifyingKey};
+use tidewater_protocol::{
+    AccountAddress, AssetInfo, EntryLimits, LedgerId, LedgerInfo, Rules, VerifyingKey,
+};
 
 pub use self::kind::Kind;
 pub use self::names::Names;
@@ -26,12 +29,21 @@ pub const LOCAL: &str = "local";
 /// needs no consensus, and its senders wait for two of them.
 const AGENTS_CHECKPOINT_MS: NonZeroU64 = NonZeroU64::new(20).unwrap();
 
+/// In a round every validator verifies a header of every ledger. The default checkpoint interval
+/// keeps those within this many in a millisecond, up to the longest interval.
+const HEADERS_PER_MS: u64 = 10;
+/// The longest default checkpoint interval, with which a payment still takes well under a second.
+const LONGEST_CHECKPOINT_MS: u64 = 250;
+
+/// The rules under which a new network begins, unless its topology names others.
+pub const DEFAULT_RULES: Rules = Rules::NEWEST;
+
 /// The size of a network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Shape {
     /// The number of ledgers.
     pub ledgers: u16,
-    /// The number of replicas in each reference ledger.
+    /// The number of replicas in each reference ledger, and of sealers in each EVM ledger.
     pub replicas: u16,
     /// The number of validators.
     pub validators: u16,
@@ -61,6 +73,8 @@ impl Shape {
 /// The specification of a network that [`init`](crate::init()) creates.
 #[derive(Clone, Debug)]
 pub struct Topology {
+    /// The rules under which the network begins.
+    pub rules: Rules,
     /// The hosts, one for each machine.
     pub hosts: Vec<HostPlan>,
     /// The ledgers whose operators supply their own keys. The others get theirs from the faucet.
@@ -122,6 +136,8 @@ pub struct LedgerPlan {
     pub database: Option<String>,
     /// The Unix socket of a third party's connector, on the agent's host.
     pub socket: Option<PathBuf>,
+    /// An existing EVM chain. Without it, the sealers' host runs `chain/N`.
+    pub chain: Option<ChainFile>,
     /// Whether that database or connector may run without a synchronous second copy.
     #[serde(default)]
     pub single_copy: bool,
@@ -149,6 +165,8 @@ pub struct LedgerPlan {
     pub addresses: BTreeMap<AccountAddress, u64>,
     /// The longest reference, notice or call input that the ledger accepts. The default is 1 MiB.
     pub max_payload: Option<u32>,
+    /// The limits on the lanes into the ledger. The default depends on its kind.
+    pub limits: Option<EntryLimits>,
 }
 
 /// An asset that the network starts with.
@@ -179,7 +197,7 @@ impl Topology {
         };
         let names = shape.nodes(kinds);
         let place = |(name, mut placement): (NodeName, Placement)| {
-            if let NodeName::Database(_) = name {
+            if let NodeName::Database(_) | NodeName::Chain(_) = name {
                 placement.listen.set_ip(Ipv4Addr::LOCALHOST.into());
             }
             (name, placement)
@@ -190,7 +208,8 @@ impl Topology {
         if kinds.len() == usize::from(shape.ledgers) && !kinds.contains(&Kind::Reference) {
             parameters.checkpoint_ms = AGENTS_CHECKPOINT_MS;
         }
-        let topology = Self {
+        let mut topology = Self {
+            rules: DEFAULT_RULES,
             hosts: vec![HostPlan { name: LOCAL.into(), nodes, public_keys: None }],
             ledgers: (0..).zip(kinds).map(plan).collect(),
             assets: Vec::new(),
@@ -204,7 +223,17 @@ impl Topology {
             timings: false,
         };
         topology.check().map_err(Error::Invalid)?;
+        topology.fit_checkpoint_interval();
         Ok(topology)
+    }
+
+    /// Lengthens the default checkpoint interval as far as the network's size needs.
+    fn fit_checkpoint_interval(&mut self) {
+        let validators = self.nodes().into_keys().filter(|it| matches!(it, NodeName::Validator(_)));
+        let headers = (validators.count() * self.ledger_ids().len()) as u64;
+        let needed_ms = (headers / HEADERS_PER_MS).next_multiple_of(10).min(LONGEST_CHECKPOINT_MS);
+        let interval = &mut self.parameters.checkpoint_ms;
+        *interval = NonZeroU64::new(needed_ms).map_or(*interval, |it| it.max(*interval));
     }
 
     /// Every node with its addresses, in order.
@@ -297,18 +326,27 @@ impl Topology {
 
     /// Checks that a node suits the kind of its ledger.
     fn check_kind(&self, host: &HostPlan, name: NodeName) -> std::result::Result<(), String> {
-        let (NodeName::Replica(id, _) | NodeName::Database(id)) = name else { return Ok(()) };
-        let LedgerPlan { kind, database, socket, .. } = self.ledger(id);
+        let (NodeName::Replica(id, _) | NodeName::Database(id) | NodeName::Chain(id)) = name else {
+            return Ok(());
+        };
+        let LedgerPlan { kind, database, socket, chain, .. } = self.ledger(id);
         let (agent, server) = (NodeName::Replica(id, 0), NodeName::Database(id));
         let has_server = host.nodes.contains_key(&server);
         let databases = usize::from(has_server) + usize::from(database.is_some());
-        if kind != Kind::Reference && matches!(name, NodeName::Replica(_, 1..)) {
+        let local_chain = NodeName::Chain(id);
+        let chains =
+            usize::from(host.nodes.contains_key(&local_chain)) + usize::from(chain.is_some());
+        if !kind.has_replicas() && matches!(name, NodeName::Replica(_, 1..)) {
             Err(format!("a {kind} ledger has only one agent, {agent}: remove {name}"))
         } else if has_server && !host.nodes.contains_key(&agent) {
             Err(format!("{server} must be on the same host as its agent, {agent}"))
         } else if databases != usize::from(kind == Kind::Postgres) {
             Err(format!(
                 "ledger {id}: kind = \"postgres\" goes with either `database` or the node {server}"
+            ))
+        } else if chains != usize::from(kind == Kind::Evm) {
+            Err(format!(
+                "ledger {id}: kind = \"evm\" goes with either `chain`, or the node {local_chain} on the one host of its sealers"
             ))
         } else if socket.is_some() != (kind == Kind::Connector) {
             Err(format!("ledger {id}: kind = \"connector\" and `socket` go together"))

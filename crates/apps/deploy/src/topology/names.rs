@@ -34,6 +34,7 @@ impl FromStr for Names {
             ["validator", which] => numbers(which)?.map(NodeName::Validator).collect(),
             ["relayer", which] => numbers(which)?.map(NodeName::Relayer).collect(),
             ["database", which] => numbers(which)?.map(LedgerId).map(NodeName::Database).collect(),
+            ["chain", which] => numbers(which)?.map(LedgerId).map(NodeName::Chain).collect(),
             ["ledger", ledgers, indices] => {
                 let indices = numbers(indices)?;
                 let of = |id| indices.clone().map(move |at| NodeName::Replica(LedgerId(id), at));

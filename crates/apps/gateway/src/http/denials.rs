@@ -15,15 +15,11 @@ use tidewater_connector::LedgerError;
 use tidewater_net::{Dialer, Network};
 use tokio::sync::Semaphore;
 
-use super::problem::{HttpResult, Problem, ProblemKind};
+use super::problem::{DeniesName, HttpResult, Problem, ProblemKind};
 use crate::observer::cache::SharedRead;
 
 /// How many requests may wait for a confirmation.
 const WAITERS: usize = 256;
-
-/// Marks a response that denies a ledger or an asset.
-#[derive(Clone, Copy)]
-pub struct DeniesName;
 
 pub struct RegisterCheck {
     network: Network,

@@ -12,7 +12,7 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use tidewater_deploy::Faucet;
-use tidewater_ledger_client::{Error, TransactionId, Wallet};
+use tidewater_ledger_client::{Error, SourceCheck, TransactionId, Wallet};
 use tidewater_ledger_state::{AccountId, Action, AssetId, Payload, SendRequest, Transaction};
 use tidewater_protocol::{
     AccountAddress, Era, Lane, LedgerId, MessageId, Sequence, TextError, VerifyingKey,
@@ -25,7 +25,6 @@ use super::{
     bulkheads::{Bulkhead, Caller},
     extractors::{Body, find_account, find_lane},
     host_check,
-    messages::SourceCheck,
     middleware::Deadline,
     problem::{HttpResult, Problem, ProblemKind},
 };

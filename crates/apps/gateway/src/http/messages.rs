@@ -9,7 +9,7 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use tidewater_connector::LedgerError;
-use tidewater_ledger_client::{Error, MessageStatus};
+use tidewater_ledger_client::{Error, MessageStatus, SourceCheck};
 use tidewater_ledger_state::OutcomeProof;
 use tidewater_protocol::{Encode, Lane, MessageId, MessageName, WithAdmission};
 use tokio::time::{Instant, sleep};
@@ -21,7 +21,7 @@ use super::{
     extractors::{MessagePath, Path, Query},
     problem::{HttpResult, Problem, ProblemKind},
 };
-use crate::{MessageReceipt, Status, observer::applied, observer::outcome::Resolution};
+use crate::{MessageReceipt, Status, observer::applied};
 
 /// The interval at which a waiting request polls the ledger.
 pub const POLL: Duration = Duration::from_millis(25);
@@ -63,14 +63,6 @@ pub struct Wait {
     /// Return a receipt only once the source has confirmed that it sent the applied bytes. This
     /// overrides `any_bytes`.
     confirmed: Option<bool>,
-}
-
-/// How the applied bytes are compared with those that the source sent.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum SourceCheck {
-    Skipped,
-    IfItAnswers,
-    Required,
 }
 
 /// The receipt of a message, with the proof that it is about the message's own bytes.
@@ -115,25 +107,19 @@ impl Gateway {
         name: MessageName,
         check: SourceCheck,
     ) -> Result<MessageReceipt, Error> {
-        let status = match check {
-            SourceCheck::Skipped => self.observer.applied_since(name).await?,
-            _ => match self.observer.resolve(name, check == SourceCheck::Required).await? {
-                Resolution::Applied(bound) => MessageStatus::Applied(bound),
-                Resolution::Displaced => return Err(Error::Displaced(name.id)),
-                Resolution::Pending => MessageStatus::Pending,
-                Resolution::Pruned => MessageStatus::Pruned,
-            },
-        };
-        if status == MessageStatus::Pending {
-            self.observer.check_may_arrive(name).await?;
-        }
-        shown(name, status, MessageReceipt::bound)
+        let bound = self.observer.resolver().receipt(name, check).await?;
+        MessageReceipt::bound(&bound).ok_or_else(stray_receipt)
     }
 
     /// The receipts from the one that covers a number on, for a reader of the whole lane.
     pub async fn lane_receipts(&self, id: MessageId) -> Result<Vec<MessageReceipt>, Error> {
-        let found = self.observer.client.lane_receipts(id).await?;
-        shown(id.into(), found, |receipts| receipts.iter().map(MessageReceipt::of).collect())
+        match self.observer.client.lane_receipts(id).await? {
+            MessageStatus::Pending => Err(Error::NotApplied(id.into())),
+            MessageStatus::Pruned => Err(LedgerError::Pruned.into()),
+            MessageStatus::Applied(receipts) => {
+                receipts.iter().map(|it| MessageReceipt::of(it).ok_or_else(stray_receipt)).collect()
+            }
+        }
     }
 
     /// Calls `look` until it gives a final answer, through any outage, for `wait` or without limit.
@@ -167,18 +153,8 @@ impl Gateway {
     }
 }
 
-fn shown<R, T>(
-    id: MessageName,
-    status: MessageStatus<R>,
-    show: fn(&R) -> Option<T>,
-) -> Result<T, Error> {
-    match status {
-        MessageStatus::Pending => Err(Error::NotApplied(id)),
-        MessageStatus::Pruned => Err(LedgerError::Pruned.into()),
-        MessageStatus::Applied(receipt) => {
-            show(&receipt).ok_or_else(|| LedgerError::Unavailable("a stray receipt".into()).into())
-        }
-    }
+fn stray_receipt() -> Error {
+    LedgerError::Unavailable("a stray receipt".into()).into()
 }
 
 /// Proof of a message and of its outcome so far, which anyone can check from the genesis.
@@ -205,11 +181,14 @@ impl ProofQuery {
         gateway: &Gateway,
         name: MessageName,
     ) -> Result<WithAdmission<OutcomeProof>, Error> {
-        let proof = match self.aggregate {
-            true => gateway.observer.prove_with_aggregate(name).await?,
-            false => gateway.observer.client.prove(name).await?,
+        let observer = &gateway.observer;
+        let read = || async move {
+            match self.aggregate {
+                true => observer.prove_with_aggregate(name).await,
+                false => observer.client.prove(name).await,
+            }
         };
-        gateway.observer.proof_file(proof, name.id.lane)
+        observer.client.proof_file(read).await
     }
 }
 

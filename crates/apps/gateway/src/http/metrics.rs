@@ -36,14 +36,15 @@ fn measure(health: &Health) -> Metrics {
 
     let live = count("ledger_live", "Whether the ledger answers and makes blocks");
     let margin = count("ledger_margin", "How many more replicas the ledger can lose");
-    for ledger in &health.ledgers {
+    for ledger in health.ledgers.iter().filter(|it| !it.gone) {
         margin.get_or_create(&vec![("ledger", ledger.ledger.to_string())]).set(ledger.margin);
         live.get_or_create(&vec![("ledger", ledger.ledger.to_string())]).set(ledger.live.into());
     }
 
     let margin = count("source_margin", "How many more validators a ledger's lanes can lose");
-    for (source, spare) in health.source_margins.iter().enumerate() {
-        margin.get_or_create(&vec![("source", source.to_string())]).set(*spare);
+    for (source, spare) in health.ledgers.iter().zip(&health.source_margins).filter(|it| !it.0.gone)
+    {
+        margin.get_or_create(&vec![("source", source.ledger.to_string())]).set(*spare);
     }
 
     let due = seconds("recovery_due_seconds", "How long until a pending recovery takes effect");
@@ -66,7 +67,7 @@ fn measure(health: &Health) -> Metrics {
     }
 
     let frozen = count("lane_freeze", "1 for each frozen lane, with the offence that froze it");
-    for lane in health.lanes.iter().filter(|lane| lane.is_frozen()) {
+    for lane in health.lanes.iter().filter(|lane| lane.is_frozen() && !lane.closed) {
         let offence = lane.freeze.as_ref().map_or("unknown".into(), |it| it.offence.to_string());
         let (source, destination) = (lane.source.to_string(), lane.destination.to_string());
         let labels = vec![("source", source), ("destination", destination), ("offence", offence)];

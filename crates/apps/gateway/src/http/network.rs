@@ -17,7 +17,7 @@ use super::{
     paging::{Page, Paging},
     problem::HttpResult,
 };
-use crate::{EvidenceSummary, Health, observer::time_series::Sample};
+use crate::{EvidenceSummary, Health, lanes_of, most_urgent, observer::time_series::Sample};
 
 /// The network's fixed parameters.
 #[derive(Serialize, ToSchema)]
@@ -41,7 +41,7 @@ pub struct Network {
 #[derive(Serialize, ToSchema)]
 struct Ledger {
     name: String,
-    /// The software that runs it: `reference` or `connector`.
+    /// The software that runs it: `reference`, `connector` or `evm`.
     #[schema(value_type = String)]
     kind: LedgerKind,
     /// How many accounts a reference ledger opened with, which is also its example contract's number.
@@ -79,7 +79,9 @@ pub async fn network(Extension(gateway): Shared) -> Json<Network> {
     Json(Network {
         id: network.id().to_string(),
         genesis: hex::encode(network.genesis().to_bytes()),
-        changes: hex::encode(network.changes().to_bytes()),
+        changes: hex::encode(
+            Vec::from_iter(network.changes().iter().map(|it| &it.change)).to_bytes(),
+        ),
         ledgers: network.ledgers().filter_map(ledger).collect(),
         assets: network.register().assets().iter().cloned().map(asset).collect(),
         faucet,
@@ -142,10 +144,27 @@ pub async fn header(
     Ok(Json(NewestHeader { header: hex::encode(newest.proof().to_bytes()), consistency }))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct LaneFilter {
+    /// Only the lanes to and from the ledger with this name or id.
+    ledger: Option<String>,
+    /// At most so many lanes: those that have stopped or are late, and then the busiest.
+    lanes: Option<u64>,
+}
+
 /// The ledgers, lanes and validators, and how many more validators the network can lose.
-#[utoipa::path(get, path = "/v1/health", responses((status = OK, body = Health)))]
-pub async fn health(Extension(gateway): Shared) -> Json<Health> {
-    Json(Health::clone(&*gateway.observer.health().await))
+#[utoipa::path(get, path = "/v1/health", params(LaneFilter), responses((status = OK, body = Health)))]
+pub async fn health(
+    Extension(gateway): Shared,
+    Query(LaneFilter { ledger, lanes }): Query<LaneFilter>,
+) -> HttpResult<Json<Health>> {
+    let only =
+        ledger.map(|it| gateway.observer.network.register().parse_ledger(&it)).transpose()?;
+    let count = lanes.and_then(|it| it.try_into().ok()).unwrap_or(usize::MAX);
+    let health = gateway.observer.health().await;
+    let lanes = most_urgent(lanes_of(&health.lanes, only), count).into_iter().cloned().collect();
+    Ok(Json(Health { lanes, ..Health::clone(&health) }))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -169,6 +188,8 @@ pub struct EvidencePage {
     page: Page<EvidenceSummary>,
     /// The ledgers that did not answer, or whose evidence could not all be checked.
     silent: Vec<u16>,
+    /// The ids of the pieces that a ledger holds, and that could not be confirmed.
+    unchecked: Vec<String>,
 }
 
 /// The evidence on the ledgers' records, in the order of its ids. A piece may come more than once.
@@ -184,7 +205,8 @@ pub async fn evidence(
     let (cursors, read) = cursors(summaries.iter().map(|summary| summary.id), after);
     let items = cursors.iter().map(Digest::to_string).zip(summaries.into_iter().cloned());
     let silent = record.silent.iter().map(|ledger| ledger.0).collect();
-    Ok(Json(EvidencePage { page: paging.page(items.skip(read))?, silent }))
+    let unchecked = record.unchecked.keys().map(Digest::to_string).collect();
+    Ok(Json(EvidencePage { page: paging.page(items.skip(read))?, silent, unchecked }))
 }
 
 /// The cursor after each of `ids`, and how many of them the holder of `after` has read. A cursor is

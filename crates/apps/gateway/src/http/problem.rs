@@ -20,8 +20,6 @@ use utoipa::{
     openapi::{Content, OpenApi, Ref, RefOr, ResponseBuilder},
 };
 
-use super::denials::DeniesName;
-
 const MEDIA_TYPE: &str = "application/problem+json";
 
 pub type HttpResult<T> = Result<T, Problem>;
@@ -166,6 +164,10 @@ impl From<LedgerError> for Problem {
         Error::from(unanswered).into()
     }
 }
+
+/// Marks a response that denies a ledger or an asset.
+#[derive(Clone, Copy)]
+pub struct DeniesName;
 
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {

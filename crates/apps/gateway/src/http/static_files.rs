@@ -15,6 +15,7 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/chart.js", SCRIPT, include_str!("../../web/chart.js")),
     ("/dom.js", SCRIPT, include_str!("../../web/dom.js")),
     ("/format.js", SCRIPT, include_str!("../../web/format.js")),
+    ("/ledgers.js", SCRIPT, include_str!("../../web/ledgers.js")),
     ("/limits.js", SCRIPT, include_str!("../../web/limits.js")),
     ("/main.js", SCRIPT, include_str!("../../web/main.js")),
     ("/map.js", SCRIPT, include_str!("../../web/map.js")),

@@ -3,7 +3,7 @@
 
 use tidewater_aggregator::{anchored_genesis, request_aggregate};
 use tidewater_connector::LedgerError;
-use tidewater_ledger_client::{Error, check_proof_is_of};
+use tidewater_ledger_client::Error;
 use tidewater_ledger_state::OutcomeProof;
 use tidewater_protocol::{Chain, Delivery, Header, MessageName, MessageProof};
 
@@ -31,11 +31,10 @@ impl Observer {
         let head = certified.checkpoint().lane(to).ok_or_else(|| unusable("no such lane"))?;
         let batch = self.client.sent(id, *head).await?;
         let delivery = Delivery { certificate: certified.certificate().clone(), batch };
-        let admission = self.network.admission(id.lane.source).unwrap_or_default();
+        let admission = self.network.admission(id.lane.source).unwrap_or_default().to_proof();
         let proof = MessageProof::new(delivery, &Chain { admission, ..committee_history.chain() });
         let proof = proof.filter(|it| it.verify(&anchored_genesis(&self.network)).is_ok());
         let proof = proof.ok_or_else(|| unusable("a handover is not certified yet"))?;
-        let proof = OutcomeProof::Certified(proof);
-        check_proof_is_of(name, &proof).map(|()| proof)
+        self.client.proof_of(name, OutcomeProof::Certified(proof)).await
     }
 }

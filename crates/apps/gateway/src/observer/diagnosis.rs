@@ -12,6 +12,8 @@ use crate::{LaneHealth, observer::STALE_MS, observer::vote_count::VoteCount};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Cause {
+    /// One end has closed the lane for good, so no outcome will reach the source.
+    Closed,
     /// Evidence has frozen the lane.
     Frozen,
     /// The source has begun an era that the destination's governors have not adopted, or has a
@@ -100,6 +102,8 @@ pub struct Observations {
     pub lane: LaneHealth,
     /// The age of the destination's newest block, if it answers.
     pub block_age_ms: Option<u64>,
+    /// The time that the finality of the lane's two ends usually adds to a message's wait.
+    pub finality_lag_ms: u64,
     /// How far the source's block time is ahead of the destination's, if by more than is allowed.
     pub clock_lead_ms: Option<u64>,
     /// Whether the source's committee is not on this observer's chain of committees.
@@ -164,20 +168,29 @@ impl Observations {
             return Some((Cause::Clock, reason));
         }
         let VoteCount { votes, quorum, missing, .. } =
-            self.vote_count.as_ref().filter(|it| !it.is_certified())?;
+            self.vote_count.as_ref().filter(|it| !it.has_quorum())?;
         Some((Cause::Quorum, format!("{votes} of {quorum} votes, missing {}", missing.join(", "))))
     }
 
     fn queue(&self, message: MessageId, register: &Register) -> (Cause, String) {
         let ahead = message.sequence.0.saturating_sub(self.lane.applied.unwrap_or_default());
         let (rate, oldest_ms) = (self.lane.rate.unwrap_or(0.0), self.lane.oldest_ms.unwrap_or(0));
-        let seconds = ahead as f64 / rate;
-        if rate > 0.0 && seconds >= 1.0 {
+        if let Some(ms @ 1000..) = self.lane.ms_to_apply(ahead) {
+            let seconds = ms as f64 / 1000.0;
             (Cause::Backlog, format!("behind {} others, about {seconds:.0} s", roughly(ahead)))
-        } else if rate == 0.0 && oldest_ms >= STALE_MS {
+        } else if rate == 0.0 && oldest_ms.saturating_sub(self.finality_lag_ms) >= STALE_MS {
             let waited = oldest_ms / 1000;
+            let name = register.ledger_name(message.lane.destination);
+            if register
+                .ledger(message.lane.destination)
+                .is_some_and(|it| it.kind == tidewater_protocol::LedgerKind::Evm)
+            {
+                let reason = format!(
+                    "the lane has waited {waited} s, and no courier is delivering: the logs of the sealers of ledger {name} say why"
+                );
+                return (Cause::Stalled, reason);
+            }
             if self.can_hold {
-                let name = register.ledger_name(message.lane.destination);
                 let reason = format!(
                     "the lane has waited {waited} s: either no relayer is delivering, or ledger {name} holds the lane after an error, which its agent's log then shows"
                 );
@@ -234,8 +247,13 @@ mod tests {
         };
         worsen(Cause::Relayer, |it| it.lane.rate = Some(0.0));
         worsen(Cause::Quorum, |it| {
-            it.vote_count =
-                Some(VoteCount { votes: 26, quorum: 27, missing: Vec::new(), silent: 0 })
+            it.vote_count = Some(VoteCount {
+                votes: 26,
+                quorum: 27,
+                missing: Vec::new(),
+                silent: 0,
+                is_handed_over: true,
+            })
         });
         worsen(Cause::Clock, |it| it.clock_lead_ms = Some(60_000));
         worsen(Cause::Source, |it| it.lane.sent = None);

@@ -3,6 +3,10 @@
 //! A ledger stores evidence without a chain of handovers, and a captured ledger can invent
 //! committees. So a piece counts as unchecked unless its source and the ledger that holds it show a
 //! valid chain to the accused committee.
+//!
+//! Whoever holds retired keys can make evidence with them at any time, and a captured ledger can claim to
+//! have recorded it earlier. So such a piece is unchecked too, unless its source or two other ledgers hold it.
+//! One that names validators is always shown, since their own keys signed both statements.
 
 use std::{
     collections::{BTreeMap, BTreeSet, btree_map::Entry},
@@ -24,6 +28,7 @@ use tokio::{
     time::{Instant, timeout, timeout_at},
 };
 
+use super::evidence_keys::{EvidenceKeys, revisions_of};
 use crate::{EvidenceSummary, Observer};
 
 /// How long the evidence of one ledger may take to verify. For pieces not verified by then, only
@@ -37,8 +42,8 @@ pub struct RecordedEvidence {
     pub summaries: Vec<EvidenceSummary>,
     /// The ledgers that did not answer, or whose evidence could not all be checked.
     pub silent: Vec<LedgerId>,
-    /// The ids of the pieces that were not verified in time, or have no valid chain, each with a ledger that holds it.
-    /// See [`Observer::check_evidence`].
+    /// The ids of the pieces that were not verified in time, have no valid chain, or rest on a retired key and
+    /// one ledger's word, each with a ledger that holds it. See [`Observer::check_evidence`].
     pub unchecked: BTreeMap<Digest, LedgerId>,
 }
 
@@ -67,7 +72,9 @@ impl Observer {
             let (mut record, mut places) = (RecordedEvidence::default(), BTreeMap::new());
             for (ledger, held) in held {
                 let HeldEvidence { summaries, unchecked, is_whole } = held.unwrap_or_default();
-                record.silent.extend((!is_whole).then_some(ledger));
+                record
+                    .silent
+                    .extend((!is_whole && !self.network.is_gone(ledger)).then_some(ledger));
                 record.unchecked.extend(unchecked.into_iter().map(|id| (id, ledger)));
                 for summary in summaries {
                     let place = *places.entry(summary.id).or_insert(record.summaries.len());
@@ -76,6 +83,13 @@ impl Observer {
                 }
             }
             record.unchecked.retain(|id, _| !places.contains_key(id));
+            let is_unconfirmed = |it: &mut EvidenceSummary| {
+                it.rests_on_retired_key
+                    && it.validators.is_empty()
+                    && matches!(it.held_by[..], [one] if Some(one) != it.source)
+            };
+            let unconfirmed = record.summaries.extract_if(.., is_unconfirmed);
+            record.unchecked.extend(unconfirmed.map(|it| (it.id, it.held_by[0])));
             Ok(Arc::new(record))
         };
         self.evidence.or(fetch).await
@@ -107,11 +121,12 @@ impl Observer {
         if chain.contains(tip.epoch, tip.committee) {
             return Ok(None);
         }
+        let changes = Vec::from_iter(chain.changes().iter().map(|it| it.change.clone()));
         for from in
             (chain.anchor().epoch.0..chain.epoch().min(tip.epoch).0).step_by(EPOCHS_PER_READ)
         {
             let page = self.ledger(ledger)?.chain.source.handovers(Epoch(from)).await?;
-            if let Some(rivals) = RivalChanges::find(chain.changes(), &page.changes) {
+            if let Some(rivals) = RivalChanges::find(&changes, &page.changes) {
                 return Ok(self.verified_summary(EvidenceFile::Changes(rivals)).await);
             }
         }
@@ -134,7 +149,7 @@ impl Observer {
         let pieces = self.ledgers[holder.index()].destination.evidence().await?;
         let Some(piece) = pieces.into_iter().find(|it| it.id() == id) else { return Ok(None) };
         let Some(chain) = self.chain_for(&piece, holder).await? else { return Ok(None) };
-        Ok(self.summary(piece, chain).await)
+        Ok(self.summary(piece, chain, holder).await)
     }
 
     /// The valid pieces that `holder` has, and the ids of those that could not be checked within `limit`.
@@ -162,7 +177,7 @@ impl Observer {
                 };
                 let (id, Ok(chain)) = (piece.id(), chain) else { continue };
                 if let Some(chain) = chain
-                    && let Some(summary) = self.summary(piece, chain).await
+                    && let Some(summary) = self.summary(piece, chain, holder).await
                 {
                     known.insert(id, summary);
                     unchecked.remove(&id);
@@ -183,12 +198,36 @@ impl Observer {
         Some(HeldEvidence { summaries, unchecked, is_whole: open.is_empty() })
     }
 
-    async fn summary(&self, piece: Evidence, chain: Chain) -> Option<EvidenceSummary> {
-        self.verified_summary(EvidenceFile::Attestations(OfflineEvidence::new(piece, chain))).await
+    /// Makes the file of a piece that `holder` has, with the keys that signed it, and verifies that.
+    async fn summary(
+        &self,
+        piece: Evidence,
+        chain: Chain,
+        holder: LedgerId,
+    ) -> Option<EvidenceSummary> {
+        let (network, source, id) = (self.network.latest(), piece.source(), piece.id());
+        let (is_dispute, known) = (piece.is_dispute(), network.genesis().ring.clone());
+        let (needed, mut file) = verify(move || {
+            let roots = anchored_genesis(&network);
+            let needed = EvidenceKeys::of(&piece, &chain, &roots);
+            let keys =
+                network.offline_key_proofs(&roots.at_revision(source, needed.chain), &[source]);
+            Ok((needed, OfflineEvidence::new(piece, Chain { keys, ..chain })))
+        })
+        .await?;
+        if is_dispute && needed.headers != Some(needed.chain) {
+            file.revisions = match needed.headers {
+                Some(number) => known.revisions(source)[..number as usize].into(),
+                None => {
+                    self.ledger(holder).ok()?.destination.revisions_of_dispute(id).await.ok()?
+                }
+            };
+        }
+        self.verified_summary(EvidenceFile::Attestations(file)).await
     }
 
     async fn verified_summary(&self, file: EvidenceFile) -> Option<EvidenceSummary> {
-        let network = self.network.clone();
+        let network = self.network.latest();
         verify(move || EvidenceSummary::new(&file, &anchored_genesis(&network))).await
     }
 
@@ -225,10 +264,15 @@ impl Observer {
             let link = ledger.chain_link(source, era, Epoch(0)).await?;
             chain.recovery = link.and_then(|it| it.recovery);
         }
-        let (network, start) = (self.network.clone(), chain.clone());
-        let mut reached =
-            verify(move || EpochState::from_chain(&anchored_genesis(&network), source, &start))
-                .await;
+        let network = self.network.latest();
+        let start = verify(move || {
+            let roots = anchored_genesis(&network);
+            let number = revisions_of(&chain, source, &roots).next().unwrap_or_default();
+            let then = roots.at_revision(source, number);
+            let state = EpochState::from_chain(&then, source, &chain)?;
+            Ok((Chain { keys: network.offline_key_proofs(&then, &[source]), ..chain }, Some(state)))
+        });
+        let Some((mut chain, mut reached)) = start.await else { return Ok(None) };
         while let Some(term) = reached.take_if(|it| it.era() == era && it.epoch() < epoch) {
             let mut link = ledger.chain_link(source, era, term.epoch().next()).await?;
             if link.as_ref().is_some_and(|it| it.handovers.is_empty()) {
@@ -236,7 +280,8 @@ impl Observer {
             }
             let Some(handover) = link.and_then(|mut it| it.handovers.pop()) else { break };
             chain.handovers.push(handover.clone());
-            reached = verify(move || term.apply_handover(&handover)).await;
+            let genesis = self.network.genesis().clone();
+            reached = verify(move || term.apply_handover(&handover, &genesis)).await;
         }
         let claimed = (era, epoch, committee);
         let is_claimed =

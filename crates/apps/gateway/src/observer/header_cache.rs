@@ -4,25 +4,44 @@
 //! nothing is stored for each message. Headers that the ledger has pruned are not found. An agent
 //! also drops the headers of old blocks that did nothing, so a search may land on a later header.
 
-use std::{cmp::min_by_key, collections::BTreeMap, sync::Arc};
+use std::{
+    cmp::min_by_key,
+    collections::BTreeMap,
+    ops::RangeInclusive,
+    sync::{Arc, Weak},
+};
 
 use parking_lot::Mutex;
 use tidewater_connector::{LedgerError, Source};
 use tidewater_ledger_client::Client;
 use tidewater_protocol::{Era, Header, Height};
+use tokio::sync::OnceCell;
 
-const CAPACITY: usize = 2048;
+/// The most headers of one ledger, and the least.
+const CAPACITY: RangeInclusive<usize> = 128..=2048;
+/// The rows that the caches of all ledgers hold together, within [`CAPACITY`]: about 200 MB.
+const ROWS: usize = 1 << 21;
+
+type Fetch = OnceCell<Option<Arc<Header>>>;
 
 pub struct HeaderCache {
     pub source: Arc<dyn Source>,
     client: Client,
     headers: Mutex<BTreeMap<Height, Arc<Header>>>,
+    /// The fetches in progress, which the searches of all the ledger's lanes share.
+    fetches: Mutex<BTreeMap<Height, Weak<Fetch>>>,
     era: Mutex<Era>,
 }
 
 impl HeaderCache {
     pub fn new(source: Arc<dyn Source>, client: Client) -> Self {
-        Self { source, client, headers: Mutex::default(), era: Mutex::default() }
+        Self {
+            source,
+            client,
+            headers: Mutex::default(),
+            fetches: Mutex::default(),
+            era: Mutex::default(),
+        }
     }
 
     /// Clears the cache when a new era begins, because the ledger may have lost or abandoned
@@ -40,13 +59,24 @@ impl HeaderCache {
         if let Some(header) = self.headers.lock().get(&height) {
             return Some(header.clone());
         }
-        let header = self.fetch(height).await?;
+        let header = self.shared_fetch(height).get_or_init(|| self.fetch(height)).await.clone()?;
         let mut headers = self.headers.lock();
-        if headers.len() >= CAPACITY {
+        let capacity = ROWS / header.outbound.len().pow(2).max(1);
+        if headers.len() >= capacity.clamp(*CAPACITY.start(), *CAPACITY.end()) {
             headers.clear();
         }
         headers.insert(header.height, header.clone());
         Some(header)
+    }
+
+    fn shared_fetch(&self, height: Height) -> Arc<Fetch> {
+        let mut fetches = self.fetches.lock();
+        fetches.retain(|_, it| it.strong_count() > 0);
+        fetches.get(&height).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let fetch = Arc::default();
+            fetches.insert(height, Arc::downgrade(&fetch));
+            fetch
+        })
     }
 
     async fn fetch(&self, height: Height) -> Option<Arc<Header>> {

@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout_at};
 use utoipa::ToSchema;
 
 use crate::{
-    LaneHealth, Lanes, LedgerHealth, Observer, PendingRecovery, ReplicaCondition,
+    InboundTraffic, LaneHealth, Lanes, LedgerHealth, Observer, PendingRecovery, ReplicaCondition,
     observer::header_cache::HeaderCache,
     observer::validator_status::ValidatorReply,
     observer::{HEALTH_SEARCH_TIMEOUT, STALE_MS, now_ms},
@@ -26,6 +26,8 @@ pub struct Health {
     pub time_ms: u64,
     /// The epoch that most ledgers are in.
     pub epoch: u64,
+    /// The rules of the newest committee. The lanes into a ledger with earlier `rules` wait for it.
+    pub rules: u16,
     /// How many validators must sign.
     pub quorum: usize,
     /// How many more validators the network can lose, in this committee or an `outgoing` one. Below
@@ -43,6 +45,8 @@ pub struct Health {
     pub unknown_ledgers: usize,
     /// The lanes, ordered by source and then by destination.
     pub lanes: Vec<LaneHealth>,
+    /// By ledger id: the totals over all the lanes into that ledger.
+    pub inbound: Vec<InboundTraffic>,
     /// The recoveries that governors have ordered, and whose delay has not passed.
     pub pending_recoveries: Vec<PendingRecovery>,
     /// The validators, in committee order.
@@ -179,11 +183,13 @@ impl Observer {
         let health = Health {
             time_ms,
             epoch,
+            rules: self.committees.get().current().rules().0,
             quorum,
             margin: outgoing.iter().map(|it| it.margin).fold(margin, i64::min),
             source_margins: voters.into_iter().map(margin_of).collect(),
             outgoing,
             unknown_ledgers: listed.unwrap_or(0).saturating_sub(ledgers.len()),
+            inbound: InboundTraffic::of_each(ledgers.len(), &lanes),
             ledgers,
             lanes,
             pending_recoveries,

@@ -3,12 +3,13 @@
 //! The two ends of a lane are read at slightly different times, so a backlog is approximate while
 //! messages flow. Ages compare the ledgers' clocks with this machine's.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use futures::future::{join, join_all, join3};
 use serde::Serialize;
-use tidewater_protocol::{Height, Lane, LedgerId, faults};
-use tokio::time::timeout;
+use tidewater_connector::replicas::Quorums;
+use tidewater_protocol::{Header, Height, Lane, LaneState, LedgerId, Versioned, faults};
+use tokio::time::{Instant, timeout, timeout_at};
 use utoipa::ToSchema;
 
 use crate::{
@@ -18,6 +19,10 @@ use crate::{
 
 /// Rates are measured over this many blocks, which is about a second under load.
 const RATE_BLOCKS: u64 = 20;
+/// Among more ledgers than this, headers are searched only for the lanes that need attention.
+const FEW_LEDGERS: usize = 32;
+/// How many of such a network's busiest lanes have their latency measured.
+const TIMED_LANES: usize = 16;
 /// The timeout for finding which messages are gone, which takes about thirty requests in a row.
 const GONE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -39,13 +44,22 @@ pub struct LedgerHealth {
     pub name: String,
     /// The height of the ledger's newest final block, or null if it does not answer.
     pub height: Option<u64>,
+    /// The rules of that block, or null if the ledger does not answer.
+    pub rules: Option<u16>,
     /// Whether a quorum of the ledger answers, and it makes blocks.
     pub live: bool,
+    /// For an EVM chain, how old its newest final block usually gets. For other ledgers it is 0.
+    pub finality_lag_ms: u64,
+    /// Whether the committee marks the ledger as gone. It is then not asked.
+    pub gone: bool,
     /// The replicas that do not answer, or report that they are cut off from their peers or far
     /// behind.
     pub not_ready: Vec<u16>,
     /// How many more replicas the ledger can lose.
     pub margin: i64,
+    /// How many relayers serve the lanes into the ledger, by the word of f + 1 of its replicas. Null if
+    /// fewer are ready.
+    pub relayers: Option<u64>,
 }
 
 /// One lane's health. A field is null if the ledger that knows it has no quorum that answers.
@@ -68,8 +82,10 @@ pub struct LaneHealth {
     pub oldest_ms: Option<u64>,
     /// Messages applied per second.
     pub rate: Option<f64>,
+    /// The time that the backlog will take at that rate. Null if none waits, or the lane does not move.
+    pub left_ms: Option<u64>,
     /// The time from the sending block to the applying block, for the newest message, if that is
-    /// recent.
+    /// recent. Among more than 32 ledgers, only the busiest lanes and the late ones have it.
     pub latency_ms: Option<u64>,
     /// An era that the source has begun and that the destination's governors have not yet adopted.
     pub unadopted_era: Option<u64>,
@@ -80,14 +96,57 @@ pub struct LaneHealth {
     pub freeze: Option<Freeze>,
     /// Why the destination has paused the lane, if it has.
     pub paused: Option<Paused>,
+    /// Whether the lane takes no new send, and closes once it is drained.
+    pub closing: bool,
+    /// Whether the source has closed the lane for good, or the destination has and the source does not
+    /// answer. It then has no backlog.
+    pub closed: bool,
     /// The messages that the lane waits for in vain. Null if none are known to be gone.
     pub gone: Option<Gone>,
 }
 
 impl LaneHealth {
+    /// The counts and states that the current snapshots of a lane's ends show.
+    fn between(lane: Lane, from: Option<&LedgerSnapshot>, to: Option<&LedgerSnapshot>) -> Self {
+        let Lane { source, destination } = lane;
+        let state = from
+            .map(|it| it.tip.lane_state(destination))
+            .or(to.map(|it| it.tip.lane_state(source)));
+        let mut health = Self {
+            source: source.0,
+            destination: destination.0,
+            sent: from.map(|it| sent(&it.tip, destination)),
+            applied: to.map(|it| applied(&it.tip, source)),
+            acknowledged: from.and_then(|it| it.inbound(destination)).map(|it| it.acknowledged),
+            unadopted_era: from.zip(to).and_then(|(from, to)| {
+                (to.inbound(source)?.era < from.tip.era).then_some(from.tip.era.0)
+            }),
+            frozen: to.map(|it| it.inbound(source).is_some_and(|it| it.frozen)),
+            paused: to.and_then(|it| it.inbound(source)?.paused).map(Paused::from),
+            closing: state == Some(LaneState::Closing),
+            closed: state == Some(LaneState::Closed),
+            ..Default::default()
+        };
+        if health.closed {
+            return Self { unadopted_era: None, paused: None, ..health };
+        }
+        let cursor = health.applied.or(health.acknowledged);
+        health.backlog = health.sent.zip(cursor).map(|(sent, cursor)| sent.saturating_sub(cursor));
+        health
+    }
+
+    fn lane(&self) -> Lane {
+        Lane { source: LedgerId(self.source), destination: LedgerId(self.destination) }
+    }
+
     /// Whether the lane is known to be frozen.
     pub fn is_frozen(&self) -> bool {
         self.frozen == Some(true)
+    }
+
+    /// The time that so many `messages` take at the lane's rate, if it moves.
+    pub(crate) fn ms_to_apply(&self, messages: u64) -> Option<u64> {
+        self.rate.filter(|it| *it > 0.0).map(|rate| (messages as f64 * 1000.0 / rate) as u64)
     }
 }
 
@@ -100,28 +159,81 @@ impl Observer {
     pub(crate) async fn lanes_between(&self, snapshots: &[Option<LedgerSnapshot>]) -> Lanes {
         let ids = self.network.ledgers();
         let of = |ledger: LedgerId| snapshots[ledger.index()].as_ref();
+        let ledger = async |ledger: LedgerId| {
+            let gone = self.network.is_gone(ledger);
+            let readiness = if gone {
+                Vec::new()
+            } else {
+                self.client.relayer_counts(ledger).await.unwrap_or_default()
+            };
+            let not_ready = (0..).zip(&readiness).filter(|(_, it)| it.is_none()).map(|it| it.0);
+            let not_ready = Vec::from_iter(not_ready);
+            let relayers = readiness.iter().flatten().map(|count| u64::from(*count));
+            LedgerHealth {
+                ledger: ledger.0,
+                relayers: Quorums::of(readiness.len()).reached(relayers),
+                name: self.ledger_name(ledger),
+                height: of(ledger).map(|it| it.tip.height.0),
+                rules: of(ledger).map(|it| it.tip.rules().0),
+                live: of(ledger).is_some_and(|it| it.is_current() && it.block_age_ms() < STALE_MS),
+                finality_lag_ms: of(ledger).map_or(0, LedgerSnapshot::finality_lag_ms),
+                margin: faults(readiness.len()) as i64 - not_ready.len() as i64,
+                not_ready,
+                gone,
+            }
+        };
+        let (ledgers, lanes) = join(join_all(ids.map(ledger)), self.each_lane(snapshots)).await;
+        Lanes { ledgers, lanes }
+    }
+
+    async fn each_lane(&self, snapshots: &[Option<LedgerSnapshot>]) -> Vec<LaneHealth> {
+        let (ids, deadline) = (self.network.ledgers(), Instant::now() + HEALTH_SEARCH_TIMEOUT);
+        let of = |ledger: LedgerId| snapshots[ledger.index()].as_ref().filter(|it| it.is_current());
         let lanes = ids.clone().flat_map(|source| {
             let destinations = ids.clone().filter(move |it| *it != source);
             destinations.map(move |destination| Lane { source, destination })
         });
-        let lanes = Vec::from_iter(
-            lanes.map(|it| self.lane(it, of(it.source), of(it.destination), HEALTH_SEARCH_TIMEOUT)),
+        let mut lanes = Vec::from_iter(
+            lanes.map(|it| LaneHealth::between(it, of(it.source), of(it.destination))),
         );
-        let ledger = async |ledger: LedgerId| {
-            let readiness = self.client.readiness(ledger).await.unwrap_or_default();
-            let not_ready = (0..).zip(&readiness).filter(|(_, ready)| !**ready).map(|it| it.0);
-            let not_ready = Vec::from_iter(not_ready);
-            LedgerHealth {
-                ledger: ledger.0,
-                name: self.ledger_name(ledger),
-                height: of(ledger).map(|it| it.tip.height.0),
-                live: of(ledger).is_some_and(|it| it.is_current() && it.block_age_ms() < STALE_MS),
-                margin: faults(readiness.len()) as i64 - not_ready.len() as i64,
-                not_ready,
-            }
+        let examine = async |health: &mut LaneHealth, with_latency: bool| {
+            let (lane, limit) = (health.lane(), deadline.saturating_duration_since(Instant::now()));
+            let ends = [of(lane.source), of(lane.destination)];
+            *health = self.examine(lane, ends, with_latency, limit).await;
         };
-        let (ledgers, lanes) = join(join_all(ids.map(ledger)), join_all(lanes)).await;
-        Lanes { ledgers, lanes }
+        let (is_small, mut searches) = (ids.len() <= FEW_LEDGERS, Vec::new());
+        for lane in &mut lanes {
+            if is_small || lane.backlog > Some(0) || lane.is_frozen() {
+                searches.push(examine(lane, is_small));
+            }
+        }
+        let rate_start = async |ledger: LedgerId| {
+            timeout_at(deadline, self.rate_start(of(ledger)?)).await.ok()?
+        };
+        let (_, starts) = join(join_all(searches), join_all(ids.map(rate_start))).await;
+        if is_small {
+            return lanes;
+        }
+        for health in lanes.iter_mut().filter(|it| it.rate.is_none() && !it.closed) {
+            let Lane { source, destination } = health.lane();
+            let span = starts[destination.index()].as_ref().zip(of(destination));
+            health.rate = span.map(|(start, to)| rate(source, start, &to.tip));
+        }
+        let mut searches = Vec::new();
+        for lane in busiest(&mut lanes) {
+            searches.push(examine(lane, true));
+        }
+        join_all(searches).await;
+        lanes
+    }
+
+    /// The header from which the rates into a ledger are measured. That of a stalled one is its newest.
+    async fn rate_start(&self, to: &LedgerSnapshot) -> Option<Arc<Header>> {
+        if to.block_age_ms() >= STALE_MS {
+            return Some(to.tip.clone());
+        }
+        let height = Height(to.tip.height.0.saturating_sub(RATE_BLOCKS).max(1));
+        self.ledger(to.tip.ledger).ok()?.chain.at_or_after(height).await
     }
 
     /// Returns one lane's health. Values that are not found within `limit` are left out.
@@ -132,29 +244,30 @@ impl Observer {
         to: Option<&LedgerSnapshot>,
         limit: Duration,
     ) -> LaneHealth {
-        let Lane { source, destination } = lane;
         // A stale header would deny messages that were sent or applied since.
-        let [from, to] = [from, to].map(|end| end.filter(|it| it.is_current()));
-        let mut health = LaneHealth {
-            source: source.0,
-            destination: destination.0,
-            sent: from.map(|it| sent(&it.tip, destination)),
-            applied: to.map(|it| applied(&it.tip, source)),
-            acknowledged: from.and_then(|it| it.inbound(destination)).map(|it| it.acknowledged),
-            unadopted_era: from.zip(to).and_then(|(from, to)| {
-                (to.inbound(source)?.era < from.tip.era).then_some(from.tip.era.0)
-            }),
-            frozen: to.map(|it| it.inbound(source).is_some_and(|it| it.frozen)),
-            paused: to.and_then(|it| it.inbound(source)?.paused).map(Paused::from),
-            ..Default::default()
-        };
+        let ends = [from, to].map(|end| end.filter(|it| it.is_current()));
+        self.examine(lane, ends, true, limit).await
+    }
+
+    /// Like [`Self::lane`], given current snapshots. It finds the latency only on request, or of a late lane.
+    async fn examine(
+        &self,
+        lane: Lane,
+        [from, to]: [Option<&LedgerSnapshot>; 2],
+        with_latency: bool,
+        limit: Duration,
+    ) -> LaneHealth {
+        let Lane { source, destination } = lane;
+        let mut health = LaneHealth::between(lane, from, to);
+        if health.closed {
+            return health;
+        }
         let era =
             to.filter(|_| health.is_frozen()).and_then(|it| it.tip.adopted.get(source.index()));
         let freeze = async { self.freeze(lane, *era?, limit).await };
         let acknowledged = health.acknowledged;
         let gone = async { self.gone(lane, &to?.tip, acknowledged?).await };
         let cursor = health.applied.or(health.acknowledged);
-        health.backlog = health.sent.zip(cursor).map(|(sent, cursor)| sent.saturating_sub(cursor));
         let times = async {
             let (outbox, inbox) = self.ends(lane).ok()?;
             let sent_ms = |number: u64| async move {
@@ -162,17 +275,10 @@ impl Observer {
             };
             let read_ms = to.or(from)?.read_ms;
             health.oldest_ms = sent_ms(cursor?).await.map(|then| read_ms.saturating_sub(then));
-            if to?.block_age_ms() >= STALE_MS {
-                health.rate = Some(0.0);
-                return None;
-            }
             let (tip, cursor) = (&to?.tip, cursor?);
-            let earlier =
-                inbox.at_or_after(Height(tip.height.0.saturating_sub(RATE_BLOCKS).max(1))).await?;
-            let gained = cursor.saturating_sub(applied(&earlier, source));
-            let span_ms = tip.time_ms.saturating_sub(earlier.time_ms).max(1);
-            health.rate = Some(gained as f64 * 1000.0 / span_ms as f64);
-            let newest = cursor.checked_sub(1).filter(|_| gained > 0)?;
+            health.rate = Some(rate(source, &*self.rate_start(to?).await?, tip));
+            let is_wanted = with_latency || health.oldest_ms >= Some(STALE_MS);
+            let newest = cursor.checked_sub(1).filter(|_| is_wanted && health.rate > Some(0.0))?;
             let applied_ms = inbox.first(tip, |it| applied(it, source) > newest).await?.time_ms;
             // A ledger that makes few blocks has deliveries among its last ones long after they ended.
             if health.backlog > Some(0) && tip.time_ms.saturating_sub(applied_ms) >= STALE_MS {
@@ -184,6 +290,22 @@ impl Observer {
         let (freeze, gone, _) =
             join3(freeze, timeout(GONE_TIMEOUT, gone), timeout(limit, times)).await;
         (health.freeze, health.gone) = (freeze, gone.ok().flatten());
+        health.left_ms = health.backlog.filter(|it| *it > 0).and_then(|it| health.ms_to_apply(it));
         health
     }
+}
+
+/// The messages from `source` that a ledger has applied in a second, between two of its headers.
+fn rate(source: LedgerId, start: &Header, tip: &Header) -> f64 {
+    let gained = applied(tip, source).saturating_sub(applied(start, source));
+    gained as f64 * 1000.0 / tip.time_ms.saturating_sub(start.time_ms).max(1) as f64
+}
+
+/// The [`TIMED_LANES`] with the highest rates, of those that move.
+fn busiest(lanes: &mut [LaneHealth]) -> Vec<&mut LaneHealth> {
+    let mut moving =
+        Vec::from_iter(lanes.iter_mut().filter(|it| it.rate > Some(0.0) && !it.is_frozen()));
+    moving.sort_by(|a, b| b.rate.unwrap_or(0.0).total_cmp(&a.rate.unwrap_or(0.0)));
+    moving.truncate(TIMED_LANES);
+    moving
 }

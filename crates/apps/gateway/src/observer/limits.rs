@@ -52,6 +52,12 @@ pub struct LaneLimits {
     pub bytes_per_s: u64,
     /// The budget in contract fuel for each second.
     pub fuel_per_s: u64,
+    /// Whether senders wait at the lane's window while the destination is out. Otherwise the source queues.
+    pub window_always_binds: bool,
+    /// The cost of the destination's own messages that the source has not acknowledged.
+    pub reverse_queued_bytes: u64,
+    /// The share of the destination's disk that those may take.
+    pub reverse_share_bytes: u64,
     /// The position and limits of each asset, indexed by asset.
     pub assets: Vec<AssetLimits>,
 }
@@ -79,7 +85,7 @@ pub struct AssetLimits {
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct Paused {
     /// The cause as a code: `governors`, `unacknowledged_refunds`, `over_budget`, `too_many_claims`,
-    /// `unconfirmed` or `restored`.
+    /// `unconfirmed`, `restored` or `closed`.
     pub cause: &'static str,
     /// The cause as a sentence.
     pub reason: String,
@@ -94,6 +100,7 @@ impl From<Pause> for Paused {
             Pause::TooManyClaims => "too_many_claims",
             Pause::Unconfirmed => "unconfirmed",
             Pause::Restored => "restored",
+            Pause::Closed => "closed",
         };
         Self { cause, reason: pause.to_string() }
     }
@@ -115,41 +122,52 @@ impl LaneLimits {
             next_order: lane.next_order,
             bytes_per_s: lane.budget.bytes_per_s,
             fuel_per_s: lane.budget.fuel_per_s,
+            window_always_binds: lane.always_binds,
+            reverse_queued_bytes: lane.reverse_queue.queued_bytes,
+            reverse_share_bytes: lane.reverse_queue.share_bytes,
             assets: lane.assets.into_iter().zip(register.asset_ids()).map(asset).collect(),
         }
     }
 }
 
 impl Observer {
-    /// Returns every lane's limits, no older than any receipt that was given before this call.
-    pub async fn limits(&self) -> Arc<Limits> {
-        let read = async {
-            let ask = |ledger| timeout(REPLY_TIMEOUT, self.client.readable_limits(ledger));
-            let answers = join_all(self.network.ledgers().map(ask)).await;
-            let mut limits = Limits::default();
-            for (ledger, answer) in self.network.ledgers().zip(answers) {
-                match answer {
-                    Ok(Ok(lanes)) => {
-                        for lane in lanes {
-                            let is_own = lane.source == ledger;
-                            let list = if is_own { &mut limits.users } else { &mut limits.lanes };
-                            list.push(LaneLimits::of(ledger, lane, self.network.register()));
-                        }
-                    }
-                    Ok(Err(error)) if error.is_refusal() => {
-                        limits.silent.push(ledger.0);
-                        limits
-                            .refused
-                            .push(RefusedRead { ledger: ledger.0, reason: error.to_string() });
-                    }
-                    _ => limits.silent.push(ledger.0),
+    /// Returns the limits of the lanes into `only` that ledger, or else of every lane. They are no older
+    /// than any receipt that was given before this call.
+    pub async fn limits(&self, only: Option<LedgerId>) -> Limits {
+        let ledgers = self
+            .network
+            .ledgers()
+            .filter(|it| only.map_or(!self.network.is_gone(*it), |only| only == *it));
+        let read = |it: LedgerId| self.ledgers[it.index()].limits.or(self.read_limits(it));
+        let mut limits = Limits::default();
+        for part in join_all(ledgers.map(read)).await {
+            limits.lanes.extend_from_slice(&part.lanes);
+            limits.users.extend_from_slice(&part.users);
+            limits.silent.extend_from_slice(&part.silent);
+            limits.refused.extend_from_slice(&part.refused);
+        }
+        // A lane can name a newcomer of which this observer has yet to learn.
+        let listed = limits.lanes.iter().map(|it| it.source).max().filter(|_| only.is_none());
+        limits.silent.extend(self.network.ledgers().len() as u16..=listed.unwrap_or(0));
+        limits
+    }
+
+    async fn read_limits(&self, ledger: LedgerId) -> Arc<Limits> {
+        let mut limits = Limits::default();
+        match timeout(REPLY_TIMEOUT, self.client.readable_limits(ledger)).await {
+            Ok(Ok(lanes)) => {
+                for lane in lanes {
+                    let is_own = lane.source == ledger;
+                    let list = if is_own { &mut limits.users } else { &mut limits.lanes };
+                    list.push(LaneLimits::of(ledger, lane, self.network.register()));
                 }
             }
-            // A lane can name a newcomer of which this observer has yet to learn.
-            let listed = limits.lanes.iter().map(|it| it.source).max().unwrap_or(0);
-            limits.silent.extend(self.network.ledgers().len() as u16..=listed);
-            Arc::new(limits)
-        };
-        self.limits.or(read).await
+            Ok(Err(error)) if error.is_refusal() => {
+                limits.silent.push(ledger.0);
+                limits.refused.push(RefusedRead { ledger: ledger.0, reason: error.to_string() });
+            }
+            _ => limits.silent.push(ledger.0),
+        }
+        Arc::new(limits)
     }
 }

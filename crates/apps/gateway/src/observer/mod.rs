@@ -4,21 +4,24 @@
 
 pub mod aggregate_proof;
 pub mod cache;
+mod closure;
 pub mod diagnosis;
 pub mod evidence;
+mod evidence_keys;
 pub mod freeze;
 pub mod gone;
 pub mod header_cache;
 pub mod health;
 pub mod lanes;
 pub mod limits;
-pub mod outcome;
 pub mod reach;
 pub mod recovery;
+mod refunds;
 pub mod replica_problems;
 pub mod status;
 pub mod time_series;
 pub mod timeline;
+pub mod traffic;
 pub mod transaction;
 pub mod validator_status;
 pub mod vote_count;
@@ -28,13 +31,13 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use futures::future::{join, join_all};
+use futures::future::{BoxFuture, join, join_all};
 use parking_lot::Mutex;
 use tidewater_aggregator::{CommitteeChain, CommitteeHistory, SharedChain};
 use tidewater_connector::{Destination, InboundLane, connect_all, replicas::CurrentState};
-use tidewater_ledger_client::{Client, Error};
+use tidewater_ledger_client::{Client, Error, RecentHeaders, Resolution, Resolver, SourceCheck};
 use tidewater_net::{Dialer, Network};
-use tidewater_protocol::{Header, Lane, LedgerId};
+use tidewater_protocol::{Header, Lane, LedgerId, MessageName};
 use tokio::time::timeout;
 
 use crate::{
@@ -70,7 +73,6 @@ pub struct Observer {
     pub(crate) validators: ValidatorPoller,
     pub(crate) conditions: ReplicaDiagnostics,
     pub(crate) health: Cached<Arc<Health>>,
-    pub(crate) limits: SharedRead<Arc<Limits>>,
     pub(crate) evidence: Cached<Result<Arc<RecordedEvidence>, Error>>,
     pub(crate) verified: VerifiedCache,
     pub(crate) history: TimeSeries,
@@ -84,6 +86,7 @@ pub struct Ledger {
     snapshot: SharedRead<Option<LedgerSnapshot>>,
     /// The ledger's own evidence, which explains why its inbound lanes are frozen.
     pub summaries: Cached<Arc<[EvidenceSummary]>>,
+    pub limits: SharedRead<Arc<Limits>>,
     committee_history: Mutex<CommitteeHistory>,
     history_read: SharedRead<()>,
 }
@@ -100,8 +103,13 @@ pub struct LedgerSnapshot {
 }
 
 impl LedgerSnapshot {
+    /// The age of the newest header, beyond the ledger's usual [lag](Self::finality_lag_ms).
     pub fn block_age_ms(&self) -> u64 {
-        self.read_ms.saturating_sub(self.tip.time_ms)
+        self.read_ms.saturating_sub(self.tip.time_ms).saturating_sub(self.finality_lag_ms())
+    }
+
+    pub fn finality_lag_ms(&self) -> u64 {
+        self.current.as_ref().map_or(0, |it| it.finality_lag_ms())
     }
 
     /// Whether a quorum has confirmed that the ledger had nothing newer.
@@ -111,7 +119,8 @@ impl LedgerSnapshot {
 
     /// The lane from `source`, if the snapshot is current and the ledger has that lane.
     pub fn inbound(&self, source: LedgerId) -> Option<&InboundLane> {
-        self.current.as_ref()?.inbound().iter().find(|lane| lane.source == source)
+        let lanes = self.current.as_ref()?.inbound();
+        lanes.get(lanes.binary_search_by_key(&source, |lane| lane.source).ok()?)
     }
 }
 
@@ -132,6 +141,7 @@ impl Observer {
             summaries: Cached::with_ttl(EVIDENCE_TTL),
             committee_history: Mutex::new(CommitteeHistory::new(network.genesis().clone(), id)),
             history_read: SharedRead::default(),
+            limits: SharedRead::default(),
         };
         Self {
             network: network.clone(),
@@ -146,7 +156,6 @@ impl Observer {
             conditions: ReplicaDiagnostics::new(network, dialer),
             validators: ValidatorPoller::new(dialer.clone().with_cores(CORES_FOR_VALIDATORS)),
             health: Cached::with_ttl(HEALTH_TTL),
-            limits: SharedRead::default(),
             evidence: Cached::with_ttl(EVIDENCE_TTL),
             verified: VerifiedCache::default(),
             history: TimeSeries::default(),
@@ -160,6 +169,14 @@ impl Observer {
     /// Returns the header caches of a lane's source and destination.
     pub(crate) fn ends(&self, lane: Lane) -> Result<(&HeaderCache, &HeaderCache), Error> {
         Ok((&self.ledger(lane.source)?.chain, &self.ledger(lane.destination)?.chain))
+    }
+
+    pub(crate) fn resolver(&self) -> Resolver<'_> {
+        self.client.resolver().with_headers(self)
+    }
+
+    async fn resolution(&self, name: MessageName) -> Result<Resolution, Error> {
+        self.resolver().resolve(name, SourceCheck::IfItAnswers).await
     }
 
     pub(crate) async fn tip(&self, ledger: LedgerId) -> Result<Arc<Header>, Error> {
@@ -199,9 +216,10 @@ impl Observer {
         snapshot.or(read).await
     }
 
-    /// Reads the state of every ledger, indexed by id.
+    /// Reads the state of every ledger that is not gone, indexed by id.
     pub(crate) async fn snapshots(&self) -> Vec<Option<LedgerSnapshot>> {
-        join_all(self.network.ledgers().map(|ledger| self.snapshot(ledger))).await
+        let read = async |it| (!self.network.is_gone(it)).then(|| self.snapshot(it))?.await;
+        join_all(self.network.ledgers().map(read)).await
     }
 
     /// Returns a ledger's committees, as far as they are on the gateway's own chain. They are
@@ -227,6 +245,12 @@ impl Observer {
             history_read.or(read).await;
         }
         committee_history.lock().clone()
+    }
+}
+
+impl RecentHeaders for Observer {
+    fn recent(&self, ledger: LedgerId) -> BoxFuture<'_, Result<Arc<Header>, Error>> {
+        Box::pin(self.tip(ledger))
     }
 }
 

@@ -31,7 +31,7 @@ impl Observer {
             let age_ms = tip.time_ms.saturating_sub(oldest.time_ms);
             Some(Reach { ledger: ledger.0, height: oldest.height.0, age_ms })
         };
-        let reads = self.network.ledgers().map(|it| timeout(REPLY_TIMEOUT, read(it)));
+        let reads = self.network.present_ledgers().map(|it| timeout(REPLY_TIMEOUT, read(it)));
         join_all(reads).await.into_iter().flatten().flatten().collect()
     }
 }

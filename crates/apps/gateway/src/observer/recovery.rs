@@ -39,6 +39,6 @@ impl Observer {
                 due_ms,
             })
         };
-        join_all(self.network.ledgers().map(ask)).await.into_iter().flatten().collect()
+        join_all(self.network.present_ledgers().map(ask)).await.into_iter().flatten().collect()
     }
 }

@@ -82,7 +82,7 @@ impl Observer {
         let own = self.conditions.read().await.into_iter().filter(|it| it.ledger == ledger.0);
         let statements = Vec::from_iter(own.clone().filter_map(|it| it.loss_statement));
         let newest = own.filter_map(|it| it.lost).max_by_key(|it| it.checkpoint().position());
-        let stated = || LossStatement::combine(&statements, self.network.genesis());
+        let stated = || LossStatement::combine(&statements, &self.network.latest_genesis());
         newest.or_else(|| stated().map(LossProof::Statement))
     }
 
@@ -109,7 +109,9 @@ impl Observer {
             let (mut stub, source) = (ValidatorClient::new(channel), ledger.0.into());
             let reply = timeout(TIMEOUT, stub.latest(LatestRequest { source })).await.ok()?.ok()?;
             let header = SignedHeader::from_bytes(reply.into_inner().finality?).ok()?;
-            header.verify(self.network.genesis()).ok().filter(|it| it.header().ledger == ledger)
+            // protocol-2.md, rule 6.4: no new key can sign a lost block.
+            let header = header.verify_since(&self.network.latest_genesis(), 0);
+            header.ok().filter(|it| it.header().ledger == ledger)
         };
         let headers = join_all(validators().await.into_iter().map(latest)).await;
         let newest = headers.into_iter().flatten().max_by_key(|it| it.header().position())?;
@@ -143,6 +145,7 @@ pub struct ReplicaDiagnostics {
 
 impl ReplicaDiagnostics {
     pub fn new(network: &Network, dialer: &Dialer) -> Self {
+        let dialer = &dialer.clone().following(network);
         let of = |ledger| {
             network
                 .replica_contacts(ledger)
@@ -159,8 +162,12 @@ impl ReplicaDiagnostics {
             let reply = timeout(TIMEOUT, client.condition(pb::ConditionRequest {})).await;
             Some((*ledger, channel.contact().name.clone(), reply.ok()?.ok()?.into_inner()))
         };
-        let replies =
-            Vec::from_iter(join_all(self.replicas.iter().map(ask)).await.into_iter().flatten());
+        let replies = Vec::from_iter(
+            join_all(self.replicas.iter().filter(|it| !self.network.is_gone(it.0)).map(ask))
+                .await
+                .into_iter()
+                .flatten(),
+        );
         let conditions = replies.iter().filter_map(|(ledger, name, reply)| {
             let peers = replies.iter().filter(|it| it.0 == *ledger);
             let agreeing = peers.filter(|it| it.2.lost_committee == reply.lost_committee).count();
@@ -180,9 +187,11 @@ impl ReplicaDiagnostics {
     ) -> Option<LossProof> {
         let proof = LossProof::from_bytes(proof).ok()?;
         let is_signed = match &proof {
-            LossProof::Header(signed) => signed.verify(self.network.genesis()).is_ok(),
+            LossProof::Header(signed) => {
+                signed.verify_since(&self.network.latest_genesis(), 0).is_ok()
+            }
             LossProof::Certificate(it) => {
-                it.verify(&Committee::from_bytes(committee?).ok()?).is_ok()
+                it.verify(Committee::from_bytes(committee?).ok()?.signers()).is_ok()
             }
             LossProof::Statement(_) => false,
         };

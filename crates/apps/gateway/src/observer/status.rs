@@ -7,29 +7,26 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::future::{join, join3};
+use futures::future::{join, join3, ready};
 use serde::Serialize;
 use tidewater_connector::LedgerError;
-use tidewater_ledger_client::{Error, check_not_reused};
-use tidewater_ledger_state::limits::{Cause as ClaimCause, ClaimsPage};
-use tidewater_ledger_state::{BoundReceipt, LedgerEvent, MessageError, Outcome, OutcomeProof};
-use tidewater_protocol::{
-    Encode, Era, Header, Lane, MessageBatch, MessageId, MessageName, Register, Sequence,
-    WithAdmission,
+use tidewater_ledger_client::{Error, Resolution};
+use tidewater_ledger_state::{
+    Body, BoundReceipt, LedgerEvent, MessageError, Outcome, OutcomeProof,
 };
+use tidewater_protocol::{Encode, Era, Header, MessageBatch, MessageId, MessageName, Register};
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
 use crate::{
     Cause, Clock, MessageBody, MessageReceipt, Observer, Stage, Step, Waiting,
     observer::diagnosis::Observations,
-    observer::outcome::Resolution,
     observer::{LedgerSnapshot, REPLY_TIMEOUT, now_ms, sent},
 };
 
 /// The timeout for a search of headers. A lane's first search makes about forty requests in a row,
 /// to replicas that may be distant or busy.
-const SEARCH: Duration = Duration::from_secs(10);
+pub(super) const SEARCH: Duration = Duration::from_secs(10);
 
 /// All that is known of a message.
 #[derive(Clone, Debug, Serialize, ToSchema)]
@@ -80,14 +77,14 @@ impl SourceOutcome {
 }
 
 impl Status {
-    fn reach(&mut self, step: Step) {
+    pub(super) fn reach(&mut self, step: Step) {
         if step.stage != Stage::Acknowledged {
             self.stage = step.stage;
         }
         self.timeline.push(step);
     }
 
-    fn cannot_tell(&mut self, why: Waiting) {
+    pub(super) fn cannot_tell(&mut self, why: Waiting) {
         (self.stage, self.waiting) = (Stage::Unknown, Some(why));
     }
 
@@ -108,7 +105,7 @@ impl Status {
         let LedgerEvent::Applied(applied) = &receipt.event else { return };
         let certified = Step::by(Stage::Certified, lane.source, header.time_ms);
         let certified = certified.refined(Clock::Votes, certified_ms);
-        self.reach(Step { height: Some(applied.certified.0), ..certified });
+        self.reach(Step { height: Some(applied.certified.number().0), ..certified });
         self.reach(Step::at(stage_of(applied.outcome(sequence)), header));
         self.receipt = MessageReceipt::bound(bound);
         self.body =
@@ -127,7 +124,7 @@ impl Status {
     }
 }
 
-fn stage_of(outcome: Outcome) -> Stage {
+pub(super) fn stage_of(outcome: Outcome) -> Stage {
     match outcome {
         Outcome::Delivered => Stage::Applied,
         Outcome::Failed(it) if it.reason == MessageError::Suspended => Stage::Suspended,
@@ -173,7 +170,7 @@ impl Observer {
             found => (found, false),
         };
         let is_settled = matches!(found, Ok(Resolution::Applied(_) | Resolution::Pruned));
-        let is_displaced = matches!(found, Ok(Resolution::Displaced));
+        let is_displaced = matches!(found, Ok(Resolution::Displaced(_)));
         let tip = match &from {
             // The cached header may be older than the message, so ask the source again.
             Some(from) if sent(&from.tip, lane.destination) <= sequence.0 => {
@@ -193,7 +190,9 @@ impl Observer {
             }
             None => (None, None),
         };
-        as_sent.iter().try_for_each(|it| check_not_reused(name, it))?;
+        if let Some((sent, tip)) = as_sent.as_ref().zip(tip.as_ref()) {
+            self.client.check_identity(name, sent, tip.era).await?;
+        }
         let mut bodies = as_sent.iter().flat_map(MessageBatch::iter);
         let body = bodies.find_map(|(_, it)| MessageBody::parse(lane, it, self.network.register()));
         let block = block.as_deref();
@@ -255,7 +254,9 @@ impl Observer {
         let is_unadopted = tip.as_ref().zip(adopted).is_some_and(|(tip, era)| tip.era > *era);
         let repeated = match &found {
             Ok(Resolution::Applied(bound)) => {
-                bound.repeated_refusal().map(|it| it.in_era(bound.receipt.signed_header.header.era))
+                let is_stamped = bound.batch.messages.iter().all(|it| Body::stamp(it.1).is_some());
+                let era = bound.receipt.signed_header.header.era;
+                bound.repeated_refusal().map(|it| (it.in_era(era), is_stamped))
             }
             _ => None,
         };
@@ -263,7 +264,9 @@ impl Observer {
             Ok(Resolution::Applied(bound)) => {
                 status.settle(&bound, certified_ms, self.network.register())
             }
-            Ok(Resolution::Displaced) => status.reach(by_now(Stage::Displaced, lane.destination)),
+            Ok(Resolution::Displaced(_)) => {
+                status.reach(by_now(Stage::Displaced, lane.destination))
+            }
             Ok(_) if is_skipped => status.reach(by_now(Stage::Skipped, lane.destination)),
             Ok(Resolution::Pruned) | Err(_) if source_outcome.is_some() => {
                 source_outcome.iter().for_each(|known| status.reach(known.step(message)));
@@ -341,28 +344,20 @@ impl Observer {
             },
         }
         self.follow_back(&mut status, tip.as_ref()).await;
-        if let Some(refusal) = repeated {
-            self.follow_repeated_refusal(&mut status, refusal).await;
+        if let Some((refusal, is_stamped)) = repeated {
+            self.follow_repeated_refusal(&mut status, refusal, is_stamped).await;
+        }
+        if !is_known
+            && matches!(
+                status.stage,
+                Stage::Final | Stage::Certified | Stage::Refused | Stage::Unknown
+            )
+            && let Some(why) = self.explain_closure(message, status.stage, reverse, inbound).await
+        {
+            status.waiting = Some(why);
         }
         status.tighten();
         Ok(status)
-    }
-
-    /// Makes a file of a verified `proof` about `lane`. It fails unless the file shows how the proof's
-    /// ledgers were admitted, which may need a trust anchor that this folder lacks.
-    pub(crate) fn proof_file(
-        &self,
-        proof: OutcomeProof,
-        lane: Lane,
-    ) -> Result<WithAdmission<OutcomeProof>, Error> {
-        let newest = lane.source.max(lane.destination);
-        let admission = self.network.admission(newest).ok_or_else(|| {
-            let name = self.ledger_name(newest);
-            LedgerError::Unavailable(format!(
-                "cannot read the decisions that admitted ledger {name}"
-            ))
-        })?;
-        Ok(WithAdmission { proof, admission })
     }
 
     /// Asks the source alone for a message's outcome. `None` if it cannot tell, or does not answer.
@@ -370,7 +365,8 @@ impl Observer {
         let asked = timeout(REPLY_TIMEOUT, self.client.source_receipt(message));
         let (receipt, verified) = asked.await.ok()?.ok()?;
         let Header { height, time_ms, .. } = receipt.signed_header.header;
-        let proof = self.proof_file(OutcomeProof::FromSource(receipt), message.id.lane).ok()?;
+        let as_read = || ready(Ok(OutcomeProof::FromSource(receipt.clone())));
+        let proof = self.client.proof_file(as_read).await.ok()?;
         Some(SourceOutcome {
             delivered: verified.refusal.is_none(),
             reason: verified.refusal.map(|reason| reason.to_string()),
@@ -378,134 +374,6 @@ impl Observer {
             time_ms,
             proof: hex::encode(proof.to_bytes()),
         })
-    }
-
-    /// Adds what has come back to the source: the acknowledgement, and a refund.
-    async fn follow_back(&self, status: &mut Status, tip: Option<&Arc<Header>>) {
-        let (message, receipt) = (status.message.id, status.receipt.as_ref());
-        let refund = receipt.and_then(|it| it.refusal(message.sequence)?.refund);
-        if status.acknowledged == Some(true) {
-            let step = async { self.acknowledged(message, receipt?, tip?).await }.await;
-            status.reach(step.unwrap_or(Step::by(
-                Stage::Acknowledged,
-                message.lane.source,
-                now_ms(),
-            )));
-        }
-        if status.stage == Stage::Suspended {
-            return self.follow_claim(status, message).await;
-        }
-        let Some(refund) = refund else { return };
-        match self.resolution(refund).await {
-            Ok(Resolution::Applied(bound)) => {
-                let stage = match bound.outcome() {
-                    Ok((_, Outcome::Delivered)) => Stage::Refunded,
-                    Ok((_, Outcome::Failed(it))) if it.reason == MessageError::Suspended => {
-                        Stage::Suspended
-                    }
-                    _ => return,
-                };
-                status.reach(Step::at(stage, &bound.receipt.signed_header.header));
-                if stage == Stage::Suspended {
-                    self.follow_claim(status, refund.id).await;
-                }
-            }
-            Ok(Resolution::Pruned) => status.stage = Stage::Pruned,
-            Ok(_) => {}
-            Err(_) => {
-                let (source, age_ms) = (message.lane.source, tip.map(|_| 0));
-                status.cannot_tell(Waiting::unknown(
-                    "was refunded",
-                    Cause::Source,
-                    &self.ledger_name(source),
-                    age_ms,
-                ));
-            }
-        }
-    }
-
-    /// Adds the refund that a lost history of the destination has sent, and whose receipt nothing names
-    /// any more. The `refusal` that repeats it arrives later, and shows whether the source has it.
-    async fn follow_repeated_refusal(&self, status: &mut Status, name: MessageName) {
-        let (source, refusal) = (status.message.id.lane.source, name.id);
-        let arrival = timeout(SEARCH, async {
-            let Resolution::Applied(bound) = self.resolution(name).await? else {
-                return Ok(None);
-            };
-            let is_open = self.is_claim_open(refusal, Some(status.message.id.sequence)).await?;
-            // Read last, so that it counts a claim that was closed during that search.
-            let page = self.client.claims(refusal.lane, 0).await?;
-            let are_all_open = page.next == page.claims.len() as u64;
-            Ok::<_, Error>(Some((bound, is_open, are_all_open)))
-        });
-        let Ok(Ok(Some((bound, is_open, are_all_open)))) = arrival.await else {
-            let reason = "cannot tell whether it was refunded: its destination was restored and has repeated the refusal, whose arrival is not shown".into();
-            return status.cannot_tell(Waiting { cause: Cause::Source, reason });
-        };
-        let header = &bound.receipt.signed_header.header;
-        let by = |stage| Step::by(stage, source, header.time_ms);
-        match bound.outcome().map(|(_, outcome)| stage_of(outcome)) {
-            Ok(Stage::Suspended) => {
-                status.reach(Step::at(Stage::Suspended, header));
-                self.follow_claim(status, refusal).await;
-            }
-            Ok(Stage::Applied) if is_open => status.reach(by(Stage::Suspended)),
-            Ok(Stage::Applied) if are_all_open => status.reach(by(Stage::Refunded)),
-            // A ledger keeps no record of a closed claim, so any of them may have held this refund.
-            Ok(Stage::Applied) => {
-                let reason = "cannot tell whether it was refunded: its destination was restored, and its refund has arrived, but may have been among the claims that the governors have paid or dismissed".into();
-                status.cannot_tell(Waiting { cause: Cause::Source, reason });
-            }
-            _ => {}
-        }
-    }
-
-    /// Adds whether the governors have decided the claim on the value of `held`, which is the message
-    /// itself or its refund.
-    async fn follow_claim(&self, status: &mut Status, held: MessageId) {
-        let answered = match &status.body {
-            _ if held != status.message.id => Some(status.message.id.sequence),
-            Some(body) => body.of.map(|it| it.sequence),
-            None => None,
-        };
-        let holder = held.lane.destination;
-        let cause = if held == status.message.id { Cause::Destination } else { Cause::Source };
-        match timeout(SEARCH, self.is_claim_open(held, answered)).await {
-            Ok(Ok(true)) => {}
-            Ok(Ok(false)) => status.reach(Step::by(Stage::Resolved, holder, now_ms())),
-            Ok(Err(_)) | Err(_) => status.cannot_tell(Waiting::unknown(
-                "has left the suspense account",
-                cause,
-                &self.ledger_name(holder),
-                Some(0),
-            )),
-        }
-    }
-
-    /// Whether an open claim holds the value of message `held`, which may be the refund of `answered`.
-    async fn is_claim_open(
-        &self,
-        held: MessageId,
-        answered: Option<Sequence>,
-    ) -> Result<bool, Error> {
-        let holds_it = |cause| match cause {
-            ClaimCause::Refund(of) | ClaimCause::LostRefund(of) => Some(of) == answered,
-            ClaimCause::Delivered(it) | ClaimCause::InDoubt(it) => it == held.sequence,
-            // The sum that an earlier release left does not say whose refunds it holds.
-            ClaimCause::Earlier => answered.is_some(),
-            ClaimCause::LostCredit(_) => false,
-        };
-        let mut first = 0;
-        loop {
-            let claims = self.client.claims(held.lane, first).await?.claims;
-            if claims.iter().any(|(_, claim)| holds_it(claim.cause)) {
-                return Ok(true);
-            }
-            match claims.get(ClaimsPage::LENGTH - 1) {
-                Some((last, _)) => first = last.saturating_add(1),
-                None => return Ok(false),
-            }
-        }
     }
 
     /// Finds the block that sent a message, and the message's body. If the block is pruned, so is
@@ -536,6 +404,11 @@ impl Observer {
         let mut observations = Observations {
             lane: self.lane(lane, from, to, SEARCH).await,
             block_age_ms,
+            finality_lag_ms: [from, to]
+                .into_iter()
+                .flatten()
+                .map(LedgerSnapshot::finality_lag_ms)
+                .fold(0, u64::saturating_add),
             can_hold: !self.network.register().is_reference(lane.destination),
             ..Observations::default()
         };

@@ -135,7 +135,7 @@ impl Observer {
                 let receipt = self.client.acknowledgement(message, first, tip.height).await.ok()?;
                 // An acknowledgement from before the message was applied is for a forgery under the
                 // same sequence number.
-                if matches!(receipt.event, LedgerEvent::Acknowledged { certified, .. } if certified.0 >= applied.height)
+                if matches!(receipt.event, LedgerEvent::Acknowledged { certified, .. } if certified.number().0 >= applied.height)
                 {
                     return Some(receipt);
                 }

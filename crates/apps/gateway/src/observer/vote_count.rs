@@ -12,12 +12,19 @@ pub struct VoteCount {
     pub missing: Vec<String>,
     /// How many of the missing validators did not answer. They may have voted before they fell silent.
     pub silent: usize,
+    /// Whether the certificate of a handover covers the block. The votes are then a later committee's.
+    pub is_handed_over: bool,
 }
 
 impl VoteCount {
     /// Whether a quorum has voted.
-    pub fn is_certified(&self) -> bool {
+    pub fn has_quorum(&self) -> bool {
         self.votes >= self.quorum
+    }
+
+    /// Whether a quorum of this committee, or of an earlier one, has voted.
+    pub fn is_certified(&self) -> bool {
+        self.has_quorum() || self.is_handed_over
     }
 
     /// Whether the silent validators could have completed a quorum.
@@ -61,6 +68,7 @@ impl Observer {
         }
         let votes = validators.len() - missing.len();
         let silent = answers.iter().filter(|answer| answer.is_none()).count();
-        Some(VoteCount { votes, quorum, missing, silent })
+        let is_handed_over = block.era == committee_history.era() && block.epoch < epoch;
+        Some(VoteCount { votes, quorum, missing, silent, is_handed_over })
     }
 }

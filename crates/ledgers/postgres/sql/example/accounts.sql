@@ -1,4 +1,4 @@
--- The example ledger's accounts: opening, assigning, limiting and crediting them. An upgrade leaves these
+-- The example ledger's accounts: opening, assigning and limiting them. An upgrade leaves these
 -- functions as the owner has them.
 
 -- Opens the accounts that do not exist, and gives each account `amount`. Only the owner may call it.
@@ -40,22 +40,4 @@ begin
         raise configuration_limit_exceeded using
             message = format('%L is over its rate limit: try again later, in a new transaction', payer);
     end if;
-end $$;
-
--- The owner's function: credits a whole batch in one statement. Notices stay in tidewater.received.
-create or replace function tidewater_private.apply(effects tidewater_private.effect[]) returns table (index integer, reason text)
-language plpgsql set enable_seqscan = off set plan_cache_mode = force_generic_plan as $$
-begin
-    return query
-    with checked as (
-        select e.*, case when a.closed is null then 'unknown_recipient'
-                         when a.closed and e.kind <> 'return' then 'declined' end as refusal
-        from unnest(effects) e
-        left join lateral (select closed from ledger_private.accounts where address = e.recipient limit 1) a on true
-    ), credited as (
-        insert into ledger_private.entries (send, debit, credit, asset, amount)
-        select c.send, 'clearing:' || c.source, c.recipient, c.asset, c.amount
-        from checked c where c.refusal is null and c.amount > 0
-    )
-    select c.index, c.refusal from checked c where c.refusal is not null;
 end $$;

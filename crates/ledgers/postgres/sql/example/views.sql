@@ -13,14 +13,6 @@ create or replace view tidewater_private.assignments as select address, login fr
 create or replace view ledger_private.own_accounts as
 select address, closed, login, bytes_per_s from ledger_private.accounts where login = session_user::text offset 0;
 
--- A payment can spend a credit a moment before it is shown, and `credited` then includes that credit.
-create or replace view ledger_private.balances as
-select e.credit as account, e.asset, greatest(sum(e.amount), t.credited) - coalesce(t.debited, 0) as balance
-from ledger_private.durable_entries e
-left join ledger_private.totals t on t.account = e.credit and t.asset = e.asset
-where e.credit not like 'clearing:%'
-group by e.credit, e.asset, t.credited, t.debited;
-
 create or replace view ledger.accounts with (security_barrier) as
 select address, closed, login, bytes_per_s from ledger_private.accounts
 where tidewater_private.check_isolation() and (select sees_all from tidewater_private.caller)

@@ -23,6 +23,17 @@ return (select coalesce(sum(hashtextextended(concat_ws(' ', a.attrelid, a.attnum
         where c.oid >= 16384 and c.relkind in ('r', 'p', 'v', 'm', 'f', 'c') and c.relpersistence <> 't'
           and not c.relispartition and a.attnum > 0);
 
+-- Whether each refusal names an effect of the batch.
+create or replace function tidewater_private.are_in_batch(refusals tidewater_private.refusal[], effects tidewater_private.effect[])
+returns boolean
+language plpgsql set plan_cache_mode = force_generic_plan as $$
+declare
+    -- An effect is at its index, unless the batch has lost earlier ones.
+    others integer[] := array(select index from unnest(refusals) where (effects[least(index, cardinality(effects)) + 1]).index is distinct from index);
+begin
+    return others = '{}' or not exists (select unnest(others) except select index from unnest(effects));
+end $$;
+
 -- Calls the owner's function once. A call that fails, and any probe, is undone.
 create or replace function tidewater_private.call_owner(effects tidewater_private.effect[], is_probe boolean,
                                                         out refusals tidewater_private.refusal[], out failure tidewater_private.failure)
@@ -34,7 +45,10 @@ declare
     earlier cursor for
         select array_agg(relation), array_agg(tidewater_private.definition(relation))
         from (select relation from pg_locks where pid = pg_backend_pid() and locktype = 'relation'
-              group by relation having not bool_or(mode = 'AccessExclusiveLock')) used;
+              group by relation having not bool_or(mode = 'AccessExclusiveLock')) used
+        -- A table or index whose rows in the catalog nobody has updated since needs no closer look.
+        where (select c.xmax = 0 and not c.relhasrules and (select xmax = 0 from pg_namespace where oid = c.relnamespace)
+               from pg_class c where c.oid = relation) is not true;
     -- A call stack whose first frame is PL/pgSQL's, and has the word RAISE outside every quoted name. The
     -- other words depend on the server's language.
     raised constant text := E'^(?=[^"\n]*PL/pgSQL)([^"\n]|"[^"]*")*RAISE[^"\n]*(\n|$)';
@@ -62,7 +76,9 @@ begin
     where (definition = tidewater_private.definition(relation)) is not true limit 1;
     if changed is not null then
         raise serialization_failure using message = format('%s was rewritten or replaced during the step', changed);
-    elsif exists (select index from unnest(refusals) except select index from unnest(effects)) then
+    elsif refusals = '{}' then
+        return;
+    elsif not tidewater_private.are_in_batch(refusals, effects) then
         raise sqlstate 'TW002' using message = 'tidewater_private.apply has refused an index that is not in its batch';
     end if;
 exception when sqlstate 'TW000' then

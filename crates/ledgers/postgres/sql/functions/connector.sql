@@ -66,31 +66,11 @@ begin
     return (select tidewater_private.result(s) from tidewater_private.last_step s);
 end $$;
 
--- Records a step's sequence numbers and outcomes. A send keeps its first outcome.
-create or replace function tidewater_private.record_outcomes(this_step bigint, request jsonb) returns void
-language plpgsql set enable_seqscan = off set enable_bitmapscan = off set plan_cache_mode = force_generic_plan as $$
-begin
-    insert into tidewater_private.messages
-    select *, this_step, coalesce((request ->> 'numbered_era')::numeric, 0)
-    from jsonb_to_recordset(request -> 'numbered') n (send bigint, sequence bigint, destination text);
-
-    insert into tidewater_private.outcomes (send, step, status, reason, detail)
-    select r.send, this_step, 'returned', r.reason, r.detail
-    from jsonb_to_recordset(request -> 'returned') r (send bigint, reason text, detail text)
-    union all
-    select m.send, this_step, 'refused', r.reason, r.detail
-    from jsonb_to_recordset(request -> 'refused') r (destination text, sequence bigint, reason text, detail text),
-         lateral (select send from tidewater_private.messages
-                  where destination = r.destination and sequence = r.sequence offset 0) m
-    on conflict do nothing;
-
-    insert into tidewater_private.outcomes (send, step, status)
-    select m.send, this_step, 'delivered'
-    from jsonb_to_recordset(request -> 'settled') s (destination text, start bigint, before bigint),
-         lateral (select send from tidewater_private.messages
-                  where destination = s.destination and sequence >= s.start and sequence < s.before offset 0) m
-    on conflict do nothing;
-end $$;
+-- The assets' decimals, with which the connector writes the effects' amounts.
+create or replace function tidewater_private.decimals() returns table (asset text, decimals integer)
+language sql stable security definer set search_path = pg_catalog, pg_temp as $$
+    select name, decimals from tidewater_private.assets
+$$;
 
 -- Checks the lease and the step's number, and stores the register and the records.
 create or replace function tidewater_private.begin_step(held_lease bigint, this_step bigint, request jsonb,
@@ -117,12 +97,11 @@ begin
         on conflict (name) do update set max_data = excluded.max_data;
         insert into tidewater_private.assets
         select * from jsonb_to_recordset(request -> 'assets') a (name text, decimals integer, home text)
-        on conflict do nothing;
+        on conflict (name) do update set decimals = excluded.decimals, home = excluded.home;
     end if;
     insert into tidewater_private.records (log, position, data)
-    select distinct on (log, position) log, position, data
-    from unnest(logs, positions, blobs) with ordinality r (log, position, data, place)
-    order by log, position, place desc
+    select log, position, blobs[max(place)] from unnest(logs, positions) with ordinality r (log, position, place)
+    group by log, position
     on conflict (log, position) do update set data = excluded.data, stored_at = excluded.stored_at;
     -- A deletion starts where the last one ended, so that it does not read dead rows again.
     select last.deleted || coalesce(jsonb_object_agg(log, 0), '{}') into last.deleted
@@ -136,13 +115,15 @@ begin
     return last;
 end $$;
 
--- `Commit`. `request` is the `CommitRequest` as JSON, without its records.
+-- `Commit`. `request` is the `CommitRequest` as JSON, without its records and its effects.
 create or replace function tidewater_private.commit(held_lease bigint, this_step bigint, request jsonb,
-                                                    logs integer[], positions bigint[], blobs bytea[])
+                                                    logs integer[], positions bigint[], blobs bytea[],
+                                                    effects tidewater_private.effect[] default '{}')
 returns tidewater_private.step_result
-language plpgsql security definer set search_path = pg_catalog, pg_temp set jit = off as $$
+language plpgsql security definer set search_path = pg_catalog, pg_temp set jit = off set work_mem = '64MB' as $$
 declare
     last tidewater_private.last_step;
+    received record;
 begin
     perform tidewater_private.require_durability();
     -- The owner's tables can record this, so that its own views can follow the watermark too.
@@ -156,11 +137,12 @@ begin
     end if;
     last.refused := '{}';
     last.reasons := '{}';
-    if request -> 'effects' <> '[]' or request -> 'returned' <> '[]'
+    if effects <> '{}' or request -> 'returned' <> '[]'
        or (select min(retry_at) from tidewater_private.pending_returns) <= now() then
-        select coalesce(r.refused, '{}'), coalesce(r.reasons, '{}') into last.refused, last.reasons
-        from tidewater_private.receive(this_step, request) r;
-        if last.refused <> '{}' then
+        received := tidewater_private.receive(this_step, request, effects);
+        if received.refused is not null then
+            last.refused := received.refused;
+            last.reasons := received.reasons;
             perform tidewater_private.limit_refusals(this_step, last.released);
         end if;
     end if;

@@ -11,11 +11,42 @@ language sql as $$
     select send, this_step
     from jsonb_to_recordset(request -> 'recalled') r (send bigint, is_delivered boolean) where not is_delivered;
 
-    insert into tidewater_private.lost_payments (destination, sequence, sender, asset, amount)
-    select l.destination, l.sequence, l.sender, l.asset,
+    insert into tidewater_private.lost_payments (destination, sequence, sender, asset, may_be_in_doubt, amount)
+    select l.destination, l.sequence, l.sender, l.asset, l.may_be_in_doubt,
            (select (l.amount || 'e-' || a.decimals)::numeric from tidewater_private.assets a where a.name = l.asset)
-    from jsonb_to_recordset(request -> 'lost') l (destination text, sequence bigint, sender text, asset text, amount text);
+    from jsonb_to_recordset(request -> 'lost')
+         l (destination text, sequence bigint, sender text, asset text, amount text, may_be_in_doubt boolean);
+    -- Sessions look for lost payments only once the gate has a new version.
+    update tidewater_private.send_gate g set written_as = tidewater_private.written_as(g.tableoid, pg_current_xact_id()::xid)
+    where request -> 'lost' <> '[]';
 $$;
+
+-- The sends that are in doubt.
+create or replace view tidewater_private.open_doubts as
+select d.send, s.destination, s.sender, s.asset, s.amount
+from tidewater_private.doubts d join tidewater_private.sends s on s.id = d.send
+where not exists (select from tidewater_private.outcomes o where o.send = d.send);
+
+-- Fails the transaction that debits a lost payment while a send in doubt, which has its debit, may be it.
+create or replace function tidewater_private.require_resolved() returns trigger
+language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
+declare
+    pair record;
+begin
+    select d.send, l.sequence into pair
+    from debited l join tidewater_private.open_doubts d using (destination, sender, asset, amount)
+    where l.may_be_in_doubt order by d.send, l.sequence;
+    if found then
+        raise object_not_in_prerequisite_state using
+            message = format('send %s is in doubt, and may be the lost payment with the sequence number %s: resolve it first',
+                             pair.send, pair.sequence),
+            hint = 'Nothing was debited. See "After a restore to an earlier time" in docs/building/postgres.md.';
+    end if;
+    return null;
+end $$;
+
+create or replace trigger require_resolved after delete on tidewater_private.lost_payments
+referencing old table as debited execute function tidewater_private.require_resolved();
 
 -- Returns whether a send is in doubt, and excludes every step and every other such call until the transaction
 -- ends. It fails under a snapshot that lacks a step, or another call's decision.
@@ -30,13 +61,33 @@ begin
 end $$;
 
 -- Ends the doubt about a send, once: it is delivered if `was_applied`, and otherwise it waits again.
--- Only the owner may call it.
-create or replace function tidewater_private.resolve(send bigint, was_applied boolean) returns void
-language plpgsql strict set search_path = pg_catalog, pg_temp as $$
+-- `sequence` is the number under which it was applied. It is needed only if the send may be a lost payment,
+-- which then needs no debit. Only the owner may call it.
+create or replace function tidewater_private.resolve(send bigint, was_applied boolean, sequence bigint default null) returns void
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+declare
+    numbers bigint[];
+    same bigint;
 begin
-    if not tidewater_private.lock_doubt(send) then
+    if send is null or was_applied is null then
+        return;
+    elsif not tidewater_private.lock_doubt(send) then
         raise invalid_parameter_value using message = format('send %s is not in doubt', send);
     elsif was_applied then
+        select array_agg(l.sequence order by l.sequence), min(l.id) filter (where l.sequence = resolve.sequence) into numbers, same
+        from tidewater_private.lost_payments l join tidewater_private.open_doubts d using (destination, sender, asset, amount)
+        where l.may_be_in_doubt and d.send = resolve.send;
+        if numbers is not null and sequence is null then
+            raise invalid_parameter_value using message = format(
+                'send %s may be a lost payment with one of the sequence numbers %s, or an equal one that its destination '
+                'has pruned: give the number under which it was credited as a third argument', send, numbers[:20]);
+        elsif same is null and sequence not between 0 and numbers[1] then
+            raise invalid_parameter_value using message = format(
+                'no lost payment that equals send %s has the sequence number %s, and a pruned one would have a number below %s',
+                send, sequence, numbers[1]);
+        end if;
+        update tidewater_private.lost_payments set may_be_in_doubt = false where id = same;
+        delete from tidewater_private.lost_payments where id = same;
         -- A reader may have seen every step so far, so the outcome belongs to the next.
         insert into tidewater_private.outcomes (send, step, status, detail)
         select resolve.send, step + 1, 'delivered', 'the owner found that it was delivered before the restore'

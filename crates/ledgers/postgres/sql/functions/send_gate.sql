@@ -38,6 +38,16 @@ language sql as $$
     where g.files_made_at is null and (g.written_as <> tidewater_private.written_as(g.tableoid, g.xmin)) is not true
 $$;
 
+-- Makes sends look for pruned keys from now on. The new version of the row vouches for no other copy than the old.
+create or replace function tidewater_private.note_pruned_keys() returns void
+language sql as $$
+    update tidewater_private.send_gate g
+    set has_pruned_keys = true,
+        written_as = case when g.written_as = tidewater_private.written_as(g.tableoid, g.xmin)
+                          then tidewater_private.written_as(g.tableoid, pg_current_xact_id()::xid) else g.written_as end
+    where not g.has_pruned_keys
+$$;
+
 -- Refuses sends until a step accepts them again. The agent calls it when its restore check fails.
 create or replace function tidewater_private.close_gate(held_lease bigint) returns void
 language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
@@ -46,24 +56,41 @@ begin
     where not is_restoring and exists (select from tidewater_private.lease where lease = held_lease and lease <> 0 for update);
 end $$;
 
--- Fails unless an account may make a new send.
-create or replace function tidewater_private.require_open_gate(account text) returns void
+-- Returns true, or fails unless each of these accounts may make a new send.
+create or replace function tidewater_private.require_open_gate(accounts text[]) returns boolean
 language plpgsql as $$
 declare
-    problem text := (
-        select case when g.is_restoring then
-                        'this database was restored to an earlier time, and takes no send until its lanes are reconciled or deferred'
-                    when g.written_as <> tidewater_private.written_as(g.tableoid, g.xmin)
-                         or g.files_made_at <> tidewater_private.files_made_at() then
-                        'this database was copied, restored or promoted, and takes no send until its agent has passed the restore check'
-               end
-        from tidewater_private.send_gate g);
+    gate record;
+    problem text;
 begin
-    if problem is null and exists (select from tidewater_private.lost_payments where sender = account collate "C") then
-        problem := format('%L made payments that a restore has lost, and sends nothing until the owner has debited them', account);
+    select g.is_restoring,
+           g.written_as <> tidewater_private.written_as(g.tableoid, g.xmin)
+               or g.files_made_at <> tidewater_private.files_made_at() as is_copy,
+           (select sender from tidewater_private.lost_payments where sender = any (accounts collate "C") limit 1) as debtor
+    into gate from tidewater_private.send_gate g;
+    if gate.is_restoring then
+        problem := 'this database was restored to an earlier time, and takes no send until its lanes are reconciled or deferred';
+    elsif gate.is_copy then
+        problem := 'this database was copied, restored or promoted, and takes no send until its agent has passed the restore check';
+    elsif gate.debtor is not null then
+        problem := format('%L made payments that a restore has lost, and sends nothing until the owner has debited them', gate.debtor);
+    else
+        return true;
     end if;
-    if problem is not null then
-        raise object_not_in_prerequisite_state using message = problem,
-            hint = 'Nothing was sent. See "After a restore to an earlier time" in docs/building/postgres.md.';
-    end if;
+    raise object_not_in_prerequisite_state using message = problem,
+        hint = 'Nothing was sent. See "After a restore to an earlier time" in docs/building/postgres.md.';
+end $$;
+
+-- The version of the gate's row, if it lets every account send, and otherwise null.
+--
+-- It is declared immutable so that a session works it out once, when it plans a send. That is safe because
+-- no session outlasts its copy of the database, and whatever closes the gate writes a new version.
+create or replace function tidewater_private.open_gate_version() returns xid
+language plpgsql immutable as $$
+declare
+    version xid := (select xmin from tidewater_private.send_gate where not exists (select from tidewater_private.lost_payments));
+begin
+    return case when tidewater_private.require_open_gate('{}') then version end;
+exception when object_not_in_prerequisite_state then
+    return null;
 end $$;

@@ -34,6 +34,19 @@ select id from tidewater_private.sends s
 where s.login = session_user::text collate "C"
    or exists (select from tidewater_private.assignments a where a.address = s.sender and a.login = session_user::text collate "C");
 
+-- One row for each send of each run. The join lets a condition on `send` or on `step` use an index.
+create or replace view tidewater_private.all_outcomes as
+select s.id as send, o.step, o.at, o.status, o.reason, o.detail
+from tidewater_private.outcomes o
+join tidewater_private.sends s on s.id = any (o.send || o.more) and o.send between s.id & -64 and s.id + 0;
+
+create or replace view tidewater_private.all_received as
+select * from tidewater_private.received
+union all
+select b.step, e.index, e.kind, e.source, e.sequence, e.sender, e.recipient, e.asset, e.amount, e.reference, e.send, b.at,
+       null as refusal, null as detail
+from tidewater_private.received_batches b, unnest(b.effects) e where e.index is not null;
+
 -- The outcome of a send that was in doubt is the owner's own word, so its status awaits no step.
 create or replace view tidewater_private.all_sends as
 select s.id, s.key, s.sender, s.destination, s.recipient, s.asset, s.amount, s.reference,
@@ -41,10 +54,15 @@ select s.id, s.key, s.sender, s.destination, s.recipient, s.asset, s.amount, s.r
        coalesce(o.status, case when m.send is not null then 'sent' when d.send is not null then 'in_doubt' else 'waiting' end) as status,
        o.reason, o.detail, o.at as ended_at, m.era
 from tidewater_private.sends s
-left join tidewater_private.messages m on m.send = s.id and m.step <= (select max(step) from tidewater_private.watermark)
+left join lateral (
+    select send, sequence + array_position(send || more, s.id) - 1 as sequence, era, step from tidewater_private.messages
+    where send between s.id & -64 and s.id and (send = s.id or s.id = any (more)) order by send desc limit 1
+) m on m.step <= (select max(step) from tidewater_private.watermark)
 left join tidewater_private.doubts d on d.send = s.id and d.step <= (select max(step) from tidewater_private.watermark)
-left join tidewater_private.outcomes o
-    on o.send = s.id and (o.step <= (select max(step) from tidewater_private.watermark) or d.send is not null);
+left join lateral (
+    select * from tidewater_private.outcomes
+    where send between s.id & -64 and s.id and (send = s.id or s.id = any (more)) order by send desc limit 1
+) o on o.step <= (select max(step) from tidewater_private.watermark) or d.send is not null;
 
 -- Each view has one branch for a caller who sees every row, and one for any other. A caller's condition
 -- must not run on a hidden row, since its error or its count in EXPLAIN ANALYZE would reveal that row.
@@ -61,24 +79,24 @@ from tidewater_private.sends s, lateral (
 where tidewater_private.check_isolation() and not (select sees_all from tidewater_private.caller);
 
 create or replace view tidewater.outcomes with (security_barrier) as
-select * from tidewater_private.outcomes
+select * from tidewater_private.all_outcomes
 where tidewater_private.check_isolation() and (select sees_all from tidewater_private.caller)
   and step <= (select max(step) from tidewater_private.watermark)
 union all
 select o.send, o.step, own.*
-from tidewater_private.outcomes o, lateral (
+from tidewater_private.all_outcomes o, lateral (
     select o.at, o.status, o.reason, o.detail
     where exists (select from tidewater_private.own_sends where id = o.send offset 0) offset 0) own
 where tidewater_private.check_isolation() and not (select sees_all from tidewater_private.caller)
   and o.step <= (select max(step) from tidewater_private.watermark);
 
 create or replace view tidewater.received with (security_barrier) as
-select * from tidewater_private.received
+select * from tidewater_private.all_received
 where tidewater_private.check_isolation() and (select sees_all from tidewater_private.caller)
   and step <= (select max(step) from tidewater_private.watermark)
 union all
 select r.step, r.index, own.*
-from tidewater_private.received r, lateral (
+from tidewater_private.all_received r, lateral (
     select r.kind, r.source, r.sequence, r.sender, r.recipient, r.asset, r.amount, r.reference, r.send, r.at, r.refusal, r.detail
     where exists (select from tidewater_private.assignments a
                   where a.address = r.recipient and a.login = session_user::text collate "C" offset 0)

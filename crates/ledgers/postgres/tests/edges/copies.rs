@@ -59,6 +59,7 @@ async fn no_account_can_spend_a_lost_payments_value_again() {
         sender: "alice".into(),
         asset: "EUR".into(),
         amount: "40000".into(),
+        may_be_in_doubt: false,
     };
     ledger.agent.step(CommitRequest { lost: vec![lost], ..Default::default() }).await;
     run(&ledger.app, &pay("all", "bob", "1000")).await;

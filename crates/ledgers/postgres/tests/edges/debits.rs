@@ -2,7 +2,7 @@
 
 use tidewater_postgres::Login;
 
-use crate::fixture::{Ledger, applying, assert_fails, pay, run, transfer};
+use crate::fixture::{Ledger, applying, assert_fails, pay, pay_many, request, run, transfer};
 
 const TWICE: &str = "one statement has made two new sends";
 const SENDS: &str = "select count(*) from tidewater.sends";
@@ -11,13 +11,19 @@ const SENDS: &str = "select count(*) from tidewater.sends";
 const WRAPPERS: &str = r#"
     create type public.sent as (id bigint, key text);
     create function public.keyed(key text) returns public.sent language sql as
-        $$ select tidewater.pay(key, 'alice', 'paris', 'carol', (select 'EUR'), 1, batch => true), key $$;
+        $$ select tidewater.pay(key, 'alice', 'paris', 'carol', (select 'EUR'), 1), key $$;
     create function public.several(key text) returns setof public.sent language plpgsql as
         $$ begin return query select * from public.keyed(key); end $$;
     create function public.unkeyed(out id bigint, out key text) language plpgsql as $$ begin
         key := gen_random_uuid();
         id := tidewater.pay(key, 'alice', 'paris', 'carol', 'EUR', 1);
     end $$;
+    create function public.example(out id bigint, out key text) language plpgsql as $$ begin
+        key := gen_random_uuid();
+        id := ledger.pay(key, 'alice', 'paris', 'carol', 'EUR', 1);
+    end $$;
+    create function public.in_a_set() returns tidewater.result language sql as $$
+        select * from ledger.pay_many(array[tidewater.request(gen_random_uuid()::text, 'alice', 'paris', 'carol', 'EUR', 1)]) $$;
     create function public."a ""b"() returns public.sent language sql as 'select * from public.unkeyed()';
     create function public.memo(text) returns public.sent language sql as 'select * from public.unkeyed()';
     create function public.inlined(text) returns public.sent language sql as 'select public.memo($1)';
@@ -26,6 +32,8 @@ const WRAPPERS: &str = r#"
         $$ declare s record; begin for s in select (public.unkeyed()).* loop end loop; end $$;
     create function public.fetching() returns void language plpgsql as
         $$ declare c cursor for select (public.unkeyed()).*; s record; begin open c; fetch c into s; end $$;
+    create function public.each(keys text[]) returns setof tidewater.result language sql as $$
+        select * from tidewater.pay_many(array(select tidewater.request(unnest(keys), 'alice', 'paris', 'carol', 'EUR', 1))) $$;
     create view public.hidden as select (public.keyed('view')).*;
     create view public.hidden_key as select (public.unkeyed()).*"#;
 
@@ -34,9 +42,12 @@ const WRAPPERS: &str = r#"
 async fn a_function_that_makes_its_own_key_sends_nothing_however_it_is_evaluated_twice() {
     let ledger = Ledger::start().await;
     run(&ledger.owner, WRAPPERS).await;
+    run(&ledger.owner, "select ledger.assign('{alice}', 'ledger_owner')").await;
     for statement in [
         "select (public.unkeyed()).*",
         "select (public.unkeyed()).id, (public.unkeyed()).key",
+        "select (public.example()).*",
+        "select (public.in_a_set()).*",
         "select * from public.hidden_key",
         "select * from public.atomic()",
         "select public.looping()",
@@ -53,6 +64,14 @@ async fn a_function_that_makes_its_own_key_sends_nothing_however_it_is_evaluated
     ] {
         assert_fails(&ledger.owner, statement, TWICE).await;
     }
+    // No argument exempts a call.
+    for call in [
+        "tidewater.pay('k', 'alice', 'paris', 'carol', 'EUR', 1, batch => true)",
+        "ledger.pay('k', 'alice', 'paris', 'carol', 'EUR', 1, batch => true)",
+        "tidewater.pay_many('{}', batch => true)",
+    ] {
+        assert_fails(&ledger.owner, &format!("select {call}"), "does not exist").await;
+    }
     assert_eq!(run(&ledger.owner, SENDS).await, "0");
 
     let once = "select * from public.unkeyed()";
@@ -64,7 +83,7 @@ async fn a_function_that_makes_its_own_key_sends_nothing_however_it_is_evaluated
 
 // database-48, database-60
 #[tokio::test]
-async fn a_declared_batch_debits_each_key_once_whatever_its_text() {
+async fn a_callers_key_is_debited_once_whatever_the_statements_text() {
     let ledger = Ledger::start().await;
     run(&ledger.owner, WRAPPERS).await;
     let mut sends = 0;
@@ -73,16 +92,17 @@ async fn a_declared_batch_debits_each_key_once_whatever_its_text() {
         ("select (public.keyed('b')).id, (public.keyed('b')).key", 1),
         ("select (public.several((select 'c'))).*", 1),
         ("select * from public.hidden", 1),
-        ("select p.* from unnest('{d,d,e,d}'::text[]) k, public.keyed(k) p", 2),
-        ("select p.* from unnest(array['f', $$:)).*$$]) k, public.keyed(k) p", 2),
+        ("select p.* from unnest('{i,i}'::text[]) k, public.keyed(k) p", 1),
+        ("select * from public.each('{d,d,e,d}')", 2),
+        ("select * from public.each(array['f', $$:)).*$$])", 2),
         (
-            r#"select p.* from (select (jsonb_each_text('{"g": 1, "h": 2}')).*) o, public.keyed(o.key) p"#,
+            r#"select * from public.each(array(select key from (select (jsonb_each_text('{"g": 1, "h": 2}')).*) o))"#,
             2,
         ),
         (
             "do $$ declare s record; begin
-                 for s in select (public.keyed(n::text)).* from generate_series(1, 70) n loop
-                     perform public.keyed('advice ' || s.id);
+                 for s in select (public.each(array(select generate_series(1, 140)::text))).* loop
+                     perform public.keyed(s.index::text);
                  end loop;
              end $$",
             140,
@@ -93,8 +113,7 @@ async fn a_declared_batch_debits_each_key_once_whatever_its_text() {
         assert_eq!(run(&ledger.owner, SENDS).await, sends.to_string(), "{statement}");
         assert_eq!(ledger.balance("alice").await, format!("{}.00", 1000 - sends), "{statement}");
     }
-    let pay = "ledger.pay(key, 'bob', 'paris', 'carol', 'EUR', 1)";
-    run(&ledger.app, &format!("select {pay} from unnest('{{c,c,d,c}}'::text[]) key")).await;
+    run(&ledger.app, &pay_many(["c", "c", "d", "c"].map(|key| request(key, "bob", "1")))).await;
     assert_eq!(ledger.balance("bob").await, "998.00");
 }
 

@@ -125,6 +125,15 @@ pub fn pay(key: impl std::fmt::Display, sender: &str, euros: &str) -> String {
     format!("select ledger.pay('{key}', '{sender}', 'paris', 'carol', 'EUR', {euros}, '{key}')")
 }
 
+/// The same payment as a row of a set.
+pub fn request(key: impl std::fmt::Display, sender: &str, euros: &str) -> String {
+    pay(key, sender, euros).replace("select ledger.pay", "tidewater.request")
+}
+
+pub fn pay_many(requests: impl IntoIterator<Item = String>) -> String {
+    format!("select * from ledger.pay_many(array[{}])", Vec::from_iter(requests).join(", "))
+}
+
 pub fn references(sends: &[Outgoing]) -> Vec<String> {
     sends.iter().map(|send| String::from_utf8_lossy(&send.data).into()).collect()
 }

@@ -54,14 +54,14 @@ async fn an_application_can_neither_mint_nor_change_a_message_or_an_outcome() {
     };
     for (role, expected) in [
         ("public", ""),
-        ("tidewater_app", "notify pay"),
-        ("tidewater_sender", "pay"),
+        ("tidewater_app", "notify pay pay_many"),
+        ("tidewater_sender", "pay pay_many"),
         (
             "tidewater_agent",
-            "close_gate commit confirm end_blocking_sessions has_lease load open poll schema_version",
+            "close_gate commit confirm decimals end_blocking_sessions has_lease load open poll schema_version",
         ),
     ] {
-        let public = "check_isolation find_account";
+        let public = "check_isolation find_account request";
         let mut expected = Vec::from_iter(public.split(' ').chain(expected.split_whitespace()));
         expected.sort_unstable();
         let may_call = functions(&format!("has_function_privilege('{role}', oid, 'execute')"));
@@ -143,8 +143,9 @@ async fn dead_rows_and_uncommitted_rows_add_no_work_to_a_step() {
     let ledger = Ledger::start().await;
     let notices = |prefix: &str, count: u32| {
         format!(
-            "select count(ledger.notify('{prefix}' || g, 'alice', 'paris', 'carol', ''))
-             from generate_series(1, {count}) g"
+            "select count(id) from ledger.pay_many(array(
+                 select tidewater.request('{prefix}' || g, 'alice', 'paris', 'carol', null, null)
+                 from generate_series(1, {count}) g))"
         )
     };
     let (agent, mut step) = (ledger.connect(Login::Agent).await, ledger.agent.step);
@@ -244,19 +245,19 @@ async fn an_application_can_neither_spend_nor_lock_the_account_of_another() {
 async fn an_application_cannot_fill_a_lane_with_free_notices() {
     let ledger = Ledger::start().await;
     let mallory = second_application(&ledger).await;
-    let flood = |prefix: &str, count: u32| {
-        format!(
-            "select count(ledger.notify('{prefix}' || g, 'bob', 'paris', 'carol', repeat('x', 616)))
-             from generate_series(1, {count}) g"
-        )
-    };
+    let notice =
+        |key| format!("select ledger.notify('{key}', 'bob', 'paris', 'carol', repeat('x', 616))");
+    let flood =
+        "begin; select count(id), min(error) ~ 'over its rate limit' from ledger.pay_many(array(
+        select tidewater.request('a' || g, 'bob', 'paris', 'carol', null, null, repeat('x', 616))
+        from generate_series(1, 1001) g)); rollback";
     // Each notice costs 1,000 bytes, and a transaction may have 10 s of the account's rate.
-    assert_fails(&mallory, &flood("a", 1001), "over its rate limit").await;
+    assert_eq!(run(&mallory, flood).await, "1000|t");
     run(&ledger.owner, "select ledger.assign('{bob}', 'mallory', 1)").await;
-    run(&mallory, &flood("b", 1)).await;
-    assert_fails(&mallory, &flood("c", 1), "over its rate limit").await;
+    run(&mallory, &notice("b")).await;
+    assert_fails(&mallory, &notice("c"), "over its rate limit").await;
     // A repeat sends nothing, so it still returns its id.
-    run(&mallory, &flood("b", 1)).await;
+    run(&mallory, &notice("b")).await;
     run(&ledger.app, &pay("k", "alice", "1")).await;
     assert_eq!(run(&ledger.app, "select count(*) from tidewater.sends").await, "2");
 }

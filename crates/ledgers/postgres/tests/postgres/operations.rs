@@ -105,7 +105,7 @@ async fn tls_verifies_the_servers_certificate() {
     let owner = &ledger.owner;
     let write_pem = async |name: &str, label: &str, der: &[u8]| {
         let base64 =
-            run(owner, &format!("select encode('\\x{}', 'base64')", hex::encode(der))).await;
+            run(owner, &format!("select encode('\\x{}', 'base64')", const_hex::encode(der))).await;
         let path = ledger.server.data_directory().join(name);
         fs::write(&path, format!("-----BEGIN {label}-----\n{base64}\n-----END {label}-----\n"))
             .unwrap();

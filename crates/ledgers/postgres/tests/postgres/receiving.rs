@@ -4,11 +4,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tidewater_connector::api::{
-    CommitRequest, ConnectorError, Effect, EffectKind, RefusalReason, Returned, StepResult,
+    AssetInfo, CommitRequest, ConnectorError, Effect, EffectKind, RefusalReason, Returned,
+    StepResult,
 };
 use tidewater_postgres::{Login, PostgresConnector, prune};
 
-use crate::fixture::{Ledger, applying, pay, run, transfer, wait_until};
+use crate::fixture::{Ledger, applying, pay, pay_many, request, run, transfer, wait_until};
 
 fn refusals(result: &StepResult) -> Vec<(u32, RefusalReason)> {
     result.refusals.iter().map(|it| (it.index, it.reason())).collect()
@@ -171,8 +172,7 @@ async fn a_return_on_which_the_function_fails_is_offered_until_it_is_credited_on
 #[tokio::test]
 async fn returns_that_are_too_many_for_one_step_are_credited_once_in_later_ones() {
     let mut ledger = Ledger::start().await;
-    let pay = "ledger.pay(n::text, 'alice', 'paris', 'carol', 'EUR', 1)";
-    run(&ledger.app, &format!("select {pay} from generate_series(1, 200) n")).await;
+    run(&ledger.app, &pay_many((1..=200).map(|key| request(key, "alice", "1")))).await;
     run(&ledger.owner, "select * from tidewater.pay('n', 'alice', 'paris', 'carol', null, null)")
         .await;
     let sends = ledger.agent.take(999).await;
@@ -244,4 +244,27 @@ async fn a_table_that_is_rewritten_while_a_stable_function_waits_for_it_refuses_
     let step = applying([transfer(0, "bob", 1), transfer(1, "nobody", 1)]);
     let (result, ()) = tokio::join!(ledger.agent.step(step), commit);
     assert_eq!(refusals(&result), [(1, RefusalReason::UnknownRecipient)]);
+}
+
+#[tokio::test]
+async fn every_amount_arrives_with_its_digits_and_its_assets_decimals() {
+    let mut ledger = Ledger::start().await;
+    let asset =
+        |decimals| AssetInfo { name: format!("e-{decimals}"), decimals, home: "paris".into() };
+    let assets = Vec::from_iter((0..=40).map(asset));
+    let powers = (0..39).map(|it| 10u128.pow(it));
+    let amounts = Vec::from_iter(powers.flat_map(|it| [it - 1, it, u128::MAX / it]));
+    let effects = Vec::from_iter(assets.iter().flat_map(|asset| {
+        amounts.iter().map(|amount| Effect {
+            asset: asset.name.clone(),
+            data: format!("{amount}{}", asset.name).into(),
+            ..transfer(0, "alice", *amount)
+        })
+    }));
+    // A step knows the assets that it adds, and a new session those that are stored.
+    ledger.agent.step(CommitRequest { assets, ..applying(effects.clone()) }).await;
+    ledger.agent.open().await.unwrap();
+    ledger.agent.step(applying(effects.clone())).await;
+    let exact = "select count(*) from tidewater.received where amount::text = reference::numeric::text and refusal is null";
+    assert_eq!(run(&ledger.app, exact).await, (2 * effects.len()).to_string());
 }

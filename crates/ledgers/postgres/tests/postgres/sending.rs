@@ -8,7 +8,9 @@ use tidewater_connector::api::{
 };
 use tidewater_postgres::Login;
 
-use crate::fixture::{Ledger, assert_fails, pay, references, run, taking, transfer};
+use crate::fixture::{
+    Ledger, assert_fails, pay, pay_many, references, request, run, taking, transfer,
+};
 
 #[tokio::test]
 async fn the_debit_and_the_send_commit_together_and_a_repeat_is_harmless() {
@@ -84,7 +86,7 @@ async fn a_send_that_commits_late_is_taken_later_and_delays_no_other() {
     let mut ledger = Ledger::start().await;
     let late = ledger.connect(Login::App).await;
     run(&late, &format!("begin; savepoint s; {}; release s", pay("late", "bob", "1"))).await;
-    run(&ledger.app, &["a", "b", "c"].map(|key| pay(key, "alice", "1")).join(";")).await;
+    run(&ledger.app, &pay_many(["a", "b", "c"].map(|key| request(key, "alice", "1")))).await;
     run(&ledger.app, &pay("d", "alice", "1")).await;
     assert_eq!(references(&ledger.agent.take(2).await), ["a", "b"]);
     let one_byte =
@@ -209,7 +211,14 @@ async fn after_a_restore_the_owner_resolves_each_doubt_and_each_lost_payment_onc
     let recall =
         |(index, is_delivered): (usize, _)| Recalled { send: sends[index].id, is_delivered };
     let (destination, asset, amount) = ("paris".into(), "EUR".into(), "250".into());
-    let lost = LostPayment { destination, sequence: 7, sender: "bob".into(), asset, amount };
+    let lost = LostPayment {
+        destination,
+        sequence: 7,
+        sender: "bob".into(),
+        asset,
+        amount,
+        ..Default::default()
+    };
     let recalled = [(0, true), (1, false), (2, false)].map(recall).into();
     ledger.agent.step(CommitRequest { recalled, lost: vec![lost], ..Default::default() }).await;
     let statuses = "select string_agg(status, ' ' order by id) from tidewater.sends";
@@ -258,4 +267,37 @@ async fn the_guides_statement_returns_a_send_that_is_in_doubt_once() {
         let pending = "select count(*) from tidewater_private.pending_returns";
         assert_eq!(run(&ledger.owner, pending).await, "0");
     }
+}
+
+#[tokio::test]
+async fn a_lost_payment_that_a_send_in_doubt_may_be_is_debited_only_if_it_is_another() {
+    let mut ledger = Ledger::start().await;
+    for key in ["pruned", "listed", "unsent"] {
+        run(&ledger.app, &pay(key, "alice", "10")).await;
+    }
+    let sends = ledger.agent.take(9).await;
+    let recalled = sends.iter().map(|it| Recalled { send: it.id, is_delivered: false }).collect();
+    let lost = [1, 2].map(|sequence| LostPayment {
+        destination: "paris".into(),
+        sequence,
+        sender: "alice".into(),
+        asset: "EUR".into(),
+        amount: "1000".into(),
+        may_be_in_doubt: true,
+    });
+    ledger.agent.step(CommitRequest { recalled, lost: lost.into(), ..Default::default() }).await;
+
+    let resolve = |index: usize, answer| {
+        format!("select tidewater_private.resolve({}, {answer})", sends[index].id)
+    };
+    let debit = "select ledger.debit_lost_payments()";
+    assert_fails(&ledger.owner, &resolve(1, "true"), "sequence numbers {1,2}").await;
+    assert_fails(&ledger.owner, &resolve(1, "true, 11"), "a number below 1").await;
+    for statement in [resolve(0, "true, 0"), resolve(1, "true, 1"), resolve(2, "false")] {
+        assert_fails(&ledger.owner, debit, "resolve it first").await;
+        run(&ledger.owner, &statement).await;
+    }
+    assert_fails(&ledger.app, &pay("new", "alice", "1"), "the owner has debited them").await;
+    assert_eq!(run(&ledger.owner, debit).await, "1");
+    assert_eq!(ledger.balance("alice").await, "960.00");
 }

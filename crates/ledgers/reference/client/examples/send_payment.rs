@@ -4,9 +4,13 @@
 //!
 //!     tidewater keys export 0/7 alice.key
 //!     cargo run --example send_payment -- .tidewater/network.toml alice.key 0/7 1/9 250
+//!
+//! A network that `tidewater init` made is private. There it needs the file `client.key` beside the
+//! network file, with a key that is listed as a reader of the payer's ledger (docs/operating/privacy.md).
 
-use std::{env, error::Error, time::Duration};
+use std::{env, error::Error, path::Path, time::Duration};
 
+use tidewater_connector::AddressBook;
 use tidewater_ledger_client::Client;
 use tidewater_ledger_state::{AccountId, Action, AssetId, Outcome, Payload, SendRequest};
 use tidewater_net::{Dialer, Network, keyfile};
@@ -25,7 +29,15 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let ((source, from), (destination, to)) = (parse_account(from)?, parse_account(to)?);
 
     // The network file holds the keys against which every answer is verified.
-    let client = Client::new(&Network::load(network_file)?, &Dialer::anonymous());
+    let network = Network::load(network_file)?;
+    let identity = Path::new(network_file).with_file_name("client.key");
+    let dialer = match identity.exists() {
+        true => Dialer::new(&keyfile::read_signing_key(&identity)?),
+        false => Dialer::anonymous(),
+    };
+    let moved = format!("{network_file}.addresses").into();
+    let addresses = AddressBook::of_client(&network, dialer, moved);
+    let client = Client::new(&network, &addresses.dialer());
     let key = keyfile::read_signing_key(key_file.as_ref())?;
     let mut wallet = client.wallet(source, from, key).await?;
 

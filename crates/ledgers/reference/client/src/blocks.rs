@@ -19,11 +19,11 @@ use tidewater_connector::{
     replicas::{DEADLINE, Feed, Opening, Position, ReplicaError, Replicas, Route, Stub, follow},
 };
 use tidewater_ledger_rpc::{LedgerStub, pb};
-use tidewater_ledger_state::{Block, LaneExcerpt, LedgerEvent};
+use tidewater_ledger_state::{Block, EventSalt, LaneExcerpt, LedgerEvent};
 use tidewater_net::{MAX_FRAME, RECONNECT_INTERVAL};
 use tidewater_protocol::{
     Bytes, Decode, Delivery, Encode, Era, Frontier, Header, Height, LedgerId, SignedHeader,
-    VerifiedHeader, leaf_hash,
+    VerifiedHeader, Versioned, leaf_hash,
 };
 use tokio::{
     task::spawn_blocking,
@@ -34,6 +34,8 @@ use tokio::{
 const MAX_KEYS: usize = 1 << 14;
 /// After this long without a block, a stream asks whether its ledger was restored.
 const SILENCE: Duration = Duration::from_secs(3);
+/// How long a wait for a block lasts before the ledger is asked whether it refuses the key.
+pub const REFUSAL_CHECK_DELAY: Duration = Duration::from_secs(2);
 
 /// A final block's header and events.
 #[derive(Clone, Debug)]
@@ -42,6 +44,8 @@ pub struct FinalBlock {
     pub finality: VerifiedHeader,
     /// The events that executing the block produced.
     pub entries: Vec<LedgerEvent>,
+    /// Each event after its salt, as the header's tree has it. Empty if only some events were served.
+    pub leaves: Vec<Bytes>,
 }
 
 /// Follows a ledger's blocks. Without `from`, the stream starts at the newest block. It may then
@@ -221,14 +225,18 @@ fn verify_block(
     if let Some((source, excerpt)) = excerpt {
         let excerpt = LaneExcerpt::from_bytes(excerpt)?;
         excerpt.verify(source, finality.header())?;
-        let entries =
-            excerpt.events.iter().map(|(_, it, _)| LedgerEvent::from_bytes(it.to_bytes()));
-        return Ok(FinalBlock { finality, entries: entries.collect::<Result<_, _>>()? });
+        let entries = excerpt.events.iter().map(|it| LedgerEvent::from_bytes(it.event.to_bytes()));
+        return Ok(FinalBlock {
+            finality,
+            entries: entries.collect::<Result<_, _>>()?,
+            leaves: Vec::new(),
+        });
     }
     events.iter().for_each(|event| tree.append(leaf_hash(event)));
     ReplicaError::unless(tree.head() == header.header.entries, "entries that are not the block's")?;
-    let entries = events.into_iter().map(LedgerEvent::from_bytes).collect::<Result<_, _>>()?;
-    Ok(FinalBlock { finality, entries })
+    let event = |leaf| EventSalt::split(header.rules(), leaf).map(|(_, event)| event);
+    let entries = events.iter().cloned().map(event).collect::<Result<_, _>>()?;
+    Ok(FinalBlock { finality, entries, leaves: events })
 }
 
 /// Returns the header of the first block at or above `height` that an agent has kept.

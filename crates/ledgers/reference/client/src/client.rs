@@ -19,14 +19,12 @@ use tokio::sync::mpsc::Receiver;
 
 use crate::{
     Error, Event, Events, FinalBlock, Session, SessionOptions, TransactionId, Wallet,
-    blocks::{blocks, check_readable, kept_header},
+    blocks::{REFUSAL_CHECK_DELAY, blocks, check_readable, kept_header},
     lookup::Lookups,
 };
 
 /// The pause before an unanswered request is repeated.
 pub const RETRY: Duration = Duration::from_millis(50);
-/// How long a wait for a block lasts before the ledger is asked whether it refuses the key.
-const REFUSAL_CHECK_DELAY: Duration = Duration::from_secs(2);
 
 /// A transaction that is final, and took effect.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,6 +41,8 @@ pub struct Accepted {
 ///
 /// It reaches a ledger that joined once that ledger is in [`Network::latest`]. For that, call
 /// `tidewater_aggregator::discover` once, or run `follow_register` beside it.
+/// It follows the nodes that move if its dialer is that of an
+/// [`AddressBook`](tidewater_connector::AddressBook).
 #[derive(Clone)]
 pub struct Client {
     pub(crate) network: Network,
@@ -57,6 +57,7 @@ pub struct Client {
 impl Client {
     /// Creates a client. It connects to each replica on first use.
     pub fn new(network: &Network, dialer: &Dialer) -> Self {
+        tidewater_aggregator::follow_keys(network, dialer);
         let ledgers = vec![OnceLock::new(); MAX_LEDGERS].into();
         let (network, dialer) = (network.clone(), dialer.clone());
         Self { network, dialer, salt: rand::random(), is_exhaustive: false, ledgers }
@@ -135,11 +136,12 @@ impl Client {
         session.submit(transaction.clone(), 0).map_err(|busy| failed(busy.to_string()))?;
         let mut outcome = None;
         while outcome.is_none()
-            && let Some(batch) = self.unless_refused(transaction.ledger(), events.recv()).await?
+            && let Some(batch) = events.recv().await
         {
             for event in batch.events {
                 match event {
                     Event::Deferred { detail, .. } => note(detail),
+                    Event::Unreadable { reason, .. } => return Err(reason.into()),
                     event => outcome = outcome.or(Some(event)),
                 }
             }
@@ -185,6 +187,11 @@ impl Client {
         }
     }
 
+    /// Returns a ledger's era, as a quorum has shown it within the last second.
+    pub async fn era(&self, ledger: LedgerId) -> Result<Era, Error> {
+        Ok(self.ledger(ledger)?.era().await?)
+    }
+
     /// Whether any recovery of `ledger` was a restore. No other recovery abandons blocks.
     pub async fn was_restored(&self, ledger: LedgerId) -> Result<bool, Error> {
         Ok(self.restored_era(ledger).await? > Era(0))
@@ -222,8 +229,8 @@ impl Client {
         Ok(kept_header(replicas.ok_or(LedgerError::Pruned)?, height).await?)
     }
 
-    /// Fails if `ledger` refuses this client's key its blocks. A [`Session`] and [`blocks`](Self::blocks)
-    /// need them, and stay silent until the key is listed.
+    /// Fails if `ledger` refuses this client's key its blocks. A stream of [`blocks`](Self::blocks)
+    /// stays silent until the key is listed.
     pub async fn check_readable(&self, ledger: LedgerId) -> Result<(), Error> {
         Ok(check_readable(self.ledger(ledger)?, None).await?)
     }

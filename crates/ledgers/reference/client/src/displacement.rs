@@ -8,9 +8,62 @@ use tidewater_connector::{
     replicas::{ReplicaError, Replicas, Stub},
 };
 use tidewater_ledger_state::BoundReceipt;
-use tidewater_protocol::{Decode, MessageBatch, MessageId, SignedHeader};
+use tidewater_protocol::{Decode, Message, MessageBatch, MessageId, SignedHeader};
 
 use crate::{MessageStatus, lookup::Lookups};
+
+/// What became of a message on its destination.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Resolution {
+    /// It has not been applied yet.
+    Pending,
+    /// It was applied, and this is the verified receipt, which says whether it failed.
+    Applied(Box<BoundReceipt>),
+    /// The destination applied other bytes under its number, and this is their receipt.
+    Displaced(Box<BoundReceipt>),
+    /// The destination has passed its number, and has no record of it any more.
+    Pruned,
+}
+
+impl From<MessageStatus> for Resolution {
+    /// Takes whichever bytes were applied for the message's own.
+    fn from(status: MessageStatus) -> Self {
+        match status {
+            MessageStatus::Pending => Self::Pending,
+            MessageStatus::Applied(bound) => Self::Applied(bound),
+            MessageStatus::Pruned => Self::Pruned,
+        }
+    }
+}
+
+/// Returns what became of exactly this `message`.
+pub async fn resolve_message(
+    source: &Replicas,
+    destination: &Replicas,
+    message: &Message,
+) -> Result<Resolution, LedgerError> {
+    let shown = destination.find_message(message.id).await?;
+    let is_ours = |it: &MessageBatch| it.iter().eq([(message.id.sequence, &message.body[..])]);
+    judge(source, destination, message.id, shown, is_ours).await
+}
+
+/// Returns what became of the message whose bytes `is_ours` accepts, given what one replica has `shown`
+/// under its number.
+pub async fn judge(
+    source: &Replicas,
+    destination: &Replicas,
+    id: MessageId,
+    shown: MessageStatus,
+    is_ours: impl Fn(&MessageBatch) -> bool,
+) -> Result<Resolution, LedgerError> {
+    if !matches!(&shown, MessageStatus::Applied(it) if !is_ours(&it.batch.messages)) {
+        return Ok(shown.into());
+    }
+    Ok(match current_status(source, destination, id, &is_ours).await? {
+        MessageStatus::Applied(it) if !is_ours(&it.batch.messages) => Resolution::Displaced(it),
+        status => status.into(),
+    })
+}
 
 /// A replica's answer, compared without the signatures, of which each replica may hold others.
 struct Answer(MessageStatus);

@@ -13,8 +13,9 @@ pub enum Error {
     UnknownLedger(LedgerId),
     /// The call needs accounts, transactions or contracts, which only a reference ledger serves.
     #[error(
-        "ledger {0} is connected through an agent, and keeps its accounts and transactions to itself. \
-         Send and read balances with its own interface, which for PostgreSQL is SQL (docs/building/postgres.md). \
+        "ledger {0} is connected through an agent or sealers, and keeps its accounts and transactions to itself. \
+         Send and read balances with its own interface, which for PostgreSQL is SQL (docs/building/postgres.md), \
+         and for an EVM chain its JSON-RPC (docs/building/evm.md). \
          The status and the proof of its messages are available here"
     )]
     NotReference(LedgerId),

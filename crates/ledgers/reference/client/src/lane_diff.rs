@@ -12,10 +12,11 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, future::ready, stream};
 use tidewater_connector::{GrpcLedger, LedgerError, Source, replicas::Replicas};
+use tidewater_governance::{AppliedSuffix, RecoveredLane, plan_resumption};
 use tidewater_ledger_state::{Applied, LedgerEvent, MessageFailure};
 use tidewater_protocol::{
-    BatchWithProof, ConsistencyProof, Delivery, Era, Header, Height, Lane, LedgerId, MemoryTree,
-    Resumption, Sequence, TreeHead,
+    BatchWithProof, ConsistencyProof, Delivery, Era, Header, Height, Lane, LedgerId, LedgerKind,
+    MAX_EVM_REOPENED, MAX_REOPENED, MemoryTree, Resumption, Sequence, TreeHead,
 };
 use tokio::sync::OnceCell;
 
@@ -55,7 +56,7 @@ pub struct LaneDiff {
     seen: Sequence,
     /// The destination's tree from some sequence number on. It is kept while every message since
     /// then was applied under a head that the source never had.
-    suffix: Option<(Sequence, MemoryTree)>,
+    suffix: Option<AppliedSuffix>,
 }
 
 impl LaneDiff {
@@ -71,26 +72,11 @@ impl LaneDiff {
         }
     }
 
-    /// Returns the destination's tree, extended by the batch's messages before `end`.
-    fn extended(
-        &mut self,
-        batch: &BatchWithProof,
-        end: Sequence,
-    ) -> Option<(Sequence, MemoryTree)> {
-        let BatchWithProof { messages: run, proof } = batch;
-        let (start, mut tree) = match self.suffix.take() {
-            Some((start, tree)) if (run.first().0..end.0).contains(&tree.size()) => (start, tree),
-            _ => (run.first(), MemoryTree::resume(proof.frontier(run.first().0)?)),
-        };
-        let added = run.split_at(end).0.skip_to(Sequence(tree.size()));
-        added.leaf_hashes().for_each(|leaf| tree.append(leaf));
-        Some((start, tree))
-    }
-
     /// Adds one finding. If a sequence number was applied twice, the later application counts.
     fn add(&mut self, finding: Finding) {
         let Finding { sequences, differences, is_compared, batch } = finding;
-        self.suffix = batch.and_then(|batch| self.extended(&batch, sequences.end));
+        self.suffix =
+            batch.and_then(|it| AppliedSuffix::extended(self.suffix.take(), &it, sequences.end));
         self.differences.extract_if(sequences.clone(), |_, _| true).for_each(drop);
         let is_applied = |sequence: &Sequence| sequence.0 < self.applied;
         self.differences.extend(differences.into_iter().filter(|(number, _)| is_applied(number)));
@@ -181,7 +167,7 @@ impl Client {
         let oldest = start.map_or(oldest, |it| it.height);
         let mut last = Height(0);
         let blocks = until(self.blocks(destination, Some(oldest))?, tip.height);
-        let findings = blocks.flat_map(|FinalBlock { finality, entries }| {
+        let findings = blocks.flat_map(|FinalBlock { finality, entries, .. }| {
             last = finality.header().height;
             let (height, ends, mut lanes) = (last, &ends, BTreeMap::<_, Vec<_>>::new());
             let eras = finality.header().adopted.clone();
@@ -207,64 +193,30 @@ impl Client {
     }
 
     /// Returns the pages that resume a lane after a governance recovery (protocol.md, section 6).
-    /// `began` is the recovery's header. The lane resumes where the two trees diverge, as far back as
-    /// both ledgers hold them, or else at its end in that header, and never after a restore that the
-    /// destination has not adopted. A forgery is never too far back, since neither ledger forgets what
-    /// the other has not confirmed.
+    /// `began` is the recovery's header.
     pub async fn resumption(
         &self,
         diff: &LaneDiff,
         began: &Header,
     ) -> Result<Vec<Resumption>, Error> {
         let LaneDiff { lane, applied, suffix, adopted, .. } = diff;
-        let sent = began.lane_head(lane.destination);
         let unconfirmed = self.unconfirmed_suffix(*lane, *applied).await?;
-        let in_blocks = suffix.as_ref().filter(|(_, tree)| tree.size() == *applied);
-        let (held_from, tree) =
-            in_blocks.filter(|(start, _)| *start < unconfirmed.0).unwrap_or(&unconfirmed);
-        let source = GrpcLedger::new(self.ledger(lane.source)?.clone());
-        let read = |it: Sequence| source.read(lane.destination, it..it.next(), sent, 0);
-
-        // This is a binary search over the trees. A list of forgeries would miss a skipped message,
-        // which has no effect but still takes a true message's sequence number.
-        let (mut shared, mut first) = (*held_from, Sequence(sent.size.min(*applied)));
-        while shared < first {
-            let probe = Sequence(shared.0.midpoint(first.0));
-            let have_diverged = match read(probe).await {
-                Err(LedgerError::Pruned) => false,
-                batch => head_after(&batch?) != tree.head_at(probe.next().0),
-            };
-            if have_diverged { first = probe } else { shared = probe.next() }
-        }
-        // The trees were not compared before `held_from`, and a skipped era may have sent others there.
-        let mut skipped_start = None;
-        if first <= *held_from && began.era > adopted.next() {
-            let page = self.lost_transfers(lane.source, lane.destination, u64::MAX).await?;
-            let start = page.era_starts.into_iter().find(|(era, _)| era > adopted);
-            skipped_start = start.map(|(_, head)| head).filter(|head| head.size < first.0);
-        }
-        let prefix = if let Some(start) = skipped_start {
-            // The source may have pruned the messages there, but keeps their consistency proofs longer.
-            Some((start, source.consistency(lane.destination, start, sent).await?))
-        } else if first.0 == sent.size {
-            Some((sent, ConsistencyProof::default()))
-        } else {
-            read(first).await?.prefix(&sent)
+        let held = unconfirmed.or_longer(suffix.as_ref());
+        let (ledger, sent) = (self.ledger(lane.source)?, began.lane_head(lane.destination));
+        let source =
+            RemoteLane { client: self, source: GrpcLedger::new(ledger.clone()), lane: *lane, sent };
+        let resumption = plan_resumption(&source, sent, *adopted..began.era, held).await?;
+        let leaves = match self.network.latest().ledger(lane.destination).map(|it| it.kind) {
+            Some(LedgerKind::Evm) => MAX_EVM_REOPENED,
+            _ => MAX_REOPENED,
         };
-        let resumption =
-            prefix.map(|(from, proof)| Resumption::at(from, proof, first.max(*held_from)));
-        let pages = resumption.and_then(|it| it.pages(tree, *applied));
-        Ok(pages.expect("the batch was verified, and the tree holds its suffix"))
+        Ok(resumption.pages_of(leaves, &held.tree, *applied).expect("the tree holds its suffix"))
     }
 
     /// Returns the tree of the lane's `applied` messages, from the first that is unconfirmed on.
-    async fn unconfirmed_suffix(
-        &self,
-        lane: Lane,
-        applied: u64,
-    ) -> Result<(Sequence, MemoryTree), Error> {
+    async fn unconfirmed_suffix(&self, lane: Lane, applied: u64) -> Result<AppliedSuffix, Error> {
         let mut page = self.unconfirmed_leaves(lane, Sequence(0)).await?;
-        let Some(first) = &page else { return Ok((Sequence(applied), MemoryTree::new())) };
+        let Some(first) = &page else { return Ok(AppliedSuffix::empty(Sequence(applied))) };
         let (start, mut tree) = (first.before.size(), MemoryTree::resume(first.before.clone()));
         while let Some(run) = page.filter(|it| it.before == *tree.frontier()) {
             run.leaves.into_iter().for_each(|leaf| tree.append(leaf));
@@ -273,7 +225,7 @@ impl Client {
         if tree.size() != applied {
             return Err(LedgerError::Unavailable("the lane moved while it was read".into()).into());
         }
-        Ok((Sequence(start), tree))
+        Ok(AppliedSuffix { sequences: Sequence(start)..Sequence(applied), tree })
     }
 
     /// The result of a reading that ended after block `last`, short of `tip`, or gave no block. It
@@ -341,11 +293,45 @@ pub(crate) fn until(
     })
 }
 
-/// Returns the lane's head at the end of a batch.
-fn head_after(BatchWithProof { messages: run, proof }: &BatchWithProof) -> Option<TreeHead> {
-    let mut frontier = proof.frontier(run.first().0)?;
-    run.leaf_hashes().for_each(|leaf| frontier.append(leaf));
-    Some(frontier.head())
+/// A recovered source's end of a lane, whose head was `sent` when its era began.
+struct RemoteLane<'a> {
+    client: &'a Client,
+    source: GrpcLedger,
+    lane: Lane,
+    sent: TreeHead,
+}
+
+impl RemoteLane<'_> {
+    async fn read(&self, it: Sequence) -> Result<BatchWithProof, LedgerError> {
+        self.source.read(self.lane.destination, it..it.next(), self.sent, 0).await
+    }
+}
+
+impl RecoveredLane for RemoteLane<'_> {
+    type Error = Error;
+
+    async fn head_after(&self, sequence: Sequence) -> Result<Option<TreeHead>, Error> {
+        let BatchWithProof { messages, proof } = match self.read(sequence).await {
+            Err(LedgerError::Pruned) => return Ok(None),
+            batch => batch?,
+        };
+        let mut frontier = proof.frontier(messages.first().0).expect("the batch was verified");
+        messages.leaf_hashes().for_each(|leaf| frontier.append(leaf));
+        Ok(Some(frontier.head()))
+    }
+
+    async fn prefix(&self, end: Sequence) -> Result<(TreeHead, ConsistencyProof), Error> {
+        Ok(self.read(end).await?.prefix(&self.sent).expect("the batch was verified"))
+    }
+
+    async fn era_starts(&self) -> Result<Vec<(Era, TreeHead)>, Error> {
+        let Lane { source, destination } = self.lane;
+        Ok(self.client.lost_transfers(source, destination, u64::MAX).await?.era_starts)
+    }
+
+    async fn consistency(&self, from: TreeHead) -> Result<ConsistencyProof, Error> {
+        Ok(self.source.consistency(self.lane.destination, from, self.sent).await?)
+    }
 }
 
 impl LaneEnds {
@@ -362,7 +348,7 @@ impl LaneEnds {
         let (mut entries, block) = (entries.into_iter().peekable(), OnceCell::new());
         let mut findings = Vec::new();
         while let Some(mut applied) = entries.next() {
-            let claimed = self.source.header_at(applied.certified).await;
+            let claimed = self.source.header_at(applied.certified.number()).await;
             // A header of a later era confirms nothing, since the destination could only have
             // accepted a forged certificate for it.
             let confirms = |it: &Header| it.era <= self.adopted && it.lane_head(to) == applied.head;

@@ -42,7 +42,7 @@ impl Client {
     }
 
     /// Returns what the source of `lane` has learnt of its messages' outcomes.
-    pub(crate) async fn outcome_log(&self, lane: Lane) -> Result<OutcomeLog, Error> {
+    pub async fn outcome_log(&self, lane: Lane) -> Result<OutcomeLog, Error> {
         let outcomes_to = Some(lane.destination.0.into());
         let request_fn = |stub: Stub| async move {
             let request = pb::LimitsRequest { outcomes_to, ..Default::default() };
@@ -81,6 +81,19 @@ impl Client {
             let request = pb::LimitsRequest { claims_of_source, first_claim, ..Default::default() };
             let reply = stub.relay().limits(request).await?.into_inner();
             Ok((Height(reply.height), ClaimsPage::from_bytes(reply.answer)?))
+        };
+        Ok(self.ledger(lane.destination)?.agree(request_fn).await?)
+    }
+
+    /// Returns whether the refund of message `of`, which came back on `lane`, was a claim that the
+    /// governors have paid or dismissed.
+    pub async fn was_refund_resolved(&self, lane: Lane, of: Sequence) -> Result<bool, Error> {
+        let (claims_of_source, resolved_refund_of) = (Some(lane.source.0.into()), Some(of.0));
+        let request_fn = |stub: Stub| async move {
+            let request =
+                pb::LimitsRequest { claims_of_source, resolved_refund_of, ..Default::default() };
+            let reply = stub.relay().limits(request).await?.into_inner();
+            Ok((Height(reply.height), bool::from_bytes(reply.answer)?))
         };
         Ok(self.ledger(lane.destination)?.agree(request_fn).await?)
     }

@@ -10,10 +10,12 @@ use tidewater_ledger_rpc::{
     pb::{self, MAX_FOLLOWING, lookup_request::Subject},
 };
 use tidewater_ledger_state::{
-    Account, AccountId, BoundReceipt, LedgerEvent, Receipt, TransactionEvent,
+    Account, AccountId, BoundReceipt, EventSalt, LedgerEvent, Receipt, TransactionEvent,
 };
 use tidewater_net::MAX_FRAME;
-use tidewater_protocol::{BatchWithProof, Decode, Height, MessageId, SignedHeader, VerifyingKey};
+use tidewater_protocol::{
+    BatchWithProof, Decode, Height, MessageId, SignedHeader, VerifyingKey, Versioned,
+};
 
 /// The state of one sequence number on a lane's destination.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -212,12 +214,10 @@ fn receipt_in(replicas: &Replicas, reply: pb::LookupReply) -> Result<Receipt, Re
         pb::Held::Unknown => return Err(ReplicaError::Failed("the replica cannot say".into())),
         pb::Held::Here => {}
     }
-    let receipt = Receipt {
-        signed_header: Decode::from_bytes(reply.finality)?,
-        index: reply.index,
-        event: Decode::from_bytes(reply.entry)?,
-        path: Decode::from_bytes(reply.path)?,
-    };
+    let signed_header = SignedHeader::from_bytes(reply.finality)?;
+    let (salt, event) = EventSalt::split(signed_header.rules(), reply.entry)?;
+    let path = Decode::from_bytes(reply.path)?;
+    let receipt = Receipt { signed_header, index: reply.index, salt, event, path };
     receipt.verify_under(replicas.verify(&receipt.signed_header)?)?;
     Ok(receipt)
 }

@@ -18,11 +18,11 @@ use tidewater_protocol::{
 };
 
 use crate::{
-    Client, Error, MessageStatus,
+    Client, Error, MessageStatus, Resolution,
     client::RETRY,
-    displacement::{agreed_status, current_status},
+    displacement::{agreed_status, current_status, resolve_message},
     lookup::Lookups,
-    naming::{check_not_reused, check_proof_is_of, predates},
+    naming::{adopted_era, predates},
 };
 
 impl Client {
@@ -64,31 +64,23 @@ impl Client {
     /// were applied, unless a recovery that will reopen the number waits for its adoption.
     pub async fn receipt(&self, message: &Message) -> Result<BoundReceipt, Error> {
         let id = message.id;
-        self.ledger(id.lane.source)?;
-        let destination = self.ledger(id.lane.destination)?;
+        let (source, destination) =
+            (self.ledger(id.lane.source)?, self.ledger(id.lane.destination)?);
         let covers = |block: &VerifiedHeader| block.header().cursor(id.lane.source) > id.sequence.0;
         GrpcLedger::new(destination.clone())
             .checkpoints(false)
             .any(async |next| covers(&next.finality))
             .await;
-        let is_ours = |batch: &MessageBatch| batch.iter().eq([(id.sequence, &message.body[..])]);
         loop {
-            let status = match self.status(id).await {
-                Ok(MessageStatus::Applied(other)) if !is_ours(&other.batch.messages) => {
-                    self.current_status(id, is_ours).await
+            match resolve_message(source, destination, message).await {
+                Ok(Resolution::Applied(bound)) => return Ok(*bound),
+                Ok(Resolution::Displaced(other)) => {
+                    let is_ours = self.was_sent_unstamped(message, &other.batch.messages).await?;
+                    return is_ours.then_some(*other).ok_or(Error::Displaced(id));
                 }
-                status => status,
-            };
-            match status {
-                Ok(MessageStatus::Applied(bound)) => {
-                    let applied = &bound.batch.messages;
-                    return (is_ours(applied) || self.was_sent_unstamped(message, applied).await?)
-                        .then_some(*bound)
-                        .ok_or(Error::Displaced(id));
-                }
-                Ok(MessageStatus::Pruned) => return Err(LedgerError::Pruned.into()),
-                Err(refused @ Error::Ledger(LedgerError::Refused(_))) => return Err(refused),
-                Ok(MessageStatus::Pending) | Err(_) => tokio::time::sleep(RETRY).await,
+                Ok(Resolution::Pruned) => return Err(LedgerError::Pruned.into()),
+                Err(refused @ LedgerError::Refused(_)) => return Err(refused.into()),
+                Ok(Resolution::Pending) | Err(_) => tokio::time::sleep(RETRY).await,
             }
         }
     }
@@ -126,11 +118,20 @@ impl Client {
         let request_fn = |stub: Stub| async move {
             let reply = stub.relay().outcome(request).await?.into_inner();
             let mut receipt = SourceReceipt::from_bytes(reply.receipt)?;
-            let is_current = eras(&receipt.signed_header.header) >= current;
+            let header = &receipt.signed_header.header;
+            let mut is_current = eras(header) >= current;
+            // Under rules 2 the receipt's header lacks the row that says which era the source had adopted.
+            if !is_current && !header.has_all_rows() {
+                let whole = GrpcLedger::new(source.clone()).header_at(header.height).await;
+                is_current = whole.is_ok_and(|it| {
+                    it.checkpoint().block == header.digest() && eras(it.header()) >= current
+                });
+            }
             ReplicaError::unless(is_current, "a receipt from before a recovery")?;
             if self.network.has_joined(id.lane.source.max(id.lane.destination)) {
                 self.complete_chain(id.lane.reverse(), &mut receipt).await;
             }
+            self.renew_recovery(&mut receipt).await;
             let verified = receipt.verify(&anchored_genesis(&self.network.latest()));
             let verified = verified.map_err(|error| ReplicaError::Failed(error.to_string()))?;
             ReplicaError::unless(verified.message.id == id, "another message's receipt")?;
@@ -138,12 +139,24 @@ impl Client {
         };
         let found = source.ask(Route::RoundRobin, request_fn).await;
         let found = self.unless_lost(name, found.map_err(Error::from)).await?;
-        check_not_reused(name, &found.0.batch.messages)?;
+        self.check_identity(name, &found.0.batch.messages, found.0.signed_header.header.era)
+            .await?;
         // Nor may one replica answer while the others know that the reverse lane is frozen.
         let lanes = self.inbound(id.lane.source).await?;
         let is_settled =
             lanes.iter().any(|it| it.source == id.lane.destination && it.settled > id.sequence.0);
         Ok(is_settled.then_some(found).ok_or(LedgerError::NotYet)?)
+    }
+
+    /// The source keeps the destination's recovery as it adopted it. If the destination has revised its
+    /// keys, this takes the proof that the new ones have signed (protocol-2.md, rule 5.11).
+    async fn renew_recovery(&self, receipt: &mut SourceReceipt) -> Option<()> {
+        let (recovery, checkpoint) =
+            (receipt.chain.recovery.as_mut()?, &receipt.certificate.checkpoint);
+        self.network.latest_genesis().ring.newest(checkpoint.source)?;
+        let chain = GrpcLedger::chain_to(self.ledger(checkpoint.source).ok()?, checkpoint).await;
+        *recovery = chain.ok()?.recovery?;
+        Some(())
     }
 
     /// Supplies the beginning of a receipt's chain, which its source lacks if it has missed a change of
@@ -154,19 +167,19 @@ impl Client {
         let (chain, checkpoint) = (&mut receipt.chain, &receipt.certificate.checkpoint);
         let admission = network.admission(lane.source.max(lane.destination));
         if let Some(admission) = admission.filter(|_| chain.admission.0.is_empty()) {
-            chain.admission = admission;
+            chain.admission = admission.to_proof();
         }
         if chain.recovery.is_none() && chain.leading_to(checkpoint).is_none() {
             let followed = chain.handovers.first().map_or(checkpoint.epoch, Handover::epoch);
             let start = Chain::from(chain.admission.clone());
             let mut state =
-                EpochState::from_lane_chain(&anchored_genesis(&network), lane, &start).ok()?;
+                EpochState::from_lane_chain(&anchored_genesis(&network), lane, &start).ok()?.0;
             while state.epoch() < followed {
                 let ask = async |ledger| {
                     let ledger = GrpcLedger::new(self.ledger(ledger).ok()?.clone());
                     let link = ledger.chain_link(lane.source, Era(0), state.epoch().next()).await;
                     let handover = link.ok()??.handovers.pop()?;
-                    Some((state.apply_handover(&handover).ok()?, handover))
+                    Some((state.apply_handover(&handover, network.genesis()).ok()?, handover))
                 };
                 let mut answers = FuturesUnordered::from_iter(network.ledgers().map(ask));
                 let (next, handover) = loop {
@@ -210,11 +223,12 @@ impl Client {
     }
 
     /// Returns a proof of the message that the source sent, and of as much of its outcome as can be
-    /// shown now. Anyone can verify it offline from the genesis.
+    /// shown now. Anyone can verify it offline from the genesis, once [`proof_file`](Self::proof_file) has
+    /// added the keys of ledgers that have joined or revised them.
     pub async fn prove(&self, name: impl Into<MessageName>) -> Result<OutcomeProof, Error> {
         let name = name.into();
         let proof = self.unless_lost(name, self.strongest_proof(name).await).await?;
-        check_proof_is_of(name, &proof).map(|()| proof)
+        self.proof_of(name, proof).await
     }
 
     /// The proof that shows most of the message that the source has under the number of `name`.
@@ -223,7 +237,20 @@ impl Client {
         self.ledger(id.lane.destination)?;
         let tip = self.tip_including(id).await?;
         let head = tip.header().lane_head(id.lane.destination);
-        let (sent, settled) = futures::join!(self.sent(id, head), self.certified_receipt(id));
+        let (sent, mut settled) =
+            futures::join!(self.sent(id, head), self.certified_receipt(id, None));
+        // A recovery may have reopened the number. Without the source's bytes, only the destination's current
+        // replicas can tell a true receipt from the forgery's that it has replaced.
+        if matches!(sent, Err(Error::Ledger(LedgerError::Pruned)))
+            && settled.as_ref().is_ok_and(|(_, bound)| adopted_era(bound) < tip.header().era)
+        {
+            settled = match self.agreed_status(id).await? {
+                MessageStatus::Applied(it) => {
+                    self.certified_receipt(id, Some(&it.batch.messages)).await
+                }
+                MessageStatus::Pending | MessageStatus::Pruned => Err(LedgerError::Pruned.into()),
+            };
+        }
         let is_the_same = |applied: &BatchWithProof| match &sent {
             Ok(sent) => sent.messages == applied.messages,
             Err(error) => *error == LedgerError::Pruned.into(),
@@ -253,15 +280,18 @@ impl Client {
     }
 
     /// Returns what the destination applied under a sequence number, with the certificate that
-    /// covered it.
+    /// covered it. A replica that shows other bytes than those `expected` is passed over.
     async fn certified_receipt(
         &self,
         id: MessageId,
+        expected: Option<&MessageBatch>,
     ) -> Result<(MessageProof, BoundReceipt), Error> {
         let (source, destination) =
             (self.ledger(id.lane.source)?, self.ledger(id.lane.destination)?);
         let request_fn = |stub| async move {
             let (bound, certificate) = destination.bound_receipt(stub, id, true).await?;
+            let is_expected = expected.is_none_or(|it| *it == bound.batch.messages);
+            ReplicaError::unless(is_expected, "a receipt from before an adoption")?;
             let certificate = Certificate::from_bytes(certificate)?;
             let handovers = &GrpcLedger::chain_to(source, &certificate.checkpoint).await?;
             let no_proof = || ReplicaError::Failed("a certificate that leads to no proof".into());

@@ -100,13 +100,19 @@ impl Client {
 
     /// Returns, for each replica, whether it answers in time and reports that it is ready.
     pub async fn readiness(&self, ledger: LedgerId) -> Result<Vec<bool>, Error> {
+        Ok(self.relayer_counts(ledger).await?.iter().map(Option::is_some).collect())
+    }
+
+    /// Returns, for each replica that is [ready](Self::readiness), how many relayers it says serve it.
+    pub async fn relayer_counts(&self, ledger: LedgerId) -> Result<Vec<Option<u32>>, Error> {
         let replicas = self.ledger(ledger)?;
-        let is_ready = async |replica| {
+        let count = async |replica| {
             let stub = replicas.stub(replica);
             let reply = timeout(READINESS_TIMEOUT, stub.relay().status(pb::StatusRequest {})).await;
-            reply.is_ok_and(|reply| reply.is_ok_and(|reply| reply.get_ref().ready))
+            let status = reply.ok()?.ok()?.into_inner();
+            status.ready.then_some(status.relayers)
         };
-        Ok(join_all((0..replicas.len()).map(is_ready)).await)
+        Ok(join_all((0..replicas.len()).map(count)).await)
     }
 
     /// Returns a ledger's newest header, with the state of each lane into it.

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use tidewater_net::NetworkError;
 use tidewater_net::keyfile::KeyError;
-use tidewater_protocol::{DecodeError, Height, LedgerId, SignedHeader, VerifyError};
+use tidewater_protocol::{DecodeError, Height, LedgerId, Rules, SignedHeader, VerifyError};
 
 /// The reason why a replica cannot start or cannot continue.
 #[derive(Debug, thiserror::Error)]
@@ -18,6 +18,8 @@ pub enum FatalError {
     Key(#[from] KeyError),
     #[error("this key does not belong to a replica of ledger {0}: check `key` and `ledger`")]
     ForeignKey(LedgerId),
+    #[error(transparent)]
+    OwnKey(#[from] tidewater_aggregator::OwnKeyError),
     #[error("cannot listen on {0}: {1}; stop what uses it, or change the address")]
     Listen(SocketAddr, io::Error),
     #[error("cannot use {}: {}", .0.display(), .1)]
@@ -26,6 +28,10 @@ pub enum FatalError {
     Wal(io::Error),
     #[error("cannot open the store with its mirror: {0}")]
     Mirror(Box<dyn std::error::Error + Send + Sync>),
+    #[error(
+        "block {0} takes this ledger to rules {1}, which this program lacks: install a release that has them, and start the replica again"
+    )]
+    UnsupportedRules(Height, Rules),
     #[error("cannot start threads: {0}")]
     Threads(io::Error),
     #[error(transparent)]

@@ -10,7 +10,7 @@
 //! | forge consensus votes | [`SigningScheme`], [`Channel`] and [`leader_of`] |
 //! | wrap or replace the gRPC services | [`IoHooks::routes`], [`service`] and [`Api`] |
 
-pub use crate::consensus::simplex::{ConsensusWal, SigningScheme};
+pub use crate::consensus::simplex::{ConsensusWal, Scheme, SigningScheme};
 pub use crate::execution::committer::Timings;
 pub use crate::mempool::block_limits::fits;
 pub use crate::p2p::message::{self, Channel};

@@ -2,16 +2,19 @@
 //!
 //! Lock order: a task that needs both locks [`Ledger::state`] before the mempool.
 
+use std::sync::atomic::AtomicU32;
+
 use parking_lot::{Mutex, RwLock};
 use tidewater_ledger_state::{LedgerConfig, LedgerState, RelayState};
 use tidewater_ledger_store::{Lookup, Store};
 use tidewater_protocol::{
-    Checkpoint, Committee, Genesis, Height, LedgerId, VerifiedHeader, VerifyError,
+    Checkpoint, Committee, Genesis, Height, LedgerId, SignedHeader, VerifiedHeader, VerifyError,
 };
 use tidewater_server::CertificateCache;
 use tokio::sync::mpsc;
 
 use crate::error::FatalError;
+use crate::recent_certificates::RecentCertificates;
 
 pub struct Ledger {
     pub config: LedgerConfig,
@@ -22,6 +25,9 @@ pub struct Ledger {
     pub relay_state_snapshot: Mutex<Option<RelayState>>,
     /// The cache of verified certificates.
     pub certificates: CertificateCache,
+    pub recent_certificates: Mutex<RecentCertificates>,
+    /// See [`Status::settled_revision`](crate::p2p::message::Status::settled_revision).
+    pub settled_revision: AtomicU32,
     pub fatal_errors: mpsc::Sender<FatalError>,
 }
 
@@ -56,6 +62,23 @@ impl Ledger {
 
     pub fn stored_proof(&self, height: Height) -> Result<Option<VerifiedHeader>, FatalError> {
         let Lookup::Found(record) = self.store.record(height)? else { return Ok(None) };
-        Ok(record.finality.and_then(|proof| proof.verify(self.genesis()).ok()))
+        Ok(record.finality.and_then(|proof| self.verify_under_any_keys(&proof).ok()))
+    }
+
+    /// Verifies a whole header under the keys of any revision. If those are retired, the caller needs
+    /// another reason to believe it.
+    pub fn verify_under_any_keys(
+        &self,
+        proof: &SignedHeader,
+    ) -> Result<VerifiedHeader, VerifyError> {
+        match proof.header.has_all_rows() {
+            true => proof.verify_since(self.genesis(), 0),
+            false => proof.verify(self.genesis()),
+        }
+    }
+
+    /// The number of the revision with whose keys this replica runs.
+    pub fn revision(&self) -> u32 {
+        self.genesis().ring.number(self.id())
     }
 }

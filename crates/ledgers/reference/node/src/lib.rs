@@ -11,6 +11,7 @@
 //! traits, so the simulation runs it unchanged. Those traits are in [`hooks`].
 
 mod clock;
+mod config;
 mod consensus;
 pub mod copies;
 mod error;
@@ -22,10 +23,12 @@ mod maintenance;
 mod markers;
 mod mempool;
 mod metrics;
+mod oldest_revision;
 mod p2p;
 mod process;
 mod progress;
 mod reason_counter;
+mod recent_certificates;
 mod relay_server;
 mod replica;
 mod router;
@@ -39,9 +42,10 @@ mod validator_reports;
 mod view;
 mod wiring;
 
+pub use config::Config;
 pub use error::FatalError;
 pub use mempool::admission::AdmissionError;
-pub use process::{Config, run};
+pub use process::run;
 pub use progress::{RestartRefusal, SealedBlock};
 pub use replica::Replica;
 pub use upgrade::{CheckedReplica, UpgradeError};

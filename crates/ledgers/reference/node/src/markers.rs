@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 use tidewater_net::durable_file;
 use tidewater_protocol::{Decode, Encode, SignedHeader};
 
+use crate::config::Config;
 use crate::error::FatalError;
-use crate::process::Config;
 use crate::progress::RestartRefusal;
 use crate::replica::Replica;
 use crate::timing::TIMERS;
@@ -81,7 +81,10 @@ impl Config {
     /// Passes the operator's word to `replica` while it waits for it. It returns only on an error.
     pub(crate) async fn await_operators_word(&self, replica: &Replica) -> FatalError {
         loop {
-            tokio::time::sleep(TIMERS.status_poll).await;
+            let pause = replica
+                .restart_refusal()
+                .map_or(replica.peers.review_interval(), |_| TIMERS.status_poll);
+            tokio::time::sleep(pause).await;
             if replica.restart_refusal() == Some(RestartRefusal::LostVotes) {
                 match self.accept_word() {
                     Ok(Some(faulty)) => replica.vote_without_log(&faulty),

@@ -12,10 +12,10 @@ use tidewater_ledger_store::{Directory, EarlierStore, Store};
 use tidewater_net::Network;
 use tidewater_protocol::{CommitteeChange, Height, Submission};
 
+use crate::config::Config;
 use crate::consensus::simplex::ConsensusWal;
 use crate::error::FatalError;
 use crate::execution::executor::load_state;
-use crate::process::Config;
 
 /// Why a replica's data cannot be upgraded yet.
 #[derive(Debug, thiserror::Error)]
@@ -35,11 +35,7 @@ pub enum UpgradeError {
          relayers, until this replica has a later snapshot"
     )]
     UnfinishedSnapshot(Height),
-    #[error(
-        "this release cannot read a block, which is damaged or holds a recovery of an earlier layout \
-         ({0}). Run the earlier release until it has repaired or pruned that block, which \
-         after a recovery takes more than a day"
-    )]
+    #[error("a block is damaged ({0}). Run the earlier release until it has repaired that block")]
     UnreadableBlock(tidewater_ledger_store::Error),
     #[error("{} is missing. Run the earlier release, which writes it again", .0.display())]
     NoAdmission(PathBuf),
@@ -132,7 +128,7 @@ fn replay(mut config: LedgerConfig, store: &Store) -> Result<Vec<CommitteeChange
         }
     }
     let own = state.relay_state().epoch_changes().iter().map(|it| it.change.clone());
-    Ok(config.admission.0.into_iter().chain(own).collect())
+    Ok(config.admission.0.into_iter().chain(own).map(|it| it.change).collect())
 }
 
 fn changes(block: &Block) -> impl Iterator<Item = &CommitteeChange> {

@@ -7,8 +7,8 @@ use parking_lot::Mutex;
 use tidewater_ledger_state::{Block, Item};
 use tidewater_ledger_store::Lookup;
 use tidewater_protocol::Era;
-use tidewater_server::PollListener;
 use tidewater_server::restore_check::{HeaderId, Polls, RestoreCheck};
+use tidewater_server::{NeededSizes, PollListener};
 
 use crate::execution::candidate::{Candidate, era_after};
 use crate::replica::Replica;
@@ -41,6 +41,10 @@ impl PollListener for ReportListener {
     fn on_committee_changed(&self) {
         let mut findings = self.findings.lock();
         (findings.check, findings.may_testify) = (RestoreCheck::Undecided, false);
+    }
+
+    fn on_needed_sizes(&self, sizes: NeededSizes) {
+        self.replica.ledger.store.keep_old_proofs_only_from(sizes);
     }
 
     fn on_reports(&self, polls: &Polls) {

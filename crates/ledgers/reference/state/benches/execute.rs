@@ -1,7 +1,10 @@
 //! The time that execution takes on one core, with a third of a million accounts. Deliveries are
-//! already verified, as they are when a replica executes a block.
+//! already verified and parsed, as they are when a replica executes a block.
+
+use std::sync::Arc;
 
 use criterion::{BatchSize, Criterion, Throughput};
+use tidewater_host::ParsedBatch;
 use tidewater_ledger_state::*;
 use tidewater_protocol::{NetworkId, testing::Testnet, *};
 
@@ -10,7 +13,7 @@ const MESSAGES: u64 = 100_000;
 const SOURCE: LedgerId = LedgerId(0);
 const DESTINATION: LedgerId = LedgerId(1);
 
-struct Checked(VerifiedCertificate, ProvenDelivery);
+struct Checked(VerifiedCertificate, ProvenDelivery, Arc<ParsedBatch>);
 
 impl TransactionVerifier for Checked {
     fn is_signed(&mut self, _: &Transaction, _: NetworkId) -> bool {
@@ -29,6 +32,10 @@ impl Verifier for Checked {
 
     fn verify_delivery(&mut self, _: &Delivery) -> Result<ProvenDelivery, VerifyError> {
         Ok(self.1.clone())
+    }
+
+    fn parsed(&mut self, _: &ProvenDelivery) -> Option<Arc<ParsedBatch>> {
+        Some(self.2.clone())
     }
 }
 
@@ -56,7 +63,8 @@ fn backlog(
             items: vec![Submission::Delivery(delivery.clone()).into()],
             ..Block::default()
         };
-        (block, Checked(certified, delivery.prove().expect("proven")))
+        let parsed = ParsedBatch::new(&delivery.batch.messages).into();
+        (block, Checked(certified, delivery.prove().expect("proven"), parsed))
     })
 }
 

@@ -3,6 +3,7 @@
 //! Also prints the memory that each module keeps, as a share of the quota that it is charged.
 
 use std::process::{Command, ExitCode};
+use tidewater_ledger_state::LedgerEvents;
 
 use costly_modules::CostlyModule;
 use rustix::time::{ClockId, clock_gettime};
@@ -67,7 +68,7 @@ fn time(
     block: &Block,
     verifier: &mut Checked,
     runs: u32,
-) -> (f64, LedgerState, Vec<LedgerEvent>) {
+) -> (f64, LedgerState, LedgerEvents) {
     let runs = (0..runs).map(|_| {
         let (mut state, start) = (state.clone(), cpu_ns());
         let events = state.execute(block, verifier).events;

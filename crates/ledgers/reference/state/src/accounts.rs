@@ -96,10 +96,21 @@ impl Accounts {
         }
     }
 
+    /// Moves all holdings of the retired asset `old` to its successor, which has just been added.
+    pub fn move_asset(&mut self, old: AssetId, new: AssetId) {
+        self.assets.swap(old.index(), new.index());
+        self.add_asset(0);
+        self.assets.swap_remove(old.index());
+    }
+
     fn add_asset(&mut self, opening: u128) -> &mut Holdings {
         let mut balances = Paged::filled(opening, self.genesis_accounts);
         (self.genesis_accounts..self.len()).for_each(|_| balances.push(0));
         self.assets.push_mut(Holdings { opening, balances, burned: 0, minted: 0 })
+    }
+
+    pub fn asset_count(&self) -> usize {
+        self.assets.len()
     }
 
     pub fn len(&self) -> usize {
@@ -193,6 +204,13 @@ impl Accounts {
 
     pub fn balance(&self, account: AccountId, asset: AssetId) -> Option<u128> {
         self.assets.get(asset.index())?.balances.get(self.slot(account)).copied()
+    }
+
+    /// Loads what a change of this balance needs into the processor's cache.
+    #[inline]
+    pub fn prefetch(&self, account: AccountId, asset: AssetId) {
+        let holdings = self.assets.get(asset.index());
+        std::hint::black_box(holdings.and_then(|it| it.balances.prefetch(self.slot(account))));
     }
 
     /// Debits `amount`, which the account must hold.

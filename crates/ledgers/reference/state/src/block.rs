@@ -5,8 +5,8 @@
 //! accepts a block as matching a digest.
 
 use tidewater_protocol::{
-    Decode, DecodeError, Delivery, Digest, Encode, Height, MAX_MEMBERS, Reader, Submission,
-    canonical,
+    Decode, DecodeError, Delivery, Digest, Encode, Height, MAX_MEMBERS, Reader, Recovery, Rules,
+    SignedHeader, Submission, VoteTableReader, VoteTableWriter, canonical,
 };
 
 use crate::Transaction;
@@ -22,6 +22,9 @@ pub enum Item {
 }
 
 canonical!(enum Item { 0 => Transaction(transaction), 1 => Submission(submission) });
+
+/// The tag of [`Item::Submission`].
+const SUBMISSION: u8 = 1;
 
 impl Item {
     /// The item's id in a block's digest. Computing it does not hash a delivery's bodies.
@@ -83,18 +86,34 @@ pub struct Block {
 /// The bits of a block's flags.
 const CHECKPOINT_REQUESTED: u8 = 1;
 const HAS_SEED: u8 = 2;
+/// This one belongs to the encoding alone, and the digest does not cover it.
+const HAS_VOTE_TABLE: u8 = 4;
 
 impl Encode for Block {
     fn encode(&self, out: &mut Vec<u8>) {
-        self.encode_head(out);
-        self.items.encode(out);
+        let Some(mut table) = VoteTableWriter::new(self.items.iter().filter_map(Item::submission))
+        else {
+            self.encode_head(0, out);
+            return self.items.encode(out);
+        };
+        self.encode_head(HAS_VOTE_TABLE, out);
+        (&table, self.items.len() as u32).encode(out);
+        for item in &self.items {
+            match item.submission() {
+                Some(submission) => {
+                    out.push(SUBMISSION);
+                    table.write(submission, out);
+                }
+                None => item.encode(out),
+            }
+        }
     }
 }
 
 impl Decode for Block {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         let (parent, height, view, time_ms, flags): (_, _, _, _, u8) = reader.read()?;
-        if flags > CHECKPOINT_REQUESTED | HAS_SEED {
+        if flags > CHECKPOINT_REQUESTED | HAS_SEED | HAS_VOTE_TABLE {
             return Err(DecodeError::UnknownTag(flags));
         }
         Ok(Self {
@@ -105,16 +124,66 @@ impl Decode for Block {
             checkpoint_requested: flags & CHECKPOINT_REQUESTED != 0,
             seed: (flags & HAS_SEED != 0).then(|| reader.read()).transpose()?,
             recovery_nonces: reader.list(MAX_MEMBERS)?,
-            items: reader.read()?,
+            items: if flags & HAS_VOTE_TABLE != 0 {
+                read_table_and_items(reader)?
+            } else if flags & HAS_SEED != 0 {
+                reader.read()?
+            } else {
+                decode_earlier_items(reader)?
+            },
         })
     }
 }
 
+fn read_table_and_items(reader: &mut Reader) -> Result<Vec<Item>, DecodeError> {
+    let mut table: VoteTableReader = reader.read()?;
+    reader.list_with(usize::MAX, |reader| match reader.skip_prefix(&[SUBMISSION]) {
+        true => table.read(reader).map(Item::from),
+        false => reader.read(),
+    })
+}
+
+/// Decodes the items of an earlier release's block. Nothing says which release wrote it, so the layout
+/// of the first is tried only if the later one fails.
+fn decode_earlier_items(reader: &mut Reader) -> Result<Vec<Item>, DecodeError> {
+    let start = reader.clone();
+    reader.read().or_else(|_| {
+        *reader = start;
+        Ok(reader.read::<Vec<FirstReleaseItem>>()?.into_iter().map(|it| it.0).collect())
+    })
+}
+
+/// An item of the first release, in which the order of a restore had a lost header and no approvals.
+/// That order keeps its bytes, and is never valid again.
+struct FirstReleaseItem(Item);
+
+impl Decode for FirstReleaseItem {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        const SUBMISSION_OF_A_RECOVERY: [u8; 2] = [SUBMISSION, 5];
+        let submission_start = reader.position() + 1;
+        if !reader.skip_prefix(&SUBMISSION_OF_A_RECOVERY) {
+            return reader.read().map(Self);
+        }
+        reader.bare::<Recovery>(Rules::ONE)?;
+        reader.read::<Option<SignedHeader>>()?;
+        let payload = reader.since(submission_start);
+        Ok(Self(Submission::Undecoded { rules: Rules::ONE, payload }.into()))
+    }
+}
+
 impl Block {
+    /// Whether an item, if it is valid, takes the ledger to rules that this program lacks.
+    pub fn leads_to_unsupported_rules(&self) -> bool {
+        self.items
+            .iter()
+            .any(|item| matches!(item, Item::Submission(it) if it.leads_to_unsupported_rules()))
+    }
+
     /// Encodes the fields before the items.
-    fn encode_head(&self, out: &mut Vec<u8>) {
+    fn encode_head(&self, more_flags: u8, out: &mut Vec<u8>) {
         let flags = u8::from(self.checkpoint_requested) * CHECKPOINT_REQUESTED
-            + u8::from(self.seed.is_some()) * HAS_SEED;
+            + u8::from(self.seed.is_some()) * HAS_SEED
+            + more_flags;
         (self.parent, self.height, self.view, self.time_ms, flags).encode(out);
         self.seed.inspect(|seed| seed.encode(out));
         self.recovery_nonces.encode(out);
@@ -123,7 +192,7 @@ impl Block {
     /// The block's digest, which covers its fields and each item's kind and id.
     pub fn digest(&self) -> Digest {
         let mut bytes = Vec::with_capacity(128 + 33 * self.items.len());
-        self.encode_head(&mut bytes);
+        self.encode_head(0, &mut bytes);
         for item in &self.items {
             (matches!(item, Item::Submission(_)), item.id()).encode(&mut bytes);
         }

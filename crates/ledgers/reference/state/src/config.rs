@@ -3,7 +3,9 @@
 
 use bytes::Bytes;
 use tidewater_host::HostConfig;
-use tidewater_protocol::{Admission, Digest, Encode, Genesis, LedgerId, VerifyingKey};
+use tidewater_protocol::{
+    Admission, AppliedChange, Digest, Encode, Genesis, LedgerId, VerifyingKey,
+};
 
 use crate::{AccountId, AccountNames, limits::LimitsConfig, netting, transaction::MAX_LOCAL_COST};
 
@@ -15,7 +17,7 @@ pub struct LedgerConfig {
     /// This ledger.
     pub ledger: LedgerId,
     /// The committee changes that admitted this ledger, if it joined. Set it with [`Self::admitted_by`].
-    pub admission: Admission,
+    pub admission: Admission<AppliedChange>,
     /// The keys of the genesis accounts, 32 bytes each.
     pub keys: Bytes,
     /// The genesis accounts that have a name, such as an IBAN, as a second address.
@@ -74,7 +76,7 @@ impl LedgerConfig {
             names: AccountNames::default(),
             contracts: vec![netting::code()],
             opening_balance: 1_000_000_000_000,
-            lane_limit: 16_000_000,
+            lane_limit: 32_000_000,
             limits: LimitsConfig::default(),
             state_bytes: 2 << 30,
             state_quota: 4 << 20,
@@ -85,7 +87,7 @@ impl LedgerConfig {
 
     /// This configuration for a ledger that joins by `admission`, which the caller has verified.
     #[must_use]
-    pub fn admitted_by(self, admission: Admission) -> Self {
+    pub fn admitted_by(self, admission: Admission<AppliedChange>) -> Self {
         let genesis = self.genesis.at(admission.start(&self.genesis).1);
         Self { genesis, admission, ..self }
     }

@@ -58,12 +58,14 @@ pub enum ExecutionError {
     OverCap { destination: LedgerId, asset: AssetId, room: u128 },
     #[error("its deadline had passed")]
     DeadlinePassed,
+    #[error("the lane to ledger {destination} is closing or closed")]
+    Leaving { destination: LedgerId },
 }
 
 canonical!(enum ExecutionError {
     0 => Overdraft { asset, balance }, 1 => LaneFull { destination }, 2 => InvalidContract,
     3 => OverCap { destination, asset, room }, 4 => OverQuota { needed, free }, 5 => NotOwner,
-    6 => DeadlinePassed,
+    6 => DeadlinePassed, 7 => Leaving { destination },
 });
 
 impl ExecutionError {
@@ -83,6 +85,10 @@ impl ExecutionError {
                 register.ledger_name(destination),
                 register.money(asset, room),
             ),
+            Self::Leaving { destination } => {
+                let name = register.ledger_name(destination);
+                format!("the lane to ledger {name} is closing or closed, and takes nothing more")
+            }
             _ => self.to_string(),
         }
     }
@@ -92,6 +98,7 @@ impl From<SendError> for ExecutionError {
     fn from(error: SendError) -> Self {
         match error {
             SendError::LaneFull { destination } => Self::LaneFull { destination },
+            SendError::Leaving { destination } => Self::Leaving { destination },
             SendError::OverCap { destination, asset, room } => {
                 Self::OverCap { destination, asset, room }
             }

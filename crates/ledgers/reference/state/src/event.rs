@@ -8,6 +8,9 @@ use crate::{AccountId, ExecutionError, SequenceRange, Transaction};
 /// An event in a block of the reference ledger.
 pub type LedgerEvent = Event<TransactionEvent>;
 
+/// The events of one block.
+pub type LedgerEvents = tidewater_host::BlockEvents<TransactionEvent>;
+
 /// The record of a transaction that used its nonce.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TransactionEvent {

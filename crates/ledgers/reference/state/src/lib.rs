@@ -35,7 +35,7 @@ pub use block::{Block, Item};
 pub use config::{LedgerConfig, SnapshotInterval};
 pub use contracts::{Contract, InvalidContract, MAX_CODE, assemble, deploy_fuel};
 pub use error::{ExecutionError, InvalidTransaction};
-pub use event::{LedgerEvent, TransactionEvent, TransactionResult};
+pub use event::{LedgerEvent, LedgerEvents, TransactionEvent, TransactionResult};
 pub use nonces::{GAP_LIFETIME_MS, MAX_GAPS};
 pub use outcome_proof::{
     Attester, BoundReceipt, OutcomeError, OutcomeProof, ProvenOutcome, VerifiedOutcome,
@@ -46,15 +46,15 @@ pub use signatures::FastSigningKey;
 pub use snapshot::{READABLE_SNAPSHOTS, SNAPSHOT_VERSION, snapshot_upgraded_at};
 pub use sponsors::Sponsors;
 pub use state::{Account, ExecutedBlock, LedgerState};
-pub use tidewater_host::LaneExcerpt;
 pub use tidewater_host::{
     AccountAddress, AccountId, Applied, AssetId, BackupSummary, BlockFuel, Body, Content,
-    EpochChange, EraLog, EraStart, Extent, InvalidSend, LeafRun, Loss, LostTransfersPage, MAX_DATA,
-    MAX_FUEL, MAX_HOPS, MAX_SUBMISSIONS, MessageError, MessageFailure, Outcome, OutcomeLog,
-    Payload, RelayState, ScheduledRecovery, SendRequest, SequenceRange, Settled, SourceReceipt,
-    Stamp, StorageUsage, UncachedVerifier, VerifiedSourceReceipt, Verifier, budget, event_leaves,
-    events_head, limits, settlement_position,
+    EpochChange, EraLog, EraStart, EventSalt, Extent, InvalidSend, LeafRun, Loss,
+    LostTransfersPage, MAX_DATA, MAX_FUEL, MAX_HOPS, MAX_SUBMISSIONS, MessageError, MessageFailure,
+    Outcome, OutcomeLog, Payload, RelayState, ScheduledRecovery, SendRequest, SequenceRange,
+    Settled, SourceReceipt, Stamp, StorageUsage, UncachedVerifier, VerifiedSourceReceipt, Verifier,
+    budget, limits, settlement_position,
 };
+pub use tidewater_host::{Event, LaneExcerpt, inbox_archive};
 pub use transaction::{
     AccountKey, Action, MAX_SEND_REQUESTS, MAX_TRANSACTION, MAX_TRANSACTION_FUEL, Transaction,
     local_cost,

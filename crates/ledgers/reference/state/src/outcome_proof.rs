@@ -5,9 +5,9 @@
 //! inclusion proof under that head binds the receipt to the message's bytes.
 
 use tidewater_protocol::{
-    BatchWithProof, Decode, DecodeError, Encode, Genesis, LedgerId, Message, MessageId,
-    MessageProof, Reader, SignedHeader, VerifiedCertificate, VerifiedHeader, VerifyError,
-    canonical,
+    Admission, BatchWithProof, Decode, DecodeError, Encode, Genesis, InFile, LedgerId, Message,
+    MessageId, MessageProof, Narrow, Proof, Proved, Reader, Rules, SignedHeader,
+    VerifiedCertificate, VerifiedHeader, VerifyError, Versioned, WithAdmission, canonical,
 };
 
 use tidewater_host::{SourceReceipt, SourceReceiptError};
@@ -207,7 +207,7 @@ impl OutcomeProof {
             Self::Sent { signed_header, batch } => {
                 let message = batch.only_message().map_err(VerifyError::from)?;
                 batch.verify_under(&signed_header.header.checkpoint())?;
-                let attester = Attester::Replicas(signed_header.verify(genesis)?);
+                let attester = Attester::Replicas(signed_header.verify_narrowed(genesis)?);
                 Ok(VerifiedOutcome { message, outcome: ProvenOutcome::Sent, attester })
             }
             Self::Certified(proof) => {
@@ -284,35 +284,87 @@ fn with_refund(
     }
 }
 
+impl Proof for OutcomeProof {
+    const PROVED: Proved = Proved::Outcome;
+
+    fn latest_rules(&self) -> Rules {
+        match self {
+            Self::Sent { signed_header, .. } => signed_header.rules(),
+            Self::Settled { certified, receipt, refund } => {
+                let receipts = refund.iter().map(|it| &it.receipt).chain([receipt]);
+                receipts.map(Proof::latest_rules).fold(certified.latest_rules(), Ord::max)
+            }
+            Self::Certified(proof) => proof.latest_rules(),
+            Self::FromSource(receipt) => receipt.latest_rules(),
+        }
+    }
+
+    fn encode_in(&self, rules: Rules, out: &mut Vec<u8>) {
+        out.extend((rules == Rules::ONE).then_some(VERSION));
+        match self {
+            Self::Sent { signed_header, batch } => {
+                out.push(0);
+                InFile(rules, &signed_header.narrowed(batch.messages.lane().destination))
+                    .encode_opened(out);
+                batch.encode(out);
+            }
+            Self::Settled { certified, receipt, refund } => {
+                out.push(1);
+                certified.encode_in(rules, out);
+                receipt.encode_in(rules, out);
+                refund.as_ref().map(|it| &it.batch).encode(out);
+                refund.iter().for_each(|it| it.receipt.encode_in(rules, out));
+            }
+            Self::Certified(proof) => {
+                out.push(2);
+                proof.encode_in(rules, out);
+            }
+            Self::FromSource(receipt) => {
+                out.push(3);
+                receipt.encode_in(rules, out);
+            }
+        }
+    }
+
+    fn decode_in(rules: Rules, reader: &mut Reader) -> Result<Self, DecodeError> {
+        if rules == Rules::ONE && reader.read::<u8>()? != VERSION {
+            return Err(DecodeError::Invalid("version of the proof file"));
+        }
+        let bound = |reader: &mut Reader| {
+            Ok::<_, DecodeError>(BoundReceipt {
+                batch: reader.read()?,
+                receipt: Proof::decode_in(rules, reader)?,
+            })
+        };
+        match reader.read::<u8>()? {
+            0 => Ok(Self::Sent {
+                signed_header: reader.opened_in_file(rules)?,
+                batch: reader.read()?,
+            }),
+            1 => Ok(Self::Settled {
+                certified: Proof::decode_in(rules, reader)?,
+                receipt: Proof::decode_in(rules, reader)?,
+                refund: reader.read::<bool>()?.then(|| bound(reader)).transpose()?,
+            }),
+            2 => Proof::decode_in(rules, reader).map(Self::Certified),
+            3 => Proof::decode_in(rules, reader).map(Self::FromSource),
+            _ => Err(DecodeError::Invalid("kind of proof")),
+        }
+    }
+}
+
+/// The file of a proof that needs no admission.
 impl Encode for OutcomeProof {
     fn encode(&self, out: &mut Vec<u8>) {
-        VERSION.encode(out);
-        match self {
-            Self::Sent { signed_header, batch } => (0u8, signed_header, batch).encode(out),
-            Self::Settled { certified, receipt, refund } => {
-                (1u8, certified, receipt, refund).encode(out);
-            }
-            Self::Certified(proof) => (2u8, proof).encode(out),
-            Self::FromSource(receipt) => (3u8, receipt).encode(out),
-        }
+        WithAdmission::new(self.clone(), Admission::NONE).encode(out);
     }
 }
 
 impl Decode for OutcomeProof {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        if reader.read::<u8>()? != VERSION {
-            return Err(DecodeError::Invalid("version of the proof file"));
-        }
-        match reader.read::<u8>()? {
-            0 => Ok(Self::Sent { signed_header: reader.read()?, batch: reader.read()? }),
-            1 => Ok(Self::Settled {
-                certified: reader.read()?,
-                receipt: reader.read()?,
-                refund: reader.read()?,
-            }),
-            2 => reader.read().map(Self::Certified),
-            3 => reader.read().map(Self::FromSource),
-            _ => Err(DecodeError::Invalid("kind of proof")),
-        }
+        let WithAdmission { proof, admission, keys } = reader.read()?;
+        (admission.0.is_empty() && keys.is_empty())
+            .then_some(proof)
+            .ok_or(DecodeError::Invalid("admission"))
     }
 }

@@ -25,6 +25,11 @@ impl<T: Clone + Default> Paged<T> {
         (index < self.len).then(|| &self.pages[index / PAGE][index % PAGE])
     }
 
+    /// Like [`Self::get`], and also reads the page's reference count, as [`Self::get_mut`] will.
+    pub fn prefetch(&self, index: usize) -> Option<(T, usize)> {
+        Some((self.get(index)?.clone(), Arc::strong_count(&self.pages[index / PAGE])))
+    }
+
     pub fn get_mut(&mut self, index: usize) -> Option<&mut T> {
         (index < self.len).then(|| &mut Arc::make_mut(&mut self.pages[index / PAGE])[index % PAGE])
     }

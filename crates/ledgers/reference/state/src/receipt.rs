@@ -5,11 +5,11 @@
 //! replicas are Byzantine.
 
 use tidewater_protocol::{
-    Encode, Genesis, MemoryTree, RangeProof, SignedHeader, VerifiedHeader, VerifyError, canonical,
-    leaf_hash,
+    Decode, DecodeError, Encode, Genesis, InFile, MemoryTree, Proof, Proved, RangeProof, Reader,
+    Rules, SignedHeader, VerifiedHeader, VerifyError, Versioned,
 };
 
-use crate::{LedgerEvent, event_leaves};
+use crate::{EventSalt, LedgerEvent, LedgerEvents};
 
 /// An unverified proof that an event is in a final block.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,42 +18,77 @@ pub struct Receipt {
     pub signed_header: SignedHeader,
     /// The event's index in the block.
     pub index: u64,
+    /// The event's salt.
+    pub salt: EventSalt,
     /// The event.
     pub event: LedgerEvent,
     /// The Merkle proof from the event to the header's root.
     pub path: RangeProof,
 }
 
-canonical!(struct Receipt { signed_header, index, event, path });
+impl Encode for Receipt {
+    fn encode(&self, out: &mut Vec<u8>) {
+        (&self.signed_header, self.after_header()).encode(out);
+    }
+}
+
+impl Decode for Receipt {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Self::decode_after(reader.read()?, reader)
+    }
+}
+
+/// In a file, the header has none of the rows under its root.
+impl Proof for Receipt {
+    const PROVED: Proved = Proved::Receipt;
+
+    fn latest_rules(&self) -> Rules {
+        self.signed_header.rules()
+    }
+
+    fn encode_in(&self, rules: Rules, out: &mut Vec<u8>) {
+        (InFile(rules, &self.signed_header), self.after_header()).encode(out);
+    }
+
+    fn decode_in(rules: Rules, reader: &mut Reader) -> Result<Self, DecodeError> {
+        Self::decode_after(reader.in_file(rules)?, reader)
+    }
+}
 
 impl Receipt {
     /// Builds the receipt for the event at `index` of a block's `events`. `None` if there is no
     /// such event.
     pub fn build(
         signed_header: &SignedHeader,
-        events: &[LedgerEvent],
+        events: &LedgerEvents,
         index: usize,
     ) -> Option<Self> {
-        Self::from_tree(signed_header, events, &event_leaves(events).collect(), index)
+        Self::from_tree(signed_header, events, &events.leaves().collect(), index)
     }
 
-    /// Like [`build`](Self::build), for a caller that already has the tree of the [`event_leaves`].
+    /// Like [`build`](Self::build), for a caller that already has the tree of the events' leaves.
     pub fn from_tree(
         signed_header: &SignedHeader,
-        events: &[LedgerEvent],
+        events: &LedgerEvents,
         tree: &MemoryTree,
         index: usize,
     ) -> Option<Self> {
         let event = events.get(index)?.clone();
         let index = index as u64;
         let path = RangeProof::build(tree, index..index + 1, tree.size())?;
-        Some(Self { signed_header: signed_header.clone(), index, event, path })
+        Some(Self {
+            signed_header: signed_header.clone(),
+            index,
+            salt: events.salt(index),
+            event,
+            path,
+        })
     }
 
     /// Verifies the signatures and the Merkle proof. The caller must check which ledger the header
     /// names.
     pub fn verify(&self, genesis: &Genesis) -> Result<VerifiedReceipt, VerifyError> {
-        self.verify_under(self.signed_header.verify(genesis)?)
+        self.verify_under(self.signed_header.verify_narrowed(genesis)?)
     }
 
     /// Verifies the Merkle proof against a header that is already verified.
@@ -61,10 +96,19 @@ impl Receipt {
         &self,
         signed_header: VerifiedHeader,
     ) -> Result<VerifiedReceipt, VerifyError> {
-        let leaf = leaf_hash(&self.event.to_bytes());
+        let leaf = self.salt.leaf(signed_header.header().rules(), &self.event)?;
         let place = self.index..self.index.saturating_add(1);
         self.path.verify(place, [leaf], &signed_header.header().entries)?;
         Ok(VerifiedReceipt { signed_header, event: self.event.clone() })
+    }
+
+    fn after_header(&self) -> impl Encode {
+        (self.index, self.salt, &self.event, &self.path)
+    }
+
+    fn decode_after(signed_header: SignedHeader, reader: &mut Reader) -> Result<Self, DecodeError> {
+        let (index, salt) = (reader.read()?, EventSalt::decode(signed_header.rules(), reader)?);
+        Ok(Self { signed_header, index, salt, event: reader.read()?, path: reader.read()? })
     }
 }
 

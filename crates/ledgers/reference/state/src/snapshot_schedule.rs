@@ -78,7 +78,7 @@ fn signatures_of(submission: &Submission) -> u64 {
         _ => return SIGNATURES_OF_OTHERS,
     };
     match &certificate.signature {
-        CertificateSignature::Aggregate(_) => SIGNATURES_OF_OTHERS,
+        CertificateSignature::Aggregate(..) => SIGNATURES_OF_OTHERS,
         CertificateSignature::Batch(all) => all.iter().map(|it| it.signatures.len() as u64).sum(),
     }
 }

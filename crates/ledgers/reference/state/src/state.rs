@@ -14,7 +14,7 @@ use tidewater_protocol::{
 use crate::accounts::NUMBERS_PER_ERA;
 use crate::limits::{LaneSummary, Limits};
 use crate::{
-    AccountId, Block, Contract, InvalidTransaction, Item, LedgerConfig, LedgerEvent, RateLimiter,
+    AccountId, Block, Contract, InvalidTransaction, Item, LedgerConfig, LedgerEvents, RateLimiter,
     RelayState, Totals, Transaction, TransactionVerifier,
 };
 use crate::{application::Application, quotas::max_created, snapshot_schedule::SinceSnapshot};
@@ -34,7 +34,7 @@ pub struct ExecutedBlock {
     /// The header that the replicas sign.
     pub header: Header,
     /// The events, in order.
-    pub events: Vec<LedgerEvent>,
+    pub events: LedgerEvents,
     /// One batch for each outbound lane that grew. At a checkpoint, the trail's batch is last.
     pub sent: Vec<MessageBatch>,
     /// Each notice or reply that an account received.
@@ -86,7 +86,12 @@ impl LedgerState {
     ) -> ExecutedBlock {
         let (application, parent) = (&mut self.application, self.host.header().clone());
         let mut execution = self.host.begin_block(block.time_ms, block.seed);
-        // protocol.md, section 6, "After a restore": no item may come before the order, or a leader
+        // protocol-2.md, rule 5.8: key proofs come first, so no other item is judged by a retired key.
+        let is_key_proof = |it: &Submission| matches!(it, Submission::KeyProof(_));
+        for proof in block.items.iter().filter_map(Item::submission).filter(|it| is_key_proof(it)) {
+            _ = execution.apply(proof, application, verifier);
+        }
+        // protocol.md, section 6, "After a restore": no other item may come before the order, or a leader
         // could have the lost history's transactions and deliveries executed again.
         let abandoning = |item: &Item| match item {
             Item::Submission(it) => matches!(**it, Submission::Recovery { lost: Some(_), .. }),
@@ -104,7 +109,7 @@ impl LedgerState {
                     Item::Transaction(it) => {
                         application.execute(it, &mut execution, verifier);
                     }
-                    Item::Submission(_) if abandoning(item) => {}
+                    Item::Submission(it) if abandoning(item) || is_key_proof(it) => {}
                     Item::Submission(it) => {
                         _ = execution.apply(it, application, verifier);
                         let lost = execution.take_lost_sends();
@@ -120,7 +125,7 @@ impl LedgerState {
         let burned = execution.burned_fuel();
         let BlockOutput { header, events, sent, acknowledged } =
             execution.finish(block.digest(), block.checkpoint_requested);
-        application.accounts.add_assets(&application.config, self.host.register());
+        application.add_assets(&self.host);
         let notices = std::mem::take(&mut application.notices);
         let interval = application.config.snapshots;
         let snapshot_due = self.since_snapshot.count(&parent, &header, block, burned, interval);

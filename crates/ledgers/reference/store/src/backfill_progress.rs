@@ -18,4 +18,6 @@ pub struct Backfilled {
     pub history: Backfill,
     pub messages: Backfill,
     pub archive: Backfill,
+    /// Whether the peers have been asked for all that the inbox archive lacks.
+    pub has_inbox: bool,
 }

@@ -152,6 +152,12 @@ impl Generation {
         self.snapshots.save(&manifest, state, &self.sync_lanes()?, WriteSpeed::Throttled)
     }
 
+    /// The oldest block that [`Self::prune`] would leave.
+    pub fn first_kept_block(&self, horizon_ms: u64, first_block: Height) -> Result<Height> {
+        let Some(older) = self.snapshots.kept().into_iter().next() else { return Ok(Height(0)) };
+        self.history.first_kept(older.manifest.height.min(first_block), horizon_ms)
+    }
+
     /// Prunes the history that is older than both `horizon_ms` and the older snapshot. A message is
     /// pruned once the history of its acknowledgement has been, unless its lane is `kept_from` it on.
     /// The blocks from `first_block` on stay, but keep no message.

@@ -8,6 +8,7 @@
 //! | `history` | each final block's events and finality proof, and the indexes | before any receipt |
 //! | `outbox` | each outbound lane's messages and Merkle tree | lazily: replay rebuilds it |
 //! | `snapshots` | the ledger state at two recent heights | in the background |
+//! | `inbox_archive` | each inbound lane's part of the pruned blocks | before they are pruned |
 //! | `ages` | how long the replica has held its blocks | never: its loss only delays pruning |
 //!
 //! [`state_sync`] brings an empty or old store up to date from peers that it does not trust.
@@ -15,6 +16,7 @@
 //! Nothing here starts a thread or reads a clock, so a simulation runs it on a [`MemoryDisk`].
 
 mod ages;
+mod archiving;
 mod backfill_progress;
 mod block_log;
 mod disk;
@@ -24,6 +26,7 @@ mod frame;
 mod generation;
 mod history;
 mod identity;
+mod inbox_archive;
 mod log;
 mod lookup;
 mod open;

@@ -1,6 +1,6 @@
 //! The result types of the store's queries.
 
-use tidewater_ledger_state::LedgerEvent;
+use tidewater_ledger_state::LedgerEvents;
 use tidewater_protocol::{Header, Height, MessageId, SignedHeader};
 
 /// The result of a query, which distinguishes data that is pruned from data that does not exist
@@ -61,7 +61,7 @@ pub struct Record {
     /// The finality proof, once the block is sealed.
     pub finality: Option<SignedHeader>,
     /// The events that the header commits to.
-    pub events: Vec<LedgerEvent>,
+    pub events: LedgerEvents,
 }
 
 /// The position of a notice in its recipient's list. Its body is in the block at that height.

@@ -27,6 +27,7 @@ impl Store {
         let replaced = root.files_of(PERMANENT + 1..identity.generation)?;
         let store = Self::assemble(options, identity, root, blocks, current);
         *store.background.lock() = replaced;
+        store.inbox.recover(store.blocks.volume())?;
         // This read detects a block log that is older than the history.
         store.block_at(committed)?.found();
         *store.quarantined.write() = Quarantined::open_all(&disk, options)?;

@@ -15,6 +15,7 @@ use crate::block_log::BlockLog;
 use crate::disk::ReadOnly;
 use crate::generation::Generation;
 use crate::identity::Identity;
+use crate::inbox_archive::InboxArchive;
 use crate::outbox::LaneLog;
 use crate::store::Quarantined;
 use crate::volume::{self, PERMANENT, Volume};
@@ -90,7 +91,9 @@ pub fn salvage(root: Volume, identity: Identity, options: Options) -> Result<Sto
     let current = Generation::salvage(root.with(identity.generation, identity.salt), options)?;
     let sealed = Height(current.history.view().first_unsealed.0 - 1);
     let blocks = BlockLog::salvage(root.with(PERMANENT, identity.salt), sealed)?;
-    Ok(Store::assemble(options, identity, root, blocks, current))
+    let mut store = Store::assemble(options, identity, root, blocks, current);
+    store.inbox = InboxArchive::salvage(store.blocks.volume())?;
+    Ok(store)
 }
 
 impl Store {

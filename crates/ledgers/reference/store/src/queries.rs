@@ -5,7 +5,9 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use tidewater_ledger_state::{AccountId, Block};
-use tidewater_protocol::{BatchWithProof, ConsistencyProof, Digest, Header, Height, SignedHeader};
+use tidewater_protocol::{
+    BatchWithProof, ConsistencyProof, Digest, Growth, Header, Height, SignedHeader,
+};
 use tidewater_protocol::{LedgerId, Sequence};
 
 use crate::history::{HistoryView, Key, StoredCommit};
@@ -183,6 +185,11 @@ impl Store {
         self.ask_lane(destination, |lane| lane.consistency(old, new))
     }
 
+    /// How the lane to `destination` grew from size `old` to size `new`.
+    pub fn growth(&self, destination: LedgerId, old: u64, new: u64) -> Result<Lookup<Growth>> {
+        self.ask_lane(destination, |lane| lane.growth(old, new))
+    }
+
     fn block_of(&self, stored: &StoredCommit) -> Result<Block> {
         match stored.commit.location {
             Some(location) => self.blocks.read(location, &stored.commit.header.block),
@@ -209,5 +216,5 @@ impl Store {
 fn sealed(view: &HistoryView, stored: &StoredCommit) -> Result<Option<SignedHeader>> {
     let header = &stored.commit.header;
     let signatures = view.signatures(header.height)?;
-    Ok(signatures.map(|signatures| SignedHeader { header: header.clone(), signatures }))
+    Ok(signatures.map(|signatures| SignedHeader::new(header.clone(), signatures)))
 }

@@ -4,6 +4,7 @@
 //! waits for another's sync. After a failed write or detected corruption, nothing more is written.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -14,6 +15,7 @@ use tidewater_protocol::{Height, LedgerId, SignedHeader};
 use crate::block_log::BlockLog;
 use crate::generation::Generation;
 use crate::identity::Identity;
+use crate::inbox_archive::InboxArchive;
 use crate::outbox::Boundaries;
 use crate::snapshots::SnapshotCertificate;
 use crate::volume::{PERMANENT, Volume};
@@ -25,6 +27,7 @@ pub struct Store {
     identity: Identity,
     pub(crate) root: Volume,
     pub(crate) blocks: BlockLog,
+    pub(crate) inbox: InboxArchive,
     current: RwLock<Arc<Generation>>,
     committing: Mutex<()>,
     /// The lock for background work. It guards the list of obsolete files, which are removed a few
@@ -32,6 +35,8 @@ pub struct Store {
     pub(crate) background: Mutex<Vec<String>>,
     /// See [`Self::keep_proofs_from`].
     proofs_needed_from: Mutex<Vec<u64>>,
+    /// See [`Self::keep_old_proofs_only_from`].
+    signed_sizes: Mutex<Vec<Vec<RangeInclusive<u64>>>>,
     /// See [`Self::extend_retention`].
     extra_retention_ms: Mutex<u64>,
     /// A cache of the sizes of finished segments, by their files.
@@ -61,10 +66,12 @@ impl Store {
             identity,
             root,
             blocks,
+            inbox: InboxArchive::default(),
             current: RwLock::new(Arc::new(current)),
             committing: Mutex::default(),
             background: Mutex::default(),
             proofs_needed_from: Mutex::default(),
+            signed_sizes: Mutex::default(),
             extra_retention_ms: Mutex::default(),
             segment_sizes: Mutex::default(),
             restoring: futures::lock::Mutex::default(),
@@ -193,10 +200,14 @@ impl Store {
             Some(&first) if !keep.contains(&to) => first,
             _ => 0,
         };
+        let first_block =
+            self.archive_inbox(current.first_kept_block(self.horizon_ms(now_ms), first_block)?)?;
         current.prune(self.horizon_ms(now_ms), first_block, kept_from)?;
         let expired_ms = self.horizon_ms(now_ms).saturating_sub(self.options.proof_retention_ms);
         for (destination, lane) in current.lanes().iter().enumerate() {
             lane.expire_archive(expired_ms, self.first_needed_page(destination))?;
+            let needed = self.signed_sizes.lock().get(destination).cloned();
+            needed.map(|it| lane.bridge_archive(expired_ms, &it)).transpose()?;
         }
         self.blocks.prune(current.history.view().oldest())?;
         std::iter::from_fn(|| replaced.pop()).take(2).try_for_each(|name| self.root.remove(&name))
@@ -206,6 +217,12 @@ impl Store {
     /// they are. The sizes are by destination, and hold until the next call.
     pub fn keep_proofs_from(&self, sizes: Vec<u64>) {
         *self.proofs_needed_from.lock() = sizes;
+    }
+
+    /// Beyond their retention, keeps consistency proofs only from these sizes, by destination. A lane
+    /// that is left out keeps them all.
+    pub fn keep_old_proofs_only_from(&self, sizes: Vec<Vec<RangeInclusive<u64>>>) {
+        *self.signed_sizes.lock() = sizes;
     }
 
     /// The first page of a lane whose Merkle nodes must not expire.

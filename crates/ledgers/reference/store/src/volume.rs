@@ -30,9 +30,10 @@ pub enum Kind {
     Snapshot,
     Archive,
     Certificate,
+    Inbox,
 }
 
-const KINDS: [&str; 9] = [
+const KINDS: [&str; 10] = [
     "identity",
     "blocks",
     "history",
@@ -42,6 +43,7 @@ const KINDS: [&str; 9] = [
     "snapshot",
     "archive",
     "certificate",
+    "inbox",
 ];
 
 /// Parses a file name into its kind, its generation and its remaining numbers.

@@ -6,24 +6,30 @@
 
 mod evidence_builder;
 mod source_task;
+mod source_votes;
 mod vote_streams;
 
-use std::{future::poll_fn, sync::Arc};
+use std::{collections::BTreeMap, future::poll_fn, sync::Arc};
 
 use evidence_builder::EvidenceBuilder;
 use futures::{
     FutureExt, StreamExt,
-    future::{BoxFuture, Fuse},
+    future::{BoxFuture, Fuse, join},
     stream::FuturesUnordered,
 };
 use source_task::SourceTask;
+pub use source_votes::SourceVotes;
 use tidewater_connector::Source;
 use tidewater_net::Dialer;
-use tidewater_protocol::{Evidence, Handover, VerifiedCertificate};
-use tokio::sync::mpsc;
-use vote_streams::VoteStreams;
+use tidewater_protocol::{Evidence, Handover, LedgerId, VerifiedCertificate};
+use tokio::{
+    sync::mpsc,
+    task::{JoinSet, yield_now},
+    time::Instant,
+};
+use vote_streams::{Frame, QUEUED_FRAMES, VoteStreams};
 
-use crate::SharedChain;
+use crate::{SharedChain, SourceAggregator};
 
 /// A verified result of aggregation.
 #[derive(Clone, Debug)]
@@ -41,6 +47,8 @@ pub enum AggregatorEvent {
 pub struct Subscription {
     events: mpsc::Receiver<AggregatorEvent>,
     tasks: Fuse<BoxFuture<'static, ()>>,
+    /// The tasks that read the sources' checkpoints, unless the caller does that.
+    readers: JoinSet<()>,
 }
 
 impl Subscription {
@@ -55,6 +63,11 @@ impl Subscription {
         })
         .await
     }
+
+    /// The events that are ready now. This aggregates nothing more.
+    pub fn ready(&mut self) -> Vec<AggregatorEvent> {
+        (0..self.events.len()).map_while(|_| self.events.try_recv().ok()).collect()
+    }
 }
 
 /// Starts aggregating the votes on `sources` by the committees on `chain`. Call it inside a Tokio
@@ -64,17 +77,63 @@ pub fn subscribe(
     dialer: Dialer,
     sources: Vec<Arc<dyn Source>>,
 ) -> Subscription {
+    let (mut subscription, all_votes) = subscribe_to_votes(chain, dialer, sources.clone());
+    for (source, votes) in sources.into_iter().zip(all_votes) {
+        let mut updates = source.compact_checkpoints();
+        subscription.readers.spawn(async move {
+            while let Some(update) = updates.next().await {
+                votes.on_checkpoint(&update.finality);
+            }
+        });
+    }
+    subscription
+}
+
+/// Like [`subscribe`], for a caller that reads the sources' checkpoints anyway. It must pass them to the
+/// [`SourceVotes`] that are returned, in the order of `sources`.
+pub fn subscribe_to_votes(
+    chain: impl Into<SharedChain>,
+    dialer: Dialer,
+    sources: Vec<Arc<dyn Source>>,
+) -> (Subscription, Vec<SourceVotes>) {
     let chain = chain.into();
     let genesis = Arc::new(chain.get().current_genesis());
     let (sender, events) = mpsc::channel(256);
-    let (streams, inboxes) = VoteStreams::new(&genesis, dialer, &sources);
+    let (streams, frames) = VoteStreams::new(&genesis, dialer, &sources);
+    let new_votes = |id| SourceVotes::new(SourceAggregator::new(chain.get().genesis(), id));
+    let ids = sources.iter().map(|it| it.ledger());
+    let all_votes = Vec::from_iter(ids.clone().map(new_votes));
+    let dispatching = dispatch(frames, ids.zip(all_votes.clone()).collect());
     let (streams, evidence_builder) =
         (Arc::new(streams), EvidenceBuilder::new(genesis.clone(), sender.clone()));
     let tasks =
-        FuturesUnordered::from_iter(sources.into_iter().zip(inboxes).map(|(source, inbox)| {
+        FuturesUnordered::from_iter(sources.into_iter().zip(&all_votes).map(|(source, votes)| {
             let task =
                 SourceTask::new(source, streams.clone(), evidence_builder.clone(), sender.clone());
-            task.run(chain.clone(), inbox)
+            task.run(chain.clone(), votes.clone())
         }));
-    Subscription { events, tasks: tasks.collect::<()>().boxed().fuse() }
+    let tasks = join(dispatching, tasks.collect::<()>()).map(drop).boxed().fuse();
+    (Subscription { events, tasks, readers: JoinSet::new() }, all_votes)
+}
+
+/// Passes the votes of `frames` to their sources. It sorts all that have arrived by source, so the further
+/// it is behind, the more votes each of its steps takes.
+async fn dispatch(mut frames: mpsc::Receiver<Frame>, sources: BTreeMap<LedgerId, SourceVotes>) {
+    let (mut arrived, mut by_source) = (Vec::new(), BTreeMap::new());
+    by_source.extend(sources.into_iter().map(|(id, source)| (id, (source, Vec::new()))));
+    while frames.recv_many(&mut arrived, QUEUED_FRAMES).await > 0 {
+        for (from, votes) in arrived.drain(..) {
+            for vote in votes {
+                if let Some((_, sorted)) = by_source.get_mut(&vote.source()) {
+                    sorted.push((from, vote));
+                }
+            }
+        }
+        let now = Instant::now();
+        for (source, sorted) in by_source.values_mut().filter(|(_, it)| !it.is_empty()) {
+            source.on_votes(sorted.drain(..), now);
+        }
+        // The sources' tasks share this one, and must have their turn however many frames come.
+        yield_now().await;
+    }
 }

@@ -101,8 +101,8 @@ impl History {
     pub fn recover(&mut self, committee: Committee, addresses: Addresses) {
         self.epoch = if committee == self.committee { self.epoch } else { self.epoch.next() };
         (self.era, self.committee) = (self.era.next(), committee.clone());
-        let (source, era, epoch, approvals) = (self.ledger, self.era, self.epoch, Vec::new());
-        let mut recovery = Recovery { source, era, epoch, committee, addresses, approvals };
+        let (source, era, epoch) = (self.ledger, self.era, self.epoch);
+        let mut recovery = Recovery::new(source, era, epoch, committee, addresses);
         for index in 0..2 {
             recovery.approve(self.genesis.network, index, &testing::governor_key(source, index));
         }
@@ -163,6 +163,7 @@ impl History {
             outbound: vec![TreeHead::empty(), self.lane.head()],
             applied: vec![TreeHead::empty(); 2],
             settled: vec![0; 2],
+            form: tidewater_protocol::HeaderForm::Old,
             adopted: vec![Era(0); 2],
             is_checkpoint: true,
         });

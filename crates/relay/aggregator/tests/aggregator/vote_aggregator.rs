@@ -120,8 +120,8 @@ fn votes_for_another_network_source_or_epoch_are_not_held() {
         Checkpoint { network: NetworkId::default(), ..checkpoint.clone() },
         Checkpoint { source: DESTINATION, ..checkpoint.clone() },
         Checkpoint { epoch: Epoch(1), ..checkpoint.clone() },
-        Checkpoint { applied: vec![checkpoint.applied[0]; 1000], ..checkpoint.clone() },
-        Checkpoint { adopted: vec![Era(0); 1000], ..checkpoint.clone() },
+        padded(&checkpoint, |it| it.applied = vec![it.applied[0]; 1000]),
+        padded(&checkpoint, |it| it.adopted = vec![Era(0); 1000]),
     ] {
         insert(&mut aggregator, &stray, 0..41);
     }
@@ -250,4 +250,53 @@ fn a_certificate_holds_only_a_quorum_of_batch_votes_and_prefers_the_commonest_ba
     let outcomes = aggregator.poll(START);
     let [AggregationOutcome::Certified(certified)] = &outcomes[..] else { panic!("{outcomes:?}") };
     assert!(certified.certificate().signers.iter().eq(HONEST.map(ValidatorIndex)));
+}
+
+fn padded(checkpoint: &Checkpoint, pad: fn(&mut RowLists)) -> Checkpoint {
+    let mut padded = checkpoint.clone();
+    padded.edit_rows(pad);
+    padded
+}
+
+#[test]
+fn an_offender_on_another_source_is_set_aside_until_its_valid_vote_is_needed() {
+    let (network, source) = (testing::Testnet::new(4, 2), LedgerId(0));
+    let (committee, checkpoint) =
+        (&network.genesis.committee, network.source(source).cut().checkpoint());
+    let mut aggregator = VoteAggregator::new(&network.genesis, source, Epoch(0), committee.clone());
+    let offenders = [committee.members()[0].identity].into();
+    aggregator.distrust(&offenders);
+    for signer in 0..3 {
+        aggregator.on_vote(ValidatorIndex(signer), testing::vote(&checkpoint, committee, signer));
+    }
+    assert!(aggregator.poll(Duration::ZERO).is_empty());
+    aggregator.poll(aggregator.deadline().unwrap());
+    aggregator.distrust(&offenders);
+    assert_eq!((aggregator.height(), aggregator.suspects().count()), (Some(checkpoint.height), 0));
+}
+
+#[test]
+fn a_validator_that_was_just_caught_on_one_source_costs_no_pairing_on_another() {
+    let network = testing::Testnet::new(4, 2);
+    let committee = &network.genesis.committee;
+    let stalled = |source, recent: &_| {
+        let checkpoint = network.source(source).cut().checkpoint();
+        let mut aggregator =
+            VoteAggregator::new(&network.genesis, source, Epoch(0), committee.clone());
+        aggregator.distrust(&[committee.members()[0].identity].into());
+        aggregator.shun(recent);
+        for (signer, key) in [(0, 3), (1, 1), (2, 2)] {
+            let signer = ValidatorIndex(signer);
+            aggregator.on_vote(signer, Vote::sign(checkpoint.clone(), signer, &vote_key(key)));
+        }
+        aggregator.poll(Duration::ZERO);
+        aggregator.poll(aggregator.deadline().unwrap());
+        aggregator
+    };
+    let caught = stalled(LedgerId(0), &[].into()).take_caught();
+    let mut other = stalled(LedgerId(1), &caught);
+    assert_eq!((caught.len(), other.take_caught().len()), (1, 0));
+    other.shun(&[].into());
+    other.poll(other.deadline().unwrap());
+    assert_eq!(other.take_caught(), caught);
 }

@@ -81,10 +81,10 @@ impl ForkWatch {
 
     /// Compares `header` with the stream's last checkpoints, at any heights.
     fn compare_with_recent(&self, header: &VerifiedHeader) {
-        let checkpoint = header.header().checkpoint();
+        let checkpoint = header.checkpoint();
         let conflicts = |it: &&VerifiedHeader| {
             it.header().era == checkpoint.era
-                && ConflictKind::between(&it.header().checkpoint(), &checkpoint).is_some()
+                && ConflictKind::between(it.checkpoint(), checkpoint).is_some()
         };
         if let Some(other) = self.recent.lock().iter().find(conflicts) {
             *self.found.lock() = Some([other.clone(), header.clone()]);
@@ -99,7 +99,7 @@ impl ForkWatch {
                 .relay()
         };
         let replica = self.polls.fetch_add(1, Ordering::Relaxed) % replicas.len();
-        let request = pb::CheckpointsRequest { with_messages: false };
+        let request = pb::CheckpointsRequest::default();
         let first = relay(replica).checkpoints(request).await?.into_inner().message().await?;
         let Some(first) = first else { return Ok(()) };
         let newest = &replicas.verify(&SignedHeader::from_bytes(first.finality)?)?;

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tidewater_protocol::{
-    Chain, Checkpoint, Committee, CommitteeChange, Decode, Encode, Epoch, Era, Handover,
+    Chain, Checkpoint, Committee, CommitteeChange, Decode, Epoch, Era, Handover, Recovery,
     RecoveryProof, SignedHeader,
 };
 use tokio::time::Instant;
@@ -143,17 +143,18 @@ impl GrpcLedger {
         replies: &[pb::HandoversReply],
         era: Option<Era>,
     ) -> Option<RecoveryProof> {
-        let (ledger, mut newest) = (self.replicas.ledger, self.recovery.lock());
+        let (ledger, mut cache) = (self.replicas.ledger, self.recovery.lock());
+        let genesis = self.replicas.network.latest_genesis();
+        let newest = cache.under(&genesis, ledger);
         let known = newest.as_ref().map_or(Era(0), |it| it.recovery.era);
-        // A recovery's encoding begins with its source and era.
-        let prefix = (ledger, known).to_bytes();
-        let shown = replies.iter().map(|it| &it.recovery).filter(|it| !it.starts_with(&prefix));
+        let shown = replies.iter().map(|it| &it.recovery);
+        let shown = shown.filter(|&it| Recovery::peek(it.clone()) != Some((ledger, known)));
         let lists = Vec::from_iter(shown.map(|it| vec![it.clone()]));
         for proof in ResponseFilter::of(&self.replicas).candidates::<RecoveryProof>(&lists) {
             let known = newest.as_ref().map_or(Era(0), |it| it.recovery.era);
             let is_newer = proof.recovery.source == ledger && proof.recovery.era > known;
             let is_asked_for = era.is_none_or(|era| era == proof.recovery.era);
-            if is_newer && is_asked_for && proof.verify_began(&self.replicas.genesis).is_ok() {
+            if is_newer && is_asked_for && proof.verify_began(&genesis).is_ok() {
                 *newest = Some(proof);
             }
         }

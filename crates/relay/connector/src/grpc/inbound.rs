@@ -5,9 +5,9 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use super::report_filter::ReportFilter;
+use super::{coverage::Coverage, report_filter::ReportFilter};
 use crate::{
-    InboundEvent, InboundLane, pb,
+    CheckpointId, InboundEvent, InboundLane, pb,
     replicas::{Quorums, Replicas},
 };
 use bytes::Bytes;
@@ -17,14 +17,16 @@ use futures::{
 };
 use tidewater_net::{StreamEvent, reconnect};
 use tidewater_protocol::{
-    Certificate, Decode, Digest, Epoch, Era, Height, LedgerId, Pause, Sequence,
+    Decode, Digest, Epoch, Era, Height, LedgerId, MAX_LEDGERS, Pause, Sequence,
 };
 use tokio::time::Instant;
 
 /// A report of the time that follows the replica's last one sooner than this causes no event.
 const LEAST_TIME_INTERVAL: Duration = Duration::from_millis(100);
-/// The most certificates that are read from one update.
-const MAX_CERTIFICATES: usize = 256;
+/// The most checkpoints that are read from one update. No block holds more certificates.
+const MAX_ACCEPTED: usize = 2 * MAX_LEDGERS;
+/// The size of an encoded [`CheckpointId`].
+const ID_BYTES: usize = 50;
 
 pub fn inbound(
     replicas: &Replicas,
@@ -61,8 +63,7 @@ struct LaneTracker {
     lanes: Vec<Reports>,
     quorums: Quorums,
     certificates: ReportFilter,
-    /// The last report of each connected replica.
-    heights: BTreeMap<usize, Height>,
+    coverage: Coverage,
     /// The greatest height that f + 1 replicas reported. It is reset when fewer are connected.
     reached: Option<Height>,
     /// The last time that each replica has reported, and when that arrived.
@@ -75,7 +76,7 @@ impl LaneTracker {
             lanes: vec![Reports::default(); ledgers],
             quorums: Quorums::of(replicas),
             certificates: ReportFilter::new(replicas),
-            heights: BTreeMap::new(),
+            coverage: Coverage::new(Quorums::of(replicas)),
             reached: None,
             times: BTreeMap::new(),
         }
@@ -86,12 +87,7 @@ impl LaneTracker {
         replica: usize,
         event: StreamEvent<pb::InboundUpdate>,
     ) -> Vec<InboundEvent> {
-        let StreamEvent::Item(update) = event else {
-            self.lanes.iter_mut().for_each(|lane| _ = lane.latest.remove(&replica));
-            self.heights.remove(&replica);
-            self.reached.take_if(|_| !self.quorums.confirms(self.heights.len()));
-            return Vec::new();
-        };
+        let StreamEvent::Item(update) = event else { return self.on_lost(replica) };
         if let Some(time_ms) = update.time_ms {
             return Vec::from_iter(self.on_time(replica, time_ms).map(InboundEvent::Time));
         }
@@ -99,9 +95,28 @@ impl LaneTracker {
         let lanes = lanes.filter_map(|lane| self.on_lane(replica, lane));
         let mut events: Vec<_> = lanes.map(InboundEvent::Lane).collect();
         let height = Height(update.height);
-        let certificates = update.certificates.into_iter().take(MAX_CERTIFICATES);
-        events.extend(certificates.filter_map(|bytes| self.on_certificate(replica, bytes, height)));
-        self.on_height(replica, height);
+        let missed = self.coverage.on_update(replica, height, update.is_first);
+        events.extend(missed.map(InboundEvent::Missed));
+        for id in update.accepted.chunks(ID_BYTES).take(MAX_ACCEPTED) {
+            events.extend(self.on_accepted(replica, update.accepted.slice_ref(id), height));
+        }
+        if let Some(height) = self.coverage.reached().filter(|it| Some(*it) > self.reached) {
+            self.certificates.on_height(height);
+            self.reached = Some(height);
+        }
+        events
+    }
+
+    /// Drops a replica's reports. What rested on them is decided again, since no other report may come.
+    fn on_lost(&mut self, replica: usize) -> Vec<InboundEvent> {
+        let was_last = self.coverage.on_lost(replica);
+        self.reached.take_if(|_| self.coverage.reached().is_none());
+        let mut events = Vec::from_iter(was_last.then_some(InboundEvent::Unreachable));
+        for source in (0..).map(LedgerId).take(self.lanes.len()) {
+            if self.lanes[source.index()].latest.remove(&replica).is_some() {
+                events.extend(self.confirm(source, false).map(InboundEvent::Lane));
+            }
+        }
         events
     }
 
@@ -115,20 +130,17 @@ impl LaneTracker {
         self.quorums.reached(self.times.values().map(current))
     }
 
-    fn on_height(&mut self, replica: usize, height: Height) {
-        self.heights.insert(replica, height);
-        let reached = self.quorums.reached(self.heights.values().map(|it| it.0)).map(Height);
-        if let Some(height) = reached.filter(|_| reached > self.reached) {
-            self.certificates.on_height(height);
-            self.reached = reached;
-        }
-    }
-
     fn on_lane(&mut self, replica: usize, report: pb::InboundLane) -> Option<InboundLane> {
         let source = LedgerId(report.source.try_into().ok()?);
-        let Reports { latest, confirmed } = self.lanes.get_mut(source.index())?;
+        let latest = &mut self.lanes.get_mut(source.index())?.latest;
         let is_back =
             latest.insert(replica, report).is_none() && self.quorums.newly_confirms(latest.len());
+        self.confirm(source, is_back)
+    }
+
+    /// Combines the reports on a lane. Returns the result if it is new, or if the ledger `is_back`.
+    fn confirm(&mut self, source: LedgerId, is_back: bool) -> Option<InboundLane> {
+        let Reports { latest, confirmed } = self.lanes.get_mut(source.index())?;
         let reached = |previous: Option<u64>, field: fn(&pb::InboundLane) -> u64| {
             self.quorums.reached_since(previous.unwrap_or(0), latest.values().map(field))
         };
@@ -141,6 +153,11 @@ impl LaneTracker {
                 lane.acknowledged
             })?,
             settled: reached(None, |lane| lane.settled)?,
+            confirmed: reached(None, |lane| lane.confirmed)?,
+            confirmed_sent: reached(None, |lane| lane.confirmed_sent)?,
+            awaits_acknowledgement: reached(None, |lane| lane.awaits_acknowledgement.into())? == 1,
+            awaits_confirmation: reached(None, |lane| lane.awaits_confirmation.into())? == 1,
+            closing: reached(None, |lane| lane.closing.into())? == 1,
             frozen: reached(None, |lane| lane.frozen.into())? == 1,
             paused: (1..).zip(Pause::ALL).find_map(|(code, pause)| {
                 let reports = latest.values().filter(|lane| lane.paused == code);
@@ -150,14 +167,14 @@ impl LaneTracker {
         (confirmed.replace(lane) != Some(lane) || is_back).then_some(lane)
     }
 
-    fn on_certificate(
+    fn on_accepted(
         &mut self,
         replica: usize,
         bytes: Bytes,
         height: Height,
     ) -> Option<InboundEvent> {
         self.certificates.should_forward(replica, (Digest::of(&bytes), height)).then_some(())?;
-        Some(InboundEvent::Accepted(Box::new(Certificate::from_bytes(bytes).ok()?)))
+        Some(InboundEvent::Accepted(CheckpointId::from_bytes(bytes).ok()?, height))
     }
 }
 
@@ -203,6 +220,34 @@ mod tests {
             [0, 1, 2].map(|r| report(&mut tracker, r, 4, false)),
             [None, None, Some((4, false))]
         );
+    }
+
+    #[test]
+    fn a_pause_that_rested_on_a_liar_and_a_stale_replica_ends_when_the_stale_one_is_lost() {
+        let mut tracker = LaneTracker::new(1, 4);
+        for (replica, paused) in [1, 1, 0, 0].into_iter().enumerate() {
+            tracker.on_lane(replica, pb::InboundLane { paused, ..Default::default() });
+        }
+        let events = tracker.on_lost(1);
+        assert!(matches!(events[..], [InboundEvent::Lane(InboundLane { paused: None, .. })]));
+    }
+
+    #[test]
+    fn every_checkpoint_of_an_update_is_reported_with_its_block() {
+        let id = |height| CheckpointId {
+            source: LedgerId(0),
+            era: Era(1),
+            height: Height(height),
+            digest: Digest::of(b"checkpoint"),
+        };
+        let accepted = tidewater_protocol::Encode::to_bytes(&(id(3), id(4)));
+        let update = pb::InboundUpdate { height: 9, accepted, ..Default::default() };
+        let events = LaneTracker::new(1, 4).on_event(0, StreamEvent::Item(update));
+        let [InboundEvent::Accepted(a, Height(9)), InboundEvent::Accepted(b, _)] = events[..]
+        else {
+            panic!("{events:?}")
+        };
+        assert_eq!([a, b], [id(3), id(4)]);
     }
 
     #[test]

@@ -1,10 +1,13 @@
 //! [`Source`] and [`Destination`] for any ledger that serves `relay.proto`.
 
 mod checkpoints;
+mod compact_checkpoints;
+mod coverage;
 mod destination;
 mod fork_watch;
 mod handovers;
 mod inbound;
+mod recovery_cache;
 mod report_filter;
 mod response_filter;
 mod source;
@@ -12,14 +15,13 @@ mod uploads;
 
 use std::sync::{Arc, OnceLock};
 
-use self::{fork_watch::ForkWatch, uploads::Uploads};
+use self::{fork_watch::ForkWatch, recovery_cache::RecoveryCache, uploads::Uploads};
 use crate::{
     Destination, Source,
     replicas::{RateLimit, Replicas},
 };
 use parking_lot::Mutex;
 use tidewater_net::{Dialer, Network};
-use tidewater_protocol::RecoveryProof;
 
 /// Every ledger as a source and as a destination. Both lists are indexed by ledger id.
 pub type Ledgers = (Vec<Arc<dyn Source>>, Vec<Arc<dyn Destination>>);
@@ -44,8 +46,7 @@ pub struct GrpcLedger {
     bundle_uploads: OnceLock<Uploads>,
     /// Limits the time that this ledger's lists of handovers take to decode and verify.
     handover_limit: Arc<Mutex<RateLimit>>,
-    /// The newest recovery that has been verified, so that reading it again is cheap.
-    recovery: Arc<Mutex<Option<RecoveryProof>>>,
+    recovery: Arc<Mutex<RecoveryCache>>,
 }
 
 impl GrpcLedger {

@@ -19,7 +19,7 @@ const BUDGET_RESET_BLOCKS: u64 = 4096;
 /// How many of each replica's reports are remembered.
 const REPORTS_KEPT: usize = 2048;
 
-/// A certificate's digest, and the block that accepted it.
+/// The digest of a checkpoint's id, and the block that accepted its certificate.
 type Report = (Digest, Height);
 
 #[derive(Default)]

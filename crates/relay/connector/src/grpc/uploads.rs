@@ -105,20 +105,27 @@ impl Uploads {
         Self { _links: (0..count).map(link).collect(), queues, pending, tags: AtomicU64::new(0) }
     }
 
-    pub fn send_bundle(&self, bundle: Vec<Bytes>) {
-        let size = bundle.iter().map(Bytes::len).sum();
-        let request = pb::SubmitRequest { bundle, ..Default::default() };
+    pub fn send_bundle(&self, request: pb::SubmitRequest) {
+        let size = request.bundle_bytes();
         self.queues.iter().for_each(|queue| queue.push(request.clone(), size));
     }
 
     pub async fn send(&self, submission: Bytes) -> SubmitResult {
+        self.ask(pb::SubmitRequest { submission, ..Default::default() }).await
+    }
+
+    pub async fn probe(&self, probe: pb::Probe) -> SubmitResult {
+        self.ask(pb::SubmitRequest { probe: Some(probe), ..Default::default() }).await
+    }
+
+    async fn ask(&self, request: pb::SubmitRequest) -> SubmitResult {
         let (tag, (outcome, decided)) = (self.tags.fetch_add(1, Relaxed), oneshot::channel());
         self.pending
             .open
             .lock()
             .insert(tag, PendingSubmission { results: BTreeMap::new(), outcome });
         let _guard = PendingGuard(&self.pending, tag);
-        let request = pb::SubmitRequest { tag, submission, bundle: Vec::new() };
+        let request = pb::SubmitRequest { tag, ..request };
         for queue in &self.queues {
             queue.push(request.clone(), request.submission.len());
         }

@@ -18,12 +18,18 @@ use crate::{InboundLane, LedgerError, pb};
 pub struct CurrentState {
     header: VerifiedHeader,
     inbound: Vec<InboundLane>,
+    finality_lag_ms: u64,
 }
 
 impl CurrentState {
     /// The newest header of a quorum.
     pub fn header(&self) -> &VerifiedHeader {
         &self.header
+    }
+
+    /// For an EVM chain, how old its newest header usually gets, by the word of f + 1 sealers.
+    pub fn finality_lag_ms(&self) -> u64 {
+        self.finality_lag_ms
     }
 
     /// The lanes into the ledger, ordered by source. It has none from a newcomer until it has
@@ -44,9 +50,13 @@ impl Replicas {
             let position = SignedHeader::from_bytes(reply.finality)?.header.position();
             ReplicaError::unless(position >= floor, "a stale reply")?;
             let lanes = Option::<Vec<_>>::from_iter(reply.inbound.iter().map(decode_lane));
-            lanes.ok_or_else(|| ReplicaError::Failed("a malformed lane".into()))
+            let lanes = lanes.ok_or_else(|| ReplicaError::Failed("a malformed lane".into()))?;
+            Ok((lanes, reply.finality_lag_ms))
         };
-        let combined = |reports: &[Vec<InboundLane>]| combine(self.quorums, reports);
+        let combined = |reports: &[(Vec<InboundLane>, u64)]| {
+            let (lanes, lags): (Vec<_>, Vec<_>) = reports.iter().cloned().unzip();
+            combine(self.quorums, &lanes).zip(self.quorums.reached(lags.into_iter()))
+        };
         let rounds = async {
             loop {
                 let reports = self.gather(request_fn, |it| combined(it).is_some()).await;
@@ -57,10 +67,10 @@ impl Replicas {
             }
         };
         let undecided = |_| LedgerError::Unavailable("too few replicas agree".into());
-        let mut inbound = timeout(DEADLINE, rounds).await.map_err(undecided)?;
+        let (mut inbound, finality_lag_ms) = timeout(DEADLINE, rounds).await.map_err(undecided)?;
         inbound.retain(|lane| lane.source != self.ledger);
         inbound.sort_by_key(|lane| lane.source);
-        Ok(CurrentState { header, inbound })
+        Ok(CurrentState { header, inbound, finality_lag_ms })
     }
 }
 
@@ -72,6 +82,11 @@ fn decode_lane(lane: &pb::InboundLane) -> Option<InboundLane> {
         epoch: Epoch(lane.epoch),
         acknowledged: lane.acknowledged,
         settled: lane.settled,
+        confirmed: lane.confirmed,
+        confirmed_sent: lane.confirmed_sent,
+        awaits_acknowledgement: lane.awaits_acknowledgement,
+        awaits_confirmation: lane.awaits_confirmation,
+        closing: lane.closing,
         frozen: lane.frozen,
         paused: match lane.paused.checked_sub(1) {
             Some(tag) => Some(*Pause::ALL.get(tag as usize)?),
@@ -84,7 +99,7 @@ fn decode_lane(lane: &pb::InboundLane) -> Option<InboundLane> {
 /// only be [bracketed](Quorums::bracketed), among reports that are equal in everything else.
 fn combine(quorums: Quorums, reports: &[Vec<InboundLane>]) -> Option<Vec<InboundLane>> {
     let without_counts =
-        |it: &InboundLane| InboundLane { cursor: Sequence(0), acknowledged: 0, settled: 0, ..*it };
+        |it: &InboundLane| (it.source, it.era, it.epoch, it.closing, it.frozen, it.paused);
     reports.iter().find_map(|report| {
         let is_alike = |other: &&Vec<InboundLane>| {
             other.iter().map(without_counts).eq(report.iter().map(without_counts))
@@ -99,6 +114,10 @@ fn combine(quorums: Quorums, reports: &[Vec<InboundLane>]) -> Option<Vec<Inbound
                 cursor: Sequence(count(|it| it.cursor.0)?),
                 acknowledged: count(|it| it.acknowledged)?,
                 settled: count(|it| it.settled)?,
+                confirmed: count(|it| it.confirmed)?,
+                confirmed_sent: count(|it| it.confirmed_sent)?,
+                awaits_acknowledgement: count(|it| it.awaits_acknowledgement.into())? == 1,
+                awaits_confirmation: count(|it| it.awaits_confirmation.into())? == 1,
                 ..*lane
             })
         };

@@ -11,6 +11,7 @@ use crate::pb;
 use parking_lot::Mutex;
 use tidewater_protocol::faults;
 use tokio::{
+    sync::Notify,
     task::JoinSet,
     time::{Instant, sleep, timeout},
 };
@@ -55,9 +56,11 @@ struct Samples {
     last_two: [Duration; 2],
 }
 
-/// Measures round-trip times over connections of its own, starting when they are first asked for.
+/// Measures each replica's round-trip time for as long as somebody asks for it.
 pub struct RttProbe {
     known: Arc<Mutex<Vec<Option<Samples>>>>,
+    /// By replica, the signal that one more measurement is wanted.
+    wanted: Vec<Arc<Notify>>,
     measuring: Mutex<(Vec<Stub>, JoinSet<()>)>,
 }
 
@@ -65,35 +68,56 @@ impl RttProbe {
     /// Prepares to measure the round trips over these connections.
     pub fn new(stubs: Vec<Stub>) -> Self {
         let known = Arc::new(Mutex::new(vec![None; stubs.len()]));
-        Self { known, measuring: Mutex::new((stubs, JoinSet::new())) }
+        let wanted = stubs.iter().map(|_| Arc::default()).collect();
+        Self { known, wanted, measuring: Mutex::new((stubs, JoinSet::new())) }
     }
 
     /// Returns each replica's minimum round-trip time, which load does not affect.
     pub fn round_trips(&self) -> RoundTrips {
+        self.want(0..self.wanted.len());
         self.by(|it| it.shortest)
     }
 
-    /// Returns the shorter of each replica's last two round trips, since a near replica can become
-    /// slow.
-    pub fn recent_round_trips(&self) -> RoundTrips {
-        self.by(|it| it.last_two[0].min(it.last_two[1]))
+    /// As [`RoundTrips::nearer`], by the shorter of each replica's last two round trips, since a near
+    /// replica can become slow. The `others` are measured only if one of them could be clearly nearer.
+    pub fn nearer(&self, ours: &[usize], others: &[usize]) -> Option<usize> {
+        let recent = self.by(|it| it.last_two[0].min(it.last_two[1]));
+        let nearest = ours.iter().filter_map(|&replica| recent.0[replica]).min();
+        let rivals = if nearest > Some(TOLERANCE) { others } else { &[] };
+        self.want(ours.iter().chain(rivals).copied());
+        recent.nearer(ours.iter().copied(), others)
+    }
+
+    fn want(&self, replicas: impl Iterator<Item = usize>) {
+        let (unasked, tasks) = &mut *self.measuring.lock();
+        for (replica, stub) in unasked.drain(..).enumerate() {
+            tasks.spawn(measure(replica, stub, self.wanted[replica].clone(), self.known.clone()));
+        }
+        replicas.for_each(|replica| self.wanted[replica].notify_one());
     }
 
     fn by(&self, estimate: fn(Samples) -> Duration) -> RoundTrips {
-        let (unasked, tasks) = &mut *self.measuring.lock();
-        for (replica, stub) in unasked.drain(..).enumerate() {
-            tasks.spawn(measure(replica, stub, self.known.clone()));
-        }
         RoundTrips(self.known.lock().iter().map(|it| it.map(estimate)).collect())
     }
 }
 
-async fn measure(replica: usize, stub: Stub, known: Arc<Mutex<Vec<Option<Samples>>>>) {
+async fn measure(
+    replica: usize,
+    stub: Stub,
+    wanted: Arc<Notify>,
+    known: Arc<Mutex<Vec<Option<Samples>>>>,
+) {
     let (mut shortest, mut last) = (DEADLINE, DEADLINE);
     loop {
         sleep(if last > TOLERANCE { PAUSE } else { PAUSE_IF_NEAR }).await;
+        wanted.notified().await;
+        let ask = async || timeout(DEADLINE, stub.relay().status(pb::StatusRequest {})).await;
+        // A handshake is no part of the round trip.
+        if !stub.channel.is_connected() && !matches!(ask().await, Ok(Ok(_))) {
+            continue;
+        }
         let began = Instant::now();
-        if let Ok(Ok(_)) = timeout(DEADLINE, stub.relay().status(pb::StatusRequest {})).await {
+        if let Ok(Ok(_)) = ask().await {
             let last_two = [std::mem::replace(&mut last, began.elapsed()), last];
             shortest = shortest.min(last);
             known.lock()[replica] = Some(Samples { shortest, last_two });

@@ -76,6 +76,9 @@ impl MemoryLedger {
         (self.host.header().block, time_ms).encode(&mut contents);
         // This example keeps nothing secret. A real ledger draws a seed at random for each block.
         let mut block = self.host.begin_block(time_ms, Some(Digest::default()));
+        // Key proofs come first, so that no other input is judged by a retired key.
+        let mut inputs = Vec::from_iter(inputs);
+        inputs.sort_by_key(|input| !matches!(input, Input::Submission(it) if matches!(**it, Submission::KeyProof(_))));
         for input in inputs {
             match input {
                 Input::Send(from, requests) => {

@@ -1,11 +1,11 @@
 //! The cost of a message, in bytes and fuel. Source and destination use this same function.
 
-use std::ops::{Add, AddAssign};
+use std::ops::{Add, AddAssign, Sub};
 
 use tidewater_protocol::{Budget, canonical};
 
 /// A message's fixed overhead: its fields, its Merkle leaf and its receipt.
-const MESSAGE_BYTES: u64 = 192;
+pub(crate) const MESSAGE_BYTES: u64 = 192;
 /// The fuel that a destination must charge for each byte of a reply, so that a call's fuel bounds
 /// its reply's size.
 pub const REPLY_BYTE_FUEL: u64 = 16;
@@ -34,6 +34,35 @@ impl Cost {
     /// Whether the bytes or the fuel exceed those of `limit`.
     pub fn exceeds(self, limit: Self) -> bool {
         self.bytes > limit.bytes || self.fuel > limit.fuel
+    }
+
+    /// This cost times `numerator / denominator`, rounded down.
+    #[inline]
+    pub(crate) fn scaled(self, numerator: u64, denominator: u64) -> Self {
+        let scale = |it: u64| {
+            let exact = u128::from(it) * u128::from(numerator) / u128::from(denominator);
+            u64::try_from(exact).unwrap_or(u64::MAX)
+        };
+        Self { bytes: scale(self.bytes), fuel: scale(self.fuel) }
+    }
+
+    /// The lesser bytes and the lesser fuel.
+    pub(crate) fn min(self, other: Self) -> Self {
+        Self { bytes: self.bytes.min(other.bytes), fuel: self.fuel.min(other.fuel) }
+    }
+
+    /// The greater bytes and the greater fuel.
+    pub(crate) fn max(self, other: Self) -> Self {
+        Self { bytes: self.bytes.max(other.bytes), fuel: self.fuel.max(other.fuel) }
+    }
+}
+
+impl Sub for Cost {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        let bytes = self.bytes.saturating_sub(other.bytes);
+        Self { bytes, fuel: self.fuel.saturating_sub(other.fuel) }
     }
 }
 

@@ -25,8 +25,10 @@ pub enum Limit {
     Bytes { ledger: LedgerId, per_s: u64 },
     #[error("its sponsor's share of the {per_s} fuel a second that ledger {ledger} takes")]
     Fuel { ledger: LedgerId, per_s: u64 },
-    #[error("the backlog that may wait for ledger {ledger}")]
+    #[error("the share of disk for the backlog that may wait for ledger {ledger}")]
     Backlog { ledger: LedgerId },
+    #[error("the backlog that may wait for ledger {ledger} until it has caught up")]
+    Window { ledger: LedgerId },
     #[error("the fuel of the calls that may wait for ledger {ledger}")]
     QueuedFuel { ledger: LedgerId },
     #[error("the room that transfers in flight leave under the cap of ledger {ledger}")]
@@ -192,7 +194,7 @@ impl Limiter {
             ] {
                 let retry_after_ms = queue.wait_ms(sponsor, weight, amount);
                 if retry_after_ms > 0 && self.congested.contains(&ledger) {
-                    return Err(OverLimit::indefinitely(Limit::Backlog { ledger }));
+                    return Err(OverLimit::indefinitely(Limit::Window { ledger }));
                 }
                 if retry_after_ms > longest.map_or(0, |it| it.retry_after_ms) {
                     longest = Some(OverLimit { limit, retry_after_ms });

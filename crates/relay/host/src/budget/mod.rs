@@ -10,12 +10,17 @@
 mod backlog;
 mod cost;
 mod fair_queue;
+mod first_budget;
 mod limiter;
 mod meter;
+mod window;
 
-pub(crate) use backlog::window_bytes;
+pub(crate) use backlog::BACKLOG_CHUNKS;
 pub use backlog::{BACKLOG_S, Backlog};
+pub(crate) use cost::MESSAGE_BYTES;
 pub use cost::{Cost, MessageCost, REPLY_BYTE_FUEL, Response};
+pub use first_budget::first_budget;
 pub use limiter::{Limit, Limiter, OverLimit};
 pub use meter::Meter;
 pub use tidewater_protocol::Budget;
+pub(crate) use window::Window;

@@ -9,12 +9,17 @@ use super::BlockExecution;
 use crate::Body;
 
 impl<T> BlockExecution<'_, T> {
-    /// Tells `source` every cap and the budget that this ledger has set on it.
+    /// Tells `source` every cap, the budget and any window that this ledger has set on it.
     pub(super) fn announce_limits(&mut self, source: LedgerId) {
+        if let Some(unannounced) = &mut self.unannounced {
+            return unannounced.push(source);
+        }
         let Some(lane) = self.host.limits.inbound(source) else { return };
         let caps = (0..).map(AssetId).zip(lane.assets());
         let caps = caps.map(|(asset, limits)| Announcement::Cap { asset, cap: limits.cap });
-        for it in Vec::from_iter(caps.chain([Announcement::Budget(lane.meter.budget())])) {
+        let budget = Announcement::Budget(lane.meter.budget());
+        let window = lane.always_binds.map(|always_binds| Announcement::Window { always_binds });
+        for it in Vec::from_iter(caps.chain([budget]).chain(window)) {
             self.append(source, &Body::announcing(it));
         }
     }
@@ -39,7 +44,7 @@ impl<T> BlockExecution<'_, T> {
         for source in Vec::from_iter(self.host.register().ledger_ids()) {
             let has_orders =
                 self.host.limits.inbound(source).is_some_and(|it| it.executed_orders() > 0);
-            if has_orders && self.loss(source).is_none() {
+            if has_orders && self.loss(source).is_none() && self.host.relay_state.is_open(source) {
                 self.announce_limits(source);
             }
         }
@@ -65,8 +70,9 @@ impl<T> BlockExecution<'_, T> {
             };
             Announcement::Cap { asset, cap }
         });
-        for first in caps.chain([Announcement::Budget(config.limits.budget)]) {
+        for first in caps {
             host.limits.on_announcement(source, first, &mut host.limiter);
         }
+        host.reset_flow_control(source);
     }
 }

@@ -41,7 +41,15 @@ impl<T> BlockExecution<'_, T> {
             Outgoing::Call { ledger, .. } => is_answered && *ledger == source,
         };
         let sent = outgoing.filter(|it| !is_sent(it)).map(|outgoing| {
-            let fuel = fuel - burned;
+            let (Outgoing::Reply(data) | Outgoing::Call { input: data, .. }) = &outgoing;
+            let destination =
+                if let Outgoing::Call { ledger, .. } = outgoing { ledger } else { source };
+            let entry = self.host.register().ledger(destination).ok_or(MessageError::Trapped)?;
+            // protocol-2.md, section 4: a contract too keeps to the limits in its destination's entry.
+            if data.len() > entry.max_payload as usize {
+                return Err(MessageError::Trapped);
+            }
+            let fuel = (fuel - burned).min(entry.limits().max_fuel);
             let hops = hops.min(MAX_HOPS).checked_sub(1).ok_or(MessageError::Trapped)?;
             let (destination, to, content) = match &outgoing {
                 // Only a call has paid for a reply. A contract that replies to a reply traps.
@@ -56,6 +64,12 @@ impl<T> BlockExecution<'_, T> {
                 }
             };
             self.host.limits.inbound(destination).ok_or(MessageError::Trapped)?;
+            // protocol-2.md, rule 8.3: only a reply goes on a lane that is closing.
+            if matches!(content, Content::Call { .. })
+                && !self.host.relay_state.is_open(destination)
+            {
+                return Err(MessageError::Trapped);
+            }
             // A full lane or budget is not the contract's fault, and passes. The call cannot wait for
             // it, or one contract could hold up its whole lane.
             if !self.has_room(destination, 1)

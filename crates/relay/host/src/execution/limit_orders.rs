@@ -1,6 +1,8 @@
 //! The execution of the governors' limit orders (limits.md, "Orders").
 
-use tidewater_protocol::{Announcement, LimitChange, LimitOrder, VerifyError};
+use tidewater_protocol::{
+    Announcement, Digest, LaneOrder, LedgerId, LimitChange, LimitOrder, Sequence, VerifyError,
+};
 
 use super::BlockExecution;
 use crate::{AccountId, Body, Event, Ledger};
@@ -14,14 +16,49 @@ impl<T> BlockExecution<'_, T> {
         if !self.host.check_limit_order(order, ledger)? {
             return Ok(false);
         }
-        let claimant = match order.change {
+        let digest = order.digest(self.host.config.genesis.network);
+        self.change_limits(
+            order.lane.source,
+            (order.number, digest),
+            order.change.clone(),
+            ledger,
+        )?;
+        Ok(true)
+    }
+
+    pub(super) fn execute_lane_order(
+        &mut self,
+        order: &LaneOrder,
+        ledger: &mut impl Ledger,
+    ) -> Result<bool, VerifyError> {
+        if !self.host.check_lane_order(order)? {
+            return Ok(false);
+        }
+        let digest = order.digest(self.host.config.genesis.network);
+        for (lane, numbers) in order.numbers() {
+            for (number, change) in numbers.zip(&order.changes) {
+                self.change_limits(lane.source, (number, digest), change.clone(), ledger)?;
+            }
+        }
+        Ok(true)
+    }
+
+    /// Makes a change that has been checked, for the order with this number and digest.
+    pub(super) fn change_limits(
+        &mut self,
+        source: LedgerId,
+        (number, digest): (u64, Digest),
+        change: LimitChange,
+        ledger: &mut impl Ledger,
+    ) -> Result<(), VerifyError> {
+        let claimant = match change {
             LimitChange::PayOut { claim, .. } => {
-                Some(self.host.limits.inbound_mut(order.lane.source).claims().get(claim)?.account)
+                Some(self.host.limits.inbound_mut(source).claims().get(claim)?.account)
             }
             _ => None,
         };
-        self.host.limits.execute_order(order, &self.host.config.genesis);
-        let (source, number, change) = (order.lane.source, order.number, order.change.clone());
+        self.record_resolved_refunds(source, &change);
+        self.host.limits.execute_change(source, &change, digest);
         match change {
             LimitChange::PayOut { asset, to, amount, .. }
             | LimitChange::PayOutWithoutClaim { asset, to, amount } => {
@@ -39,13 +76,14 @@ impl<T> BlockExecution<'_, T> {
             LimitChange::SetBudget(budget) if source == self.host.config.ledger => {
                 self.host.limiter.set_budget(source, budget).expect("the budget was checked");
             }
-            LimitChange::Skip { ref to, .. } => {
+            LimitChange::Skip { from, ref to } => {
+                self.events.push(Event::Passed { source, sequences: from..Sequence(to.head.size) });
                 self.host.relay_state.skip(source, to.head);
                 self.disclaim(source);
             }
             LimitChange::DebitLost(ref transfers) => self.debit_unlisted(source, transfers),
             LimitChange::ClaimLost(ref transfers) => self.claim_lost(source, transfers),
-            LimitChange::HoldFrom(from) => {
+            LimitChange::HoldFrom(from) if self.host.relay_state.is_open(source) => {
                 let holds = self.host.relay_state.earlier_holds();
                 match from {
                     Some(first) => holds.insert(source, first),
@@ -53,10 +91,13 @@ impl<T> BlockExecution<'_, T> {
                 };
                 self.append(source, &Body::announcing(Announcement::HoldFrom(from)));
             }
+            LimitChange::Close { from } => self.host.relay_state.close_from(source, from),
+            // protocol-2.md, rule 8.3: the source may have closed on a header that lacks the announcement.
+            _ if !self.host.relay_state.is_open(source) => {}
             // The source must learn of a new cap or budget in order to keep to it.
             _ => _ = change.announcement().map(|it| self.append(source, &Body::announcing(it))),
         }
         self.events.push(Event::LimitsChanged { source, number, change });
-        Ok(true)
+        Ok(())
     }
 }

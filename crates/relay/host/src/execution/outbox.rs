@@ -23,7 +23,7 @@ impl<T> BlockExecution<'_, T> {
     /// Whether there is a lane to `destination`, with room for this many more `messages`.
     pub(super) fn has_room(&self, destination: LedgerId, messages: u64) -> bool {
         let queued = self.host.unacknowledged(destination);
-        queued.is_some_and(|queued| queued + messages <= self.host.config.lane_limit)
+        queued.is_some_and(|queued| queued + messages <= self.host.message_limit(destination))
     }
 
     /// Appends a message unconditionally. The lane must exist, and the body must be short enough.
@@ -42,6 +42,10 @@ impl<T> BlockExecution<'_, T> {
         let lane = Lane { source: self.host.config.ledger, destination };
         let (id, era) =
             (MessageId { lane, sequence: batch.end() }, self.host.relay_state.restored_era());
+        // In a recorded block, the contracts send the announcement or the disclaimer.
+        if self.unannounced.is_some() {
+            return id;
+        }
         let (_, bytes) = batch.push_with(|out| match seed {
             Some(seed) => body.encode_stamped(Stamp::new(era, &seed, id), out),
             None => body.encode(out),
@@ -56,11 +60,8 @@ impl<T> BlockExecution<'_, T> {
     pub(super) fn close_outbox(&mut self) -> Vec<MessageBatch> {
         let (host, mut sent) = (&mut *self.host, Vec::new());
         for (ledger, (batch, cost)) in host.config.genesis.ledger_ids().zip(self.outbox.drain(..)) {
-            let acknowledged = host.relay_state.confirmed(ledger);
-            let (size, budget) = (batch.end().0, host.backlog_budget(ledger));
-            let (window, backlog) =
-                (host.window(ledger), &mut host.limits.backlogs[ledger.index()]);
-            backlog.update(cost.total, size, acknowledged, budget, window);
+            host.update_backlog(ledger, cost.total, batch.end().0);
+            let budget = host.backlog_budget(ledger);
             host.limits.inbound_mut(ledger).meter.refill(0, cost.response, budget);
             host.limits.inbound_mut(ledger).record_settled(host.relay_state.settled(ledger));
             sent.extend((!batch.is_empty()).then(|| batch.finish()));

@@ -2,14 +2,16 @@
 //! (protocol.md, section 6, "After a restore").
 
 use tidewater_protocol::{
-    Announcement, Era, LedgerId, LostTransfer, MAX_AMOUNT, MessageId, Reconciliation,
-    ReconciliationPage, VerifyError,
+    Announcement, Era, LedgerId, LimitChange, LostTransfer, MAX_AMOUNT, MessageId, ProvenDelivery,
+    Reconciliation, ReconciliationPage, Sequence, VerifyError,
 };
 
-use super::BlockExecution;
+use super::{BlockExecution, inbox::root_through};
 use crate::limits::{Cause, Claim};
-use crate::relay_state::LostOutcome;
-use crate::{AccountAddress, Body, Content, Event, Ledger, Loss, LostSends, MessageError};
+use crate::restore::LostOutcome;
+use crate::{
+    AccountAddress, Body, Content, Event, Ledger, Loss, LostSends, MessageError, MessageFailure,
+};
 
 impl<T> BlockExecution<'_, T> {
     /// The lost messages that reconciliations have brought since the last call. A ledger must deal
@@ -42,9 +44,11 @@ impl<T> BlockExecution<'_, T> {
         });
         // Section 6, "After a restore": the announcement comes before any new send. The lost history may
         // have announced other limits.
-        let restored = Announcement::Restored { era: order.era };
-        self.append(lost.destination, &Body::announcing(restored));
-        self.announce_limits(lost.destination);
+        if !self.host.relay_state.is_closed(lost.destination) {
+            let restored = Announcement::Restored { era: order.era };
+            self.append(lost.destination, &Body::announcing(restored));
+            self.announce_limits(lost.destination);
+        }
         self.debit(lost);
         Ok(true)
     }
@@ -55,26 +59,83 @@ impl<T> BlockExecution<'_, T> {
         for LostTransfer { asset, amount, .. } in transfers.clone() {
             self.host.limits.asset_mut(lost.destination, asset).record_debit(amount);
         }
-        self.host.relay_state.lost_transfers(lost.destination).on_debited(transfers);
+        self.host.relay_state.restores_mut().lost_transfers(lost.destination).on_debited(transfers);
         self.lost_sends.push(lost);
     }
 
     /// Executes a checked `DebitLost` about the lane to `destination`.
     pub(super) fn debit_unlisted(&mut self, destination: LedgerId, transfers: &[LostTransfer]) {
-        let new = self.host.relay_state.lost_transfers(destination).undebited(transfers);
+        let new =
+            self.host.relay_state.restores_mut().lost_transfers(destination).undebited(transfers);
         let sends = new.into_iter().map(Into::into).collect();
-        self.debit(LostSends { destination, sends, is_reconciliation: false });
+        self.debit(LostSends {
+            destination,
+            sends,
+            is_reconciliation: false,
+            incomplete_from: None,
+        });
+    }
+
+    /// Records the refunds from `source` whose claims a checked `change` is about to close.
+    pub(super) fn record_resolved_refunds(&mut self, source: LedgerId, change: &LimitChange) {
+        let numbers = match change {
+            LimitChange::PayOut { claim, .. } => *claim..claim + 1,
+            LimitChange::Dismiss { claims } => claims.clone(),
+            _ => return,
+        };
+        // Replicas replay an earlier release's blocks from different snapshots, and must reach one state.
+        if !self.is_of_earlier_release() {
+            let refunds = self.host.limits.inbound_mut(source).claims().refunds_among(numbers);
+            self.host.relay_state.on_refunds_resolved(source, refunds);
+        }
     }
 
     /// Executes a checked `ClaimLost` about the lane from `source`.
     pub(super) fn claim_lost(&mut self, source: LedgerId, transfers: &[LostTransfer]) {
         for transfer @ &LostTransfer { sequence, to: account, asset, amount, .. } in transfers {
-            if self.host.relay_state.lost_transfers(source).claim(transfer) {
+            if self.host.relay_state.restores_mut().lost_transfers(source).claim(transfer) {
                 let claim = Claim { account, asset, amount, cause: Cause::LostCredit(sequence) };
                 self.host.limits.inbound_mut(source).suspend(claim);
                 self.host.limits.asset_mut(source, asset).record_transfer(amount);
             }
         }
+    }
+
+    /// Ends a message that has failed for `reason`, so that the outcome which its source has from the
+    /// lost history stays true (protocol.md, section 6, "After a restore").
+    pub(super) fn uphold(
+        &mut self,
+        id: MessageId,
+        body: Option<Body>,
+        lost: LostOutcome,
+        reason: MessageError,
+        proven: &ProvenDelivery,
+    ) -> MessageFailure {
+        let cause = match lost {
+            // The source has had the refund, so this refusal carries none.
+            LostOutcome::Refused(reason) => {
+                let answer = Body::refusing(body, id.sequence, root_through(proven, id), reason);
+                return self.answer(id, answer.map(Body::repeated), reason);
+            }
+            LostOutcome::Delivered => Cause::Delivered(id.sequence),
+            LostOutcome::Unknown => Cause::InDoubt(id.sequence),
+        };
+        let held = body.and_then(|body| self.hold(id, &body, cause));
+        MessageFailure::unanswered(id.sequence, held.unwrap_or(reason))
+    }
+
+    /// Section 6, "After a restore": the refusal of the lost message `of` says nothing of the message
+    /// that has its number now, and its refund undoes a debit that this ledger no longer has.
+    pub(super) fn end_refusal_of_lost(
+        &mut self,
+        id: MessageId,
+        body: Option<Body>,
+        of: Sequence,
+        is_listed: bool,
+    ) -> MessageFailure {
+        let unlisted = body.filter(|_| !is_listed);
+        let held = unlisted.and_then(|body| self.hold(id, &body, Cause::LostRefund(of)));
+        MessageFailure::unanswered(id.sequence, held.unwrap_or(MessageError::Declined))
     }
 
     /// Section 6, "After a restore": the lost history may have delivered a transfer whose source has no
@@ -89,7 +150,7 @@ impl<T> BlockExecution<'_, T> {
         (asset.index() < self.host.register().asset_count() && amount <= MAX_AMOUNT)
             .then_some(())?;
         let may_owe = ledger.lost_account_owes(body.to, asset)?
-            || self.host.relay_state.has_unreconciled_lane();
+            || self.host.relay_state.restores().has_unreconciled_lane();
         may_owe.then_some(LostOutcome::Delivered)
     }
 

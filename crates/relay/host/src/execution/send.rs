@@ -33,7 +33,7 @@ impl Host {
         for (asset, ledger, total) in transfer_totals(requests) {
             let Some(lane) = self.limits.inbound(ledger) else { continue };
             if total > lane.assets()[asset.index()].room() {
-                if total > lane.room_after_refunds(asset) {
+                if total > lane.room_after_refunds(asset) || !self.relay_state.is_open(ledger) {
                     return Ok(());
                 }
                 held = Err(OverLimit::indefinitely(Limit::Room { ledger }));
@@ -75,7 +75,8 @@ impl<T> BlockExecution<'_, T> {
         self.host.check_backlogs(costs)?;
         // One block can take a budget's whole burst, which is more than a window.
         for &(ledger, _) in costs {
-            let in_block = self.outbox.get(ledger.index()).map_or(0, |(_, it)| it.total.bytes);
+            let in_block =
+                self.outbox.get(ledger.index()).map_or_else(Cost::default, |(_, it)| it.total);
             self.host.check_window(ledger, in_block)?;
         }
         self.host.limiter.admit(sponsor.0, costs).map(|()| SendPermit { seed: None })
@@ -139,6 +140,10 @@ impl<T> BlockExecution<'_, T> {
             }
         }
         for SequenceRange { destination, sequences } in &spans {
+            // protocol-2.md, rule 8.3: only an open lane takes a new send.
+            if !self.host.relay_state.is_open(*destination) {
+                return Err(SendError::Leaving { destination: *destination });
+            }
             if !self.has_room(*destination, sequences.end.0 - sequences.start.0) {
                 return Err(SendError::LaneFull { destination: *destination });
             }

@@ -32,7 +32,7 @@ impl AssetLimits {
     }
 
     /// Whether any value has arrived, or has left and not been refunded.
-    pub(super) fn has_moved(&self) -> bool {
+    pub fn has_moved(&self) -> bool {
         (self.position, self.suspense, self.received) != (0, 0, 0)
     }
 
@@ -89,10 +89,12 @@ impl AssetLimits {
         self.record_credit(amount);
     }
 
-    /// Records the dismissal of a claim. One that a restore left in doubt turns out to have brought no
-    /// value, so it leaves the totals. Any other was forged, and its value stays in suspense.
+    /// Records the dismissal of a claim. One that a restore or a closing left in doubt turns out to have
+    /// brought no value, so it leaves the totals. Any other was forged, and its value stays in suspense.
     pub(super) fn dismiss(&mut self, amount: u128, cause: Cause) {
-        if let Cause::InDoubt(_) | Cause::LostRefund(_) | Cause::LostCredit(_) = cause {
+        if let Cause::InDoubt(_) | Cause::LostRefund(_) | Cause::LostCredit(_) | Cause::Closed(_) =
+            cause
+        {
             self.suspense = self.suspense.saturating_sub(amount);
         }
         if let Cause::InDoubt(_) | Cause::LostCredit(_) = cause {

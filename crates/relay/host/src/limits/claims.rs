@@ -41,11 +41,13 @@ pub enum Cause {
     LostRefund(Sequence),
     /// This transfer, which the restored ledger has lost, and which no lane brings again.
     LostCredit(Sequence),
+    /// This transfer of the reverse lane, which the governors closed without knowing of a refusal.
+    Closed(Sequence),
 }
 
 canonical!(enum Cause {
     0 => Earlier, 1 => Refund(of), 2 => Delivered(sequence), 3 => InDoubt(sequence),
-    4 => LostRefund(of), 5 => LostCredit(sequence),
+    4 => LostRefund(of), 5 => LostCredit(sequence), 6 => Closed(sequence),
 });
 
 impl Claim {
@@ -93,6 +95,26 @@ impl Claims {
 
     pub(super) fn open(&self) -> impl Iterator<Item = (u64, &Claim)> {
         self.open.iter().map(|(number, claim)| (*number, claim))
+    }
+
+    /// The messages whose refunds are open claims among `numbers`.
+    pub(crate) fn refunds_among(&self, numbers: Range<u64>) -> Vec<Sequence> {
+        let claims = self.open.range(numbers.start..).take_while(|it| *it.0 < numbers.end);
+        let refunds = claims.filter_map(|(_, claim)| match claim.cause {
+            Cause::Refund(of) => Some(of),
+            _ => None,
+        });
+        refunds.collect()
+    }
+
+    pub(super) fn move_asset(&mut self, old: AssetId, new: AssetId) {
+        let claims = Arc::make_mut(&mut self.open).values_mut();
+        claims.filter(|it| it.asset == old).for_each(|it| it.asset = new);
+    }
+
+    /// How many more claims may be open.
+    pub fn room(&self) -> usize {
+        MAX_CLAIMS.saturating_sub(self.open.len())
     }
 
     pub(super) fn is_full(&self) -> bool {

@@ -26,6 +26,8 @@ pub(super) const ORDERS_PER_ERA: u64 = 1 << 32;
 const LAYOUT: u8 = 2;
 /// The first tag of the same layout, followed by the fields that are nearly always empty.
 const LONG_LAYOUT: u8 = 4;
+/// The first tag of the long layout, followed by the governors' choice of window.
+const WINDOW_LAYOUT: u8 = 6;
 
 /// The limits on the lane from one source.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,6 +46,8 @@ pub struct InboundLimits {
     pub(super) retired: BTreeSet<AssetId>,
     /// The caps that the source has announced for assets that this ledger does not have yet.
     pub(super) early_caps: BTreeMap<AssetId, u128>,
+    /// Whether the lane's window always binds, if the governors have ever given an order about it.
+    pub(crate) always_binds: Option<bool>,
 }
 
 impl InboundLimits {
@@ -58,6 +62,7 @@ impl InboundLimits {
             in_flight: BTreeMap::new(),
             retired: BTreeSet::new(),
             early_caps: BTreeMap::new(),
+            always_binds: None,
         }
     }
 
@@ -73,9 +78,20 @@ impl InboundLimits {
         self.early_caps.clear();
     }
 
+    /// See [`Limits::move_asset`](super::Limits::move_asset). Both assets' caps are zero.
+    pub(super) fn move_asset(&mut self, old: AssetId, new: AssetId) {
+        self.assets.swap(old.index(), new.index());
+        self.claims.move_asset(old, new);
+    }
+
     /// Each asset's position and limits.
     pub fn assets(&self) -> &[AssetLimits] {
         &self.assets
+    }
+
+    /// The budget that this ledger grants the source.
+    pub fn budget(&self) -> Budget {
+        self.meter.budget()
     }
 
     /// Why the lane is paused, if it is. The ledger applies none of its messages meanwhile.
@@ -161,11 +177,14 @@ impl InboundLimits {
         match *change {
             LimitChange::SetCap { asset, cap } => self.assets[asset.index()].cap = cap,
             LimitChange::SetBudget(budget) => self.meter.set_budget(budget),
+            LimitChange::SetWindow { always_binds } => self.always_binds = Some(always_binds),
             LimitChange::SetShares { .. }
+            | LimitChange::SetQueue { .. }
             | LimitChange::HoldFrom(_)
             | LimitChange::SetHoldLimit { .. }
             | LimitChange::DebitLost(_)
             | LimitChange::ClaimLost(_)
+            | LimitChange::Close { .. }
             | LimitChange::Skip { .. } => {}
             LimitChange::Pause => self.is_paused = true,
             LimitChange::Resume => self.is_paused = false,
@@ -190,11 +209,17 @@ impl Encode for InboundLimits {
     fn encode(&self, out: &mut Vec<u8>) {
         let Self { assets, is_paused, meter, next_order, orders, claims, in_flight, .. } = self;
         let is_long = !(self.retired.is_empty() && self.early_caps.is_empty());
-        let tag = if is_long { LONG_LAYOUT } else { LAYOUT } + u8::from(*is_paused);
+        let layout = match self.always_binds {
+            Some(_) => WINDOW_LAYOUT,
+            None if is_long => LONG_LAYOUT,
+            None => LAYOUT,
+        };
+        let tag = layout + u8::from(*is_paused);
         (assets, tag, meter, next_order, (orders, claims, in_flight)).encode(out);
-        if is_long {
+        if layout >= LONG_LAYOUT {
             (&self.retired, &self.early_caps).encode(out);
         }
+        self.always_binds.inspect(|it| it.encode(out));
     }
 }
 
@@ -212,11 +237,12 @@ impl Decode for InboundLimits {
                 }
                 (Arc::new(last_order.into_iter().collect()), claims, BTreeMap::new())
             }
-            LAYOUT..=5 => reader.read()?,
+            LAYOUT..=7 => reader.read()?,
             _ => return Err(DecodeError::UnknownTag(tag)),
         };
         let (retired, early_caps) =
             if tag < LONG_LAYOUT { Default::default() } else { reader.read()? };
+        let always_binds = (tag >= WINDOW_LAYOUT).then(|| reader.read()).transpose()?;
         let is_paused = tag % 2 == 1;
         Ok(Self {
             assets,
@@ -228,6 +254,7 @@ impl Decode for InboundLimits {
             in_flight,
             retired,
             early_caps,
+            always_binds,
         })
     }
 }

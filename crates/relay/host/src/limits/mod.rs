@@ -7,17 +7,20 @@ mod asset;
 mod claims;
 mod in_flight;
 mod inbound;
+mod successors;
 mod summary;
 
 use tidewater_protocol::{
-    Announcement, AssetId, Budget, Era, Genesis, Lane, LedgerId, LimitChange, LimitOrder,
-    MAX_AMOUNT, MAX_CAP, MAX_SHARES, Pause, Register, VerifyError, canonical,
+    Announcement, AssetId, Budget, Digest, Era, Genesis, Lane, LaneOrder, LedgerId, LimitChange,
+    LimitOrder, MAX_AMOUNT, MAX_CAP, MAX_SHARES, Pause, QUEUE_BYTES, Register, VerifyError,
+    canonical,
 };
 
 pub use asset::AssetLimits;
 pub use claims::{Cause, Claim, Claims, ClaimsPage, MAX_CLAIMS};
 pub use inbound::{InboundLimits, REMEMBERED_ORDERS};
-pub use summary::LaneSummary;
+pub use successors::{stem_of_renamed, successors};
+pub use summary::{LaneSummary, QueueSummary};
 
 use crate::Loss;
 use crate::budget::{Backlog, Limiter};
@@ -73,17 +76,41 @@ impl Limits {
         }
     }
 
-    /// Closes the lanes and assets whose entries a recovery has replaced, since the governors had
+    /// Closes the lanes from the ledgers whose entries a recovery has replaced, since the governors had
     /// opened them for the earlier entries (protocol.md, section 6, "Recovery").
-    pub(crate) fn close_replaced(&mut self, before: &Register, after: &Register) {
+    pub(crate) fn close_replaced_lanes(&mut self, before: &Register, after: &Register) {
         before.replaced_ledgers(after).for_each(|ledger| self.inbound_mut(ledger).close());
+    }
+
+    /// Does the same for the assets that it has replaced.
+    pub(crate) fn close_replaced_assets(&mut self, before: &Register, after: &Register) {
         for asset in before.replaced_assets(after) {
             // Accounts here may hold the earlier asset, which must never leave under the new name.
             let is_held = before.asset(asset).is_some_and(|it| it.home == self.ledger)
                 || self.inbound.iter().any(|lane| lane.assets[asset.index()].has_moved());
-            self.inbound[self.ledger.index()].retired.extend(is_held.then_some(asset));
-            self.inbound.iter_mut().for_each(|lane| lane.assets[asset.index()].close());
+            self.close_asset(asset, is_held);
         }
+    }
+
+    /// Sets all caps on `asset` to zero, and retires it if it `is_held`.
+    pub(crate) fn close_asset(&mut self, asset: AssetId, is_held: bool) {
+        self.inbound[self.ledger.index()].retired.extend(is_held.then_some(asset));
+        self.inbound.iter_mut().for_each(|lane| lane.assets[asset.index()].close());
+    }
+
+    /// Like [`Self::move_asset`], some blocks after the recovery. The caps that peers have announced
+    /// for `new` meanwhile stay in force.
+    pub(crate) fn move_value(&mut self, old: AssetId, new: AssetId) {
+        for lane in &mut self.inbound {
+            lane.move_asset(old, new);
+            lane.assets[new.index()].announced_cap =
+                std::mem::take(&mut lane.assets[old.index()].announced_cap);
+        }
+    }
+
+    /// Moves the positions and claims in the retired asset `old` to its successor, which is `new` here.
+    pub(crate) fn move_asset(&mut self, old: AssetId, new: AssetId) {
+        self.inbound.iter_mut().for_each(|lane| lane.move_asset(old, new));
     }
 
     /// Whether a recovery has replaced `asset` while this ledger held some. It can then be neither
@@ -150,6 +177,10 @@ impl Limits {
                 (cap <= MAX_CAP).then(|| limits.announced_cap = cap)
             }
             Announcement::Budget(budget) => limiter.set_budget(destination, budget),
+            Announcement::Window { always_binds } => {
+                self.backlogs.get_mut(destination.index())?.window.always_binds = always_binds;
+                Some(())
+            }
             // The relay state deals with these.
             Announcement::HoldFrom(_) | Announcement::Restored { .. } => Some(()),
         }
@@ -177,11 +208,16 @@ impl Limits {
         source: LedgerId,
         pause: Option<Pause>,
         loss: Option<Loss>,
+        share_bytes: u64,
+        binds_by_default: bool,
     ) -> LaneSummary {
         let lane = &self.inbound[source.index()];
         let assets = self.inbound(source).map_or_else(Vec::new, |lane| lane.assets().to_vec());
         let (next_order, budget) = (lane.next_order(), lane.meter.budget());
-        LaneSummary { source, pause, next_order, budget, assets, loss }
+        let always_binds = lane.always_binds.unwrap_or(binds_by_default);
+        let queued_bytes = self.backlogs[source.index()].window.used().bytes;
+        let reverse_queue = QueueSummary { queued_bytes, share_bytes };
+        LaneSummary { source, pause, next_order, budget, always_binds, reverse_queue, assets, loss }
     }
 
     /// Moves every lane's next order above the numbers that a lost history before `era` can have used.
@@ -214,23 +250,58 @@ impl Limits {
         genesis: &Genesis,
         is_payee_lost: bool,
     ) -> Result<bool, VerifyError> {
-        let Lane { source, destination } = order.lane;
-        // Shares apply only to the ledger's own users, and caps and pauses only to other ledgers.
-        let suits_lane = match order.change {
-            LimitChange::SetBudget(_) => true,
-            LimitChange::SetShares { .. } => source == destination,
-            _ => source != destination,
-        };
-        if destination != self.ledger || !suits_lane {
-            return Err(VerifyError::WrongLane { found: order.lane });
-        }
-        let lane = self.inbound.get(source.index());
-        let lane = lane.ok_or(VerifyError::UnknownLedger { ledger: source })?;
+        let lane = self.lane_for(order.lane, &order.change)?;
         // An order is valid only with the lane's next number, so none can be replayed.
         if !lane.is_next(order.number, order.digest(genesis.network))? {
             return Ok(false);
         }
-        match order.change {
+        self.check_change(lane, &order.change, is_payee_lost)?;
+        // A quorum of this ledger's governors approved the order.
+        order.verify(genesis).map(|()| true)
+    }
+
+    /// Like [`Self::check_order`], for all the orders for which `order` stands (protocol-2.md, rule 7.5).
+    pub fn check_lane_order(
+        &self,
+        order: &LaneOrder,
+        genesis: &Genesis,
+    ) -> Result<bool, VerifyError> {
+        order.check()?;
+        let digest = order.digest(genesis.network);
+        for (lane, numbers) in order.numbers() {
+            for change in &order.changes {
+                let lane = self.lane_for(lane, change)?;
+                if !lane.is_next(numbers.start, digest)? {
+                    return Ok(false);
+                }
+                self.check_change(lane, change, false)?;
+            }
+        }
+        order.verify(genesis).map(|()| true)
+    }
+
+    /// The limits of `lane`, if `change` can apply to them.
+    fn lane_for(&self, lane: Lane, change: &LimitChange) -> Result<&InboundLimits, VerifyError> {
+        let Lane { source, destination } = lane;
+        // Shares apply only to the ledger's own users, and caps and pauses only to other ledgers.
+        let suits_lane = match change {
+            LimitChange::SetBudget(_) | LimitChange::SetQueue { .. } => true,
+            LimitChange::SetShares { .. } => source == destination,
+            _ => source != destination,
+        };
+        if destination != self.ledger || !suits_lane {
+            return Err(VerifyError::WrongLane { found: lane });
+        }
+        self.inbound.get(source.index()).ok_or(VerifyError::UnknownLedger { ledger: source })
+    }
+
+    pub(crate) fn check_change(
+        &self,
+        lane: &InboundLimits,
+        change: &LimitChange,
+        is_payee_lost: bool,
+    ) -> Result<(), VerifyError> {
+        match *change {
             LimitChange::SetCap { asset, cap } => {
                 (cap <= MAX_CAP).then_some(()).ok_or(VerifyError::InvalidLimit)?;
                 let limits = lane.assets().get(asset.index()).filter(|_| !self.is_retired(asset));
@@ -262,18 +333,31 @@ impl Limits {
             LimitChange::SetShares { ref shares } => {
                 (shares.len() <= MAX_SHARES).then_some(()).ok_or(VerifyError::InvalidLimit)?;
             }
-            // The host checks these against the light client and the last restore.
-            LimitChange::Skip { .. } | LimitChange::DebitLost(_) | LimitChange::ClaimLost(_) => {}
-            LimitChange::Pause | LimitChange::Resume => {}
+            // The host checks these against the light client, the outcomes and the last restore.
+            LimitChange::Skip { .. }
+            | LimitChange::Close { .. }
+            | LimitChange::DebitLost(_)
+            | LimitChange::ClaimLost(_) => {}
+            LimitChange::SetQueue { bytes } => {
+                QUEUE_BYTES.contains(&bytes).then_some(()).ok_or(VerifyError::InvalidLimit)?;
+            }
+            LimitChange::Pause | LimitChange::Resume | LimitChange::SetWindow { .. } => {}
             LimitChange::HoldFrom(_) | LimitChange::SetHoldLimit { .. } => {}
         }
-        // A quorum of this ledger's governors approved the order.
-        order.verify(genesis).map(|()| true)
+        Ok(())
     }
 
     /// Records an order that [`check_order`](Self::check_order) has just accepted. The caller
     /// credits a pay-out, sets the shares, and sends the announcement.
     pub fn execute_order(&mut self, order: &LimitOrder, genesis: &Genesis) {
-        self.inbound_mut(order.lane.source).execute(&order.change, order.digest(genesis.network));
+        self.execute_change(order.lane.source, &order.change, order.digest(genesis.network));
+    }
+
+    /// Records one change of the order with this digest, under the lane's next number.
+    pub(crate) fn execute_change(&mut self, source: LedgerId, change: &LimitChange, order: Digest) {
+        if let LimitChange::SetQueue { bytes } = *change {
+            self.backlogs[source.index()].share = Some(bytes);
+        }
+        self.inbound_mut(source).execute(change, order);
     }
 }

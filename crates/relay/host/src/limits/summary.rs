@@ -16,13 +16,30 @@ pub struct LaneSummary {
     pub next_order: u64,
     /// The budget that the ledger grants the source.
     pub budget: Budget,
+    /// Whether the governors have ordered that no outage lifts the lane's window.
+    pub always_binds: bool,
+    /// What waits here for the source. If the source is the ledger itself, it has the default share.
+    pub reverse_queue: QueueSummary,
     /// The limits by asset. Empty if the source is the ledger itself.
     pub assets: Vec<AssetLimits>,
     /// What the reverse lane has lost, while both lanes wait for their reconciliation.
     pub loss: Option<Loss>,
 }
 
-canonical!(struct LaneSummary { source, pause, next_order, budget, assets, loss });
+canonical!(struct LaneSummary {
+    source, pause, next_order, budget, always_binds, reverse_queue, assets, loss
+});
+
+/// An outbound lane's use of its share of disk, in bytes of cost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct QueueSummary {
+    /// The messages that the destination has not acknowledged.
+    pub queued_bytes: u64,
+    /// The most that may wait.
+    pub share_bytes: u64,
+}
+
+canonical!(struct QueueSummary { queued_bytes, share_bytes });
 
 impl LaneSummary {
     /// The era that the destination's last restore began, or 0. Its orders' numbers show that.

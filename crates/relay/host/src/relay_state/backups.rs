@@ -1,10 +1,12 @@
 //! What a ledger that was restored from a backup has gone on without (limits.md, "Backups").
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 
 use tidewater_protocol::{
-    Confirmation, DecodeError, Lane, LedgerId, Reader, Sequence, TreeHead, VerifyError, canonical,
+    AssetId, Confirmation, DecodeError, Lane, LedgerId, Reader, Sequence, TreeHead, VerifyError,
+    Versioned, canonical,
 };
 
 use super::RelayState;
@@ -30,11 +32,16 @@ pub(super) struct Backups {
     /// The holds that were ordered under an earlier release. They keep nothing, but old blocks replay
     /// only if each is announced again after a disclaimer.
     earlier_holds: BTreeMap<LedgerId, Sequence>,
-    /// How many claims had been made in the last restore's backup.
+    /// How many claims had been made in the last restore's backup. An earlier release left this empty.
     claims: Vec<u64>,
+    /// The messages of the reverse lane whose refunds were claims, and have been paid or dismissed.
+    /// After the source's restore nothing else shows that. Only this ledger's governors can add one.
+    resolved_refunds: BTreeMap<LedgerId, Arc<BTreeSet<Sequence>>>,
+    /// The retired assets whose balances a recovery has moved, each with its successor.
+    successors: BTreeMap<AssetId, AssetId>,
 }
 
-canonical!(struct Backups { skipped, earlier_holds, claims });
+canonical!(struct Backups { skipped, earlier_holds, claims, resolved_refunds, successors });
 
 impl Backups {
     /// Reads the layout of the releases that had holds.
@@ -48,6 +55,10 @@ impl Backups {
             backups.earlier_holds.extend(ordered.map(|from| (source, from)));
         }
         Ok(backups)
+    }
+
+    fn may_have_had_claim(&self, source: LedgerId, claim: u64) -> bool {
+        self.claims.is_empty() || self.claims.get(source.index()).is_some_and(|it| claim < *it)
     }
 }
 
@@ -69,8 +80,36 @@ impl RelayState {
     }
 
     /// Whether the last restore's backup had this claim, which the lost history may then have paid out.
+    /// After a restore under an earlier release, that can be any claim.
     pub fn is_restored_claim(&self, source: LedgerId, claim: u64) -> bool {
-        self.backups.claims.get(source.index()).is_some_and(|count| claim < *count)
+        self.backups.may_have_had_claim(source, claim)
+    }
+
+    /// Records that the governors have paid or dismissed the refunds `of` these messages to `source`.
+    pub(crate) fn on_refunds_resolved(&mut self, source: LedgerId, of: Vec<Sequence>) {
+        Arc::make_mut(self.backups.resolved_refunds.entry(source).or_default()).extend(of);
+    }
+
+    /// Whether the refund of message `of` to `source` was a claim that has been paid or dismissed.
+    pub fn was_refund_resolved(&self, source: LedgerId, of: Sequence) -> bool {
+        self.backups.resolved_refunds.get(&source).is_some_and(|it| it.contains(&of))
+    }
+
+    /// Records that `new` succeeds the retired asset `old`. Returns false if that has a successor already.
+    pub(crate) fn set_successor(&mut self, old: AssetId, new: AssetId) -> bool {
+        *self.backups.successors.entry(old).or_insert(new) == new
+    }
+
+    /// Records that `new` succeeds `old`, and so every asset that `old` has succeeded.
+    pub(crate) fn pass_on_successor(&mut self, old: AssetId, new: AssetId) {
+        let successors = &mut self.backups.successors;
+        successors.values_mut().filter(|it| **it == old).for_each(|it| *it = new);
+        successors.insert(old, new);
+    }
+
+    /// The retired assets whose balances a recovery has moved, each with the asset that has them now.
+    pub fn successors(&self) -> &BTreeMap<AssetId, AssetId> {
+        &self.backups.successors
     }
 
     /// Checks the governors' order to move the cursor of an inbound `lane`.
@@ -94,6 +133,8 @@ impl RelayState {
         if found != current {
             return Err(VerifyError::OtherEra { found, current });
         }
+        // Rule 7.6: the header has a form that this ledger takes.
+        to.rules().check_reached(self.committee().rules())?;
         to.verify(self.genesis())
     }
 
@@ -137,5 +178,14 @@ mod tests {
         replayed.skipped.entry(LedgerId(1)).or_default().push(Sequence(1)..Sequence(5));
         replayed.earlier_holds.insert(LedgerId(1), Sequence(7));
         assert_eq!((decoded.to_bytes(), reader.remaining()), (replayed.to_bytes(), 0));
+    }
+
+    #[test]
+    fn any_claim_may_be_from_a_backup_that_an_earlier_release_restored() {
+        let mut reader = Reader::new(0u32.to_bytes());
+        let mut backups = Backups::decode_with_holds(&mut reader).expect("the earlier layout");
+        assert!(backups.may_have_had_claim(LedgerId(1), 7));
+        backups.claims = vec![0, 7];
+        assert_eq!([6, 7].map(|it| backups.may_have_had_claim(LedgerId(1), it)), [true, false]);
     }
 }

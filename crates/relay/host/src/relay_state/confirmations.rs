@@ -6,10 +6,11 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 
 use tidewater_protocol::{
-    Adoption, Confirmation, Era, Header, LedgerId, LedgerKind, ProvenDelivery, Recovery,
-    Resumption, Sequence, TreeHead, VerifyError, canonical,
+    Adoption, Confirmation, Era, Header, JointConfirmation, LedgerId, Part, ProvenDelivery,
+    Recovery, Resumption, Row, Sequence, TreeHead, VerifyError, canonical,
 };
 
 use super::RelayState;
@@ -17,12 +18,6 @@ use super::unconfirmed::{LeafRun, Unconfirmed};
 
 /// How many heads of an outbound lane's checkpoints are remembered.
 const RECENT_HEADS: usize = 256;
-
-/// The weight of unconfirmed leaves at which a lane pauses: 128 MiB. That is several seconds of the
-/// fastest drain of a backlog, during which a relayer confirms four times a second.
-const MAX_UNCONFIRMED: u64 = 1 << 22;
-/// The same behind a connector, which is far slower, and must store a whole snapshot in one step.
-const MAX_UNCONFIRMED_OF_AGENT: u64 = 1 << 19;
 
 /// The confirmations of the two lanes between this ledger and another.
 #[derive(Clone, Default)]
@@ -32,7 +27,7 @@ pub(super) struct Confirmations {
     /// This ledger's era and the other's, when `sent` was last confirmed.
     eras: Option<(Era, Era)>,
     /// The outbound lane's heads at its last checkpoints, oldest first.
-    recent_heads: VecDeque<TreeHead>,
+    recent_heads: Arc<VecDeque<TreeHead>>,
     /// How many inbound messages are confirmed.
     applied: u64,
     unconfirmed: Unconfirmed,
@@ -46,7 +41,52 @@ impl Confirmations {
     /// The state that an earlier release left. Its count rested on a certificate, so nothing more is
     /// pruned until a header confirms it.
     pub fn unsigned(recent_heads: VecDeque<TreeHead>, sent: u64) -> Self {
-        Self { sent, recent_heads, ..Self::default() }
+        Self { sent, recent_heads: recent_heads.into(), ..Self::default() }
+    }
+
+    /// Applies the part about the outbound lane, given this ledger's era and the other's. An error
+    /// changes nothing.
+    fn confirm_sent(
+        &mut self,
+        part: &Part,
+        row: &Row,
+        eras: (Era, Era),
+    ) -> Result<bool, VerifyError> {
+        // Section 7, confirmation: the destination counts the messages of this ledger's era.
+        expect_era(row.adopted, eras.0)?;
+        let count = row.applied.size;
+        if count < self.sent || (count == self.sent && self.eras == Some(eras)) {
+            return Ok(false);
+        }
+        // Section 7, confirmation: the head is this ledger's own.
+        if !self.recent_heads.contains(&part.head) {
+            return Err(VerifyError::UnknownHead { size: part.head.size });
+        }
+        part.verify_sent(row)?;
+        Arc::make_mut(&mut self.recent_heads).retain(|it| it.size >= count);
+        (self.sent, self.eras) = (count, Some(eras));
+        Ok(true)
+    }
+
+    /// Applies the part about the inbound lane, whose head is `applied`. An error changes nothing.
+    fn confirm_received(
+        &mut self,
+        part: &Part,
+        row: &Row,
+        applied: &TreeHead,
+    ) -> Result<bool, VerifyError> {
+        let count = part.head.size;
+        if count <= self.applied {
+            return Ok(false);
+        }
+        // Section 7, confirmation: the head is this ledger's own.
+        if part.head != *applied && !self.unconfirmed.has_run_at(&part.head) {
+            return Err(VerifyError::UnknownHead { size: count });
+        }
+        part.verify_received(row)?;
+        self.unconfirmed.confirm(count);
+        self.applied = count;
+        Ok(true)
     }
 }
 
@@ -57,15 +97,35 @@ impl RelayState {
         self.confirmations.get(&destination).map_or(0, |lanes| lanes.sent)
     }
 
+    /// How many of the messages that were applied here `source` has confirmed that it sent.
+    pub fn confirmed_from(&self, source: LedgerId) -> u64 {
+        self.confirmations.get(&source).map_or(0, |lanes| lanes.applied)
+    }
+
     /// How many messages to `destination` may be pruned, once they are beyond the retention. It falls
     /// to 0 whenever a recovery may need them.
     pub fn prunable(&self, destination: LedgerId) -> u64 {
         let Some(client) = self.light_client(destination) else { return u64::MAX };
+        // Rule 8.5: no recovery repairs a closed lane, but its pages need what has not been listed.
+        if self.is_closed(destination) {
+            let confirmed = self.confirmed(destination);
+            return if self.listed(destination).is_some_and(|it| it.0 < confirmed) {
+                0
+            } else {
+                confirmed
+            };
+        }
         // Section 7, "Pruning": the count is of both current eras, and the lane has not stopped.
         let eras = client.check_active().ok().map(|()| (self.era(), client.era()));
         let lanes =
             self.confirmations.get(&destination).filter(|it| eras.is_some() && it.eras == eras);
         lanes.map_or(0, |lanes| lanes.sent)
+    }
+
+    /// Counts the first `count` messages of the closed lane to `destination` as confirmed.
+    pub(super) fn release_sent(&mut self, destination: LedgerId, count: u64) {
+        let lanes = self.confirmations.entry(destination).or_default();
+        lanes.sent = lanes.sent.max(count);
     }
 
     /// The destinations none of whose messages are [prunable](Self::prunable).
@@ -76,10 +136,10 @@ impl RelayState {
     /// The count of acknowledged messages that makes room in the lane to `destination`.
     ///
     /// So that a destination which confirms nothing cannot fill the disk, the committee's counts make
-    /// room for only one more `lane_limit` of messages.
-    pub(crate) fn released(&self, destination: LedgerId) -> Option<u64> {
+    /// room for only one more `limit` of messages.
+    pub(crate) fn released(&self, destination: LedgerId, limit: u64) -> Option<u64> {
         let acknowledged = self.light_client(destination)?.acknowledged();
-        Some(acknowledged.min(self.confirmed(destination).saturating_add(self.config.lane_limit)))
+        Some(acknowledged.min(self.confirmed(destination).saturating_add(limit)))
     }
 
     /// One page of the leaves that were applied from `source` and that it has not confirmed, from
@@ -90,57 +150,61 @@ impl RelayState {
 
     /// Whether the lane from `source` must wait for a confirmation, since no leaf may be dropped.
     pub(crate) fn has_too_many_unconfirmed(&self, source: LedgerId) -> bool {
-        let most = match self.genesis().ledger(self.config.ledger).map(|it| it.kind) {
-            Ok(LedgerKind::Connector) => MAX_UNCONFIRMED_OF_AGENT,
-            _ => MAX_UNCONFIRMED,
-        };
-        self.confirmations.get(&source).is_some_and(|lanes| lanes.unconfirmed.weight() >= most)
+        let entry = self.genesis().ledger(self.config.ledger);
+        let most = entry.map_or(0, |it| it.limits().max_unconfirmed.into());
+        self.unconfirmed_weight(source) >= most
+    }
+
+    /// The memory that the unconfirmed messages from `source` take, counted in leaves.
+    pub(crate) fn unconfirmed_weight(&self, source: LedgerId) -> u64 {
+        self.confirmations.get(&source).map_or(0, |lanes| lanes.unconfirmed.weight())
     }
 
     /// How many adoptions have sent `destination` a disclaimer.
-    pub(crate) fn disclaimers(&self, destination: LedgerId) -> u64 {
+    pub fn disclaimers(&self, destination: LedgerId) -> u64 {
         self.confirmations.get(&destination).map_or(0, |lanes| lanes.disclaimers)
     }
 
     /// Applies a confirmation. Returns false, before any cryptography, if it confirms nothing new.
     pub(super) fn confirm(&mut self, confirmation: &Confirmation) -> Result<bool, VerifyError> {
-        let Confirmation { lane, signed_header, head, .. } = confirmation;
-        let (header, own, era) = (&signed_header.header, self.config.ledger, self.era());
-        let other = header.ledger;
+        let (other, lane) = (confirmation.signed_header.header.ledger, confirmation.lane);
         // Section 7, confirmation: the lane is between this ledger and the header's.
         let client =
             self.light_client(other).ok_or(VerifyError::UnknownLedger { ledger: other })?;
-        if ![client.lane(), client.lane().reverse()].contains(lane) {
-            return Err(VerifyError::WrongLane { found: *lane });
+        if ![client.lane(), client.lane().reverse()].contains(&lane) {
+            return Err(VerifyError::WrongLane { found: lane });
         }
+        self.confirm_both(&confirmation.to_joint())
+    }
+
+    /// Like [`confirm`](Self::confirm), for both lanes. Each part is judged alone (rule 7.3).
+    pub(super) fn confirm_both(
+        &mut self,
+        confirmation: &JointConfirmation,
+    ) -> Result<bool, VerifyError> {
+        let JointConfirmation { signed_header, log, sent, received } = confirmation;
+        let (header, own) = (&signed_header.header, self.config.ledger);
+        let other = header.ledger;
+        let client =
+            self.light_client(other).ok_or(VerifyError::UnknownLedger { ledger: other })?;
+        // Rule 7.2: the openings are valid for this ledger.
+        let row = header.row(own)?;
+        log.iter().try_for_each(|log| header.verify_log_opening(own, log))?;
         // Section 7, confirmation: a lane that has stopped forgets nothing.
         client.check_active()?;
         // Section 7, confirmation: the header is of the adopted era. An earlier one may have been lost.
         expect_era(header.era, client.era())?;
-        let (count, applied, eras) = (confirmation.count(), client.applied(), (era, client.era()));
         let mut lanes = self.confirmations.get(&other).cloned().unwrap_or_default();
-        let is_known = if confirmation.is_for_source() {
-            // Section 7, confirmation: the destination counts the messages of this ledger's era.
-            expect_era(header.adopted.get(own.index()).copied().unwrap_or_default(), era)?;
-            if count < lanes.sent || (count == lanes.sent && lanes.eras == Some(eras)) {
-                return Ok(false);
-            }
-            let is_known = lanes.recent_heads.contains(head);
-            lanes.recent_heads.retain(|it| it.size >= count);
-            (lanes.sent, lanes.eras) = (count, Some(eras));
-            is_known
-        } else {
-            if count <= lanes.applied {
-                return Ok(false);
-            }
-            let is_known = *head == applied || lanes.unconfirmed.has_run_at(head);
-            lanes.unconfirmed.confirm(count);
-            lanes.applied = count;
-            is_known
-        };
-        // Section 7, confirmation: `head` is this ledger's own.
-        is_known.then_some(()).ok_or(VerifyError::UnknownHead { size: head.size })?;
-        confirmation.verify(self.genesis())?;
+        let eras = (self.era(), client.era());
+        let sent = sent.as_ref().map_or(Ok(false), |it| lanes.confirm_sent(it, &row, eras));
+        let received = received
+            .as_ref()
+            .map_or(Ok(false), |it| lanes.confirm_received(it, &row, &client.applied()));
+        if sent != Ok(true) && received != Ok(true) {
+            return sent.and(received);
+        }
+        // Section 4: a quorum of the other ledger's replicas signed the header.
+        signed_header.verify_narrowed(self.genesis())?;
         self.clients[other.index()].forget_reopened(Sequence(lanes.applied));
         self.confirmations.insert(other, lanes);
         Ok(true)
@@ -157,6 +221,7 @@ impl RelayState {
         for (destination, head) in header.lanes().filter(|_| header.is_checkpoint) {
             let heads = &mut self.confirmations.entry(destination).or_default().recent_heads;
             if heads.back() != Some(&head) {
+                let heads = Arc::make_mut(heads);
                 heads.push_back(head);
                 heads.drain(..heads.len().saturating_sub(RECENT_HEADS));
             }

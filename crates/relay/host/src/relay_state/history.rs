@@ -3,38 +3,64 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use tidewater_protocol::{Decode, DecodeError, Encode, LedgerId, Reader, TreeHead};
+use tidewater_protocol::{Decode, DecodeError, Encode, KeyRing, LedgerId, Reader, TreeHead};
 
-use super::{backups::Backups, confirmations::Confirmations};
-use super::{epochs::Epochs, evidence_log::EvidenceLog, outcomes::LaneOutcomes};
+use super::{backups::Backups, confirmations::Confirmations, revisions::RevisionLog};
+use super::{closures::Closure, epochs::Epochs, evidence_log::EvidenceLog, outcomes::LaneOutcomes};
 
 /// The mark of the current layout. An earlier release had the number of lanes in its place.
 const LAYOUT: u32 = u32::MAX - 1;
+/// The mark of the closed lanes. They come before the layout's mark, unless there are none.
+const CLOSURES: u32 = u32::MAX - 3;
 const LAYOUT_WITH_HOLDS: u32 = u32::MAX;
+/// The mark of the key ring and its log. They come before the layout's mark, unless they are empty.
+const KEYS: u32 = u32::MAX - 2;
 
 /// The part of a snapshot that holds this ledger's past committees, the evidence log, the outcomes,
-/// the confirmations and the skipped messages.
+/// the confirmations, the skipped messages and the key ring.
 #[derive(Clone)]
 pub struct History {
     pub(super) epochs: Epochs,
     pub(super) evidence_log: Arc<EvidenceLog>,
+    pub(super) closures: BTreeMap<LedgerId, Closure>,
     pub(super) outcomes: BTreeMap<LedgerId, LaneOutcomes>,
     pub(super) confirmations: BTreeMap<LedgerId, Confirmations>,
     pub(super) backups: Backups,
     pub(super) disputed_ms: Option<u64>,
+    pub(super) keys: (KeyRing, RevisionLog),
 }
 
 impl Encode for History {
     fn encode(&self, out: &mut Vec<u8>) {
-        let Self { epochs, evidence_log, outcomes, confirmations, backups, disputed_ms } = self;
-        (epochs, evidence_log, LAYOUT, (outcomes, confirmations, backups), disputed_ms).encode(out);
+        let Self {
+            epochs,
+            evidence_log,
+            closures,
+            outcomes,
+            confirmations,
+            backups,
+            disputed_ms,
+            keys,
+        } = self;
+        (epochs, evidence_log).encode(out);
+        if *keys != Default::default() {
+            (KEYS, keys).encode(out);
+        }
+        if !closures.is_empty() {
+            (CLOSURES, closures).encode(out);
+        }
+        (LAYOUT, (outcomes, confirmations, backups), disputed_ms).encode(out);
     }
 }
 
 impl Decode for History {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        let (epochs, evidence_log, layout) = reader.read()?;
-        let (outcomes, confirmations, backups) = match layout {
+        let (epochs, evidence_log) = reader.read()?;
+        let has_keys = reader.skip_prefix(&KEYS.to_be_bytes());
+        let keys = if has_keys { reader.read()? } else { Default::default() };
+        let has_closures = reader.skip_prefix(&CLOSURES.to_be_bytes());
+        let closures = if has_closures { reader.read()? } else { BTreeMap::new() };
+        let (outcomes, confirmations, backups) = match reader.read()? {
             LAYOUT => reader.read()?,
             LAYOUT_WITH_HOLDS => {
                 (reader.read()?, reader.read()?, Backups::decode_with_holds(reader)?)
@@ -53,10 +79,12 @@ impl Decode for History {
         Ok(Self {
             epochs,
             evidence_log,
+            closures,
             outcomes,
             confirmations,
             backups,
             disputed_ms: reader.read()?,
+            keys,
         })
     }
 }

@@ -5,15 +5,16 @@
 //! rejected changes nothing.
 
 mod backups;
+mod chains;
+mod closures;
 mod confirmations;
 mod epochs;
-mod era_log;
 mod evidence_log;
 mod history;
-mod lost_transfers;
-mod outcome_log;
 mod outcomes;
-mod restore;
+mod recorded;
+mod restored_lanes;
+mod revisions;
 mod submissions;
 mod unconfirmed;
 
@@ -21,25 +22,22 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Addresses, Admission, Attestation, Certificate, Chain, Committee, Delivery, Epoch, EpochState,
-    Era, Evidence, Genesis, Header, LedgerId, LightClient, Submission, VerifyError,
+    Addresses, Attestation, Certificate, Committee, Delivery, Epoch, EpochState, Era, Evidence,
+    Genesis, Header, LedgerId, LightClient, Revision, Rules, Submission, VerifyError,
 };
 
 use crate::{Applied, Event, HostConfig, Payload, SendRequest, Verifier};
 pub use backups::BackupSummary;
 use backups::Backups;
+use closures::Closure;
 use confirmations::Confirmations;
 use epochs::Epochs;
 pub use epochs::{EpochChange, EraStart, ScheduledRecovery};
-pub use era_log::EraLog;
 use evidence_log::EvidenceLog;
 pub use history::History;
-pub use lost_transfers::LostTransfersPage;
-pub use outcome_log::{KEPT_REFUSALS, OutcomeLog};
 use outcomes::LaneOutcomes;
 pub use outcomes::settlement_position;
-pub(crate) use restore::LostOutcome;
-pub use restore::LostSends;
+use revisions::RevisionLog;
 pub use unconfirmed::LeafRun;
 
 /// The state against which submissions are verified. Cloning is cheap.
@@ -52,13 +50,18 @@ pub struct RelayState {
     sent: Vec<u64>,
     epochs: Epochs,
     evidence_log: Arc<EvidenceLog>,
+    /// The lanes that are not open, by peer.
+    closures: BTreeMap<LedgerId, Closure>,
     outcomes: BTreeMap<LedgerId, LaneOutcomes>,
     confirmations: BTreeMap<LedgerId, Confirmations>,
     backups: Backups,
+    revision_log: RevisionLog,
     /// The time of the last block that held evidence for which old messages must be retained.
     disputed_ms: Option<u64>,
     /// Whether the current block holds such evidence.
     extends_retention: bool,
+    /// See [`Self::unsupported_rules`].
+    unsupported_rules: Option<Rules>,
 }
 
 impl RelayState {
@@ -68,11 +71,14 @@ impl RelayState {
             sent: Vec::new(),
             epochs: Epochs::default(),
             evidence_log: Arc::default(),
+            closures: BTreeMap::new(),
             outcomes: BTreeMap::new(),
             confirmations: BTreeMap::new(),
             backups: Backups::default(),
+            revision_log: RevisionLog::default(),
             disputed_ms: None,
             extends_retention: false,
+            unsupported_rules: None,
             config,
         };
         state.add_light_clients();
@@ -80,21 +86,24 @@ impl RelayState {
     }
 
     /// Takes the current committee's register, and returns the new configuration if it differs.
-    /// This is the only way in which a ledger comes to trust another's keys.
+    /// This is the only way in which a ledger comes to trust another's first keys.
     pub(crate) fn grow(&mut self) -> Option<Arc<HostConfig>> {
-        let (register, added) = (&self.config.genesis.register, self.committee().added());
+        let (genesis, register) = (&self.config.genesis, &self.config.genesis.register);
         let founding = register.genesis_entries();
-        if register.ledgers()[founding.ledgers.len()..] == added.ledgers
-            && register.assets()[founding.assets.len()..] == added.assets
+        if register.ledgers()[founding.ledgers.len()..] == *genesis.added_ledgers(self.committee())
+            && register.assets()[founding.assets.len()..] == *genesis.added_assets(self.committee())
         {
             return None;
         }
         let config = self.config.at(self.committee());
-        let (epoch, committee) = (self.epoch(), self.committee().clone());
+        let current = (self.epoch(), &self.committee().clone());
         let before = std::mem::replace(&mut self.config, config.clone());
         for source in before.genesis.register.replaced_ledgers(&config.genesis.register) {
-            let first = EpochState::starting(&config.genesis, source, epoch, &committee);
+            let (epoch, committee) =
+                self.epochs.jumped_start(source, &config.genesis).unwrap_or(current);
+            let first = EpochState::starting(&config.genesis, source, epoch, committee);
             self.clients[source.index()].restart(first);
+            self.reopen_replaced(source);
         }
         self.add_light_clients();
         Some(self.config.clone())
@@ -109,15 +118,16 @@ impl RelayState {
             // epoch. Only those handovers bound the heights that each committee may certify.
             let has_source =
                 |(_, it): &(Epoch, &Committee)| source.index() < genesis.lane_count(it);
+            let admitted = admission.committees(genesis).find(has_source);
             let (epoch, committee) =
-                admission.committees(genesis).find(has_source).unwrap_or(current);
+                admitted.or_else(|| self.epochs.jumped_start(source, genesis)).unwrap_or(current);
             let first = EpochState::starting(genesis, source, epoch, committee);
             self.clients.push(LightClient::starting(first, *ledger));
         }
         self.sent.resize(self.clients.len(), 0);
     }
 
-    /// Genesis, with the register of the next block's epoch.
+    /// Genesis, with the register of the next block's epoch, and this ledger's key ring.
     pub fn genesis(&self) -> &Genesis {
         &self.config.genesis
     }
@@ -130,6 +140,12 @@ impl RelayState {
     /// Every light client, by source. This ledger's own entry is a placeholder that never changes.
     pub fn light_clients(&self) -> &[LightClient] {
         &self.clients
+    }
+
+    /// The rules to which a block has taken this ledger, if this program lacks them. A program that has
+    /// them computes another state, so the node must stop, and must not store that block (rule 1.6).
+    pub fn unsupported_rules(&self) -> Option<Rules> {
+        self.unsupported_rules
     }
 
     /// This ledger's era.
@@ -178,7 +194,7 @@ impl RelayState {
         now_ms: u64,
     ) -> bool {
         let committees = self.epochs.serving_committees(now_ms, &self.config);
-        committees.flat_map(Committee::members).any(|member| member.identity == *identity)
+        committees.flat_map(|it| it.members()).any(|member| member.identity == *identity)
     }
 
     /// The network addresses of the current committee's members.
@@ -193,11 +209,11 @@ impl RelayState {
 
     /// Whether the register had every ledger and asset that `requests` name by `time_ms`.
     pub fn was_registered_by(&self, requests: &[SendRequest], time_ms: u64) -> bool {
-        let founding = self.config.genesis.register.genesis_entries();
-        let added = self.epochs.committee_at(time_ms, &self.config).added();
-        let assets = founding.assets.len() + added.assets.len();
+        let (genesis, committee) =
+            (&self.config.genesis, self.epochs.committee_at(time_ms, &self.config));
+        let assets = genesis.asset_count(committee);
         requests.iter().all(|it| {
-            it.destination.index() < founding.ledgers.len() + added.ledgers.len()
+            it.destination.index() < genesis.lane_count(committee)
                 && !matches!(it.payload, Payload::Transfer { asset, .. } if asset.index() >= assets)
         })
     }
@@ -222,14 +238,11 @@ impl RelayState {
         applied: &Applied,
         deliveries: impl Iterator<Item = &'a Delivery>,
     ) -> Option<&'a Certificate> {
-        let HostConfig { genesis, ledger, .. } = &*self.config;
-        let carriers = deliveries.filter(|it| applied.is_carried_by(it, *ledger));
+        let carriers = deliveries.filter(|it| applied.is_carried_by(it, self.config.ledger));
         let certificates = Vec::from_iter(carriers.map(|delivery| &delivery.certificate));
-        let chain = self.light_client(applied.source)?.chain();
         let is_valid = |certificate: &&Certificate| {
-            let mut committees =
-                chain.committees().chain(self.committees()).chain([&genesis.committee]);
-            committees.any(|committee| certificate.verify(committee).is_ok())
+            let committee = self.find_committee(applied.source, certificate.checkpoint.committee);
+            committee.is_some_and(|committee| certificate.verify(&committee).is_ok())
         };
         let (last, others) = certificates.split_last()?;
         others.iter().copied().find(is_valid).or(Some(last))
@@ -252,6 +265,7 @@ impl RelayState {
         submission: &Submission,
         verifier: &mut impl Verifier,
     ) -> Result<bool, VerifyError> {
+        self.check_not_closed(submission)?;
         self.clone().apply(submission, verifier, &mut Vec::<Event<()>>::new())
     }
 
@@ -265,72 +279,14 @@ impl RelayState {
             && client.check_evidence(evidence) == Ok(true)
     }
 
-    /// The last link of the chain that installed the committee of `epoch` in an `era` of `source`.
-    /// That is the preceding handover, or the recovery or the admitting change for the era's first
-    /// epoch and earlier ones. For another ledger, only the era that this one has adopted is known.
-    ///
-    /// A lane that began with one of this ledger's own recoveries has that recovery as its first link.
-    pub fn chain_link(&self, source: LedgerId, era: Era, epoch: Epoch) -> Option<Chain> {
-        let before = Epoch(epoch.0.wrapping_sub(1));
-        let client = self.light_client(source);
-        let (recovery, handover) = match client.map(LightClient::chain) {
-            Some(chain) => (chain.recovery.clone(), chain.ending(era, before).cloned()),
-            None if source != self.config.ledger => return None,
-            None => (self.epochs.recovery(era), self.epochs.handover(era, before)),
-        };
-        let start = match (recovery, client) {
-            (Some(proof), _) => Some(Chain::from(proof)).filter(|it| it.start().0 == era),
-            _ if era > Era(0) => None,
-            (None, Some(client)) => self.first_link(client),
-            (None, None) => {
-                Some(Admission(Vec::from_iter(self.config.admission.0.last().cloned())).into())
-            }
-        };
-        handover.map(|it| vec![it].into()).or(start.filter(|it| epoch <= it.start().1))
-    }
-
-    /// What installed the committee with which `client` began era 0: genesis, a committee change, or
-    /// a recovery of this ledger.
-    fn first_link(&self, client: &LightClient) -> Option<Chain> {
-        let HostConfig { genesis, admission, .. } = &*self.config;
-        let first = match client.chain().handovers.first() {
-            Some(handover) => (handover.epoch(), handover.certificate.checkpoint.committee),
-            None => (client.epoch(), client.committee().digest()),
-        };
-        if first == (Epoch(0), genesis.committee.digest()) {
-            return Some(Chain::EMPTY);
-        }
-        let mut changes =
-            admission.0.iter().chain(self.epoch_changes().iter().map(|it| &it.change));
-        let change =
-            changes.find(|it| (it.proposal.epoch.next(), it.proposal.next.digest()) == first);
-        change.map(|it| Admission(vec![it.clone()]).into()).or_else(|| {
-            let installs = |it: &&EraStart| (it.header.epoch, it.header.committee) == first;
-            let mut starts = self.recoveries().iter().filter(installs);
-            starts.find_map(|it| self.epochs.recovery(it.recovery.era)).map(Chain::from)
-        })
-    }
-
-    /// The chain that this ledger has followed for `source`, from the start of their lanes. If a
-    /// recovery has made it skip a change that leads there, the chain has no admission, and may lack
-    /// its first handovers. Its reader must then supply those.
-    pub fn lane_chain(&self, source: LedgerId) -> Option<Chain> {
-        let HostConfig { genesis, ledger, admission, .. } = &*self.config;
-        let changes = admission.0.iter().chain(self.epoch_changes().iter().map(|it| &it.change));
-        let first = admission.0.first().map_or(0, |it| it.proposal.epoch.0);
-        let unbroken = changes.zip(first..).take_while(|(it, epoch)| it.proposal.epoch.0 == *epoch);
-        let admission = Admission::of(genesis, source.max(*ledger), unbroken.map(|(it, _)| it))
-            .unwrap_or_default();
-        let mut chain = Chain { admission, ..self.light_client(source)?.chain().clone() };
-        // A newcomer has also followed the handovers from before the lanes began.
-        let start = chain.start();
-        chain.handovers.retain(|it| (it.era(), it.epoch()) >= start);
-        Some(chain)
-    }
-
-    /// Makes `header` the first of an era, or a handover, if one is due.
-    pub(crate) fn apply_transitions(&mut self, header: &mut Header) {
-        self.epochs.apply_transitions(header, &self.config.genesis);
+    /// Makes `header` the first of an era, or a handover, if one is due. Returns the revisions of the
+    /// recovery that has taken effect, which need its register.
+    pub(crate) fn apply_transitions(
+        &mut self,
+        header: &mut Header,
+        may_recover: bool,
+    ) -> Vec<Vec<Revision>> {
+        self.epochs.apply_transitions(header, &self.config.genesis, may_recover)
     }
 
     /// Records the finished `header`.
@@ -339,6 +295,7 @@ impl RelayState {
         self.epochs.record(header);
         self.remember_heads(header);
         self.log_newest_eras(header);
+        self.time_own_revisions(header);
         if std::mem::take(&mut self.extends_retention) {
             self.disputed_ms = Some(header.time_ms);
         }
@@ -349,42 +306,51 @@ impl RelayState {
     }
 
     pub(crate) fn into_parts(self) -> (Vec<LightClient>, Vec<u64>, History) {
-        let Self {
-            clients,
-            sent,
-            epochs,
-            evidence_log,
-            outcomes,
-            confirmations,
-            backups,
-            disputed_ms,
-            ..
-        } = self;
-        (
-            clients,
-            sent,
-            History { epochs, evidence_log, outcomes, confirmations, backups, disputed_ms },
-        )
+        let history = History {
+            epochs: self.epochs,
+            evidence_log: self.evidence_log,
+            closures: self.closures,
+            outcomes: self.outcomes,
+            confirmations: self.confirmations,
+            backups: self.backups,
+            disputed_ms: self.disputed_ms,
+            keys: (self.config.genesis.ring.clone(), self.revision_log),
+        };
+        (self.clients, self.sent, history)
     }
 
     pub(crate) fn from_parts(
         config: Arc<HostConfig>,
         clients: Vec<LightClient>,
         sent: Vec<u64>,
-        History { epochs, evidence_log, outcomes, confirmations, backups, disputed_ms }: History,
+        History {
+            epochs,
+            evidence_log,
+            closures,
+            outcomes,
+            confirmations,
+            backups,
+            disputed_ms,
+            keys,
+        }: History,
     ) -> Self {
-        let config = config.at(epochs.committee(epochs.epoch(&config), &config));
+        let (ring, revision_log) = keys;
+        let mut config = config.at(epochs.committee(epochs.epoch(&config), &config));
+        Arc::make_mut(&mut config).genesis.ring = ring;
         Self {
             config,
             clients,
             sent,
             epochs,
             evidence_log,
+            closures,
             outcomes,
             confirmations,
             backups,
+            revision_log,
             disputed_ms,
             extends_retention: false,
+            unsupported_rules: None,
         }
     }
 }

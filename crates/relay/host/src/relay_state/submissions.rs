@@ -3,9 +3,9 @@
 use std::ops::Range;
 
 use tidewater_protocol::{
-    Adoption, Certificate, Checkpoint, Committee, Delivery, Era, Evidence, Handover, LedgerId,
-    LightClient, MessageBatch, Offence, ProvenDelivery, RangeStatus, Sequence, Submission,
-    VerifiedCertificate, VerifyError,
+    Adoption, Certificate, Checkpoint, Committee, Delivery, Era, Evidence, Genesis, Handover,
+    LedgerId, LightClient, MessageBatch, Offence, ProvenDelivery, RangeStatus, Sequence,
+    Submission, VerifiedCertificate, VerifyError, Versioned,
 };
 
 use super::RelayState;
@@ -21,6 +21,8 @@ impl RelayState {
     ) -> Result<bool, VerifyError> {
         let config = self.config.clone();
         let HostConfig { genesis, ledger, .. } = &*config;
+        // Rules 1.1 and 1.2: the ledger's rules before this block decide which forms it takes.
+        submission.check_rules(self.committee().rules())?;
         match submission {
             Submission::Delivery(delivery) => Ok(self.check(delivery, verifier)?.is_some()),
             Submission::Acknowledgement(certificate) => {
@@ -35,8 +37,22 @@ impl RelayState {
             Submission::Header(signed_header) => {
                 self.epochs.store_signed_header(signed_header, &config)
             }
-            Submission::Evidence(evidence) => self.apply_evidence(evidence, events),
-            Submission::CommitteeChange(change) => self.epochs.change(change, &config),
+            Submission::Evidence(evidence) => self.apply_evidence(evidence, genesis, events),
+            Submission::KeyProof(proof) => self.apply_key_proof(proof, events),
+            Submission::WithRevisions(wrapped) => self.apply_with_revisions(wrapped, events),
+            Submission::CommitteeChange(change) => {
+                let is_new =
+                    self.epochs.change(change, &config).inspect_err(|it| self.note_refusal(it))?;
+                // Rule 5.9: a change has both proofs of the revisions that it carries.
+                if is_new {
+                    self.take_revisions(&change.proposal.revisions, events);
+                }
+                Ok(is_new)
+            }
+            Submission::UndecodedRecovery(recovery) => {
+                expect_ledger(recovery.signed.order.source, *ledger)?;
+                self.epochs.refuse(recovery, genesis).inspect_err(|it| self.note_refusal(it))
+            }
             Submission::Recovery { recovery, lost } => {
                 // Section 6, "Recovery": only this ledger's own governors can recover it.
                 expect_ledger(recovery.source, *ledger)?;
@@ -49,11 +65,21 @@ impl RelayState {
                     let applied = |it: LedgerId| {
                         self.clients.get(it.index()).map(|it| (it.era(), it.cursor()))
                     };
-                    let others = ledgers.filter(|it| it != ledger);
+                    // Rule 8.9: the lost history cannot have moved a lane that the backup had closed.
+                    let may_have_lost =
+                        |it: LedgerId| !self.is_closed(it) || self.loss(it).is_some();
                     let others =
-                        others.map(|it| (it, Sequence(sent(it)), applied(it).unwrap_or_default()));
+                        Vec::from_iter(ledgers.filter(|it| it != ledger && may_have_lost(*it)));
+                    let others = others
+                        .into_iter()
+                        .map(|it| (it, Sequence(sent(it)), applied(it).unwrap_or_default()));
                     let backup_era = self.era();
                     self.epochs.restores.begin(backup_era, recovery.era, others);
+                    for peer in
+                        Vec::from_iter(genesis.ledger_ids().filter(|it| self.is_closed(*it)))
+                    {
+                        self.epochs.restores.defer(peer);
+                    }
                 }
                 Ok(is_new)
             }
@@ -65,8 +91,20 @@ impl RelayState {
             }
             Submission::Adoption(adoption) => self.adopt(adoption, events),
             Submission::Confirmation(confirmation) => self.confirm(confirmation),
+            Submission::JointConfirmation(confirmation) => self.confirm_both(confirmation),
+            // `Host::check_close_page` verifies a page, which needs the lane's claims.
+            Submission::ClosePage(_) => Ok(false),
             // A limit order does not change this state. `Limits::check_order` verifies it.
-            Submission::LimitOrder(_) => Ok(false),
+            Submission::LimitOrder(_) | Submission::LaneOrder(_) | Submission::Undecoded { .. } => {
+                Ok(false)
+            }
+        }
+    }
+
+    /// Remembers that this ledger's own change or recovery failed only for lack of its rules.
+    fn note_refusal(&mut self, error: &VerifyError) {
+        if let VerifyError::UnsupportedRules { found } = *error {
+            self.unsupported_rules = Some(found);
         }
     }
 
@@ -77,6 +115,8 @@ impl RelayState {
         delivery: &Delivery,
         verifier: &mut impl Verifier,
     ) -> Result<Option<(ProvenDelivery, VerifiedCertificate)>, VerifyError> {
+        // Rule 1.2: the ledger has reached the rules of the delivery's form.
+        delivery.rules().check_reached(self.committee().rules())?;
         let lane = delivery.lane();
         // Section 6, "Joining": a lane from a newcomer waits for this ledger's own handover.
         self.config.genesis.ledger(lane.source)?;
@@ -105,19 +145,22 @@ impl RelayState {
         let unknown = VerifyError::UnknownLedger { ledger: checkpoint.source };
         let committee =
             self.light_client(checkpoint.source).ok_or(unknown)?.committee_for(checkpoint)?;
-        // Section 6, "Joining": an id that both registers have is the same asset in both.
-        let mut pairs = self.committee().added().assets.iter().zip(&committee.added().assets);
-        pairs
-            .all(|(ours, theirs)| ours == theirs)
-            .then_some(committee)
-            .ok_or(VerifyError::UnknownAssets)
+        self.has_same_assets(committee).then_some(committee).ok_or(VerifyError::UnknownAssets)
+    }
+
+    /// Section 6, "Joining": whether each id that this ledger's register and that of `committee` both
+    /// have is the same asset in both.
+    pub fn has_same_assets(&self, committee: &Committee) -> bool {
+        let [ours, theirs] =
+            [self.committee(), committee].map(|it| self.genesis().added_assets(it));
+        ours.iter().zip(theirs).all(|(ours, theirs)| ours == theirs)
     }
 
     /// The ids of the assets that `source` has, and this ledger does not have yet.
     pub(crate) fn lacking_assets(&self, source: LedgerId) -> Range<usize> {
-        let register = &self.config.genesis.register;
-        let added = self.light_client(source).map_or(0, |it| it.committee().added().assets.len());
-        register.asset_count()..register.genesis_entries().assets.len() + added
+        let (genesis, client) = (self.genesis(), self.light_client(source));
+        let committee = client.map_or(&genesis.committee, LightClient::committee);
+        genesis.register.asset_count()..genesis.asset_count(committee)
     }
 
     /// Checks that no new message carries value in an asset that this ledger has yet to gain. Such a
@@ -166,11 +209,10 @@ impl RelayState {
         events: &mut Vec<Event<T>>,
     ) -> Result<bool, VerifyError> {
         let checkpoint = &certificate.checkpoint;
-        let applied = checkpoint.applied.get(self.config.ledger.index());
+        let applied = checkpoint.applied(self.config.ledger);
         let sent = self.sent.get(checkpoint.source.index()).copied().unwrap_or(0);
         let era = self.era();
-        let is_of_another_era =
-            checkpoint.adopted.get(self.config.ledger.index()).is_some_and(|it| *it != era);
+        let is_of_another_era = checkpoint.adopted(self.config.ledger).is_some_and(|it| it != era);
         let settles = self.settles(checkpoint).is_some();
         let client = self.client(checkpoint.source)?;
         // Section 7, "acknowledgement": a count refers to this ledger's era, and only rises. After a
@@ -206,7 +248,7 @@ impl RelayState {
         if let Some(expected) = next.map(|it| it.1.digest()).filter(|it| *it != found) {
             return Err(VerifyError::WrongCommittee { found, expected });
         }
-        client.apply_handover(handover)?;
+        client.apply_handover(handover, &config.genesis)?;
         events.push(Event::HandoverFollowed { source, epoch: client.epoch() });
         Ok(true)
     }
@@ -230,6 +272,7 @@ impl RelayState {
             return Ok(true);
         }
         events.push(Event::HandoverFollowed { source, epoch: client.epoch() });
+        events.push(Event::Adopted { source, era: client.era(), from: client.applied() });
         self.on_resumed(source, passes_over);
         self.reset_refusals(source, passes_over);
         let sent = Sequence(adoption.proof.signed_header.header.lane_head(config.ledger).size);
@@ -245,9 +288,10 @@ impl RelayState {
         Ok(true)
     }
 
-    fn apply_evidence<T>(
+    pub(super) fn apply_evidence<T>(
         &mut self,
         evidence: &Evidence,
+        genesis: &Genesis,
         events: &mut Vec<Event<T>>,
     ) -> Result<bool, VerifyError> {
         // Section 7, "evidence": the committee is one that this ledger has followed.
@@ -255,7 +299,7 @@ impl RelayState {
             return Ok(false);
         }
         // Section 8: the attestations are valid and conflict.
-        let verified = evidence.verify(&self.config.genesis)?;
+        let verified = evidence.verify(genesis)?;
         let source = verified.source();
         let froze = self.client(source).is_ok_and(|client| client.freeze(&verified));
         let froze_outbound = source == self.config.ledger && self.epochs.freeze_outbound(&verified);
@@ -292,7 +336,7 @@ impl RelayState {
         }
     }
 
-    fn client(&mut self, source: LedgerId) -> Result<&mut LightClient, VerifyError> {
+    pub(super) fn client(&mut self, source: LedgerId) -> Result<&mut LightClient, VerifyError> {
         let client = self.clients.get_mut(source.index()).filter(|_| source != self.config.ledger);
         client.ok_or(VerifyError::UnknownLedger { ledger: source })
     }
@@ -307,7 +351,7 @@ fn acknowledge<T>(
     sent: u64,
 ) -> Result<Option<Event<T>>, VerifyError> {
     let is_new = client.acknowledge(by, era, sent)?;
-    let (source, certified) = (client.lane().source, by.checkpoint().height);
+    let (source, certified) = (client.lane().source, by.checkpoint().signed_height());
     Ok(is_new.then(|| Event::Acknowledged { source, certified, count: client.acknowledged() }))
 }
 

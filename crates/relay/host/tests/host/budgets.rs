@@ -73,7 +73,7 @@ fn an_order_that_does_not_suit_its_lane_or_an_impossible_budget_changes_nothing(
 fn a_captured_source_is_paused_beyond_its_budget_and_goes_on_at_that_rate() {
     let mut net = Network::with(|config| config.limits.budget.bytes_per_s = 1000);
     let flood = net.forge(&vec![notice(MAX_DATA).body(&ALICE.address()).to_bytes(); 100]);
-    let head = flood.certificate.checkpoint.outbound[B.index()];
+    let head = flood.certificate.checkpoint.lane(B).copied().unwrap();
     let prover = InclusionProver::new(&flood.batch, head).unwrap();
     let mut offer_next = |ms| {
         net.time_ms += ms;

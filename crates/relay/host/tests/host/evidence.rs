@@ -10,7 +10,12 @@ use crate::rotation::rotate;
 pub fn accuse(first: impl Into<Attestation>, second: impl Into<Attestation>) -> Submission {
     let (first, second) = (first.into(), second.into());
     let committee = (!first.is_header() || !second.is_header()).then(|| committee(0..4));
-    Submission::Evidence(Evidence { first, second, conflict: ConflictKind::SameHeight, committee })
+    Submission::Evidence(Evidence {
+        first,
+        second,
+        conflict: ConflictKind::SameHeight,
+        committee: committee.map(Into::into),
+    })
 }
 
 /// A forged transfer of 500 to Alice on B, as the first message from A.
@@ -156,7 +161,7 @@ fn a_full_evidence_log_takes_what_freezes_and_each_committees_first_conviction()
             first,
             second,
             conflict: ConflictKind::SameHeight,
-            committee,
+            committee: committee.map(Into::into),
         })
     };
     let lone = |index| piece(twins(&late).map(|it| vote(&it, &largest, index).into()), &largest);

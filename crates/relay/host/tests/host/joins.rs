@@ -41,7 +41,7 @@ impl Network {
     /// The ledger hands over to `next`. Returns the certified handover.
     fn hand_over(&mut self, ledger: LedgerId, next: &Committee) -> Submission {
         self.execute(ledger, Submission::CommitteeChange(self.change_to(ledger, next)));
-        Submission::Handover(Handover::certified(self.certificate(ledger), next.clone()))
+        Submission::Handover(self.handover_to(ledger, next))
     }
 
     /// Starts ledger D, and has these `ledgers` hand over to the committee that admits it. D follows them.
@@ -153,7 +153,7 @@ fn no_ledger_can_block_a_join_and_one_that_was_down_catches_up() {
     // B and C do nothing while D joins and the committee changes again.
     let mut net = Network::new();
     let mut handovers = net.admit(&[A]);
-    let later = committee(1..5).with_added(admitting().added().clone()).unwrap();
+    let later = committee(1..5).with_entries(admitting().entries().clone()).unwrap();
     handovers.push(net.hand_over(A, &later));
     let newcomers = net.hand_over(D, &later);
     net.execute(D, handovers[1].clone());
@@ -245,7 +245,11 @@ fn no_quorum_can_alter_drop_or_shadow_an_entry() {
     let forged = |next: &Committee| {
         let checkpoint =
             Checkpoint { next: Some(next.digest()), ..net.of(A).header().checkpoint() };
-        Submission::Handover(Handover::certified(certify(&checkpoint, &admitting()), next.clone()))
+        Submission::Handover(Handover::certified(
+            certify(&checkpoint, &admitting()),
+            &admitting(),
+            next,
+        ))
     };
     for next in [impostor(), committee(0..4), adding(&committee(0..4), &[ledger_info(D)], &[])] {
         assert_eq!(net.would_apply(A, &by_quorum(&next)), Err(VerifyError::RegisterAltered));
@@ -349,7 +353,7 @@ fn a_ledger_that_missed_a_join_gains_it_by_a_recovery_which_the_newcomer_can_ado
     // A monitor learns from B whose certificates it takes for D's.
     net.execute(B, Submission::Header(proof.signed_header.clone()));
     let link = net.of(B).relay_state().chain_link(D, Era(0), Epoch(1)).unwrap();
-    assert_eq!((link.start().1, link.committees().next()), (Epoch(1), Some(&admitting())));
+    assert_eq!((link.start().1, link.resolve(&net.keys.genesis)), (Epoch(1), Ok(admitting())));
     assert_eq!(proof.signed_header.header.check_lane_count(4), Ok(()));
     net.open(B, D);
     net.execute(D, adopt(D, &proof));
@@ -365,7 +369,7 @@ fn a_newcomer_can_adopt_a_recovery_from_before_it_joined() {
     let mut net = Network::new();
     let (founders, rotated) = (committee(0..4), committee(1..5));
     let proof = net.recover_to(A, &rotated);
-    let next = rotated.with_added(admitting().added().clone()).unwrap();
+    let next = rotated.with_entries(admitting().entries().clone()).unwrap();
     net.add_ledger(Admission(vec![
         net.keys.change(Epoch(0), &founders, &rotated),
         net.change_to(A, &next),
@@ -407,14 +411,14 @@ fn no_change_ends_an_epoch_to_which_a_pending_recovery_would_return() {
 fn a_newcomer_follows_an_older_source_from_its_first_epoch_and_only_through_the_true_committees() {
     let mut net = Network::new();
     let rotated = committee(1..5);
-    let next = rotated.with_added(admitting().added().clone()).unwrap();
+    let next = rotated.with_entries(admitting().entries().clone()).unwrap();
     let (first, rotation) = (net.change_to(A, &rotated), net.hand_over(A, &rotated));
     net.add_ledger(Admission(vec![first, net.change_to(A, &next)]));
     let admitting = net.hand_over(A, &next);
     net.open(A, D);
     net.send(A, [notice(D)]);
 
-    let puppets = committee(4..8).with_added(next.added().clone()).unwrap();
+    let puppets = committee(4..8).with_entries(next.entries().clone()).unwrap();
     let by_retired_keys = Submission::Handover(net.keys.source(A).hand_over(&puppets));
     let refusal = net.would_apply(D, &by_retired_keys);
     assert!(matches!(refusal, Err(VerifyError::WrongCommittee { .. })), "{refusal:?}");
@@ -429,7 +433,7 @@ fn a_newcomer_follows_an_older_source_from_its_first_epoch_and_only_through_the_
     let chain = net.of(D).relay_state().lane_chain(A).unwrap();
     let lane = Lane { source: A, destination: D };
     assert_eq!(
-        EpochState::from_lane_chain(&net.keys.genesis, lane, &chain).unwrap().epoch(),
+        EpochState::from_lane_chain(&net.keys.genesis, lane, &chain).unwrap().0.epoch(),
         Epoch(2)
     );
 }

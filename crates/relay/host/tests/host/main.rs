@@ -3,9 +3,13 @@
 mod budgets;
 mod captured;
 mod claims;
+mod closing;
 mod evidence;
 mod joins;
+mod jumped;
+mod lane_orders;
 mod lanes;
+mod leaving;
 #[path = "../../examples/memory_ledger/ledger.rs"]
 mod ledger;
 mod limits;
@@ -13,5 +17,8 @@ mod limits;
 mod network;
 mod outcomes;
 mod recovery;
+mod revisions;
 mod rotation;
+mod second_form;
+mod switch;
 mod windows;

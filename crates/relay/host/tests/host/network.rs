@@ -69,7 +69,10 @@ impl Network {
     }
 
     pub fn with(amend: impl Fn(&mut HostConfig)) -> Self {
-        let keys = Testnet::new(4, 3);
+        Self::of_keys(Testnet::new(4, 3), amend)
+    }
+
+    pub fn of_keys(keys: Testnet, amend: impl Fn(&mut HostConfig)) -> Self {
         let ledgers = [A, B, C].map(|ledger| {
             let mut config = HostConfig {
                 genesis: keys.genesis.clone(),
@@ -92,6 +95,7 @@ impl Network {
     /// Starts the next ledger, which `admission` has admitted.
     pub fn add_ledger(&mut self, admission: Admission) {
         let ledger = LedgerId(self.ledgers.len() as u16);
+        let admission = self.keys.admission(admission.0);
         let config = HostConfig { ledger, admission, ..self.of(A).config().clone() };
         self.outboxes.push(outbox(ledger));
         self.ledgers.push(MemoryLedger::new(config, 4, OPENING));
@@ -156,15 +160,24 @@ impl Network {
 
     /// The certificate of the ledger's newest header.
     pub fn certificate(&self, ledger: LedgerId) -> Certificate {
+        testing::certify(&self.of(ledger).header().checkpoint(), self.certifying(ledger))
+    }
+
+    /// The handover to `next` that the ledger's newest header makes.
+    pub fn handover_to(&self, ledger: LedgerId, next: &Committee) -> Handover {
+        Handover::certified(self.certificate(ledger), self.certifying(ledger), next)
+    }
+
+    /// The committee of the ledger's newest header.
+    fn certifying(&self, ledger: LedgerId) -> &Committee {
         let (header, epoch_changes) =
             (self.of(ledger).header(), self.of(ledger).relay_state().epoch_changes());
         let recovered =
             self.of(ledger).relay_state().recoveries().iter().map(|it| &it.recovery.committee);
         let mut known = epoch_changes.iter().map(EpochChange::next).chain(recovered);
-        let committee = known
+        known
             .find(|it| it.digest() == header.committee)
-            .unwrap_or(self.of(ledger).config().admission.start(&self.keys.genesis).1);
-        testing::certify(&header.checkpoint(), committee)
+            .unwrap_or(self.of(ledger).config().admission.start(&self.keys.genesis).1)
     }
 
     pub fn delivery(
@@ -201,7 +214,7 @@ impl Network {
     /// Recovers `ledger` with a new committee.
     pub fn recover(&mut self, ledger: LedgerId) -> RecoveryProof {
         let era = self.of(ledger).relay_state().era().next();
-        let recovery = self.keys.recovery(ledger, era, Epoch(1), &testing::committee(4..8));
+        let recovery = self.keys.recovery(ledger, era, Epoch(1), &self.keys.committee(4..8));
         self.execute(ledger, Submission::Recovery { recovery: recovery.clone(), lost: None });
         self.time_ms += self.keys.genesis.recovery_delay_ms;
         let header = self.execute_block(ledger, true, Vec::new()).header;

@@ -69,7 +69,7 @@ fn another_branch_of_the_reverse_lane_settles_nothing() {
     net.deliver_all(B, A);
     net.deliver_all(A, B);
     let mut checkpoint = net.certificate(B).checkpoint;
-    checkpoint.outbound[A.index()].root = Digest::default();
+    checkpoint.edit_rows(|rows| rows.outbound[A.index()].root = Digest::default());
     let other = testing::certify(&checkpoint, &net.keys.genesis.committee);
     assert_eq!(settled(&net.execute(A, Submission::Acknowledgement(other))), []);
     assert_eq!(settled(&net.execute(A, acknowledgement(&net))), [(0, 1, None)]);

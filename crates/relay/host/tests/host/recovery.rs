@@ -187,7 +187,7 @@ fn conflict_after(handovers: u16, mut source: TestSource) -> (Vec<Handover>, Sub
             first,
             second,
             conflict: ConflictKind::SameHeight,
-            committee,
+            committee: committee.map(Into::into),
         }),
     )
 }

@@ -13,7 +13,7 @@ fn change(net: &Network, epoch: u64, sitting: &Committee, next: &Committee) -> S
 pub fn rotate(net: &mut Network, next: &Committee) -> Submission {
     let relay_state = net.of(A).relay_state();
     net.execute(A, change(net, relay_state.epoch().0, relay_state.committee(), next));
-    Submission::Handover(Handover::certified(net.certificate(A), next.clone()))
+    Submission::Handover(net.handover_to(A, next))
 }
 
 #[test]
@@ -100,7 +100,10 @@ fn the_source_keeps_its_handovers_proofs_for_ever() {
     let (next, submission) = (committee(1..5), rotate(&mut net, &committee(1..5)));
     let header = net.of(A).header().clone();
     let minority = certify_by(&header.checkpoint(), &committee(0..4), 0..2);
-    net.execute(A, Submission::Handover(Handover::certified(minority, next)));
+    net.execute(
+        A,
+        Submission::Handover(Handover::certified(minority, &net.keys.genesis.committee, &next)),
+    );
     net.execute(A, Submission::Header(finalize(net.of(A).header())));
     let epoch_change = &net.of(A).relay_state().epoch_changes()[0];
     assert!(epoch_change.awaits_certificate() && epoch_change.signed_header.is_none());
@@ -120,7 +123,8 @@ fn the_source_keeps_no_batch_certificate_of_its_handover() {
     let aggregate = rotate(&mut net, &next);
     let last = net.of(A).header().checkpoint();
     let batched = testing::certify_in_batches(&last, &committee(0..4), 0..3);
-    let batched = Submission::Handover(Handover::certified(batched, next));
+    let batched =
+        Submission::Handover(Handover::certified(batched, &net.keys.genesis.committee, &next));
     assert_eq!(
         [batched, aggregate].map(|it| net.would_apply(A, &it)),
         [Err(VerifyError::NotAHandover), Ok(true)]

@@ -35,7 +35,9 @@ fn a_certificate_of_the_true_root_confirms_nothing() {
     let mut net = Network::new();
     net.execute_block(B, true, Vec::new());
     let mut forged = net.of(B).header().checkpoint();
-    forged.applied[A.index()] = net.send(A, [transfer(B, BOB, 5)]).header.outbound[B.index()];
+    forged.edit_rows(|rows| {
+        rows.applied[A.index()] = net.send(A, [transfer(B, BOB, 5)]).header.outbound[B.index()]
+    });
     let forged = certify(&forged, &net.keys.genesis.committee);
     let executed = net.execute(A, Submission::Acknowledgement(forged));
     assert_eq!(net.of(A).relay_state().light_client(B).unwrap().acknowledged(), 1);

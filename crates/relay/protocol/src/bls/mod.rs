@@ -5,6 +5,7 @@
 //! who signed only if every key has a valid proof of possession, which [`crate::Committee`]
 //! enforces.
 
+mod once;
 mod pop_cache;
 
 use alloc::vec::Vec;
@@ -96,10 +97,20 @@ impl PublicKey {
         {
             return true;
         }
-        let is_possessed = proof.expand().is_ok_and(|proof| {
-            proof.0.verify(true, &(self, batch_key).to_bytes(), POSSESSION, &[], &self.point, false)
-                == BLST_ERROR::BLST_SUCCESS
-        });
+        let check = || {
+            proof.expand().is_ok_and(|proof| {
+                proof.0.verify(
+                    true,
+                    &(self, batch_key).to_bytes(),
+                    POSSESSION,
+                    &[],
+                    &self.point,
+                    false,
+                ) == BLST_ERROR::BLST_SUCCESS
+            })
+        };
+        let claim = Digest::of_parts(&[POSSESSION, &(self, batch_key, proof).to_bytes()]);
+        let is_possessed = once::check_once(claim, check);
         if is_possessed {
             pop_cache::remember(self.bytes, (*self, *batch_key, *proof));
         }
@@ -176,6 +187,18 @@ impl VoteSignature {
             BLST_ERROR::BLST_SUCCESS => Ok(()),
             _ => Err(VerifyError::BadSignature),
         }
+    }
+
+    /// Like [`verify`](Self::verify), for a signature that a process is shown many times.
+    pub(crate) fn verify_once(
+        &self,
+        digest: &Digest,
+        keys: &[&PublicKey],
+    ) -> Result<(), VerifyError> {
+        let claim = Digest::of_parts(&[SIGNING, &(self, digest, keys).to_bytes()]);
+        let holds =
+            once::check_once(claim, || self.verify(&digest.0, keys.iter().copied()).is_ok());
+        holds.then_some(()).ok_or(VerifyError::BadSignature)
     }
 
     /// Batch-verifies aggregate signatures, at about half the cost of [`verify`](Self::verify).

@@ -29,6 +29,9 @@ pub enum DecodeError {
     /// An enum has no variant with this tag.
     #[error("unknown tag {0}")]
     UnknownTag(u8),
+    /// The value has the form of rules that this program lacks.
+    #[error("this program lacks rules {0}")]
+    UnknownRules(u16),
     /// The input holds more BLS keys than the reader allows.
     #[error("too many keys")]
     TooManyKeys,
@@ -63,7 +66,7 @@ pub trait Decode: Sized {
     /// Like [`from_bytes`](Self::from_bytes), but fails after so many BLS keys. Validating one key
     /// costs as much as hashing 50 KB, and nothing else is slow to decode.
     fn with_keys_up_to(keys: usize, bytes: Bytes) -> Result<Self, DecodeError> {
-        let mut reader = Reader { keys, ..Reader::new(bytes) };
+        let mut reader = Reader::with_keys_up_to(keys, bytes);
         let value = Self::decode(&mut reader)?;
         reader.finish().map(|()| value)
     }
@@ -82,6 +85,11 @@ impl Reader {
     /// Starts at the first byte.
     pub fn new(bytes: Bytes) -> Self {
         Self { bytes, position: 0, keys: usize::MAX }
+    }
+
+    /// Like [`new`](Self::new), for a reader that fails after so many BLS keys.
+    pub fn with_keys_up_to(keys: usize, bytes: Bytes) -> Self {
+        Self { keys, ..Self::new(bytes) }
     }
 
     pub(crate) fn allow_key(&mut self) -> Result<(), DecodeError> {
@@ -117,6 +125,24 @@ impl Reader {
         Ok(slice)
     }
 
+    /// Passes over `prefix` if it comes next, and returns whether it did.
+    pub fn skip_prefix(&mut self, prefix: &[u8]) -> bool {
+        self.bytes[self.position..].starts_with(prefix) && self.slice(prefix.len()).is_ok()
+    }
+
+    /// Reads with `read` a value that fills `bytes` exactly, which were taken from this reader. Its
+    /// BLS keys count towards this reader's limit.
+    pub(crate) fn nested<T>(
+        &mut self,
+        bytes: Bytes,
+        read: impl FnOnce(&mut Self) -> Result<T, DecodeError>,
+    ) -> Result<T, DecodeError> {
+        let mut inner = Self { keys: self.keys, ..Self::new(bytes) };
+        let value = read(&mut inner);
+        self.keys = inner.keys;
+        value.and_then(|value| inner.finish().map(|()| value))
+    }
+
     /// Returns the next `len` bytes without copying them.
     pub fn take(&mut self, len: usize) -> Result<Bytes, DecodeError> {
         let start = self.position;
@@ -142,11 +168,20 @@ impl Reader {
 
     /// Reads a list of at most `limit` values.
     pub fn list<T: Decode>(&mut self, limit: usize) -> Result<Vec<T>, DecodeError> {
+        self.list_with(limit, T::decode)
+    }
+
+    /// Reads a list of at most `limit` values, each with `read`.
+    pub fn list_with<T>(
+        &mut self,
+        limit: usize,
+        mut read: impl FnMut(&mut Self) -> Result<T, DecodeError>,
+    ) -> Result<Vec<T>, DecodeError> {
         let count = self.count(limit)?;
         // A false count must not reserve more memory than the input itself takes.
         let mut list = Vec::with_capacity(count.min(self.remaining() / size_of::<T>().max(1)));
         for _ in 0..count {
-            list.push(self.read()?);
+            list.push(read(self)?);
         }
         Ok(list)
     }

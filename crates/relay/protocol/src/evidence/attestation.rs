@@ -1,9 +1,12 @@
 //! Attestations: the three kinds of signed statement that evidence can compare (protocol.md,
 //! section 8).
 
+use alloc::vec::Vec;
+
 use crate::{
-    Certificate, Checkpoint, Committee, Genesis, Handover, SignedHeader, ValidatorIndex,
-    VerifiedCertificate, VerifiedHeader, VerifyError, Vote, canonical,
+    Bare, Certificate, Checkpoint, Decode, DecodeError, Encode, Genesis, Handover, LedgerId,
+    Narrow, Reader, Rules, SignedHeader, Signers, ValidatorIndex, VerifiedCertificate,
+    VerifiedHeader, VerifyError, Versioned, Vote,
 };
 
 /// A signed statement about a source at one height.
@@ -17,7 +20,43 @@ pub enum Attestation {
     Header(SignedHeader),
 }
 
-canonical!(enum Attestation { 0 => Vote(vote), 1 => Certificate(certificate), 2 => Header(signed_header) });
+/// What a tag has added if the attestation has the form of rules 2.
+const SECOND_FORM: u8 = 4;
+
+/// The bytes within evidence. Of the rows under a root, they hold only one that it was narrowed to.
+impl Encode for Attestation {
+    fn encode(&self, out: &mut Vec<u8>) {
+        fn write(kind: u8, it: &impl Narrow, out: &mut Vec<u8>) {
+            match it.rules() {
+                Rules::ONE => (kind, Bare(it)).encode(out),
+                _ => (kind + SECOND_FORM, Bare(it), it.opening()).encode(out),
+            }
+        }
+        match self {
+            Self::Vote(vote) => write(0, vote, out),
+            Self::Certificate(certificate) => write(1, certificate, out),
+            Self::Header(signed_header) => write(2, signed_header, out),
+        }
+    }
+}
+
+impl Decode for Attestation {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        fn read<T: Narrow>(tag: u8, reader: &mut Reader) -> Result<T, DecodeError> {
+            match tag & SECOND_FORM {
+                0 => reader.bare(Rules::ONE),
+                _ => Ok(reader.bare::<T>(Rules::TWO)?.with_opening(reader.read()?)),
+            }
+        }
+        let tag: u8 = reader.read()?;
+        match tag & !SECOND_FORM {
+            0 => read(tag, reader).map(Self::Vote),
+            1 => read(tag, reader).map(Self::Certificate),
+            2 => read(tag, reader).map(Self::Header),
+            _ => Err(DecodeError::UnknownTag(tag)),
+        }
+    }
+}
 
 impl Attestation {
     /// The checkpoint that is attested.
@@ -34,6 +73,34 @@ impl Attestation {
         matches!(self, Self::Header(_))
     }
 
+    /// As [`Narrow::narrowed`].
+    pub(super) fn narrowed(&self, peer: LedgerId) -> Self {
+        match self {
+            Self::Vote(vote) => vote.narrowed(peer).into(),
+            Self::Certificate(certificate) => certificate.narrowed(peer).into(),
+            Self::Header(signed_header) => signed_header.narrowed(peer).into(),
+        }
+    }
+
+    /// The same attestation with none of the rows under its root.
+    pub(super) fn without_rows(self) -> Self {
+        match self {
+            Self::Vote(vote) => vote.with_opening(None).into(),
+            Self::Certificate(certificate) => certificate.with_opening(None).into(),
+            Self::Header(signed_header) => signed_header.with_opening(None).into(),
+        }
+    }
+
+    /// Whether validators signed both, and `later` claims the epoch and the rules that a switch at the
+    /// end of this one's epoch would begin (rule 10.4).
+    pub(super) fn is_before_switch(&self, later: &Self) -> bool {
+        if self.is_header() || later.is_header() {
+            return false;
+        }
+        let (a, b) = (self.checkpoint(), later.checkpoint());
+        (a.epoch.0.checked_add(1), a.rules().next()) == (Some(b.epoch.0), b.rules())
+    }
+
     /// Whether a conflict between the two attestations would be evidence (section 8, rules 1 and
     /// 3).
     pub(super) fn is_comparable(&self, other: &Self) -> bool {
@@ -45,8 +112,8 @@ impl Attestation {
                 // freeze it.
                 (Self::Header(_), Self::Vote(_)) | (Self::Vote(_), Self::Header(_)) => false,
                 (Self::Header(_), _) | (_, Self::Header(_)) => true,
-                // The signing rules bind a validator only within one committee.
-                _ => same_committee,
+                // The signing rules bind a validator only within one committee, and across a switch.
+                _ => same_committee || self.is_before_switch(other) || other.is_before_switch(self),
             }
     }
 
@@ -59,18 +126,14 @@ impl Attestation {
         }
     }
 
-    pub(super) fn verify(
-        &self,
-        genesis: &Genesis,
-        committee: &Committee,
-    ) -> Result<(), VerifyError> {
+    pub(super) fn verify(&self, genesis: &Genesis, committee: &Signers) -> Result<(), VerifyError> {
         match self {
             Self::Vote(vote) => vote.verify(committee)?,
             Self::Certificate(certificate) => drop(certificate.verify(committee)?),
-            Self::Header(signed_header) => return signed_header.verify(genesis).map(drop),
+            Self::Header(signed_header) => return signed_header.verify_narrowed(genesis).map(drop),
         }
         // Section 8, rule 3: validators sign only lists of their own register's length.
-        self.checkpoint().check_lane_count(genesis.lane_count(committee))
+        self.checkpoint().check_lane_count(committee.lane_count(genesis.founding_ledgers()))
     }
 }
 

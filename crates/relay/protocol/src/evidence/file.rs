@@ -4,13 +4,11 @@
 use alloc::vec::Vec;
 
 use super::{Offender, OfflineEvidence, RivalChanges};
+use crate::proof_file::OTHER_KIND;
 use crate::{
-    BatchWithProof, Certificate, Chain, Decode, DecodeError, Encode, Epoch, Genesis, Reader,
+    BatchWithProof, Certificate, Chain, Decode, DecodeError, Encode, Epoch, Genesis, Proof, Reader,
     VerifyError,
 };
-
-/// The first byte of rival changes. Any other evidence begins with an attestation's tag.
-const RIVAL_CHANGES: u8 = 3;
 
 /// Unverified evidence of either kind, for a verifier that has no ledger's state.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -69,16 +67,20 @@ impl Encode for EvidenceFile {
     fn encode(&self, out: &mut Vec<u8>) {
         match self {
             Self::Attestations(it) => it.encode(out),
-            Self::Changes(it) => (RIVAL_CHANGES, it).encode(out),
+            Self::Changes(it) => it.encode_file(out),
         }
     }
 }
 
 impl Decode for EvidenceFile {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        if reader.clone().read::<u8>()? != RIVAL_CHANGES {
-            return reader.read().map(Self::Attestations);
+        let start = reader.clone();
+        match RivalChanges::decode_file(reader) {
+            Err(OTHER_KIND) => {
+                *reader = start;
+                reader.read().map(Self::Attestations)
+            }
+            changes => changes.map(Self::Changes),
         }
-        reader.read::<(u8, _)>().map(|(_, it)| Self::Changes(it))
     }
 }

@@ -26,8 +26,11 @@ pub use offline::OfflineEvidence;
 pub use rival_changes::RivalChanges;
 pub use verified::{Offence, Offender, VerifiedEvidence};
 
+use alloc::vec::Vec;
+
 use crate::{
-    Checkpoint, Committee, DecodeError, Digest, Encode, Genesis, LedgerId, VerifyError, canonical,
+    Checkpoint, Decode, DecodeError, Digest, Encode, Genesis, InFile, LedgerId, Narrow, Reader,
+    Rules, Signers, VerifyError, Versioned,
 };
 
 /// Unverified evidence. [`Evidence::find`] builds it.
@@ -39,16 +42,66 @@ pub struct Evidence {
     pub second: Attestation,
     /// How the two attestations conflict.
     pub conflict: ConflictKind,
-    /// The committee that signed, or `None` for two signed headers.
-    pub committee: Option<Committee>,
+    /// The committee that signed, or `None` for two signed headers. Across a switch, the earlier one.
+    pub committee: Option<Signers>,
 }
 
-canonical!(struct Evidence { first, second, conflict, committee });
+/// Writes two attestations, with only the rows that `conflict` compares, and then the conflict.
+fn encode_clash(both: [&Attestation; 2], conflict: &ConflictKind, out: &mut Vec<u8>) {
+    for attestation in both {
+        let source = attestation.checkpoint().source;
+        attestation.narrowed(conflict.peer(source).unwrap_or(source)).encode(out);
+    }
+    conflict.encode(out);
+}
+
+/// The later of the rules of two attestations.
+fn rules_of(first: &Attestation, second: &Attestation) -> Rules {
+    first.checkpoint().rules().max(second.checkpoint().rules())
+}
+
+/// The attestations' tags show the form, so there is only one encoding.
+impl Encode for Evidence {
+    fn encode(&self, out: &mut Vec<u8>) {
+        encode_clash([&self.first, &self.second], &self.conflict, out);
+        self.committee.as_ref().map(|it| InFile(self.rules(), it)).encode(out);
+    }
+}
+
+impl Decode for Evidence {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let (first, second, conflict) = reader.read()?;
+        let rules = rules_of(&first, &second);
+        let committee = reader.read::<bool>()?.then(|| reader.in_file(rules)).transpose()?;
+        Ok(Self { first, second, conflict, committee })
+    }
+}
+
+impl Versioned for Evidence {
+    fn rules(&self) -> Rules {
+        rules_of(&self.first, &self.second)
+    }
+
+    fn encode_bare(&self, out: &mut Vec<u8>) {
+        self.encode(out);
+    }
+
+    fn decode_bare(rules: Rules, reader: &mut Reader) -> Result<Self, DecodeError> {
+        let evidence = Self::decode(reader)?;
+        (evidence.rules() == rules)
+            .then_some(evidence)
+            .ok_or(DecodeError::Invalid("form of evidence"))
+    }
+}
 
 impl Evidence {
     /// A digest of the whole encoding.
     pub fn id(&self) -> Digest {
-        Digest::tagged("tidewater/evidence/1", &self.to_bytes())
+        let is_old = self.rules() == Rules::ONE;
+        Digest::tagged(
+            if is_old { "tidewater/evidence/1" } else { "tidewater/evidence/2" },
+            &self.to_bytes(),
+        )
     }
 
     /// The ledger that the attestations are about.
@@ -62,11 +115,23 @@ impl Evidence {
         self.first.is_header() && self.second.is_header()
     }
 
+    /// Whether exactly one attestation is a signed header, so that the source contradicts its validators.
+    pub fn is_dispute(&self) -> bool {
+        self.first.is_header() != self.second.is_header()
+    }
+
     /// The first checkpoint that validators signed, which names their era, epoch and committee. For
-    /// a fork, the first header's checkpoint.
+    /// a fork, the first header's checkpoint. Across a switch, that of the earlier epoch.
     pub fn subject(&self) -> Checkpoint {
         let only_second = self.first.is_header() && !self.second.is_header();
-        if only_second { &self.second } else { &self.first }.checkpoint()
+        let is_second = only_second || self.second.is_before_switch(&self.first);
+        if is_second { &self.second } else { &self.first }.checkpoint()
+    }
+
+    /// If the evidence is across a switch, the digest of the committee that follows the subject's.
+    pub fn successor(&self) -> Option<Digest> {
+        let mut orders = [(&self.first, &self.second), (&self.second, &self.first)].into_iter();
+        orders.find(|(a, b)| a.is_before_switch(b)).map(|(_, later)| later.checkpoint().committee)
     }
 
     /// Verifies the evidence, and names the offenders.
@@ -80,15 +145,22 @@ impl Evidence {
             (Attestation::Header(a), Attestation::Header(b), None) => {
                 VerifiedEvidence::of_replicas(
                     self,
-                    &a.verify(genesis)?,
-                    &b.verify(genesis)?,
+                    &a.verify_narrowed(genesis)?,
+                    &b.verify_narrowed(genesis)?,
                     genesis,
                 )
             }
             // Section 8, rule 3: otherwise there is a committee, and both attestations are valid.
             (first, second, Some(committee)) if !self.is_fork() => {
-                first.verify(genesis, committee)?;
-                second.verify(genesis, committee)?;
+                // Rule 10.4: the later committee is the one that a switch makes of the earlier.
+                let switched = self.successor().map(|_| committee.switched(&genesis.register));
+                if switched.as_ref().map(Signers::digest) != self.successor() {
+                    return Err(VerifyError::NoClash);
+                }
+                for (it, other) in [(first, second), (second, first)] {
+                    let later = switched.as_ref().filter(|_| other.is_before_switch(it));
+                    it.verify(genesis, later.unwrap_or(committee))?;
+                }
                 VerifiedEvidence::of_validators(self, committee, genesis)
             }
             _ => Err(DecodeError::Invalid("committee in evidence").into()),
@@ -103,7 +175,11 @@ impl Evidence {
         genesis.check_network(first.network)?;
         genesis.ledger(first.source)?;
         for it in [&first, &second] {
-            it.check_lane_count(genesis.plausible_lane_count(first.source, it.outbound.len()))?;
+            it.check_lane_count(genesis.plausible_lane_count(first.source, it.ledgers()))?;
+            // Rule 10.2: there is no row that the conflict does not compare.
+            if it.opening().is_some() && self.conflict.peer(first.source).is_none() {
+                return Err(DecodeError::Invalid("row in evidence").into());
+            }
         }
         // Section 8, rules 1 and 3: they may be compared, and the claimed conflict holds.
         let holds = self.first.is_comparable(&self.second) && self.conflict.holds(&first, &second);

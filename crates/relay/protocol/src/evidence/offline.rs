@@ -5,9 +5,11 @@
 
 use alloc::vec::Vec;
 
-use super::{Attestation, ConflictKind, Evidence, VerifiedEvidence};
+use super::{Attestation, ConflictKind, Evidence, VerifiedEvidence, encode_clash, rules_of};
+use crate::current_keys::last_terms;
 use crate::{
-    BatchWithProof, Chain, DecodeError, EpochState, Genesis, Handover, VerifyError, canonical,
+    BatchWithProof, Chain, DecodeError, Encode, EpochState, Genesis, Handover, Proof, Proved,
+    Reader, Revision, Rules, VerifyError,
 };
 
 /// [`Evidence`], with a chain in place of its committee.
@@ -20,22 +22,73 @@ pub struct OfflineEvidence {
     /// How the two attestations conflict.
     pub conflict: ConflictKind,
     /// The handovers that lead to the committee that signed. For two signed headers, only the
-    /// source's admission.
+    /// source's admission and keys.
     pub chain: Chain,
+    /// In a dispute, the revisions of the source's keys that no committee may have endorsed (rule 10.6).
+    pub revisions: Vec<Revision>,
 }
 
-canonical!(struct OfflineEvidence { first, second, conflict, chain });
+impl Proof for OfflineEvidence {
+    const PROVED: Proved = Proved::Evidence;
+
+    fn latest_rules(&self) -> Rules {
+        let least = if self.revisions.is_empty() { Rules::ONE } else { Rules::TWO };
+        rules_of(&self.first, &self.second).max(self.chain.latest_rules()).max(least)
+    }
+
+    fn encode_in(&self, rules: Rules, out: &mut Vec<u8>) {
+        encode_clash([&self.first, &self.second], &self.conflict, out);
+        self.chain.encode_in(rules, out);
+        if rules != Rules::ONE {
+            self.revisions.encode(out);
+        }
+    }
+
+    fn decode_in(rules: Rules, reader: &mut Reader) -> Result<Self, DecodeError> {
+        let (first, second, conflict) = reader.read()?;
+        if rules_of(&first, &second) > rules {
+            return Err(DecodeError::Invalid("form of evidence"));
+        }
+        let chain = Chain::decode_in(rules, reader)?;
+        let revisions = if rules == Rules::ONE { Vec::new() } else { reader.read()? };
+        Ok(Self { first, second, conflict, chain, revisions })
+    }
+}
+
+crate::proof_file!(OfflineEvidence);
 
 impl OfflineEvidence {
     /// Adds to `evidence` the chain that leads to its committee. Verifies nothing.
     pub fn new(Evidence { first, second, conflict, .. }: Evidence, chain: Chain) -> Self {
-        Self { first, second, conflict, chain }
+        Self { first, second, conflict, chain, revisions: Vec::new() }
     }
 
     /// Verifies the chain and the evidence, and names the offenders.
     pub fn verify(&self, genesis: &Genesis) -> Result<VerifiedEvidence, VerifyError> {
         let evidence = self.resolve_committee(genesis)?;
-        evidence.verify(&genesis.at(self.chain.admission.start(genesis).1))
+        evidence.verify(&self.genesis(genesis)?)
+    }
+
+    /// Verifies the keys and the revisions, and returns the genesis against which to verify the
+    /// evidence. The caller must also [check the chain](Self::resolve_committee).
+    pub fn genesis(&self, genesis: &Genesis) -> Result<Genesis, VerifyError> {
+        let Chain { admission, keys, .. } = &self.chain;
+        let genesis = genesis.for_proof((admission.epoch(), &admission.resolve(genesis)?), keys)?;
+        if self.revisions.is_empty() {
+            return Ok(genesis);
+        }
+        // Rule 10.6: only a dispute may rest on its source's governors alone.
+        if self.first.is_header() == self.second.is_header() {
+            return Err(
+                DecodeError::Invalid("revisions beside other evidence than a dispute").into()
+            );
+        }
+        let (found, expected) =
+            (last_terms(&self.revisions)?.ledger, self.first.checkpoint().source);
+        if found != expected {
+            return Err(VerifyError::WrongLedger { found, expected });
+        }
+        genesis.revised(&self.revisions)
     }
 
     /// Checks the chain, and returns the evidence against the committee that it leads to.
@@ -59,7 +112,7 @@ impl OfflineEvidence {
         if (epoch_state.era(), epoch_state.epoch()) != (subject.era, subject.epoch) {
             return Err(DecodeError::Invalid("handovers that end in another era or epoch").into());
         }
-        evidence.committee = Some(epoch_state.committee().clone());
+        evidence.committee = Some(epoch_state.committee().signers().clone());
         Ok(evidence)
     }
 
@@ -78,7 +131,7 @@ impl OfflineEvidence {
         let judge = |a: &Attestation, b: &Attestation| {
             let evidence = Evidence::build_unverified(a, b, batches)?;
             let chain = match evidence.is_fork() {
-                true => known.admission.clone().into(),
+                true => Chain { keys: known.keys.clone(), ..known.admission.clone().into() },
                 false => known.leading_to(&evidence.subject())?,
             };
             let evidence = Self::new(evidence, chain);

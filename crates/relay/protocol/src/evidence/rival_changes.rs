@@ -6,7 +6,11 @@
 use alloc::vec::Vec;
 
 use super::Offender;
-use crate::{CommitteeChange, DecodeError, Digest, Encode, Epoch, Genesis, VerifyError, canonical};
+use crate::proof_file::OTHER_KIND;
+use crate::{
+    Committee, CommitteeChange, DecodeError, Digest, Encode, Epoch, Genesis, InFile, Proof, Proved,
+    Reader, Rules, VerifyError, Versioned, canonical,
+};
 
 /// Two unverified changes of one epoch and committee.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -20,6 +24,32 @@ pub struct RivalChanges {
 }
 
 canonical!(struct RivalChanges { path, first, second });
+
+/// The first byte of a file of rules 1. Any other evidence begins with an attestation's tag.
+const FILE_TAG: u8 = 3;
+
+impl Proof for RivalChanges {
+    const PROVED: Proved = Proved::RivalChanges;
+
+    fn latest_rules(&self) -> Rules {
+        let later = self.first.rules().max(self.second.rules());
+        self.path.iter().map(Versioned::rules).fold(later, Ord::max)
+    }
+
+    fn encode_in(&self, rules: Rules, out: &mut Vec<u8>) {
+        out.extend((rules == Rules::ONE).then_some(FILE_TAG));
+        let path = Vec::from_iter(self.path.iter().map(|it| InFile(rules, it)));
+        (path, InFile(rules, &self.first), InFile(rules, &self.second)).encode(out);
+    }
+
+    fn decode_in(rules: Rules, reader: &mut Reader) -> Result<Self, DecodeError> {
+        if rules == Rules::ONE && !reader.skip_prefix(&[FILE_TAG]) {
+            return Err(OTHER_KIND);
+        }
+        let path = reader.list_with(usize::MAX, |it| it.in_file(rules))?;
+        Ok(Self { path, first: reader.in_file(rules)?, second: reader.in_file(rules)? })
+    }
+}
 
 impl RivalChanges {
     /// The changes at which `other` first leaves `chain`. `chain` must begin at genesis or at a
@@ -36,7 +66,13 @@ impl RivalChanges {
 
     /// A digest of the two changes.
     pub fn id(&self) -> Digest {
-        Digest::tagged("tidewater/rival-changes/1", &(&self.first, &self.second).to_bytes())
+        let rules = self.latest_rules();
+        let tag = if rules == Rules::ONE {
+            "tidewater/rival-changes/1"
+        } else {
+            "tidewater/rival-changes/2"
+        };
+        Digest::tagged(tag, &(InFile(rules, &self.first), InFile(rules, &self.second)).to_bytes())
     }
 
     /// The epoch of the accused committee.
@@ -58,20 +94,20 @@ impl RivalChanges {
         }
         // Section 8, rival changes: the path leads to that epoch, and every change is valid for
         // the committee that it ends.
-        let verify = |change: &CommitteeChange, (current, committee)| {
+        let verify = |change: &CommitteeChange, &(current, ref committee): &(Epoch, Committee)| {
             let found = change.proposal.epoch;
             (found == current).then_some(()).ok_or(VerifyError::EpochAhead { found, current })?;
             change.verify(genesis, committee)
         };
-        let mut reached = genesis.root_of(path.first().or(Some(first)));
+        let (epoch, root) = genesis.root_of(path.first().or(Some(first)));
+        let mut reached = (epoch, root.clone());
         for change in path {
-            verify(change, reached)?;
-            reached = (reached.0.next(), &change.proposal.next);
+            reached = (reached.0.next(), verify(change, &reached)?);
         }
-        verify(first, reached)?;
-        verify(second, reached)?;
+        verify(first, &reached)?;
+        verify(second, &reached)?;
         // Section 8: only a key's own two signatures name it.
         let signed_both = |it| [first, second].iter().all(|of| of.commits.signers.contains(it));
-        Ok(Offender::among(reached.1, genesis, signed_both))
+        Ok(Offender::among(&reached.1, genesis, signed_both))
     }
 }

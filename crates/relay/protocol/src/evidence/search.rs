@@ -6,13 +6,14 @@ use core::ops::RangeInclusive;
 
 use super::{Attestation, ConflictKind, Evidence, Prefix, VerifiedEvidence};
 use crate::tree::PartialTree;
-use crate::{BatchWithProof, Checkpoint, Committee, Digest, Genesis, LedgerId, TreeHead};
+use crate::{BatchWithProof, Checkpoint, Committee, Genesis, LedgerId, TreeHead};
 
 impl Evidence {
     /// Looks for evidence in two attestations about one source, in either order. If they do not
     /// conflict, no signature is verified.
     ///
-    /// `committee` is the one that signed, unless both are signed headers.
+    /// `committee` is the one that signed, unless both are signed headers. Across a switch, it is
+    /// the earlier one.
     ///
     /// `batches` are needed only to show that lanes of different sizes diverge. Give the shorter
     /// lane's last message under the longer lane's head, or else one differing message under each
@@ -25,7 +26,7 @@ impl Evidence {
         batches: &[BatchWithProof],
     ) -> Option<(Self, VerifiedEvidence)> {
         let evidence = Self::build_unverified(&a.into(), &b.into(), batches)?;
-        let evidence = Self { committee: committee.cloned(), ..evidence };
+        let evidence = Self { committee: committee.map(|it| it.signers().clone()), ..evidence };
         evidence.verify(genesis).ok().map(|verified| (evidence, verified))
     }
 
@@ -44,7 +45,11 @@ impl Evidence {
                 .iter()
                 .find_map(|e| divergence(&old, &new, e.messages.lane().destination, batches))
         })?;
-        Some(Self { first: first.clone(), second: second.clone(), conflict, committee: None })
+        let [first, second] = [first, second].map(|it| match conflict.peer(old.source) {
+            Some(peer) => it.narrowed(peer),
+            None => it.clone().without_rows(),
+        });
+        Some(Self { first, second, conflict, committee: None })
     }
 }
 
@@ -77,10 +82,7 @@ enum View {
 
 impl View {
     fn all(head: TreeHead, batches: &[BatchWithProof]) -> Vec<Self> {
-        let partial = batches.iter().filter_map(|BatchWithProof { messages, proof }| {
-            let leaves: Vec<Digest> = messages.leaf_hashes().collect();
-            PartialTree::new(head, messages.first().0, &leaves, proof)
-        });
+        let partial = batches.iter().filter_map(|batch| batch.tree(&head).ok());
         partial.map(Self::Partial).chain([Self::Head(head)]).collect()
     }
 

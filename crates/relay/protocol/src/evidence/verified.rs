@@ -7,8 +7,8 @@ use core::fmt;
 
 use super::{ConflictKind, Evidence};
 use crate::{
-    Checkpoint, Committee, Digest, Encode, Epoch, Era, Genesis, Height, LedgerId, NetworkId,
-    PublicKey, ValidatorIndex, ValidatorInfo, VerifiedHeader, VerifyError, VerifyingKey,
+    Checkpoint, Digest, Encode, Epoch, Era, Genesis, Height, LedgerId, NetworkId, PublicKey,
+    Signers, ValidatorIndex, ValidatorInfo, VerifiedHeader, VerifyError, VerifyingKey,
 };
 
 /// A validator that signed both attestations.
@@ -26,7 +26,7 @@ pub struct Offender {
 impl Offender {
     /// The members of `committee` that `signed_both` statements.
     pub(super) fn among(
-        committee: &Committee,
+        committee: &Signers,
         genesis: &Genesis,
         signed_both: impl Fn(ValidatorIndex) -> bool,
     ) -> Vec<Self> {
@@ -72,6 +72,8 @@ impl fmt::Display for Offence {
 pub struct VerifiedEvidence {
     /// See [`Evidence::subject`].
     subject: Checkpoint,
+    /// See [`Evidence::successor`].
+    pub(crate) successor: Option<Digest>,
     conflict: ConflictKind,
     offence: Offence,
     offenders: Vec<Offender>,
@@ -81,7 +83,7 @@ pub struct VerifiedEvidence {
 impl VerifiedEvidence {
     pub(super) fn of_validators(
         evidence: &Evidence,
-        committee: &Committee,
+        committee: &Signers,
         genesis: &Genesis,
     ) -> Result<Self, VerifyError> {
         let Evidence { first, second, .. } = evidence;
@@ -106,14 +108,21 @@ impl VerifiedEvidence {
     ) -> Result<Self, VerifyError> {
         let signed =
             |by: &VerifiedHeader, index| by.proof().signatures.iter().any(|(i, _)| *i == index);
-        let keys = genesis.ledger(a.header().ledger)?.replicas.iter().copied();
+        let keys = genesis.keys(a.header().ledger)?.replicas.iter().copied();
         let replicas = (0..=u16::MAX).zip(keys).filter(|&(i, _)| signed(a, i) && signed(b, i));
         Ok(Self { replicas: replicas.collect(), ..Self::of_nobody(evidence, Offence::Fork) })
     }
 
     fn of_nobody(evidence: &Evidence, offence: Offence) -> Self {
         let (subject, conflict) = (evidence.subject(), evidence.conflict.clone());
-        Self { subject, conflict, offence, offenders: Vec::new(), replicas: Vec::new() }
+        Self {
+            subject,
+            successor: evidence.successor(),
+            conflict,
+            offence,
+            offenders: Vec::new(),
+            replicas: Vec::new(),
+        }
     }
 
     /// The network.

@@ -12,7 +12,7 @@ use alloc::vec::Vec;
 use core::cmp::Ordering;
 
 use super::{LaneProofs, SignError};
-use crate::{Checkpoint, ConflictKind, Epoch, Era, Height, LedgerId};
+use crate::{Checkpoint, ConflictKind, Epoch, Era, Height, LedgerId, Rules, TreeHead, Versioned};
 
 /// The checkpoints of one source that a validator has signed, or is about to.
 #[derive(Clone, Debug, Default)]
@@ -21,11 +21,17 @@ pub struct SigningHistory {
     era: Era,
     recent: BTreeMap<Height, Checkpoint>,
     last_of_epoch: BTreeMap<Epoch, Checkpoint>,
+    /// The lowest checkpoint after a switch of rules, which the switch's handover must precede.
+    first_after_switch: Option<Checkpoint>,
 }
 
 impl SigningHistory {
-    /// How many of the newest checkpoints are remembered.
+    /// How many of the newest checkpoints are remembered at most.
     pub const HEIGHTS: usize = 64;
+    /// A large network has fewer and larger checkpoints. It remembers those that have about so many
+    /// rows in all, and at least [`Self::FEWEST_HEIGHTS`].
+    const ROWS: usize = 512;
+    const FEWEST_HEIGHTS: usize = 4;
     /// For how many epochs the last checkpoint is remembered as well.
     pub const EPOCHS: usize = 16;
 
@@ -43,6 +49,16 @@ impl SigningHistory {
 
     /// Checks that signing `checkpoint` is compatible with everything that was ever signed.
     pub fn check(&self, checkpoint: &Checkpoint, proofs: &LaneProofs) -> Result<(), SignError> {
+        self.check_with(checkpoint, proofs, |_| false)
+    }
+
+    /// Like [`Self::check`], but needs no proofs from a checkpoint that this one `is_proven_from`.
+    pub(super) fn check_with(
+        &self,
+        checkpoint: &Checkpoint,
+        proofs: &LaneProofs,
+        is_proven_from: impl Fn(&Checkpoint) -> bool,
+    ) -> Result<(), SignError> {
         let height = checkpoint.height;
         // Section 5, rule 6: a later era starts a new history, and an earlier era is over.
         match checkpoint.era.cmp(&self.era) {
@@ -69,6 +85,7 @@ impl SigningHistory {
         // Section 5, rules 3 to 5: the lanes are consistent with the newest checkpoint. A skipped
         // height must also be of the newest epoch, and not conflict with the checkpoint above it.
         match self.recent.range(height..).next() {
+            None if is_proven_from(newest) => Ok(()),
             None => continues(newest, checkpoint, proofs),
             Some(_) if checkpoint.epoch < newest.epoch => Err(SignError::TooOld(height)),
             Some((_, after)) if may_follow(checkpoint, after) => {
@@ -98,11 +115,16 @@ impl SigningHistory {
         // Section 5, rule 4: it extends the last checkpoint signed in its epoch, which must still
         // be remembered.
         let is_full = self.last_of_epoch.len() == Self::EPOCHS;
-        match self.last_of_epoch.range(..=handover.epoch).next_back() {
-            Some((_, last)) => continues(last, handover, proofs),
-            None if is_full => Err(SignError::TooOld(height)),
-            None => Ok(()),
+        let last = self.last_of_epoch.range(..=handover.epoch).next_back().map(|(_, it)| it);
+        if last.is_none() && is_full {
+            return Err(SignError::TooOld(height));
         }
+        // Rule 3.10: what was signed after a switch extends its handover.
+        let next = self.first_after_switch.as_ref().filter(|it| it.height > height);
+        let mut missing =
+            Vec::from_iter(last.into_iter().flat_map(|it| unproven(it, handover, proofs)));
+        missing.extend(next.into_iter().flat_map(|it| unproven(handover, it, proofs)));
+        if missing.is_empty() { Ok(()) } else { Err(SignError::MissingProofs(missing)) }
     }
 
     /// Starts a fresh history, if `era` is a later one.
@@ -122,18 +144,26 @@ impl SigningHistory {
         {
             self.last_of_epoch.insert(checkpoint.epoch, checkpoint.clone());
         }
+        let is_lowest =
+            self.first_after_switch.as_ref().is_none_or(|it| checkpoint.height < it.height);
+        if checkpoint.rules() != Rules::ONE && is_lowest {
+            self.first_after_switch = Some(checkpoint.clone());
+        }
         self.recent.insert(checkpoint.height, checkpoint);
         if self.last_of_epoch.len() > Self::EPOCHS {
             self.last_of_epoch.pop_first();
         }
-        if self.recent.len() > Self::HEIGHTS {
+        // The window only shrinks as ledgers join, so it never reaches back over a forgotten height.
+        let ledgers = self.newest().map_or(1, Checkpoint::ledgers).max(1);
+        while self.recent.len() > (Self::ROWS / ledgers).clamp(Self::FEWEST_HEIGHTS, Self::HEIGHTS)
+        {
             self.recent.pop_first();
         }
     }
 
     /// Checkpoints whose insertion, in any order, rebuilds this value.
     pub fn remembered(&self) -> impl Iterator<Item = &Checkpoint> {
-        self.last_of_epoch.values().chain(self.recent.values())
+        self.last_of_epoch.values().chain(self.recent.values()).chain(&self.first_after_switch)
     }
 }
 
@@ -144,30 +174,41 @@ fn may_follow(earlier: &Checkpoint, later: &Checkpoint) -> bool {
         None => earlier.epoch <= later.epoch,
     };
     let lanes = match earlier.epoch == later.epoch {
-        true => earlier.outbound.len() == later.outbound.len(),
-        false => earlier.outbound.len() <= later.outbound.len(),
+        true => earlier.ledgers() == later.ledgers(),
+        false => earlier.ledgers() <= later.ledgers(),
     };
-    epochs && lanes && ConflictKind::between(earlier, later).is_none()
+    // Rule 3.11: every number of a later form is above those of an earlier one.
+    let forms = earlier.rules() <= later.rules();
+    epochs && lanes && forms && ConflictKind::between(earlier, later).is_none()
 }
 
 /// Checks that each lane in `later` extends the same lane in `earlier` (section 5, rule 4).
-/// Evidence compares only signatures of one epoch, so a new epoch needs no proof.
 fn continues(
     earlier: &Checkpoint,
     later: &Checkpoint,
     proofs: &LaneProofs,
 ) -> Result<(), SignError> {
-    if earlier.epoch != later.epoch {
-        return Ok(());
+    let missing = unproven(earlier, later, proofs);
+    if missing.is_empty() { Ok(()) } else { Err(SignError::MissingProofs(missing)) }
+}
+
+/// The lanes for which that needs a proof that is not in `proofs`. Evidence compares only signatures of
+/// one epoch, or across a switch (rule 3.10), so any other new epoch needs no proof.
+fn unproven(
+    earlier: &Checkpoint,
+    later: &Checkpoint,
+    proofs: &LaneProofs,
+) -> Vec<(LedgerId, TreeHead, TreeHead)> {
+    let is_switch = earlier.epoch.next() == later.epoch && earlier.rules() != later.rules();
+    if earlier.epoch != later.epoch && !is_switch {
+        return Vec::new();
     }
-    let unproven: Vec<_> = (0..=u16::MAX)
-        .map(LedgerId)
-        .zip(earlier.outbound.iter().zip(&later.outbound))
-        .filter(|(_, (old, new))| old != new && old.size > 0)
-        .filter(|(destination, (old, new))| {
+    let lanes =
+        earlier.lanes().map(|(to, old)| (to, old, later.lane(to).copied().unwrap_or_default()));
+    lanes
+        .filter(|(_, old, new)| old != new && old.size > 0)
+        .filter(|(destination, old, new)| {
             !proofs.iter().any(|(of, proof)| of == destination && proof.verify(old, new).is_ok())
         })
-        .map(|(destination, (old, new))| (destination, *old, *new))
-        .collect();
-    if unproven.is_empty() { Ok(()) } else { Err(SignError::MissingProofs(unproven)) }
+        .collect()
 }

@@ -11,8 +11,8 @@ use alloc::vec::Vec;
 pub use history::SigningHistory;
 
 use crate::{
-    Checkpoint, Committee, ConsistencyProof, Digest, Epoch, Era, Height, LedgerId, PublicKey,
-    TreeHead, ValidatorIndex, VerifiedHeader,
+    Checkpoint, Committee, ConsistencyProof, Digest, Epoch, Era, Height, LedgerId, PublicKey, Row,
+    Rules, TreeHead, ValidatorIndex, VerifiedHeader, Versioned,
 };
 
 /// Consistency proofs from the shorter tree to the longer, for each destination whose lane differs
@@ -28,6 +28,9 @@ pub enum SignError {
     /// The committee is not on the validator's chain, or the source's handovers must be read first.
     #[error("the committee of epoch {0} is not known")]
     UnknownCommittee(Epoch),
+    /// The header's signatures need a key that has been retired since they were verified.
+    #[error("height {0} is signed with a retired key")]
+    RetiredKey(Height),
     /// The header does not list one lane for each ledger of its epoch.
     #[error("height {0} does not list the ledgers of its epoch")]
     LaneCount(Height),
@@ -74,7 +77,8 @@ impl SigningHistory {
         key: &PublicKey,
     ) -> Result<(Checkpoint, ValidatorIndex), SignError> {
         // Section 5, rule 1: the header is final, as its type shows, and is a checkpoint.
-        let (added_ledgers, header) = (header.added_ledgers, header.header());
+        let checkpoint = header.checkpoint().clone();
+        let (verified, added_ledgers, header) = (header, header.added_ledgers, header.header());
         if !header.is_checkpoint {
             return Err(SignError::NotACheckpoint(header.height));
         }
@@ -93,10 +97,19 @@ impl SigningHistory {
             return Err(unknown);
         }
         // Section 5, rule 2: a final header is not consent. Its committee must be on the chain.
-        let committee =
-            known.committee.filter(|it| it.digest() == header.committee).ok_or(unknown)?;
+        let committee = known
+            .committee
+            .filter(|it| (it.digest(), it.rules()) == (header.committee, header.rules()))
+            .ok_or(unknown)?;
         // Section 5, rule 2: its lists have the length of that committee's register.
-        if added_ledgers != committee.added().ledgers.len() {
+        let listed =
+            if committee.rules().is_first() { added_ledgers } else { header.outbound.len() };
+        if listed != committee.entries().ledgers.len() {
+            return Err(SignError::LaneCount(header.height));
+        }
+        // Rule 3.8: every row that anybody can open later is known, and the source's own is empty.
+        let own = checkpoint.row(header.ledger);
+        if checkpoint.rules() != Rules::ONE && own != Ok(Row::empty(header.ledger)) {
             return Err(SignError::LaneCount(header.height));
         }
         // Section 5, rule 2: a handover must name the successor that the committee decided on.
@@ -105,8 +118,8 @@ impl SigningHistory {
         }
         let signer = committee.index_of(key).ok_or(SignError::NotAMember(header.epoch))?;
         // Section 5, rules 3 to 6: double-sign protection.
-        let checkpoint = header.checkpoint();
-        self.check(&checkpoint, proofs)?;
+        let is_proven_from = |earlier: &Checkpoint| verified.extends(earlier);
+        self.check_with(&checkpoint, proofs, is_proven_from)?;
         self.insert(checkpoint.clone());
         Ok((checkpoint, signer))
     }

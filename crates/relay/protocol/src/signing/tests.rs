@@ -19,8 +19,9 @@ fn offer(height: u64, epoch: u64, is_handover: bool, messages: &'static [u8]) ->
     static MODEL: std::sync::LazyLock<Checkpoint> =
         std::sync::LazyLock::new(|| Testnet::new(1, 1).source(LedgerId(0)).cut().checkpoint());
     let (height, epoch, next) = (Height(height), Epoch(epoch), is_handover.then(Digest::default));
-    let outbound = vec![tree(messages).head()];
-    (Checkpoint { height, epoch, next, outbound, ..MODEL.clone() }, messages)
+    let mut checkpoint = Checkpoint { height, epoch, next, ..MODEL.clone() };
+    checkpoint.edit_rows(|rows| rows.outbound = vec![tree(messages).head()]);
+    (checkpoint, messages)
 }
 
 /// Whether one history can hold both. Only within an epoch must the lane continue provably.
@@ -117,4 +118,90 @@ fn a_late_handover_is_not_signed_if_its_lane_is_longer_than_in_the_next_epoch() 
         history.check(&offer(2, 0, true, b"aa").0, &[]),
         Err(SignError::Conflict(Height(3)))
     );
+}
+
+/// Like [`offer`], in the form of rules 2, with the messages in the row of ledger 1.
+fn offer_in_second_form(height: u64, epoch: u64, messages: &'static [u8]) -> Checkpoint {
+    in_form(Rules::TWO, offer(height, epoch, false, messages))
+}
+
+fn in_form(rules: Rules, (checkpoint, messages): Offer) -> Checkpoint {
+    let outbound = vec![TreeHead::empty(), tree(messages).head()];
+    let lists =
+        crate::RowLists { outbound, applied: vec![TreeHead::empty(); 2], adopted: vec![Era(0); 2] };
+    Checkpoint { rows: crate::Rows::new(rules, checkpoint.source, lists), ..checkpoint }
+}
+
+#[test]
+fn no_three_offers_around_a_switch_get_votes_for_two_lanes_or_for_forms_out_of_order() {
+    let mut all = Vec::new();
+    for (height, messages) in
+        (1..=3).flat_map(|it| [&b"a"[..], b"b", b"aa", b"ba"].map(|lane| (it, lane)))
+    {
+        all.extend(
+            [false, true].map(|it| (in_form(Rules::ONE, offer(height, 0, it, messages)), messages)),
+        );
+        all.push((offer_in_second_form(height, 1, messages), messages));
+    }
+    let proofs =
+        [b"aa", b"ba"].map(|it| (LedgerId(1), ConsistencyProof::build(&tree(it), 1, 2).unwrap()));
+    let mut late_handovers = 0;
+    for number in 0..all.len().pow(3) {
+        let (mut history, mut signed) = (SigningHistory::default(), Vec::<&Offer>::new());
+        for offer in [0, 1, 2].map(|digit| &all[number / all.len().pow(digit) % all.len()]) {
+            if !signed.contains(&offer) && history.check(&offer.0, &proofs).is_ok() {
+                late_handovers += usize::from(signed.iter().any(|it| it.0.epoch > offer.0.epoch));
+                history.insert(offer.0.clone());
+                signed.push(offer);
+            }
+        }
+        signed.sort_by_key(|it| it.0.height);
+        let follows = |low: &&Offer, high: &&Offer| {
+            low.0.height < high.0.height
+                && low.0.rules() <= high.0.rules()
+                && high.1.starts_with(low.1)
+        };
+        assert!(signed.is_sorted_by(follows), "{signed:?}");
+    }
+    assert!(late_handovers > 0);
+}
+
+#[test]
+fn the_old_form_is_not_signed_above_the_new_in_any_epoch() {
+    let mut history = SigningHistory::default();
+    history.insert(offer_in_second_form(1, 0, b"a"));
+    let old = in_form(Rules::ONE, offer(2, 5, false, b"a"));
+    assert_eq!(history.check(&old, &[]), Err(SignError::Conflict(Height(1))));
+}
+
+#[test]
+fn a_header_is_signed_only_with_all_of_its_rows_and_an_empty_one_of_its_own() {
+    use crate::Narrow;
+    let net = Testnet::under(Rules::TWO, 4, 3);
+    let mut source = net.source(LedgerId(0));
+    source.send(LedgerId(2), b"a");
+    source.applied[2].size = 1;
+    let (mut history, committee) = (SigningHistory::default(), Some(&net.genesis.committee));
+    let known = KnownCommittees {
+        era: Era(0),
+        epoch: Epoch(0),
+        is_on_chain: true,
+        committee,
+        successor: None,
+    };
+    let mut accept = |change: fn(&mut crate::Header)| {
+        let mut header = source.cut();
+        change(&mut header);
+        let verified = crate::testing::finalize(&header).verify_narrowed(&net.genesis).unwrap();
+        history.accept(&verified, &[], known, &crate::testing::member(0).key).map(drop)
+    };
+    assert_eq!(accept(|_| {}), Ok(()));
+    assert_eq!(accept(|it| *it = it.narrowed(LedgerId(1))), Err(SignError::LaneCount(Height(2))));
+    assert_eq!(accept(|it| it.applied[0].size = 1), Err(SignError::LaneCount(Height(3))));
+    assert_eq!(
+        accept(|it| it.outbound[2] = TreeHead::empty()),
+        Err(SignError::Conflict(Height(1)))
+    );
+    assert_eq!(accept(|it| it.applied[2].size = 0), Err(SignError::Conflict(Height(1))));
+    assert_eq!(accept(|_| {}), Ok(()));
 }

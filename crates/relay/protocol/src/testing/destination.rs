@@ -36,7 +36,7 @@ pub fn submit(
         Submission::Acknowledgement(certificate) => {
             client.acknowledge(&certified(client, &certificate)?, Era(0), sent)?;
         }
-        Submission::Handover(handover) => client.apply_handover(&handover)?,
+        Submission::Handover(handover) => client.apply_handover(&handover, genesis)?,
         Submission::Evidence(evidence) => {
             if client.check_evidence(&evidence)? {
                 client.freeze(&evidence.verify(genesis)?);
@@ -44,11 +44,21 @@ pub fn submit(
         }
         Submission::EraEnded(proof) => drop(client.end_era(&proof, genesis)?),
         Submission::Adoption(adoption) => client.adopt(&adoption, genesis)?,
+        Submission::WithRevisions(wrapped) => {
+            let revised = wrapped.genesis(genesis, client.lane().destination)?;
+            return submit(client, &revised, sent, crate::Encode::to_bytes(&wrapped.submission));
+        }
         Submission::CommitteeChange(_)
+        | Submission::KeyProof(_)
         | Submission::Recovery { .. }
         | Submission::Reconciliation { .. }
+        | Submission::ClosePage(_)
+        | Submission::Undecoded { .. }
+        | Submission::UndecodedRecovery(_)
         | Submission::Header(_)
         | Submission::Confirmation(_)
+        | Submission::JointConfirmation(_)
+        | Submission::LaneOrder(_)
         | Submission::LimitOrder(_) => {
             return Ok(Outcome::Ignored);
         }

@@ -3,6 +3,7 @@
 
 use alloc::collections::BTreeSet;
 use alloc::format;
+use alloc::vec::Vec;
 
 use super::{Outcome, Testnet, submit};
 use crate::*;
@@ -17,6 +18,11 @@ pub const FORGED: &[u8] = b"forged";
 /// The network of the golden vectors.
 pub fn network() -> Testnet {
     Testnet::new(7, 3)
+}
+
+/// The same network, begun under `rules`.
+pub fn network_under(rules: Rules) -> Testnet {
+    Testnet::under(rules, 7, 3)
 }
 
 /// The true body of a message in the golden vectors.
@@ -47,6 +53,7 @@ pub fn decoders(data: &[u8]) {
         Checkpoint,
         Vote
     );
+    check!(bytes, CommitteeHead, Signers, Step, AppliedChange, Jumped, RecoveryProof, LossProof);
     check!(bytes, Certificate, Committee, Genesis, SignedHeader, Delivery, Handover, MessageProof);
     check!(
         bytes,
@@ -60,6 +67,63 @@ pub fn decoders(data: &[u8]) {
         EpochState,
         LightClient
     );
+    check!(bytes, HistoryProof, Confirmation, JointConfirmation, EvidenceFile, LimitOrder);
+    check!(bytes, AddressRecord, LaneOrder);
+    check!(bytes, Terms, Revision, Link, KeyProof, KeyRing);
+    fn check_bare<T: Versioned>(bytes: &Bytes) {
+        let mut reader = Reader::new(bytes.clone());
+        if let Ok(value) = reader.any::<T>() {
+            assert_eq!(Any(&value).to_bytes(), reader.since(0), "{}", core::any::type_name::<T>());
+        }
+    }
+    check_bare::<Vote>(bytes);
+    check_bare::<Certificate>(bytes);
+    check_bare::<SignedHeader>(bytes);
+}
+
+/// Reads a table of votes, and the list of submissions that follows it.
+pub fn decode_with_table(bytes: Bytes) -> Result<Vec<Submission>, DecodeError> {
+    let mut reader = Reader::new(bytes);
+    let mut table: VoteTableReader = reader.read()?;
+    let submissions = reader.list_with(usize::MAX, |it| table.read(it))?;
+    reader.finish().map(|()| submissions)
+}
+
+/// Submissions that were read with any table keep their bytes under the table that a node makes for them.
+pub fn vote_table(data: &[u8]) {
+    let Ok(submissions) = decode_with_table(Bytes::copy_from_slice(data)) else { return };
+    let mut table = VoteTableWriter::new(&submissions).unwrap_or_default();
+    let mut bytes = (&table, submissions.len() as u32).to_bytes().to_vec();
+    submissions.iter().for_each(|it| table.write(it, &mut bytes));
+    assert_eq!(decode_with_table(bytes.into()).map(|it| it.to_bytes()), Ok(submissions.to_bytes()));
+}
+
+/// Only one step leads from a committee to a given head, and no step alters an entry. The input is a step.
+pub fn step(genesis: &Genesis, data: &[u8]) {
+    let Ok(step) = Reader::new(Bytes::copy_from_slice(data)).read::<Step>() else { return };
+    let old = &genesis.committee;
+    for current in [old, &old.switched(&genesis.register).expect("a small register")] {
+        let Ok(next) = step.apply_lists(&genesis.register, current) else { continue };
+        let derived = Step::between(current, &next).expect("a step leads to rules 2 or later");
+        assert_eq!(step.apply(&genesis.register, current).is_ok(), derived == step);
+        assert_eq!((&derived.seats, &derived.added), (&step.seats, &step.added));
+        assert_eq!(genesis.at(&next).register.replaced_ledgers(&genesis.register).count(), 0);
+        assert_eq!(genesis.added(&next), step.added);
+    }
+}
+
+/// A key proof changes the ring only to the terms that it names, which a quorum of the governors of the
+/// terms before has signed. The input is a key proof.
+pub fn key_proof(genesis: &Genesis, data: &[u8]) {
+    let Ok(proof) = Reader::new(Bytes::copy_from_slice(data)).read::<KeyProof>() else { return };
+    let Ok(revised) = proof.verify(genesis, Epoch(0), &genesis.committee) else { return };
+    let terms = proof.terms().expect("a valid proof has terms");
+    assert_eq!((revised.ring.lists().count(), revised.ring.newest(terms.ledger)), (1, Some(terms)));
+    assert!(!proof.links.is_empty(), "the founders endorse nothing");
+    for (number, revision) in (0..).zip(revised.ring.revisions(terms.ledger)) {
+        let earlier = revised.at_revision(terms.ledger, number).terms(terms.ledger);
+        assert_eq!(earlier.and_then(|it| revision.verify(genesis.network, &it)), Ok(()));
+    }
 }
 
 /// A light client fed a series of byte strings applies only certified messages, each once and in
@@ -94,7 +158,13 @@ pub fn light_client(genesis: &Genesis, data: &[u8]) {
         }
         if let Some(CertifiedPrefix { certificate, head, proof }) = client.last_applied() {
             assert_eq!(*head, client.applied());
-            assert_eq!(proof.verify(head, &certificate.checkpoint.outbound[1]), Ok(()));
+            assert_eq!(
+                proof.verify(
+                    head,
+                    certificate.checkpoint.lane(LANE.destination).expect("its row is kept")
+                ),
+                Ok(())
+            );
         }
     }
 }
@@ -109,7 +179,7 @@ pub fn offline(genesis: &Genesis, data: &[u8]) {
     }
     let Ok(evidence) = OfflineEvidence::from_bytes(bytes) else { return };
     let verdict = evidence.verify(genesis);
-    let OfflineEvidence { first, second, conflict, chain } = evidence;
+    let OfflineEvidence { first, second, conflict, chain, .. } = evidence;
     let found = OfflineEvidence::find(genesis, second, first, &chain, &[]);
     if let Ok(verified) = verdict {
         let named = (!verified.offenders().is_empty(), !verified.replicas().is_empty());

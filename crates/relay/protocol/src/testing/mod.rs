@@ -18,6 +18,7 @@
 
 mod destination;
 pub mod fuzz;
+mod revisions;
 mod source;
 
 use alloc::collections::BTreeMap;
@@ -26,6 +27,7 @@ use alloc::{format, vec};
 use std::sync::Mutex;
 
 pub use destination::{NOW_MS, Outcome, submit};
+pub use revisions::{endorse, finalize_under, revise, secret_of, sign_terms, spare_key};
 pub use source::TestSource;
 
 use crate::*;
@@ -72,11 +74,14 @@ pub fn ledger_info(ledger: LedgerId) -> LedgerInfo {
     LedgerInfo {
         name: LedgerInfo::default_name(ledger),
         kind: LedgerKind::Reference,
-        replicas: (0..REPLICAS).map(|i| replica_key(ledger, i).verifying_key()).collect(),
-        governors: (0..GOVERNORS).map(|i| governor_key(ledger, i).verifying_key()).collect(),
-        governor_quorum: 2,
+        first_keys: LedgerKeys {
+            replicas: (0..REPLICAS).map(|i| replica_key(ledger, i).verifying_key()).collect(),
+            governors: (0..GOVERNORS).map(|i| governor_key(ledger, i).verifying_key()).collect(),
+            governor_quorum: 2,
+        },
         max_clock_skew_ms: MAX_CLOCK_SKEW_MS,
         max_payload: 1 << 20,
+        own_limits: None,
     }
 }
 
@@ -84,6 +89,10 @@ pub fn ledger_info(ledger: LedgerId) -> LedgerInfo {
 pub fn edit_register(genesis: &mut Genesis, edit: impl FnOnce(&mut RegisterEntries)) {
     let mut entries = genesis.register.genesis_entries().clone();
     edit(&mut entries);
+    if genesis.committee.rules() != Rules::ONE {
+        genesis.committee =
+            genesis.committee.with_entries(entries.clone()).expect("a small register");
+    }
     genesis.register = Register::new(entries);
 }
 
@@ -95,16 +104,21 @@ pub fn member(number: u16) -> ValidatorInfo {
 }
 
 /// Addresses for `committee`, at which nothing listens. Its members are numbered as in [`member`].
+/// Under rules 2 no ledger may have joined: see [`Testnet::addresses`].
 pub fn addresses(committee: &Committee) -> Addresses {
+    addresses_of(committee, committee.head().map_or(&committee.entries().ledgers, |_| &[]))
+}
+
+fn addresses_of(committee: &Committee, ledgers: &[LedgerInfo]) -> Addresses {
     let address = |number| Address { number, endpoint: format!("validator-{number}.test:7000") };
     let endpoints = |ledger: &LedgerInfo| {
-        (0..ledger.replicas.len())
+        (0..ledger.replica_count())
             .map(|index| format!("{}-{index}.test:7000", ledger.name))
             .collect()
     };
     Addresses {
         validators: committee.members().iter().map(number_of).map(address).collect(),
-        replicas: committee.added().ledgers.iter().map(endpoints).collect(),
+        replicas: ledgers.iter().map(endpoints).collect(),
     }
 }
 
@@ -119,7 +133,9 @@ pub fn quorum_signature(committee: &Committee, digest: &Digest) -> QuorumSignatu
 
 /// The proposal that `next` succeed `current`, the committee of `epoch`.
 pub fn proposal(epoch: Epoch, current: &Committee, next: &Committee) -> Proposal {
-    Proposal { epoch, current: current.digest(), next: next.clone(), addresses: addresses(next) }
+    let admitted = Step::between(current, next).map_or(next.entries().clone(), |step| step.added);
+    let addresses = addresses_of(next, &admitted.ledgers);
+    Proposal::new(epoch, (current, &Addresses::default()), (next, addresses))
 }
 
 /// `proposal`, approved for ever by a quorum of `current`.
@@ -149,12 +165,17 @@ pub fn committee(numbers: impl IntoIterator<Item = u16>) -> Committee {
     Committee::new(numbers.into_iter().map(member).collect()).expect("distinct numbers")
 }
 
+/// `committee`, with the validators with these numbers as its members.
+pub fn reseating(committee: &Committee, numbers: impl IntoIterator<Item = u16>) -> Committee {
+    committee.with_members(numbers.into_iter().map(member).collect()).expect("distinct numbers")
+}
+
 /// `committee`, with these ledgers and assets appended to its register.
 pub fn adding(committee: &Committee, ledgers: &[LedgerInfo], assets: &[AssetInfo]) -> Committee {
-    let mut added = committee.added().clone();
+    let mut added = committee.entries().clone();
     added.ledgers.extend_from_slice(ledgers);
     added.assets.extend_from_slice(assets);
-    committee.with_added(added).expect("a small register")
+    committee.with_entries(added).expect("a small register")
 }
 
 /// The vote key of member `signer`.
@@ -223,7 +244,7 @@ pub fn finalize(header: &Header) -> SignedHeader {
 /// The signatures of `replicas`, however few.
 pub fn finalize_by(header: &Header, replicas: impl IntoIterator<Item = u16>) -> SignedHeader {
     let sign = |index| (index, header.sign(&replica_key(header.ledger, index)));
-    SignedHeader { header: header.clone(), signatures: replicas.into_iter().map(sign).collect() }
+    SignedHeader::new(header.clone(), replicas.into_iter().map(sign).collect())
 }
 
 /// An adoption that two of the destination's governors approved.
@@ -249,6 +270,7 @@ impl Testnet {
         let genesis = Genesis {
             anchors: Vec::new(),
             earlier_changes: Vec::new(),
+            ring: KeyRing::default(),
             network: NetworkId(Digest(seed("network"))),
             addresses: addresses(&committee),
             committee,
@@ -260,6 +282,45 @@ impl Testnet {
         Self { genesis }
     }
 
+    /// Like [`new`](Self::new), for a network that begins under `rules`.
+    pub fn under(rules: Rules, validators: u16, ledgers: u16) -> Self {
+        let Self { mut genesis } = Self::new(validators, ledgers);
+        let committee = genesis.committee_under(rules, &genesis.committee, Default::default());
+        genesis.committee = committee.expect("rules that the program has");
+        Self { genesis }
+    }
+
+    /// The committee of the validators with these numbers, with the rules and register of genesis.
+    pub fn committee(&self, numbers: impl IntoIterator<Item = u16>) -> Committee {
+        reseating(&self.genesis.committee, numbers)
+    }
+
+    /// The committee that a switch makes of `committee`.
+    pub fn switched(&self, committee: &Committee) -> Committee {
+        committee.switched(&self.genesis.register).expect("a small register")
+    }
+
+    /// Like [`addresses`], under any rules.
+    pub fn addresses(&self, committee: &Committee) -> Addresses {
+        addresses_of(committee, self.genesis.added_ledgers(committee))
+    }
+
+    /// The admission that `changes` make, which begin at genesis unless they are of rules 1. They are
+    /// not verified.
+    pub fn admission(
+        &self,
+        changes: impl IntoIterator<Item = CommitteeChange>,
+    ) -> Admission<AppliedChange> {
+        let (genesis, mut admission) = (&self.genesis, Admission::NONE);
+        for change in changes {
+            let committee = change.proposal.next.resolve(genesis, admission.start(genesis).1);
+            let committee = committee.expect("consecutive changes");
+            let addresses = change.proposal.addresses_after(admission.addresses(genesis));
+            admission.0.push(AppliedChange { change, committee, addresses });
+        }
+        admission
+    }
+
     /// A ledger at height 0 that has sent nothing.
     pub fn source(&self, ledger: LedgerId) -> TestSource {
         self.newcomer(ledger, &Admission::NONE)
@@ -267,6 +328,7 @@ impl Testnet {
 
     /// Like [`source`](Self::source), for a ledger that has just joined.
     pub fn newcomer(&self, ledger: LedgerId, admission: &Admission) -> TestSource {
+        let admission = self.admission(admission.0.clone());
         let (epoch, committee) = admission.start(&self.genesis);
         let ledgers = self.genesis.lane_count(committee);
         let header = Header {
@@ -286,12 +348,13 @@ impl Testnet {
             settled: vec![0; ledgers],
             adopted: vec![Era(0); ledgers],
             is_checkpoint: false,
+            form: HeaderForm::first(committee.rules()),
         };
         TestSource {
             applied: header.applied.clone(),
             header,
             committees: vec![((Era(0), epoch), committee.clone())],
-            founding_ledgers: self.genesis.founding_ledgers(),
+            net: self.clone(),
             lanes: vec![Default::default(); ledgers],
         }
     }
@@ -309,7 +372,12 @@ impl Testnet {
         epoch: Epoch,
         committee: &Committee,
     ) -> Recovery {
-        recovery(self.genesis.network, source, (era, epoch), committee)
+        let (addresses, committee) = (self.addresses(committee), committee.clone());
+        let mut recovery = Recovery::new(source, era, epoch, committee, addresses);
+        (0..2).for_each(|index| {
+            recovery.approve(self.genesis.network, index, &governor_key(source, index))
+        });
+        recovery
     }
 }
 
@@ -321,18 +389,6 @@ pub fn abandonment(recovery: &Recovery, header: SignedHeader) -> crate::Abandonm
         proof: crate::LossProof::Header(header),
         approvals: (0..2).map(approve).collect(),
     }
-}
-
-fn recovery(
-    network: NetworkId,
-    source: LedgerId,
-    (era, epoch): (Era, Epoch),
-    committee: &Committee,
-) -> Recovery {
-    let (addresses, committee) = (addresses(committee), committee.clone());
-    let mut recovery = Recovery { source, era, epoch, committee, addresses, approvals: Vec::new() };
-    (0..2).for_each(|index| recovery.approve(network, index, &governor_key(source, index)));
-    recovery
 }
 
 /// The confirmation, for `source`, of what the `header` of its destination has applied. That must be

@@ -3,7 +3,7 @@
 use alloc::vec::Vec;
 use core::ops::Range;
 
-use super::{certify, finalize, recovery};
+use super::{Testnet, certify, finalize};
 use crate::*;
 
 /// A source that remembers everything. Clone it to fork it.
@@ -14,7 +14,7 @@ pub struct TestSource {
     /// The applied heads that the next header will carry.
     pub applied: Vec<TreeHead>,
     pub(super) committees: Vec<((Era, Epoch), Committee)>,
-    pub(super) founding_ledgers: usize,
+    pub(super) net: Testnet,
     pub(super) lanes: Vec<(MemoryTree, Vec<Bytes>)>,
 }
 
@@ -36,8 +36,6 @@ impl TestSource {
         settled.resize(self.lanes.len(), 0);
         adopted.resize(self.lanes.len(), Era(0));
         self.header = Header {
-            height: self.header.height.next(),
-            parent: self.header.digest(),
             era,
             epoch,
             committee: self.committee().digest(),
@@ -47,15 +45,17 @@ impl TestSource {
             adopted,
             settled,
             is_checkpoint: true,
-            ..self.header
+            ..self.header.child()
         };
+        self.header.set_rules(self.committee().rules());
         self.header.clone()
     }
 
     /// Ends the epoch at the next height, with the outgoing committee's certificate.
     pub fn hand_over(&mut self, next: &Committee) -> Handover {
+        let current = self.committee().clone();
         let checkpoint = self.end_epoch(next).checkpoint();
-        Handover::certified(self.certify(&checkpoint), next.clone())
+        Handover::certified(self.certify(&checkpoint), &current, next)
     }
 
     /// Begins the next era and the next epoch at the next height, by the governors' order.
@@ -63,7 +63,7 @@ impl TestSource {
         let epoch_state = (self.epoch_state().0.next(), self.epoch_state().1.next());
         self.install(epoch_state, committee);
         let header = self.cut();
-        let recovery = recovery(header.network, header.ledger, epoch_state, committee);
+        let recovery = self.net.recovery(header.ledger, epoch_state.0, epoch_state.1, committee);
         RecoveryProof { recovery, signed_header: finalize(&header) }
     }
 
@@ -75,7 +75,7 @@ impl TestSource {
     }
 
     fn install(&mut self, epoch_state: (Era, Epoch), committee: &Committee) {
-        let ledgers = self.founding_ledgers + committee.added().ledgers.len();
+        let ledgers = self.net.genesis.lane_count(committee);
         self.committees.push((epoch_state, committee.clone()));
         self.lanes.resize(ledgers, Default::default());
         self.applied.resize(ledgers, TreeHead::empty());
@@ -129,7 +129,11 @@ impl TestSource {
         destination: LedgerId,
         range: Range<u64>,
     ) -> Delivery {
-        let batch = self.batch(destination, range, checkpoint.outbound[destination.index()].size);
+        let batch = self.batch(
+            destination,
+            range,
+            checkpoint.lane(destination).expect("a lane of the checkpoint").size,
+        );
         Delivery { certificate: self.certify(checkpoint), batch }
     }
 }

@@ -2,11 +2,11 @@
 
 use alloc::vec::Vec;
 
-use super::range::spans_after;
-use super::{
-    ConsistencyProof, MAX_DEPTH, Nodes, Sibling, TreeHead, node_hash, path, peaks, subtree_root,
-};
+use super::{MAX_DEPTH, Nodes, Sibling, TreeHead, node_hash, parents, path, peaks};
 use crate::{Decode, DecodeError, Digest, Encode, Reader};
+
+/// [`Frontier::append_all`] hashes the subtrees of this level side by side.
+pub(super) const GROUP_LEVEL: u8 = 4;
 
 /// The roots of the perfect subtrees that make up a tree, largest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -55,6 +55,28 @@ impl Frontier {
         self.append_subtree(0, leaf, completed);
     }
 
+    /// Appends many leaves' hashes. It reports nodes like [`Self::append_with`], but only those from
+    /// [`GROUP_LEVEL`] up.
+    pub(super) fn append_all(
+        &mut self,
+        leaves: &[Digest],
+        mut completed: impl FnMut(u8, u64, Digest),
+    ) {
+        let mut report = |level, index, node| {
+            if level >= GROUP_LEVEL {
+                completed(level, index, node);
+            }
+        };
+        let to_boundary = (self.size.wrapping_neg() % (1 << GROUP_LEVEL)) as usize;
+        let (first, rest) = leaves.split_at(to_boundary.min(leaves.len()));
+        let (groups, last) = rest.split_at(rest.len() >> GROUP_LEVEL << GROUP_LEVEL);
+        first.iter().for_each(|leaf| self.append_with(*leaf, &mut report));
+        for root in (1..GROUP_LEVEL).fold(parents(groups), |nodes, _| parents(&nodes)) {
+            self.append_subtree(GROUP_LEVEL, root, &mut report);
+        }
+        last.iter().for_each(|leaf| self.append_with(*leaf, &mut report));
+    }
+
     /// Appends a perfect subtree of `1 << level` leaves, given its root, and reports the nodes that
     /// it completes like [`Self::append_with`].
     ///
@@ -86,15 +108,6 @@ impl Frontier {
         root.map_or_else(TreeHead::empty, |root| TreeHead { size: self.size, root })
     }
 
-    /// The consistency proof from this tree to one of `size` leaves, in which the subtrees `right`
-    /// follow it.
-    pub(crate) fn consistency(&self, right: &[Digest], size: u64) -> Option<ConsistencyProof> {
-        ConsistencyProof::assemble(self.size, size, |leaves| match leaves.end <= self.size {
-            true => subtree_root(self, leaves),
-            false => right.get(spans_after(self.size, size).position(|it| it == leaves)?).copied(),
-        })
-    }
-
     /// Whether this non-empty tree, followed by the subtrees `right`, has the head `head`.
     pub(super) fn grows_into(&self, right: &[Digest], head: &TreeHead) -> bool {
         let (mut left, mut right) = (self.peaks.iter().rev(), right.iter());
@@ -109,7 +122,9 @@ impl Frontier {
 
 impl Nodes for Frontier {
     fn node(&self, level: u8, index: u64) -> Option<Digest> {
-        self.nodes().find(|node| (node.0, node.1) == (level, index)).map(|node| node.2)
+        let above = self.size.checked_shr(level.into())?;
+        let is_peak = above & 1 == 1 && index == above - 1;
+        is_peak.then(|| self.peaks[above.count_ones() as usize - 1])
     }
 }
 

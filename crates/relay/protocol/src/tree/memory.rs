@@ -3,8 +3,9 @@
 
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
+use core::iter::successors;
 
-use super::{Frontier, Nodes, TreeHead};
+use super::{Frontier, Nodes, TreeHead, parents};
 use crate::Digest;
 
 /// Every node of a tree from some leaf on.
@@ -91,8 +92,14 @@ impl Nodes for MemoryTree {
 
 impl FromIterator<Digest> for MemoryTree {
     fn from_iter<I: IntoIterator<Item = Digest>>(leaves: I) -> Self {
-        let mut tree = Self::new();
-        leaves.into_iter().for_each(|leaf| tree.append(leaf));
-        tree
+        // Each level is hashed in one go, which the processor may do side by side.
+        let higher = |nodes: &Vec<Digest>| (nodes.len() > 1).then(|| parents(nodes));
+        let levels = Vec::from_iter(successors(Some(Vec::from_iter(leaves)), higher));
+        let peaks = levels.iter().rev().filter_map(|nodes| nodes.as_chunks::<2>().1.first());
+        let frontier = Frontier::from_peaks(levels[0].len() as u64, peaks.copied().collect());
+        Self {
+            frontier: frontier.expect("each level of odd length ends with a peak"),
+            levels: levels.into_iter().map(|it| Level { first: 0, nodes: it.into() }).collect(),
+        }
     }
 }

@@ -71,11 +71,13 @@ fn nomad_no_root_is_trusted_by_default_even_after_a_restart() {
     for _ in 0..2 {
         for root in [Digest::default(), TreeHead::empty().root] {
             target.refuses("WrongRoot", |d| {
-                d.certificate.checkpoint.outbound[TO.index()].root = root
+                d.certificate.checkpoint.edit_rows(|rows| rows.outbound[TO.index()].root = root)
             });
         }
         target.refuses("BadSignature", |d| {
-            d.certificate.checkpoint.outbound[TO.index()] = unknown.tree(TO).head();
+            d.certificate
+                .checkpoint
+                .edit_rows(|rows| rows.outbound[TO.index()] = unknown.tree(TO).head());
             d.batch = unknown.batch(TO, 0..3, 3);
         });
         target.client = LightClient::from_bytes(target.client.to_bytes()).unwrap();

@@ -49,11 +49,11 @@ fn a_genesis_with_any_one_flaw_is_rejected() {
     assert!(changed(&genesis, |it| it.min_committee = 5).check().is_err());
     assert!(changed(&genesis, |it| it.addresses.validators.truncate(3)).check().is_err());
     let flaws: [fn(&mut LedgerInfo); 5] = [
-        |it| it.replicas.clear(),
-        |it| it.replicas[1] = it.replicas[0],
-        |it| it.governors[1] = it.governors[0],
-        |it| it.governor_quorum = 1,
-        |it| it.governor_quorum = 4,
+        |it| it.first_keys.replicas.clear(),
+        |it| it.first_keys.replicas[1] = it.first_keys.replicas[0],
+        |it| it.first_keys.governors[1] = it.first_keys.governors[0],
+        |it| it.first_keys.governor_quorum = 1,
+        |it| it.first_keys.governor_quorum = 4,
     ];
     for flaw in flaws {
         let flawed =

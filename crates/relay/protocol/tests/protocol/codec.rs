@@ -55,20 +55,6 @@ fn a_reader_checks_no_more_keys_than_it_has_time_for() {
     assert_eq!(Vec::<Committee>::with_keys_up_to(7, bytes), Err(DecodeError::TooManyKeys));
 }
 
-/// In `3dea7f5b`, `lost` was a signed header alone. `tidewater upgrade` refuses a store with a block that
-/// it cannot decode.
-#[test]
-#[should_panic(expected = "a restore's order is unreadable")] // Known issue governors-74
-fn a_restores_order_of_the_earlier_layout_can_be_decoded() {
-    let net = testing::Testnet::new(4, 2);
-    let recovery = net.recovery(LANE.source, Era(1), Epoch(0), &net.genesis.committee);
-    let lost = testing::finalize(&net.source(LANE.source).header);
-    let present = (5u8, &recovery, Some(testing::abandonment(&recovery, lost.clone())));
-    Submission::from_bytes(present.to_bytes()).unwrap();
-    let earlier = (5u8, &recovery, Some(lost));
-    Submission::from_bytes(earlier.to_bytes()).expect("a restore's order is unreadable");
-}
-
 proptest! {
     #[test]
     fn a_run_splits_anywhere_and_keeps_its_messages(

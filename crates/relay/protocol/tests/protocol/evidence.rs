@@ -195,6 +195,7 @@ fn a_validator_who_signed_an_abandoned_branch_may_serve_on_the_recovered_one() {
         second: after.into(),
         conflict: ConflictKind::SameHeight,
         chain: recovery.into(),
+        revisions: Vec::new(),
     };
     assert_eq!(evidence.verify(&NET.genesis), Err(VerifyError::NoClash));
 }
@@ -297,7 +298,8 @@ fn no_conflict_that_an_accuser_can_name_holds_between_true_certificates() {
         for conflict in conflicts.clone() {
             let (first, second) = (a.clone().into(), b.clone().into());
             let committee = Some(NET.genesis.committee.clone());
-            let accusation = Evidence { first, second, conflict, committee };
+            let accusation =
+                Evidence { first, second, conflict, committee: committee.map(Into::into) };
             assert_eq!(accusation.verify(&NET.genesis), Err(VerifyError::NoClash));
         }
     }
@@ -327,11 +329,16 @@ fn evidence_about_no_ledger_or_with_another_number_of_lanes_is_rejected() {
     let verdict = |pair: [&Checkpoint; 2]| {
         let [first, second] = pair.map(|it| certify(it, current).into());
         let committee = Some(current.clone());
-        Evidence { first, second, conflict: ConflictKind::SameHeight, committee }
-            .verify(&NET.genesis)
+        Evidence {
+            first,
+            second,
+            conflict: ConflictKind::SameHeight,
+            committee: committee.map(Into::into),
+        }
+        .verify(&NET.genesis)
     };
     let lie = changed(&truth, |it| it.time_ms += 1);
-    let padded = changed(&truth, |it| it.outbound.push(TreeHead::empty()));
+    let padded = changed(&truth, |it| it.edit_rows(|it| it.outbound.push(TreeHead::empty())));
     let [a, b] = [&truth, &lie].map(|it| changed(it, |it| it.source = LedgerId(99)));
     assert!(verdict([&truth, &lie]).is_ok());
     assert!(

@@ -85,3 +85,57 @@ fn no_mutation_or_reordering_fools_the_light_client() {
         fuzz::light_client(&genesis, &input);
     }
 }
+
+#[test]
+fn no_mutation_of_the_vectors_of_rules_2_breaks_a_promise() {
+    let mut rng = StdRng::seed_from_u64(4);
+    for file in ["rows", "headers", "certificates", "tables", "light_client", "evidence", "files"] {
+        for group in read(&format!("rules-2/{file}.json")).as_array().unwrap() {
+            let genesis = hex::decode(group["genesis"].as_str().unwrap()).unwrap();
+            let (genesis, seeds) =
+                (Genesis::from_bytes(genesis.into()).unwrap(), cases(&group["cases"]));
+            for round in 0..30 {
+                let mut story = Vec::new();
+                for seed in &seeds {
+                    let input = if round == 0 { seed.clone() } else { mutate(seed, &mut rng) };
+                    fuzz::decoders(&input);
+                    fuzz::vote_table(&input);
+                    fuzz::offline(&genesis, &input);
+                    (input, seed).encode(&mut story);
+                }
+                fuzz::light_client(&genesis, &story);
+            }
+        }
+    }
+}
+
+#[test]
+fn no_mutation_gives_a_step_or_a_recovery_a_second_encoding() {
+    let (genesis, mut rng) = (fuzz::network().genesis, StdRng::seed_from_u64(4));
+    let groups = read("rules-2/committees.json");
+    for change in groups.as_array().unwrap().iter().flat_map(|it| cases(&it["changes"])) {
+        // The step follows the change's tag, its epoch and the outgoing committee's digest.
+        let step = &change[1 + 8 + 32..];
+        fuzz::step(&genesis, step);
+        (0..40).map(|_| mutate(step, &mut rng)).for_each(|it| {
+            fuzz::step(&genesis, &it);
+            fuzz::decoders(&it);
+        });
+    }
+    for order in cases(&read("rules-2/recoveries.json")["cases"]) {
+        (0..40).for_each(|_| fuzz::decoders(&mutate(&order, &mut rng)));
+    }
+}
+
+#[test]
+fn no_mutation_of_a_key_proof_installs_keys_that_the_governors_have_not_signed() {
+    let genesis = fuzz::network_under(tidewater_protocol::Rules::TWO).genesis;
+    let mut rng = StdRng::seed_from_u64(5);
+    for proof in cases(&read("rules-2/revisions.json")[0]["cases"]) {
+        fuzz::key_proof(&genesis, &proof);
+        (0..40).map(|_| mutate(&proof, &mut rng)).for_each(|it| {
+            fuzz::key_proof(&genesis, &it);
+            fuzz::decoders(&it);
+        });
+    }
+}

@@ -67,7 +67,7 @@ fn only_its_own_sources_valid_recovery_ends_an_era_and_then_nothing_of_that_era_
     assert_eq!(client.end_era(&proof, &net.genesis), Ok(false));
     let stopped = VerifyError::AwaitsAdoption { ledger: LANE.source };
     assert_eq!(deliver(&mut client, &mut old_era), Err(stopped.clone()));
-    assert_eq!(client.apply_handover(&old_era.hand_over(&successors)), Err(stopped));
+    assert_eq!(client.apply_handover(&old_era.hand_over(&successors), &net.genesis), Err(stopped));
 
     let resumption = source.resumption(TO, 1, source.tree(TO));
     client.adopt(&adoption(TO, &proof, resumption), &net.genesis).unwrap();
@@ -80,7 +80,11 @@ fn only_its_own_sources_valid_recovery_ends_an_era_and_then_nothing_of_that_era_
 #[test]
 fn a_monitor_is_shown_the_kept_certificates_the_last_handover_and_one_page_of_handovers() {
     let (mut client, mut source) = following(&Testnet::new(4, 2));
-    (0..3).for_each(|_| client.apply_handover(&source.hand_over(&committee(0..4))).unwrap());
+    (0..3).for_each(|_| {
+        client
+            .apply_handover(&source.hand_over(&committee(0..4)), &Testnet::new(4, 2).genesis)
+            .unwrap()
+    });
     let heights = client.trusted_certificates(1..2).map(|it| it.checkpoint.height.0);
     assert_eq!(Vec::from_iter(heights), [1, 4, 3]);
 }
@@ -100,7 +104,11 @@ fn a_fork_freezes_whatever_committee_it_names_and_an_invented_committee_freezes_
     assert!(client.freeze(&verified));
     assert_ne!(fork.id(), invented.id());
     // With a committee, two signed headers would verify as a dispute that names no replica.
-    assert!(Evidence { committee: Some(attackers), ..fork }.verify(&net.genesis).is_err());
+    assert!(
+        Evidence { committee: Some(attackers.signers().clone()), ..fork }
+            .verify(&net.genesis)
+            .is_err()
+    );
 }
 
 #[test]
@@ -160,7 +168,7 @@ fn a_true_certificate_of_another_source_or_a_retired_committee_acknowledges_noth
     let mut other = net.source(LedgerId(2));
     (source.applied[TO.index()].size, other.applied[TO.index()].size) = (5, 5);
     let mut retired = source.clone();
-    client.apply_handover(&source.hand_over(&committee(4..8))).unwrap();
+    client.apply_handover(&source.hand_over(&committee(4..8)), &net.genesis).unwrap();
     for signer in [&mut other, &mut retired] {
         assert!(client.acknowledge(&certified(signer), Era(0), 5).is_err());
     }
@@ -188,4 +196,14 @@ fn a_monitor_is_shown_each_of_the_recent_certificates_once_and_no_older_ones() {
         certified.certificate().clone()
     }));
     assert!(client.trusted_certificates(0..0).skip(2).eq(&accepted));
+}
+
+#[test]
+fn a_light_client_among_many_ledgers_keeps_only_its_share_of_recent_certificates() {
+    let (mut client, mut source) = following(&Testnet::under(Rules::TWO, 1, 100));
+    let accepted = Vec::from_iter((0..12).map(|_| {
+        send(&mut source, 1);
+        deliver(&mut client, &mut source).unwrap().certificate().clone()
+    }));
+    assert!(client.recent().eq(&accepted[2..]));
 }

@@ -10,6 +10,7 @@ mod fixtures;
 mod fuzz_regression;
 mod golden;
 mod light_client;
+mod proven_delivery;
 mod reference_tree;
 mod third_party_vectors;
 mod twins;

@@ -7,9 +7,9 @@
 //! no cryptography.
 //!
 //! Every collection is bounded, and nothing needs to survive a restart. That is safe because the
-//! caller periodically reports the certificates that each destination relies on, with the committee
-//! that the destination has followed. So the monitor needs no chain of handovers, and no handover
-//! can hide a forgery.
+//! caller reports each certificate that a destination relies on and that is not known to be true, with
+//! the committee that the destination has followed, and reports it again on request. So the monitor
+//! needs no chain of handovers, and no handover can hide a forgery.
 
 mod checkpoint_cache;
 mod request;
@@ -25,10 +25,11 @@ use crate::timing::TIMERS;
 use checkpoint_cache::{CheckpointCache, signing_committee};
 pub use request::{EvidenceInputs, EvidenceRequest};
 use tidewater_aggregator::CommitteeHistory;
-use tidewater_connector::CheckpointUpdate;
+use tidewater_connector::{CheckpointId, CheckpointUpdate};
 use tidewater_protocol::{
-    Attestation, BatchWithProof, Certificate, Checkpoint, Committee, Digest, Epoch, Era, Evidence,
-    Genesis, Handover, LedgerId, Offence, VerifiedCertificate, VerifiedEvidence, VerifiedHeader,
+    Attestation, BatchWithProof, Certificate, Checkpoint, Committee, ConflictKind, Digest, Epoch,
+    Era, Evidence, Genesis, Handover, Height, LedgerId, Offence, VerifiedCertificate,
+    VerifiedEvidence, VerifiedHeader,
 };
 
 const MAX_UNMATCHED: usize = 1024;
@@ -98,8 +99,12 @@ pub struct Monitor {
     /// captured destination can invent any number of suspects, and must not displace those of
     /// another.
     queues: BTreeMap<Option<LedgerId>, Queue>,
-    /// The digests of former suspects that are true, or that no known header can refute.
+    /// The ids of former suspects that are true, or that no known header can refute.
     cleared: BTreeSet<Digest>,
+    /// The destinations that rely on a certificate which was cleared only because nothing refutes it.
+    unrefuted: BTreeSet<LedgerId>,
+    /// The destinations whose certificates must be reported again.
+    rechecks: BTreeSet<LedgerId>,
     /// The last era in which a fork of the source was proved.
     forked: Option<Era>,
     found: Vec<Detection>,
@@ -119,6 +124,8 @@ impl Monitor {
             early: Vec::new(),
             queues: BTreeMap::new(),
             cleared: BTreeSet::new(),
+            unrefuted: BTreeSet::new(),
+            rechecks: BTreeSet::new(),
             forked: None,
             found: Vec::new(),
         }
@@ -132,6 +139,7 @@ impl Monitor {
         if self.endings != endings {
             // A true handover may refute a certificate for a height that the source has pruned.
             self.cleared.clear();
+            self.rechecks.append(&mut self.unrefuted);
         }
         self.on_recovery(history.era());
         (self.history, self.endings) = (history, endings);
@@ -167,7 +175,7 @@ impl Monitor {
     }
 
     /// Handles the source's newest header, and returns whether its era is known. Call this at a
-    /// fixed rate, because an idle source makes no checkpoints.
+    /// fixed rate while there are suspects, because an idle source makes no checkpoints.
     pub fn on_newest(&mut self, finality: &VerifiedHeader) -> bool {
         // Section 6: only governors begin an era. Replicas alone could name any era, and the
         // monitor would then ignore the true one.
@@ -185,8 +193,11 @@ impl Monitor {
 
     /// Handles a certificate that was aggregated from the validators' votes.
     pub fn on_certified(&mut self, now: Duration, certified: VerifiedCertificate) {
-        self.on_accepted(now, certified.certificate().clone());
-        match self.checkpoint_cache.confirms(certified.checkpoint()) {
+        let is_true = self.checkpoint_cache.confirms(certified.checkpoint());
+        if is_true != Some(true) {
+            self.on_accepted(now, certified.certificate().clone());
+        }
+        match is_true {
             None if self.early.len() < MAX_UNMATCHED => self.early.push(certified),
             _ => self.checkpoint_cache.attach(certified),
         }
@@ -209,16 +220,51 @@ impl Monitor {
         }
     }
 
+    /// Whether a certificate of the checkpoint `id` must be fetched from the destination that has
+    /// accepted it. `None` if that depends on the source's header at its height.
+    pub fn needs(&self, id: &CheckpointId) -> Option<bool> {
+        let mut suspects = self.queues.values().flat_map(|queue| queue.suspects.values());
+        let is_open = |it: &Suspect| it.is_disputed && self.is_real(it.certified.checkpoint());
+        if suspects.any(is_open) && !self.checkpoint_cache.has_certificate(id.height) {
+            // Even a true certificate may name the signers of the disputed one.
+            Some(true)
+        } else {
+            self.checkpoint_cache.digest_at(id.height).map(|truth| truth != id.digest)
+        }
+    }
+
+    /// Whether any certificate waits to be refuted or cleared.
+    pub fn has_suspects(&self) -> bool {
+        self.queues.values().any(|queue| !queue.suspects.is_empty())
+    }
+
+    /// Whether no poll is needed before the next event.
+    pub fn is_idle(&self) -> bool {
+        let has_output = !self.found.is_empty() || !self.rechecks.is_empty();
+        self.unmatched.is_empty() && !self.has_suspects() && !has_output
+    }
+
+    /// The position of the newest header that the source is known to have signed.
+    pub fn position(&self) -> Option<(Era, Height)> {
+        self.newest.as_ref().map(|it| it.header().position())
+    }
+
+    /// Returns the destinations whose certificates must be reported again: the monitor has had to drop
+    /// one, or has learnt something that bears on them.
+    pub fn take_rechecks(&mut self) -> BTreeSet<LedgerId> {
+        std::mem::take(&mut self.rechecks)
+    }
+
     /// A cheap filter for a certificate that `destination` has accepted. If it returns true, verify
     /// the certificate and pass it to [`on_trusted`](Self::on_trusted).
     pub fn wants(&self, destination: Option<LedgerId>, checkpoint: &Checkpoint) -> bool {
-        let digest = checkpoint.digest();
+        let digest = checkpoint.id();
         let is_handled = |queue: &Queue| {
             key_of(&queue.suspects, digest).is_some()
                 || queue.convicted.contains(&signing_committee(checkpoint))
         };
         // A destination may have followed a handover to a register that this relayer does not know.
-        let lanes = checkpoint.outbound.len().max(self.genesis.founding_ledgers());
+        let lanes = checkpoint.ledgers().max(self.genesis.founding_ledgers());
         (checkpoint.network, checkpoint.source) == (self.genesis.network, self.history.source())
             && checkpoint.check_lane_count(lanes).is_ok()
             && (self.checkpoint_cache.confirms(checkpoint) != Some(true)
@@ -258,12 +304,13 @@ impl Monitor {
         committee: Committee,
     ) {
         if self.wants(destination, certified.checkpoint()) {
-            let key = (self.rank(certified.checkpoint()), certified.checkpoint().digest());
+            let key = (self.rank(certified.checkpoint()), certified.checkpoint().id());
             let (due, pause) = (Some(Duration::ZERO), TIMERS.first_suspect_pause);
             let suspects = &mut self.queues.entry(destination).or_default().suspects;
             suspects.insert(key, Suspect { certified, committee, due, pause, is_disputed: false });
             if suspects.len() > MAX_SUSPECTS {
                 suspects.pop_last();
+                self.rechecks.extend(destination);
             }
         }
     }
@@ -307,7 +354,7 @@ impl Monitor {
     pub fn on_inputs(&mut self, now: Duration, request: &EvidenceRequest, inputs: EvidenceInputs) {
         let (claimed, destination) = (request.suspect.checkpoint(), request.destination);
         let suspects = &mut self.queues.entry(destination).or_default().suspects;
-        let key = key_of(suspects, claimed.digest());
+        let key = key_of(suspects, claimed.id());
         let Some((mut key, mut suspect)) = key.and_then(|key| suspects.remove_entry(&key)) else {
             return;
         };
@@ -316,7 +363,7 @@ impl Monitor {
             self.check_for_fork(streamed, fetched, &[]);
         }
         let truth = streamed.or(inputs.finality.clone());
-        if let Some(truth) = truth.filter(|truth| truth.header().checkpoint() == *claimed) {
+        if let Some(truth) = truth.filter(|truth| truth.checkpoint() == claimed) {
             if truth.header().era <= self.era {
                 self.checkpoint_cache.insert(&truth);
             }
@@ -325,6 +372,12 @@ impl Monitor {
         }
         if let Some((evidence, verified)) = self.refute(&suspect, request, &inputs) {
             let is_named = verified.offence() != Offence::Dispute;
+            if !is_named {
+                // A true certificate at any destination that has followed the committee names the signers.
+                let (source, is_real) = (self.history.source(), self.vouches_for(&evidence));
+                let all = self.genesis.ledger_ids().filter(|it| is_real && *it != source);
+                self.rechecks.extend(all.chain(destination));
+            }
             self.found.push(Detection { evidence, verified, destination });
             if is_named {
                 let queue = self.queues.entry(destination).or_default();
@@ -343,9 +396,12 @@ impl Monitor {
         // Section 8: nothing conflicts across eras. Within its era a dispute stays open, because a
         // true certificate may yet name the signers.
         match planned_from.era.cmp(&claimed.era) {
-            Ordering::Less => return,
+            Ordering::Less => return self.rechecks.extend(destination),
             Ordering::Greater => return self.clear(key.1),
-            _ if inputs.pruned && was_compared && !suspect.is_disputed => return self.clear(key.1),
+            _ if inputs.pruned && was_compared && !suspect.is_disputed => {
+                self.unrefuted.extend(destination);
+                return self.clear(key.1);
+            }
             _ => {}
         }
         suspect.due = Some(now + suspect.pause);
@@ -361,11 +417,13 @@ impl Monitor {
     /// Whether the source itself is known to have had the committee that `evidence` accuses. Any
     /// other committee may have been invented by a destination.
     pub fn vouches_for(&self, evidence: &Evidence) -> bool {
-        let subject = evidence.subject();
-        let newest = self.newest.as_ref().map(|it| signing_committee(&it.header().checkpoint()));
-        evidence.is_fork()
-            || self.committee(&subject).is_some()
-            || newest == Some(signing_committee(&subject))
+        evidence.is_fork() || self.is_real(&evidence.subject())
+    }
+
+    /// Whether the source is known to have had the committee that `checkpoint` names.
+    fn is_real(&self, checkpoint: &Checkpoint) -> bool {
+        let newest = self.newest.as_ref().map(|it| signing_committee(it.checkpoint()));
+        self.committee(checkpoint).is_some() || newest == Some(signing_committee(checkpoint))
     }
 
     /// Verifies the certificates that the source's stream has not confirmed in time, and makes them
@@ -430,9 +488,14 @@ impl Monitor {
             inputs.ending.as_ref(),
         ];
         let finals = finals.into_iter().flatten().chain(&self.newest).chain([&request.tip]);
-        let truths = true_certificates
-            .chain(self.ending(claimed).cloned())
-            .chain(finals.map(Attestation::from));
+        let mut ending = self.ending(claimed).cloned();
+        if let (Some(Attestation::Certificate(it)), Some(header)) = (&mut ending, &inputs.ending)
+            && it.checkpoint == *header.checkpoint()
+        {
+            // The header has the rows that a handover comes without.
+            it.checkpoint = header.checkpoint().clone();
+        }
+        let truths = true_certificates.chain(ending).chain(finals.map(Attestation::from));
         truths.filter(|it| !(it.is_header() && suspect.is_disputed)).find_map(|truth| {
             let committee = Some(&suspect.committee);
             Evidence::find(&self.genesis, &suspect.certified, truth, committee, &inputs.read)
@@ -452,13 +515,21 @@ impl Monitor {
         b: &VerifiedHeader,
         batches: &[BatchWithProof],
     ) {
-        if self.forked != Some(a.header().era)
+        // The search hashes both headers again, which is too dear for every checkpoint.
+        let may_conflict = !batches.is_empty() || in_conflict(a.checkpoint(), b.checkpoint());
+        if may_conflict
+            && self.forked != Some(a.header().era)
             && let Some((evidence, verified)) = Evidence::find(&self.genesis, a, b, None, batches)
         {
             self.forked = Some(verified.era());
             self.found.push(Detection { evidence, verified, destination: None });
         }
     }
+}
+
+fn in_conflict(a: &Checkpoint, b: &Checkpoint) -> bool {
+    let (old, new) = if a.height <= b.height { (a, b) } else { (b, a) };
+    ConflictKind::between(old, new).is_some()
 }
 
 fn key_of<T>(ranked: &BTreeMap<EvictionKey, T>, digest: Digest) -> Option<EvictionKey> {

@@ -4,7 +4,8 @@
 use std::{collections::BTreeSet, ops::Range};
 
 use tidewater_protocol::{
-    BatchWithProof, Checkpoint, LedgerId, Sequence, TreeHead, VerifiedCertificate, VerifiedHeader,
+    BatchWithProof, Checkpoint, LedgerId, Narrow, Sequence, TreeHead, VerifiedCertificate,
+    VerifiedHeader,
 };
 
 /// A request for the data that could refute a valid certificate that is not known to be true.
@@ -17,7 +18,8 @@ pub struct EvidenceRequest {
     pub reads: Vec<(LedgerId, Range<Sequence>, TreeHead)>,
     /// Whether to fetch the header that ended the suspect's epoch, if the suspect's height is
     /// pruned. Only that header refutes a forged handover at such a height, and the history has it
-    /// only for committees on the relayer's chain.
+    /// only for committees on the relayer's chain. Under rules 2 it also has the rows that the true
+    /// handover's certificate lacks.
     pub needs_ending: bool,
     /// The true certificate and the header whose heads the reads use. The source moves on
     /// meanwhile, and the answers prove nothing about its later checkpoints.
@@ -37,7 +39,8 @@ impl EvidenceRequest {
     ) -> Self {
         let (claimed, newest) = (suspect.checkpoint(), tip.header());
         let has_ended = claimed.era == newest.era && claimed.epoch < newest.epoch;
-        let needs_ending = claimed.next.is_some() && has_ended && !knows_ending;
+        let needs_ending = has_ended
+            && if knows_ending { claimed.opening().is_some() } else { claimed.next.is_some() };
         let truths = true_certificate.iter().map(|it| it.checkpoint().clone());
         let truths: BTreeSet<_> = truths.chain([tip.header().checkpoint()]).collect();
         let reads = truths.iter().flat_map(|truth| reads(suspect.checkpoint(), truth)).collect();
@@ -65,9 +68,9 @@ pub struct EvidenceInputs {
 /// forgery never acknowledges the message, so the source keeps it however long the monitor was
 /// away.
 fn reads(suspect: &Checkpoint, truth: &Checkpoint) -> Vec<(LedgerId, Range<Sequence>, TreeHead)> {
-    let lanes = (0..=u16::MAX).map(LedgerId).zip(suspect.outbound.iter().zip(&truth.outbound));
+    let lanes = suspect.lanes().filter_map(|(to, claimed)| Some((to, (claimed, truth.lane(to)?))));
     let longer = lanes.filter(|(_, (claimed, head))| claimed.size < head.size);
-    let read = |(destination, (claimed, head)): (LedgerId, (&TreeHead, &TreeHead))| {
+    let read = |(destination, (claimed, head)): (LedgerId, (TreeHead, &TreeHead))| {
         (destination, Sequence(claimed.size)..Sequence(claimed.size + 1), *head)
     };
     longer.map(read).collect()

@@ -1,20 +1,25 @@
 //! The scheduler's outputs, which are calls to ledgers, and the responses to them.
 //!
-//! Any action may be lost. But a read or a claim must be answered, if only with a failure, because
-//! the scheduler counts the open ones.
+//! Any action may be lost. But a read, a claim or a probe must be answered, if only with a failure,
+//! because the scheduler counts the open ones.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
+pub use tidewater_connector::CHUNK_BYTES;
 use tidewater_protocol::{
     Delivery, Lane, LedgerId, Sequence, Submission, TreeHead, VerifiedCertificate,
 };
 
-/// The approximate number of message bytes that one read fetches.
-pub const CHUNK_BYTES: usize = 1536 * 1024;
+/// The longest interval between calls of [`poll`](super::DeliveryScheduler::poll). Only retries depend on it.
+pub const TICK: Duration = Duration::from_millis(25);
 /// The limit on one lane's bytes in flight. It exceeds what a replica assigns before its buffer is
 /// full, plus the chunks then in transit. With a lower limit, assigned chunks would wait, and
 /// nothing could be claimed while uploads wait behind a gap.
 pub(super) const MAX_BYTES_IN_FLIGHT: usize = 72 * 1024 * 1024;
+
+/// A gap of up to this many messages is read without a claim, because the claim's round trip would
+/// cost more than duplicates do.
+pub(super) const SMALL_GAP: u64 = 2048;
 
 /// One call to a ledger.
 #[derive(Clone, Debug)]
@@ -30,6 +35,14 @@ pub enum Action {
     Submit(LedgerId, Box<Submission>),
     /// Read from the lane's source, and answer with [`DeliveryScheduler::on_read`](super::DeliveryScheduler::on_read).
     Read(ReadRequest),
+    /// Ask the lane's destination whether it has every message before `end`, and answer with
+    /// [`DeliveryScheduler::on_probe`](super::DeliveryScheduler::on_probe). The question must not overtake a bundle.
+    Probe {
+        /// The lane whose cursor is overdue.
+        lane: Lane,
+        /// The number after the last overdue message.
+        end: Sequence,
+    },
     /// Ask the lane's destination which messages to deliver, and answer with
     /// [`DeliveryScheduler::on_claim`](super::DeliveryScheduler::on_claim).
     Claim {
@@ -52,6 +65,8 @@ pub struct ReadRequest {
     pub sequences: Range<Sequence>,
     /// The lane's head under the certificate.
     pub head: TreeHead,
+    /// Whether the messages are part of a backlog. Other reads from one source may share a request.
+    pub is_backlog: bool,
     pub(super) certified: VerifiedCertificate,
 }
 

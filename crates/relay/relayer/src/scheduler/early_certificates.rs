@@ -31,6 +31,10 @@ impl EarlyCertificates {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
     /// Returns the newest certificate whose time is at most `latest_ms`, and drops the older ones.
     pub fn release(&mut self, latest_ms: u64) -> Option<VerifiedCertificate> {
         let timely = self.waiting.partition_point(|it| it.checkpoint().time_ms <= latest_ms);

@@ -26,7 +26,7 @@ impl HandoverSender {
     ) -> Option<&'a Handover> {
         let handover = handovers.get(&(inbound.era, inbound.epoch))?;
         let pending = |(epoch, at)| epoch == inbound.epoch && now < at + TIMERS.handover_retry;
-        if inbound.frozen || self.submitted.is_some_and(pending) {
+        if inbound.is_stopped() || self.submitted.is_some_and(pending) {
             return None;
         }
         self.submitted = Some((inbound.epoch, now));

@@ -5,8 +5,10 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use super::action::SMALL_GAP;
 use crate::timing::TIMERS;
-use tidewater_protocol::{BatchWithProof, MessageBatch, Sequence, TreeHead};
+use tidewater_connector::LARGE_DELIVERY;
+use tidewater_protocol::{BatchWithProof, Era, MessageBatch, Sequence, TreeHead};
 
 const MAX_BYTES: usize = 2 * 1024 * 1024;
 
@@ -21,21 +23,35 @@ struct CachedBatch {
 pub(super) struct MessageCache {
     batches: VecDeque<CachedBatch>,
     bytes: usize,
+    era: Era,
 }
 
 impl MessageCache {
     /// Caches a batch, if it ends at the lane's head.
-    pub fn insert(&mut self, now: Duration, batch: BatchWithProof, head: TreeHead) {
+    pub fn insert(&mut self, now: Duration, era: Era, batch: BatchWithProof, head: TreeHead) {
+        // In a new era, the same sequence numbers may belong to other messages.
+        if era != self.era {
+            *self = Self { era, ..Self::default() };
+        }
         if batch.messages.end().0 == head.size {
             self.bytes += batch.messages.packed().len();
             self.batches.push_back(CachedBatch { batch, head, arrived: now });
         }
     }
 
+    /// When the oldest batch becomes too old.
+    pub fn expiry(&self) -> Option<Duration> {
+        let (oldest, newest) = (self.batches.front()?, self.batches.back()?);
+        let are_few = newest.head.size.saturating_sub(oldest.batch.messages.first().0) <= SMALL_GAP
+            && self.bytes < LARGE_DELIVERY;
+        let lifetime =
+            if are_few { TIMERS.small_cache_lifetime } else { TIMERS.message_cache_lifetime };
+        Some(oldest.arrived + lifetime)
+    }
+
     pub fn evict(&mut self, now: Duration, cursor: Sequence) {
         while let Some(oldest) = self.batches.front() {
-            let stale = oldest.arrived + TIMERS.message_cache_lifetime <= now
-                || oldest.batch.messages.end() <= cursor;
+            let stale = self.expiry() <= Some(now) || oldest.batch.messages.end() <= cursor;
             if !stale && self.bytes <= MAX_BYTES {
                 break;
             }

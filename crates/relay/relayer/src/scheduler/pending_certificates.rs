@@ -5,6 +5,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use super::outbox::FEW_LANES;
 use crate::timing::TIMERS;
 use tidewater_protocol::{Era, Height, VerifiedCertificate};
 
@@ -22,13 +23,20 @@ impl PendingCertificates {
         self.streamed = height;
     }
 
-    pub fn on_certified(&mut self, now: Duration, certified: VerifiedCertificate) {
+    /// Queues a certificate. It waits longer if so many `lanes` would have to be read in its place.
+    pub fn on_certified(&mut self, now: Duration, certified: VerifiedCertificate, lanes: usize) {
+        let wait = TIMERS.message_stream_wait
+            + TIMERS.message_stream_wait_per_lane * lanes.saturating_sub(FEW_LANES) as u32;
         let position = Some(certified.checkpoint().position());
         if position > self.newest {
             self.newest = position;
             self.waiting.truncate(MAX_WAITING - 1);
-            self.waiting.push_back((certified, now + TIMERS.message_stream_wait));
+            self.waiting.push_back((certified, now + wait));
         }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
     }
 
     /// Returns the newest certificate whose messages have arrived or whose wait is over, and drops

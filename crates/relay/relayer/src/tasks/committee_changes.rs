@@ -28,14 +28,20 @@ pub(super) async fn fetch(context: Arc<Context>, dialer: Dialer) {
 
 /// Submits the change that `ledger` must carry out next, until its handovers show that it has.
 pub(super) async fn submit_to(context: Arc<Context>, ledger: LedgerId) {
-    let history = &context.views[ledger.index()].history;
+    let (mut histories, mut chains) =
+        (context.views[ledger.index()].history.subscribe(), context.chain.subscribe());
     loop {
-        let mut history = history.borrow().clone();
-        history.on_chain(&context.chain.get());
+        let mut history = histories.borrow_and_update().clone();
+        let chain = chains.borrow_and_update().clone();
+        history.on_chain(&chain);
         if let Some(change) = history.change_due().cloned() {
             context.destination(ledger).submit(Submission::CommitteeChange(change)).await;
             sleep(TIMERS.handover_retry).await;
+        } else {
+            tokio::select! {
+                _ = histories.changed() => {}
+                _ = chains.changed() => {}
+            }
         }
-        sleep(TIMERS.handover_poll).await;
     }
 }

@@ -3,46 +3,37 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use parking_lot::Mutex;
 use tidewater_aggregator::{CommitteeHistory, SharedChain};
 use tidewater_connector::{CheckpointUpdate, Destination, InboundLane, Source};
 use tidewater_protocol::{
-    Certificate, Digest, Evidence, Genesis, Handover, LedgerId, RecoveryProof, VerifiedCertificate,
+    Digest, Epoch, Evidence, Genesis, Handover, Lane, LedgerId, RecoveryProof, VerifiedCertificate,
     VerifiedHeader,
 };
-use tokio::sync::{mpsc, watch};
+use tokio::{
+    sync::{Notify, Semaphore, mpsc, watch},
+    time::Instant,
+};
 
+use super::doubts::{Check, Doubts};
 use super::{metrics::RelayerMetrics, storage::Storage};
+use crate::confirmation_planner::ConfirmationPlanner;
 use crate::monitor::Monitor;
 
-/// An input for the scheduler or for a monitor.
-#[derive(Clone)]
+/// An input for the scheduler.
 pub(super) enum Event {
     Finalized(CheckpointUpdate),
-    Certified(VerifiedCertificate),
+    /// The certificates that were completed together, and so should share their bundles.
+    Certified(Vec<VerifiedCertificate>),
     Handover(Box<Handover>),
     Recovery(Box<RecoveryProof>),
-    Lane(LedgerId, InboundLane),
+    Lanes(LedgerId, Vec<InboundLane>),
     /// A destination's time, in Unix milliseconds.
     Time(LedgerId, u64),
-    Accepted(Box<Certificate>),
-}
-
-impl Event {
-    /// The source that the event concerns.
-    fn source(&self) -> LedgerId {
-        match self {
-            Self::Finalized(it) => it.finality.header().ledger,
-            Self::Certified(it) => it.checkpoint().source,
-            Self::Handover(it) => it.source(),
-            Self::Recovery(it) => it.recovery.source,
-            Self::Lane(_, it) => it.source,
-            Self::Accepted(it) => it.checkpoint.source,
-            Self::Time(ledger, _) => *ledger,
-        }
-    }
+    Unreachable(LedgerId),
 }
 
 /// What the relayer knows about one source.
@@ -51,32 +42,91 @@ pub(super) struct SourceView {
     /// The source's monitor, which is locked only briefly. It gets no events unless the source is
     /// served.
     pub monitor: Mutex<Monitor>,
-    /// The ledger's newest checkpoint, or its newest header if it is not served.
-    pub header: Mutex<Option<VerifiedHeader>>,
+    /// Wakes the monitor's task.
+    pub has_work: Notify,
+    /// Wakes the task that asks for the source's newest header.
+    pub needs_header: Notify,
+    /// Lets one request for a past header run at a time, since all destinations ask about the same ones.
+    pub lookups: Semaphore,
+    /// The ledger's newest checkpoint, if it is served.
+    pub header: watch::Sender<Option<VerifiedHeader>>,
+}
+
+impl SourceView {
+    pub fn new(history: CommitteeHistory, monitor: Monitor) -> Self {
+        let (has_work, needs_header, header) = Default::default();
+        let (history, monitor) = (watch::Sender::new(history), Mutex::new(monitor));
+        Self { history, monitor, has_work, needs_header, lookups: Semaphore::new(1), header }
+    }
+
+    /// Passes an event to the monitor, and wakes its task if that has given it work.
+    pub fn tell_monitor(&self, event: impl FnOnce(&mut Monitor)) {
+        let mut monitor = self.monitor.lock();
+        event(&mut monitor);
+        if !monitor.is_idle() {
+            self.has_work.notify_one();
+        }
+    }
+}
+
+/// What the relayer knows about one destination that it serves.
+pub(super) struct DestinationView {
+    pub doubts: Doubts,
+    pub planner: Mutex<ConfirmationPlanner>,
+    /// Wakes the planner's task.
+    pub has_unconfirmed: Notify,
+    /// By source, the epoch that the destination has reached, unless it is the first.
+    pub epochs: Mutex<BTreeMap<LedgerId, Epoch>>,
+}
+
+impl DestinationView {
+    pub fn new(ledgers: usize) -> Self {
+        let planner = Mutex::new(ConfirmationPlanner::new(ledgers));
+        let (doubts, has_unconfirmed, epochs) = Default::default();
+        Self { doubts, planner, has_unconfirmed, epochs }
+    }
+
+    /// Takes the destination's report on a lane from a served source.
+    pub fn on_lane(&self, now: Duration, lane: InboundLane) {
+        self.epochs.lock().extend((lane.epoch > Epoch(0)).then_some((lane.source, lane.epoch)));
+        let mut planner = self.planner.lock();
+        planner.on_inbound(now, lane);
+        if !planner.is_idle() {
+            self.has_unconfirmed.notify_one();
+        }
+    }
 }
 
 /// The connections, channels and state that all tasks share.
 pub(super) struct Context {
+    /// The ledgers that are not dormant.
+    pub present: Vec<LedgerId>,
     pub genesis: Arc<Genesis>,
+    pub started: Instant,
     pub chain: SharedChain,
     pub sources: Vec<Arc<dyn Source>>,
-    /// The sources that this relayer delivers for and monitors. For the others it follows only the
-    /// committees.
+    /// The sources that this relayer delivers for and monitors, in order. For the others it follows
+    /// only the committees.
     pub served: Vec<LedgerId>,
     pub destinations: Vec<Arc<dyn Destination>>,
     pub views: Vec<SourceView>,
-    /// The digests of checkpoints that a scan of history has found true.
+    /// The destinations that this relayer delivers to and monitors.
+    pub served_destinations: BTreeMap<LedgerId, DestinationView>,
+    /// The digests of checkpoints that a source has shown to be true when it was asked.
     pub confirmed: Mutex<BTreeSet<Digest>>,
     pub storage: Storage,
     pub metrics: RelayerMetrics,
     pub scheduler: mpsc::Sender<Event>,
-    /// The event queue of each served source's monitor.
-    pub monitors: BTreeMap<LedgerId, mpsc::Sender<Event>>,
     /// The queue of the evidence store. Its pieces are unverified, and may repeat.
     pub evidence: mpsc::Sender<Evidence>,
 }
 
 impl Context {
+    /// The time that the state machines are told.
+    pub fn now(&self) -> Duration {
+        self.started.elapsed()
+    }
+
     pub fn source(&self, ledger: LedgerId) -> &Arc<dyn Source> {
         &self.sources[ledger.index()]
     }
@@ -85,21 +135,20 @@ impl Context {
         &self.destinations[ledger.index()]
     }
 
-    /// Queues an event for its source's monitor. If the queue is full the event is dropped, and the
-    /// monitor relies on polling.
-    pub fn notify_monitor(&self, event: Event) {
-        self.monitors.get(&event.source()).inspect(|it| _ = it.try_send(event));
+    /// Whether `lane`, whose destination is served, is a lane from a served source.
+    pub fn serves(&self, lane: Lane) -> bool {
+        lane.source != lane.destination && self.served.binary_search(&lane.source).is_ok()
     }
 
-    pub async fn notify_scheduler(&self, event: Event) {
-        if self.served.contains(&event.source()) {
-            self.scheduler.send(event).await.ok();
+    /// Has the certificates that `lane` relies on fetched and checked.
+    pub fn doubt(&self, lane: Lane) {
+        if let Some(view) = self.served_destinations.get(&lane.destination) {
+            view.doubts.request(lane.source, Check::Current);
         }
     }
 
-    pub async fn notify_both(&self, event: Event) {
-        self.notify_monitor(event.clone());
-        self.notify_scheduler(event).await;
+    pub async fn notify_scheduler(&self, event: Event) {
+        self.scheduler.send(event).await.ok();
     }
 
     /// Queues `evidence` for the evidence store, unless a ledger may have invented its committee.

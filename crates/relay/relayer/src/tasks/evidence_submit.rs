@@ -17,6 +17,7 @@ use tokio::{
 };
 
 use super::context::Context;
+use super::key_proofs::submit_about;
 use crate::config::Error;
 use crate::evidence_pool::EvidencePool;
 use crate::timing::TIMERS;
@@ -56,7 +57,7 @@ pub(super) async fn run(
             && let Some(verified) = verify(&context, evidence.clone()).await?
         {
             let submit = |ledger| submit_until_recorded(&context, ledger, &evidence, &verified);
-            let tasks = context.genesis.ledger_ids().map(submit);
+            let tasks = context.present.iter().copied().map(submit);
             if evidence_pool.insert(&evidence, &verified) {
                 tasks.for_each(|task| _ = submissions.spawn(task));
                 writes.push(store(&context, evidence, verified));
@@ -100,9 +101,10 @@ pub(super) fn submit_until_recorded(
         (context.destination(ledger).clone(), Submission::Evidence(evidence.clone()));
     let history = context.views[verified.source().index()].history.subscribe();
     let (era, freezes, mut pause) = (verified.era(), verified.freezes(), TIMERS.evidence_retry);
+    let (source, ring) = (verified.source(), context.genesis.ring.clone());
     async move {
         loop {
-            let result = destination.submit(submission.clone()).await;
+            let result = submit_about(source, submission.clone(), &ring, &*destination).await;
             pause = match result {
                 SubmitResult::Redundant | SubmitResult::Invalid(_)
                     if history.borrow().era() > era =>

@@ -1,111 +1,106 @@
-//! The task that drives one source's [`Monitor`]. It polls the source's newest header at a fixed
-//! rate, and answers the monitor's requests.
+//! The task that drives one source's [`Monitor`](crate::Monitor). It answers the monitor's requests, and asks for the
+//! source's newest header when the stream of checkpoints is not enough.
 //!
-//! Each source has its own task and queue, so no source can starve another. The task works in
-//! periodic rounds, so an event on its way to the scheduler wakes no other thread.
+//! Each source has its own task, so no source can starve another. The task sleeps while its monitor is
+//! idle, and otherwise works in periodic rounds.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use futures::future::join_all;
-use parking_lot::Mutex;
 use tidewater_connector::{Destination, Handovers, LedgerError, Source, SubmitResult};
-use tidewater_protocol::{Epoch, Era, Lane, LedgerId, RecoveryProof, Submission, VerifiedHeader};
+use tidewater_protocol::{
+    Epoch, Era, KeyRing, Lane, LedgerId, RecoveryProof, Submission, VerifiedHeader,
+};
 use tokio::{
-    sync::mpsc,
     task::JoinSet,
-    time::{Instant, sleep},
+    time::{sleep, timeout},
 };
 
-use super::context::{Context, Event, SourceView};
-use super::{evidence_submit, fork_detector, lane_poll};
-use crate::monitor::{Detection, EvidenceInputs, EvidenceRequest, Monitor};
+use super::context::Context;
+use super::{evidence_submit, fork_detector};
+use crate::monitor::{Detection, EvidenceInputs, EvidenceRequest};
 use crate::timing::TIMERS;
 
-pub(super) async fn run(context: Arc<Context>, source: LedgerId, events: mpsc::Receiver<Event>) {
-    let monitor = &context.views[source.index()].monitor;
-    let destinations = context.genesis.ledger_ids().filter(|it| *it != source);
-    let lanes =
-        destinations.map(|destination| lane_poll::run(&context, Lane { source, destination }));
-    let poll_source = poll_source(&context, source);
+pub(super) async fn run(context: Arc<Context>, source: LedgerId) {
     let forks = fork_detector::poll(&context.genesis, &**context.source(source), &context.evidence);
-    tokio::join!(
-        run_rounds(&context, source, monitor, events),
-        join_all(lanes),
-        poll_source,
-        forks
-    );
+    tokio::join!(run_rounds(&context, source), poll_source(&context, source), forks);
 }
 
 /// Passes the source's newest header and newest recovery to the monitor, and announces that
 /// recovery to the destinations. Neither waits for the source's handovers to be read.
+///
+/// It goes on while there are suspects, and while the source is silent or behind what it has signed
+/// before, since its next headers may then prove a fork.
 async fn poll_source(context: &Context, source: LedgerId) {
-    let SourceView { monitor, history, .. } = &context.views[source.index()];
+    let view = &context.views[source.index()];
     let (mut era, mut announcing) = (Era(0), JoinSet::new());
     loop {
+        let (signed, mut is_settled) = (view.monitor.lock().position(), false);
         if let Ok(newest) = context.source(source).newest().await {
-            let mut known = history.borrow().recovery().filter(|it| it.recovery.era > era).cloned();
+            let mut known =
+                view.history.borrow().recovery().filter(|it| it.recovery.era > era).cloned();
             if known.is_none() && newest.header().era > era {
                 let shown = context.source(source).handovers(Epoch(u64::MAX)).await;
                 known = shown.unwrap_or_default().recoveries.pop();
             }
             if let Some(proof) = known.filter(|it| it.recovery.era > era) {
                 era = proof.recovery.era;
-                monitor.lock().on_recovery(era);
+                view.tell_monitor(|it| it.on_recovery(era));
                 announcing.shutdown().await;
-                for ledger in context.genesis.ledger_ids().filter(|it| *it != source) {
+                for ledger in context.present.iter().copied().filter(|it| *it != source) {
                     let destination = context.destination(ledger).clone();
-                    announcing.spawn(announce_recovery(destination, proof.clone()));
+                    announcing.spawn(announce_recovery(
+                        destination,
+                        proof.clone(),
+                        context.genesis.ring.clone(),
+                    ));
                 }
             }
-            monitor.lock().on_newest(&newest);
+            view.tell_monitor(|it| _ = it.on_newest(&newest));
+            is_settled = newest.header().era == era && Some(newest.header().position()) >= signed;
         }
         sleep(TIMERS.source_poll).await;
+        if is_settled {
+            timeout(TIMERS.idle_source_poll, view.needs_header.notified()).await.ok();
+        }
     }
 }
 
 /// Tells `destination` that a source has left its era, until the destination knows that or has
 /// adopted the new era.
-async fn announce_recovery(destination: Arc<dyn Destination>, proof: RecoveryProof) {
-    while destination.submit(Submission::EraEnded(proof.clone())).await != SubmitResult::Redundant {
+async fn announce_recovery(destination: Arc<dyn Destination>, proof: RecoveryProof, ring: KeyRing) {
+    let (source, end) = (proof.recovery.source, Submission::EraEnded(proof));
+    while super::key_proofs::submit_about(source, end.clone(), &ring, &*destination).await
+        != SubmitResult::Redundant
+    {
         sleep(TIMERS.idle_handover_poll).await;
     }
 }
 
-/// Runs the monitor's rounds: passes it events and responses, starts its requests, and submits its evidence.
-async fn run_rounds(
-    context: &Arc<Context>,
-    source: LedgerId,
-    monitor: &Mutex<Monitor>,
-    mut events: mpsc::Receiver<Event>,
-) {
-    let mut history = context.views[source.index()].history.subscribe();
-    history.mark_changed();
-    let (started, mut requests) = (Instant::now(), JoinSet::new());
+/// Runs the monitor's rounds: passes it responses, starts its requests, and submits its evidence.
+async fn run_rounds(context: &Arc<Context>, source: LedgerId) {
+    let (view, mut requests) = (&context.views[source.index()], JoinSet::new());
     // For each destination, the task that submits the newest evidence against a certificate that it
     // relies on.
     let mut submissions = BTreeMap::new();
     loop {
-        let found = {
-            let (now, mut monitor) = (started.elapsed(), monitor.lock());
-            if history.has_changed().unwrap_or(false) {
-                monitor.on_history(history.borrow_and_update().clone());
-            }
-            for _ in 0..events.len() {
-                match events.try_recv() {
-                    Ok(Event::Finalized(it)) => monitor.on_finalized(&it),
-                    Ok(Event::Certified(it)) => monitor.on_certified(now, it),
-                    Ok(Event::Accepted(it)) => monitor.on_accepted(now, *it),
-                    _ => {}
-                }
-            }
+        if requests.is_empty() && view.monitor.lock().is_idle() {
+            view.has_work.notified().await;
+        }
+        let (found, rechecks) = {
+            let (now, mut monitor) = (context.now(), view.monitor.lock());
             while let Some(Ok((request, inputs))) = requests.try_join_next() {
                 monitor.on_inputs(now, &request, inputs);
             }
             for request in monitor.poll(now) {
                 requests.spawn(fetch(context.source(source).clone(), request));
             }
-            monitor.take_evidence()
+            if monitor.has_suspects() {
+                view.needs_header.notify_one();
+            }
+            (monitor.take_evidence(), monitor.take_rechecks())
         };
+        rechecks.into_iter().for_each(|destination| context.doubt(Lane { source, destination }));
         for Detection { evidence, verified, destination } in found {
             // A freeze must not depend on the evidence store, which may be full or may not know the
             // committee.

@@ -28,7 +28,10 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
-        let net = Testnet::new(7, 2);
+        Self::of(Testnet::new(7, 2))
+    }
+
+    fn of(net: Testnet) -> Self {
         let (source, monitor) =
             (net.source(LedgerId(0)), Monitor::new(Arc::new(net.genesis.clone()), LedgerId(0)));
         let (headers, pruned) = (Vec::new(), Height(0));
@@ -103,12 +106,14 @@ impl Fixture {
                 let height = request.suspect.checkpoint().height;
                 let pruned = height < self.pruned;
                 let header = self.headers.iter().find(|it| it.height == height && !pruned);
+                let epoch = request.suspect.checkpoint().epoch;
+                let ending = self.headers.iter().find(|it| it.epoch == epoch && it.next.is_some());
                 let read = request.reads.iter().map(|(to, range, head)| {
                     self.source.batch(*to, range.start.0..range.end.0, head.size)
                 });
                 let inputs = EvidenceInputs {
                     finality: header.map(|it| self.proven(it)),
-                    ending: None,
+                    ending: ending.filter(|_| request.needs_ending).map(|it| self.proven(it)),
                     read: read.collect(),
                     pruned,
                 };
@@ -263,7 +268,7 @@ fn certificates_of_an_invented_epoch_do_not_crowd_out_the_handover_that_invented
     let handover = fork.hand_over(&members);
     let mut client =
         LightClient::new(&fixture.net.genesis, Lane { source: LedgerId(0), destination: TO });
-    client.apply_handover(&handover).unwrap();
+    client.apply_handover(&handover, &fixture.net.genesis).unwrap();
     fixture.show(handover.certificate);
     fork.header.time_ms = 0;
     for _ in 0..16 {
@@ -314,7 +319,9 @@ fn a_forgery_by_a_committee_that_only_its_destination_knows_freezes_that_lane() 
     let mut fork = fixture.source.clone();
     let mut client =
         LightClient::new(&fixture.net.genesis, Lane { source: LedgerId(0), destination: TO });
-    (0..3).for_each(|_| client.apply_handover(&fork.hand_over(&invented_committee)).unwrap());
+    (0..3).for_each(|_| {
+        client.apply_handover(&fork.hand_over(&invented_committee), &fixture.net.genesis).unwrap()
+    });
     fork.send(TO, b"forged");
     let forged = fork.cut().checkpoint();
     fixture.rely(TO, &fork.certify(&forged), &invented_committee);
@@ -404,8 +411,12 @@ fn conflict(net: &Testnet, source: &TestSource, offence: Offence) -> (Evidence, 
         _ => source.certify(&header.checkpoint()).into(),
     };
     let committee = Some(source.committee().clone());
-    let evidence =
-        Evidence { first, second: lie.into(), conflict: ConflictKind::SameHeight, committee };
+    let evidence = Evidence {
+        first,
+        second: lie.into(),
+        conflict: ConflictKind::SameHeight,
+        committee: committee.map(Into::into),
+    };
     let verified = evidence.verify(&net.genesis).unwrap();
     assert_eq!(verified.offence(), offence);
     (evidence, verified)
@@ -442,7 +453,8 @@ fn the_largest_evidence_fits_in_a_submission() {
         let checkpoint = Checkpoint { time_ms, ..header.checkpoint() };
         let votes = Vec::from_iter(largest.indices().map(|index| {
             let other = Checkpoint { height: Height(index.0.into()), ..header.checkpoint() };
-            let batch = [checkpoint.clone()].into_iter().chain(vec![other; MAX_BATCH - 1]);
+            let batch =
+                [checkpoint.clone()].into_iter().chain(vec![other; max_batch(Rules::ONE) - 1]);
             let batch = Vec::from_iter(batch.map(|it| (it, index)));
             Vote::sign_batch(&batch, &testing::vote_key(index.0)).swap_remove(0)
         }));
@@ -463,7 +475,8 @@ fn a_captured_source_and_its_governors_get_a_bounded_number_of_bytes_in_the_pool
         // The piece is verified before its committee is replaced, because a large committee is slow
         // to sign.
         let (evidence, verified) = conflict(&net, &source, Offence::Dispute);
-        evidence_pool.insert(&Evidence { committee: Some(large.clone()), ..evidence }, &verified);
+        evidence_pool
+            .insert(&Evidence { committee: Some(large.signers().clone()), ..evidence }, &verified);
     }
     let bytes: usize = evidence_pool.pieces().iter().map(|(it, _)| it.to_bytes().len()).sum();
     assert!((1..=16 << 20).contains(&bytes), "{bytes}");
@@ -481,4 +494,58 @@ fn forks_of_invented_eras_leave_room_for_a_fork_of_the_true_one() {
     };
     assert_eq!((100..400).filter(|era| takes(*era, 0)).count(), 256);
     assert_eq!([takes(0, 0), takes(0, 0), takes(1, 0), takes(1, 1)], [true, false, false, true]);
+}
+
+#[test]
+fn a_digest_calls_for_its_certificate_only_if_it_is_false() {
+    let mut fixture = Fixture::new();
+    let [at_a_known_height, ahead] = [0, 5].map(|leap| fixture.forge(1, leap));
+    let truth = fixture.certify(3);
+    let needs =
+        [truth, at_a_known_height, ahead].map(|it| fixture.monitor.needs(&(&it.checkpoint).into()));
+    assert_eq!(needs, [Some(false), Some(true), None]);
+    assert!(fixture.monitor.is_idle());
+}
+
+#[test]
+fn a_suspect_that_the_monitor_has_no_room_for_is_asked_for_again() {
+    let mut fixture = Fixture::new();
+    let committee = fixture.source.committee().clone();
+    let rechecks = Vec::from_iter((1..=17).map(|leap| {
+        let forged = fixture.forge(1, leap);
+        fixture.rely(TO, &forged, &committee);
+        fixture.monitor.take_rechecks().contains(&TO)
+    }));
+    assert_eq!(rechecks.iter().position(|it| *it), Some(16));
+}
+
+#[test]
+fn a_pruned_forgery_that_was_cleared_with_a_true_row_is_convicted_with_its_false_one() {
+    let (mut fixture, other) = (Fixture::of(Testnet::under(Rules::TWO, 7, 3)), LedgerId(2));
+    let committee = fixture.source.committee().clone();
+    fixture.cut(1);
+    let forged = fixture.forge(1, 0);
+    fixture.cut(3);
+    fixture.pruned = fixture.certify(3).checkpoint.height;
+    fixture.rely(other, &forged.narrowed(other), &committee);
+    assert!(fixture.evidence().is_empty());
+    fixture.rely(TO, &forged.narrowed(TO), &committee);
+    assert_eq!(fixture.guilty(), [2, 3, 4]);
+}
+
+#[test]
+fn a_pruned_forgery_of_an_ended_epoch_is_convicted_by_a_handover_that_came_without_rows() {
+    let mut fixture = Fixture::of(Testnet::under(Rules::TWO, 7, 3));
+    let (founders, next) = (fixture.source.committee().clone(), fixture.net.committee(1..8));
+    let forged = fixture.forge(5, 0).narrowed(TO);
+    fixture.cut(3);
+    let handover = Handover::from_bytes(fixture.source.hand_over(&next).to_bytes()).unwrap();
+    fixture.headers.push(fixture.source.header.clone());
+    fixture.pruned = fixture.cut(1).height;
+    let mut history = CommitteeHistory::new(Arc::new(fixture.net.genesis.clone()), LedgerId(0));
+    let changes = vec![fixture.net.change(Epoch(0), &founders, &next)];
+    history.update(Handovers { changes, certified: vec![handover], ..Handovers::default() });
+    fixture.monitor.on_history(history);
+    fixture.rely(TO, &forged, &founders);
+    assert_eq!(fixture.guilty(), [2, 3, 4]);
 }

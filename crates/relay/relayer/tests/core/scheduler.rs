@@ -25,6 +25,14 @@ fn a_delivery_leaves_with_its_certificate_and_waits_for_no_cursor() {
 }
 
 #[test]
+fn no_message_is_read_or_uploaded_for_an_evm_chain() {
+    let mut sim = SimulatedLane::to_kind(1, tidewater_protocol::LedgerKind::Evm);
+    sim.publish(3);
+    sim.run(3 * SECOND);
+    assert_eq!((sim.uploads.len(), sim.reads, sim.schedulers[0].pending_messages()), (0, 0, 3));
+}
+
+#[test]
 fn competing_relayers_make_identical_deliveries() {
     let mut sim = SimulatedLane::new(3);
     for _ in 0..10 {
@@ -79,18 +87,7 @@ fn the_lanes_that_are_ready_share_a_bundle_and_wait_for_no_other() {
     let (net, to) = (Testnet::new(4, 4), LedgerId(0));
     let mut scheduler = DeliveryScheduler::new(&net.genesis);
     for id in [1, 2, 3].map(LedgerId) {
-        let (cursor, era, epoch, acknowledged, frozen, paused) = Default::default();
-        let lane = InboundLane {
-            source: id,
-            cursor,
-            era,
-            epoch,
-            acknowledged,
-            settled: acknowledged,
-            frozen,
-            paused,
-        };
-        scheduler.on_inbound(to, lane);
+        scheduler.on_inbound(to, InboundLane { source: id, ..InboundLane::default() });
         let mut source = net.source(id);
         source.send(to, b"body");
         let header = source.cut();
@@ -159,6 +156,15 @@ fn eight_relayers_share_a_backlog() {
     let ((time_alone, alone), (time_together, together)) = (race(1), race(8));
     assert_eq!((alone, together), (BACKLOG, BACKLOG));
     assert!(time_together <= time_alone);
+}
+
+#[test]
+fn a_distant_relayer_carries_more_than_four_chunks_in_each_two_round_trips() {
+    let mut sim = SimulatedLane::new(1);
+    sim.latency = Duration::from_millis(110);
+    sim.publish(BACKLOG);
+    let (time, chunks) = (sim.drain(), sim.reads as u32);
+    assert!(time < sim.latency * chunks * 2 / 3, "{time:?} for {chunks} chunks");
 }
 
 #[test]
@@ -346,12 +352,9 @@ fn each_recovery_of_a_destination_lets_its_messages_be_read_again_and_nothing_el
     let inbound = |cursor, frozen| InboundLane {
         source: LANE.source,
         cursor: Sequence(cursor),
-        era: Era(0),
         epoch: sim.client.epoch(),
-        acknowledged: 0,
-        settled: 0,
         frozen,
-        paused: None,
+        ..InboundLane::default()
     };
     let scheduler = &mut sim.schedulers[0];
     scheduler.on_finalized(now, finalized);

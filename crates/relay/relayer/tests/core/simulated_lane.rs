@@ -23,6 +23,7 @@ enum Event {
     Read(usize, ReadRequest, BatchWithProof),
     ClaimResponse(usize, ClaimResponse),
     SubmitResult(usize, Range<Sequence>, SubmitResult),
+    ProbeResponse(usize, bool),
     Inbound(InboundLane),
     Time(u64),
 }
@@ -222,7 +223,9 @@ impl SimulatedLane {
                 let certified = certify(&self.client, &certificate).unwrap();
                 self.client.acknowledge(&certified, Era(0), u64::MAX).unwrap();
             }
-            Submission::Handover(handover) => self.client.apply_handover(&handover).unwrap(),
+            Submission::Handover(handover) => {
+                self.client.apply_handover(&handover, &self.net.genesis).unwrap()
+            }
             other => panic!("a scheduler never submits {other:?}"),
         }
     }
@@ -288,6 +291,18 @@ impl SimulatedLane {
             Event::Arrives(from, Action::Claim { size, .. }) => {
                 Event::ClaimResponse(from, self.claim(size))
             }
+            Event::Arrives(from, Action::Probe { end, .. }) => {
+                let runs = self.held.iter().map(|(proven, _)| proven.messages().range());
+                let extend = |next, run: Range<_>| if run.contains(&next) { run.end } else { next };
+                let has_arrived = runs.fold(self.client.cursor(), extend) >= end;
+                Event::ProbeResponse(
+                    from,
+                    has_arrived && self.behaviour != DestinationBehaviour::Down,
+                )
+            }
+            Event::ProbeResponse(to, has_arrived) => {
+                return self.schedulers[to].on_probe(self.now, LANE, has_arrived);
+            }
             Event::Arrives(from, Action::Read(request)) => {
                 self.reads += 1;
                 let range = request.sequences.start.0..request.sequences.end.0;
@@ -325,6 +340,7 @@ impl SimulatedLane {
             acknowledged: self.client.acknowledged(),
             frozen: self.client.is_frozen(),
             paused: self.paused,
+            ..InboundLane::default()
         });
         if std::mem::replace(&mut self.reported, inbound) != inbound {
             self.events.extend(inbound.map(|it| (self.now + self.latency, Event::Inbound(it))));

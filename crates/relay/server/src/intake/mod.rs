@@ -8,7 +8,7 @@ mod check;
 use std::sync::Arc;
 
 use tidewater_net::CpuShare;
-use tidewater_protocol::{Delivery, Submission};
+use tidewater_protocol::{Delivery, JointConfirmation, Submission};
 use tokio::sync::{OwnedRwLockWriteGuard, OwnedSemaphorePermit, RwLock, Semaphore};
 
 use crate::ledger::LiveState;
@@ -99,8 +99,24 @@ impl Intake {
         if let Some(result) = known_result(ledger, &submission) {
             return result;
         }
-        let mut results = self.verify(ledger, reputation, vec![submission], None, place).await;
-        results.pop().unwrap_or(SubmitResult::TryLater)
+        // The pool keeps the best confirmation of each lane. A part must be valid by itself to take that place.
+        let parts = match submission {
+            Submission::JointConfirmation(it) if it.sent.is_some() || it.received.is_some() => {
+                let parts = it.split(ledger.id()).map(Submission::Confirmation);
+                let closing = it.log.is_some().then(|| JointConfirmation {
+                    sent: None,
+                    received: None,
+                    ..it.clone()
+                });
+                parts.chain(closing.map(Submission::JointConfirmation)).collect()
+            }
+            other => vec![other],
+        };
+        let results = self.verify(ledger, reputation, parts, None, place).await;
+        results
+            .into_iter()
+            .min_by_key(|it| *it != SubmitResult::Accepted)
+            .unwrap_or(SubmitResult::TryLater)
     }
 
     /// Handles one round's deliveries, which enter the pool together. Returns how many were new.
@@ -191,7 +207,8 @@ impl Intake {
                 &self.freezing
             }
             // Anybody can replay recorded evidence, and each replay costs a full check.
-            (Reputation::Unknown, _) | (_, [Submission::Evidence(_)]) => &self.unknown,
+            (Reputation::Unknown, _)
+            | (_, [Submission::Evidence(_) | Submission::WithRevisions(_)]) => &self.unknown,
             (_, [Submission::Delivery(it)]) if is_large(it) => &self.bulk,
             _ => &self.live,
         }

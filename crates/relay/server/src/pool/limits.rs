@@ -3,7 +3,8 @@
 use tidewater_connector::LARGE_DELIVERY;
 use tidewater_protocol::{Delivery, Encode, MAX_SUBMISSION_BYTES, MessageBatch, Submission};
 
-/// The most submissions in a block. Each may cost a signature check of a millisecond or more.
+/// The most submissions in a block, besides the first delivery from each source. Each may cost a
+/// signature check of a millisecond or more.
 pub const BLOCK_SUBMISSIONS: usize = 96;
 /// The most [`weight`] of messages in a block, except that each lane's first delivery may exceed it.
 pub const BLOCK_WEIGHT: usize = 12 << 20;
@@ -34,11 +35,13 @@ pub fn is_large(delivery: &Delivery) -> bool {
 pub fn control_prefix<'a>(
     submissions: impl Iterator<Item = &'a Submission>,
 ) -> impl Iterator<Item = &'a Submission> {
-    let mut bytes = 0;
+    let mut totals = [0; 2];
     submissions.take(BLOCK_CONTROL_SUBMISSIONS).take_while(move |submission| {
-        let limit = if bytes == 0 { MAX_SUBMISSION_BYTES + 1 } else { BLOCK_CONTROL_BYTES };
-        bytes += bytes_in_block(submission);
-        bytes <= limit
+        // Key proofs have their own room, since the largest recovery may need one in its block.
+        let bytes = &mut totals[usize::from(matches!(submission, Submission::KeyProof(_)))];
+        let limit = if *bytes == 0 { MAX_SUBMISSION_BYTES + 1 } else { BLOCK_CONTROL_BYTES };
+        *bytes += bytes_in_block(submission);
+        *bytes <= limit
     })
 }
 

@@ -1,8 +1,9 @@
 //! The `Checkpoints` stream, which publishes each checkpoint as soon as it is final.
 //!
-//! Validators subscribe without messages and are served first, since relayers can do nothing with the
+//! Validators subscribe to the compact form and are served first, since relayers can do nothing with the
 //! messages until the votes arrive.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -12,11 +13,12 @@ use parking_lot::Mutex;
 use tidewater_connector::pb;
 use tidewater_net::{Rights, Scope};
 use tidewater_protocol::{
-    ConsistencyProof, Encode, Header, Height, LedgerId, Sequence, SignedHeader,
+    ConsistencyProof, Encode, Growth, Header, Height, LedgerId, Sequence, SignedHeader,
 };
 use tokio::sync::broadcast;
 use tokio_stream::StreamExt;
 
+use super::compact_updates::{CompactSubscriber, CompactUpdate};
 use super::subscription::{BUFFER, final_blocks, newest_then_later};
 use crate::ledger::{FinalBlock, FinalChain};
 
@@ -32,7 +34,10 @@ const MAX_SEARCH_BLOCKS: usize = 4096;
 type Update = (pb::CheckpointUpdate, Vec<Option<Bytes>>);
 
 pub struct CheckpointPublisher {
+    ledger: LedgerId,
     newest: Mutex<Option<pb::CheckpointUpdate>>,
+    newest_compact: Mutex<Option<Arc<CompactUpdate>>>,
+    compact: broadcast::Sender<Arc<CompactUpdate>>,
     without_messages: broadcast::Sender<Update>,
     with_messages: broadcast::Sender<Update>,
 }
@@ -41,15 +46,23 @@ impl CheckpointPublisher {
     /// Spawns the task that publishes `ledger`'s checkpoints.
     pub fn start(ledger: impl FinalChain) -> Arc<Self> {
         let [without_messages, with_messages] = [(); 2].map(|()| broadcast::Sender::new(BUFFER));
-        let publisher =
-            Arc::new(Self { newest: Mutex::default(), without_messages, with_messages });
+        let publisher = Arc::new(Self {
+            ledger: ledger.id(),
+            newest: Mutex::default(),
+            newest_compact: Mutex::default(),
+            compact: broadcast::Sender::new(BUFFER),
+            without_messages,
+            with_messages,
+        });
         tokio::spawn(publisher.clone().run(ledger));
         publisher
     }
 
-    /// Returns a stream of updates. With `read_rights` they have the messages that those allow.
+    /// Returns a stream of updates. With `read_rights` they have the messages that those allow. With
+    /// `destinations` they have no others, and only the consistency proof of the trail.
     pub fn subscribe(
         &self,
+        destinations: Option<BTreeSet<LedgerId>>,
         read_rights: Option<impl Fn() -> Rights + Send + 'static>,
     ) -> BoxStream<'static, pb::CheckpointUpdate> {
         let channel =
@@ -57,17 +70,31 @@ impl CheckpointPublisher {
         let later = channel.subscribe();
         let first = self.newest.lock().clone().map(|update| (update, Vec::new()));
         let updates = newest_then_later(first, later, |(update, _)| update.height);
-        let (mut rights, mut lanes) = (Rights::default(), 0);
+        let (mut rights, mut lanes, trail) = (Rights::default(), 0, self.ledger.index());
         Box::pin(updates.map(move |(mut update, batches)| {
             // Rights change only when a ledger joins.
             if let Some(read) = read_rights.as_ref().filter(|_| batches.len() != lanes) {
                 (rights, lanes) = (read(), batches.len());
             }
-            let batches = (0..).map(LedgerId).zip(batches);
+            if destinations.is_some() {
+                update.consistency_proofs =
+                    Vec::from_iter(update.consistency_proofs.get(trail).cloned());
+            }
+            let is_wanted = |to: &LedgerId| destinations.as_ref().is_none_or(|it| it.contains(to));
+            let batches = (0..).map(LedgerId).zip(batches).filter(|(to, _)| is_wanted(to));
             let readable = batches.filter(|(to, _)| rights.allow(Scope::MessagesTo(*to)));
             update.batches.extend(readable.filter_map(|(_, batch)| batch));
             update
         }))
+    }
+
+    /// Returns a stream of updates in the compact form.
+    pub fn subscribe_compact(&self) -> BoxStream<'static, pb::CheckpointUpdate> {
+        let (later, mut subscriber) = (self.compact.subscribe(), CompactSubscriber::default());
+        let first = self.newest_compact.lock().clone();
+        Box::pin(
+            newest_then_later(first, later, |it| it.height()).map(move |it| subscriber.next(&it)),
+        )
     }
 
     async fn run(self: Arc<Self>, ledger: impl FinalChain) {
@@ -100,13 +127,22 @@ impl CheckpointPublisher {
             finality: signed.to_bytes(),
             ..Default::default()
         };
-        let heads = previous.iter().flat_map(|it| it.outbound.iter().zip(&header.outbound));
-        let lanes = (0..).zip(heads).map(|(to, (old, new))| (LedgerId(to), old.size, new.size));
+        let lanes = previous.iter().flat_map(|before| {
+            let heads = (0..).map(LedgerId).zip(&header.outbound);
+            heads.map(|(to, new)| (to, before.lane_head(to).size, new.size))
+        });
         let lanes = Vec::from_iter(lanes);
-        let proofs = lanes.iter().map(|&(to, old, new)| consistency_proof(ledger, to, old, new));
-        if let Some(proofs) = proofs.collect() {
-            (update.previous, update.consistency_proofs) = (previous.map(|it| it.height.0), proofs);
-        }
+        let moved = lanes.iter().filter(|(_, old, new)| old != new);
+        let growth = moved.map(|&(to, old, new)| Some((to, ledger.growth(to, old, new).ok()?)));
+        // Without the growth of every lane, subscribers ask for the proofs.
+        let growth: Option<BTreeMap<_, _>> = growth.collect();
+        let since = previous.zip(growth.as_ref());
+        update.previous = since.map(|(before, _)| before.height.0);
+        let compact = Arc::new(CompactUpdate::new(&update, since));
+        *self.newest_compact.lock() = Some(compact.clone());
+        _ = self.compact.send(compact);
+
+        update.consistency_proofs = since.map(consistency_proofs).unwrap_or_default();
         *self.newest.lock() = Some(update.clone());
         _ = self.without_messages.send((update.clone(), Vec::new()));
         if self.with_messages.receiver_count() > 0 {
@@ -121,12 +157,12 @@ fn last_checkpoint(ledger: &impl FinalChain, heights: Range<u64>) -> Option<Sign
     headers.map_while(Result::ok).find(|signed| signed.header.is_checkpoint)
 }
 
-/// Returns the attachment that proves a lane's growth. Without it, subscribers ask for the proof.
-fn consistency_proof(ledger: &impl FinalChain, to: LedgerId, old: u64, new: u64) -> Option<Bytes> {
-    match old == new {
-        true => Some(ConsistencyProof::default().to_bytes()),
-        false => Some(ledger.consistency_proof(to, old, new).ok()?.to_bytes()),
-    }
+/// Returns the attachments that prove the growth of each lane since `previous`.
+fn consistency_proofs((previous, moved): (&Header, &BTreeMap<LedgerId, Growth>)) -> Vec<Bytes> {
+    let unmoved = ConsistencyProof::default().to_bytes();
+    let proof = |to| Some(moved.get(&to)?.consistency_proof()?.to_bytes());
+    let lanes = (0..).map(LedgerId).take(previous.outbound.len());
+    lanes.map(|to| proof(to).unwrap_or_else(|| unmoved.clone())).collect()
 }
 
 /// Returns the attachment with all messages that a lane gained, if they are few enough.

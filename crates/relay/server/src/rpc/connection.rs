@@ -12,7 +12,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use tidewater_net::tonic::{Request, Status};
 use tidewater_net::{Caller, CpuPool, CpuShare, Quota};
-use tidewater_protocol::VerifyingKey;
+use tidewater_protocol::{Rules, VerifyingKey};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::intake::Reputation;
@@ -28,6 +28,8 @@ const PUBLIC_CHECK_CORES: f64 = 0.5;
 /// The reputation and permits of one submitter: a listed key, or one unauthenticated connection.
 pub struct Relayer {
     reputation: Mutex<Reputation>,
+    /// The greatest rules that it had when it last connected, by its own word.
+    rules: Mutex<Rules>,
     pub submissions: Arc<Semaphore>,
     /// The single permit for verifying a bundle.
     pub bundles: Semaphore,
@@ -36,7 +38,12 @@ pub struct Relayer {
 impl Relayer {
     fn new() -> Self {
         let submissions = Arc::new(Semaphore::new(CONCURRENT_SUBMISSIONS as usize));
-        Self { reputation: Mutex::default(), submissions, bundles: Semaphore::new(1) }
+        Self {
+            reputation: Mutex::default(),
+            rules: Mutex::default(),
+            submissions,
+            bundles: Semaphore::new(1),
+        }
     }
 
     pub fn reputation(&self) -> Reputation {
@@ -152,7 +159,11 @@ impl Connections {
         let identity = caller.and_then(Caller::listed_key);
         get_or_insert(&self.connections, caller.map(|it| it.connection), || Connection {
             relayer: match identity {
-                Some(key) => get_or_insert(&self.relayers, key, Relayer::new),
+                Some(key) => {
+                    let relayer = get_or_insert(&self.relayers, key, Relayer::new);
+                    *relayer.rules.lock() = tidewater_net::stated_rules(request);
+                    relayer
+                }
                 None => Arc::new(Relayer::new()),
             },
             address: identity.is_none().then(|| self.address(caller.map(|it| it.origin))),
@@ -162,6 +173,14 @@ impl Connections {
             key: caller.and_then(|it| it.identity),
             quota: Quota::of(request),
         })
+    }
+
+    /// The greatest rules among the callers with a call open whose keys are `counted`.
+    pub(super) fn greatest_rules(&self, counted: impl Fn(&VerifyingKey) -> bool) -> Option<Rules> {
+        let open = Vec::from_iter(
+            self.relayers.lock().iter().filter_map(|(key, it)| Some((*key, it.upgrade()?))),
+        );
+        open.iter().filter(|(key, _)| counted(key)).map(|(_, it)| *it.rules.lock()).max()
     }
 }
 

@@ -6,7 +6,7 @@ use tidewater_connector::LedgerError;
 use tidewater_host::Host;
 use tidewater_net::tonic::{Request, Status};
 use tidewater_net::{ReadPolicy, Rights, Scope};
-use tidewater_protocol::{Genesis, Height, LedgerId};
+use tidewater_protocol::{Genesis, Height, LedgerId, Rules};
 use tokio::sync::watch;
 
 use super::connection::{Connection, Connections};
@@ -70,13 +70,25 @@ impl<L: FinalChain> Frontend<L> {
         })))
     }
 
-    /// Returns what the caller on `connection` may read now. That grows when a ledger joins.
+    /// The greatest rules that a connected relayer of this ledger has.
+    pub(super) fn relayer_rules(&self) -> Option<Rules> {
+        let name = self.ledger.genesis().register.ledger_name(self.ledger.id());
+        self.connections.greatest_rules(|key| self.read_policy.relays_to(&name, key))
+    }
+
+    /// Returns what the caller on `connection` may read now. That changes when a ledger joins, or
+    /// revises its keys.
     pub fn rights(&self, connection: &Connection) -> Rights {
-        let rights =
-            |it: &Genesis| self.read_policy.rights(&it.register, self.ledger.id(), connection.key);
-        // Those who read everything need not wait for the state's lock.
+        // The state may be older than the revision with which this replica runs.
+        let key =
+            connection.key.filter(|it| !self.ledger.genesis().has_retired(self.ledger.id(), it));
+        let rights = |it: &Genesis| self.read_policy.rights(it, self.ledger.id(), key);
+        // Those who read everything need not wait for the state's lock. But governors are replaced
+        // while the replica runs.
+        let keys = self.ledger.genesis().keys(self.ledger.id()).ok().zip(connection.key);
+        let is_governor = keys.is_some_and(|(keys, key)| keys.governors.contains(&key));
         Some(rights(self.ledger.genesis()))
-            .filter(|it| it.allow(Scope::Ledger))
+            .filter(|it| it.allow(Scope::Ledger) && !is_governor)
             .unwrap_or_else(|| self.ledger.with_recent_relay_state(|state| rights(state.genesis())))
     }
 

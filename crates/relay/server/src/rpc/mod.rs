@@ -7,8 +7,12 @@
 //!
 //! A ledger's own gRPC services can share [`Connection`]'s limits, [`Frontend`] and [`subscription`].
 
+mod archive;
+mod checkpoint_history;
 mod checkpoints;
+mod compact_updates;
 mod connection;
+mod current_keys;
 mod frontend;
 mod inbound;
 mod outbox;
@@ -17,6 +21,8 @@ mod state;
 mod submit;
 pub mod subscription;
 
+pub use archive::ArchiveService;
 pub use connection::Connection;
+pub use current_keys::MAX_SIGNED_AGAIN;
 pub use frontend::{Frontend, to_status};
 pub use service::RelayService;

@@ -1,10 +1,13 @@
 //! The calls that read a source's history: headers, messages, consistency proofs, outcomes and
 //! handovers. Nothing beyond the newest final block is shown.
 
+use std::ops::Range;
+
 use tidewater_connector::{EPOCHS_PER_READ, LedgerError, pb};
 use tidewater_host::{EpochChange, EraStart};
+use tidewater_net::Scope;
 use tidewater_net::tonic::Status;
-use tidewater_protocol::{Encode, Height, LedgerId, RecoveryProof, Sequence, SignedHeader};
+use tidewater_protocol::{Encode, Era, Height, LedgerId, RecoveryProof, Sequence, SignedHeader};
 
 use super::connection::Connection;
 use super::frontend::{Frontend, to_status};
@@ -33,7 +36,9 @@ impl<L: FinalChain> Frontend<L> {
             }),
             result => result,
         });
-        Ok(pb::HeaderReply { finality: read.await?.map_err(to_status)?.to_bytes() })
+        let mut signed = read.await?.map_err(to_status)?;
+        self.renew(&mut signed).await;
+        Ok(pb::HeaderReply { finality: signed.to_bytes() })
     }
 
     pub(super) async fn consistency(
@@ -56,17 +61,55 @@ impl<L: FinalChain> Frontend<L> {
         connection: &Connection,
         request: pb::ReadMessagesRequest,
     ) -> Result<pb::ReadMessagesReply, Status> {
-        let pb::ReadMessagesRequest { destination, sequences, size, max_bytes } = request;
-        let destination = self.final_lane(destination, size)?;
-        let sequences = sequences
-            .filter(|span| span.start < span.end.min(size))
-            .ok_or_else(|| Status::invalid_argument("no such messages are under that size"))?;
-        let max_bytes = max_bytes.min(pb::MAX_READ_BYTES) as usize;
+        let (destination, sequences) = self.final_messages(&request)?;
+        let max_bytes = request.max_bytes.min(pb::MAX_READ_BYTES) as usize;
         let read = self.query(connection, move |ledger| {
-            let batch = ledger.read_messages(destination, sequences.into(), size, max_bytes)?;
+            let batch = ledger.read_messages(destination, sequences, request.size, max_bytes)?;
             Ok(pb::ReadMessagesReply { batch: batch.to_bytes() })
         });
         read.await?.map_err(to_status)
+    }
+
+    pub(super) async fn read_lanes(
+        &self,
+        connection: &Connection,
+        request: pb::ReadLanesRequest,
+    ) -> Result<pb::ReadLanesReply, Status> {
+        if request.lanes.len() > self.tip()?.inbound().len() {
+            return Err(Status::invalid_argument("more lanes are named than there are ledgers"));
+        }
+        let mut lanes = Vec::new();
+        for lane in &request.lanes {
+            self.authorize(connection, Scope::MessagesTo(self.other_ledger(lane.destination)?))?;
+            lanes.push((self.final_messages(lane)?, lane.size));
+        }
+        let mut room = request.max_bytes.min(pb::MAX_READ_BYTES) as usize;
+        let read = self.query(connection, move |ledger| {
+            let mut batches = Vec::new();
+            for ((destination, sequences), size) in lanes {
+                let end = sequences.end.min(Sequence(size));
+                let batch = ledger.read_messages(destination, sequences, size, room)?;
+                batches.push(batch.to_bytes());
+                room = room.saturating_sub(batch.messages.packed().len());
+                if room == 0 || batch.messages.end() < end {
+                    break;
+                }
+            }
+            Ok(pb::ReadLanesReply { batches })
+        });
+        read.await?.map_err(to_status)
+    }
+
+    /// Checks that a request is for some final messages, and returns their destination and numbers.
+    fn final_messages(
+        &self,
+        request: &pb::ReadMessagesRequest,
+    ) -> Result<(LedgerId, Range<Sequence>), Status> {
+        let destination = self.final_lane(request.destination, request.size)?;
+        let sequences = (request.sequences)
+            .filter(|span| span.start < span.end.min(request.size))
+            .ok_or_else(|| Status::invalid_argument("no such messages are under that size"))?;
+        Ok((destination, sequences.into()))
     }
 
     pub(super) async fn outcome(
@@ -78,7 +121,9 @@ impl<L: FinalChain> Frontend<L> {
         let read = self.query(connection, move |ledger| {
             source_receipt(ledger, tip.header().header(), destination, Sequence(request.sequence))
         });
-        Ok(pb::OutcomeReply { receipt: read.await?.map_err(to_status)?.to_bytes() })
+        let mut receipt = read.await?.map_err(to_status)?;
+        self.renew(&mut receipt.signed_header).await;
+        Ok(pb::OutcomeReply { receipt: receipt.to_bytes() })
     }
 
     pub(super) async fn handovers(
@@ -94,15 +139,13 @@ impl<L: FinalChain> Frontend<L> {
         }
         let read = self.query_host(connection, move |host| {
             let start = host.relay_state().recoveries().iter().find(|it| it.header.era.0 == era);
-            let first_epoch = start.map_or(0, |it| it.recovery.epoch.0);
             let ends = host.relay_state().epoch_changes().iter();
             let ends = ends.filter(|it| it.header.epoch.0 >= request.from_epoch);
             let is_in_era = |it: &&EpochChange| it.header.era.0 == era;
             // Earlier eras' changes let a reader verify the committee that a recovery kept.
-            let leads_to_era =
-                |it: &EpochChange| it.header.era.0 < era && it.header.epoch.0 < first_epoch;
-            let changes = ends.clone().filter(|it| is_in_era(it) || leads_to_era(it));
-            let changes = Vec::from_iter(changes.take(EPOCHS_PER_READ).map(|it| it.change.clone()));
+            let changes = host.relay_state().changes_through(Era(era));
+            let changes = changes.filter(|it| it.proposal.epoch.0 >= request.from_epoch);
+            let changes = Vec::from_iter(changes.take(EPOCHS_PER_READ).cloned());
             let ends = Vec::from_iter(ends.filter(is_in_era).take(EPOCHS_PER_READ).cloned());
             let admission = &host.config().admission;
             let admitted_by =
@@ -110,16 +153,24 @@ impl<L: FinalChain> Frontend<L> {
             (start.cloned(), ends, changes, admitted_by.cloned())
         });
         let (_, (start, ends, changes, admitted_by)) = read.await?;
-        let encode = move |ledger: &L| {
+        let read = self.query(connection, move |ledger| with_stored_headers(ledger, start, ends));
+        let (mut start, mut ends) = read.await??;
+        if let Some(signed) = start.as_mut().and_then(|it| it.signed_header.as_mut()) {
+            self.renew(signed).await;
+        }
+        for end in &mut ends {
+            if end.handover().is_none()
+                && let Some(signed) = &mut end.signed_header
+            {
+                self.renew(signed).await;
+            }
+        }
+        let encode = move || {
             let changes = changes.iter().map(Encode::to_bytes).collect();
             let admitted_by = admitted_by.map(|it| it.to_bytes()).unwrap_or_default();
-            Ok(pb::HandoversReply {
-                changes,
-                admitted_by,
-                ..encode_handovers(ledger, start, ends)?
-            })
+            pb::HandoversReply { changes, admitted_by, ..encode_handovers(start, ends) }
         };
-        self.query(connection, encode).await?
+        connection.query(encode).await
     }
 
     /// Checks that the lane to `destination` is final up to `size`. This ledger's own id is allowed,
@@ -136,26 +187,33 @@ impl<L: FinalChain> Frontend<L> {
     }
 }
 
-fn encode_handovers(
+/// A signed header reaches the state a few blocks late. Until then it is read from history.
+fn with_stored_headers(
     ledger: &impl FinalChain,
-    start: Option<EraStart>,
-    ends: Vec<EpochChange>,
-) -> Result<pb::HandoversReply, Status> {
-    // A signed header reaches the state a few blocks late. Until then it is read from history.
+    mut start: Option<EraStart>,
+    mut ends: Vec<EpochChange>,
+) -> Result<(Option<EraStart>, Vec<EpochChange>), Status> {
     let or_stored = |kept: Option<SignedHeader>, height| match kept
         .map_or_else(|| ledger.header_at(height), Ok)
     {
         Err(error @ LedgerError::Unavailable(_)) => Err(to_status(error)),
         result => Ok(result.ok()),
     };
-    let mut reply = pb::HandoversReply::default();
-    if let Some(EraStart { recovery, header, signed_header }) = start
-        && let Some(finality) = or_stored(signed_header, header.height)?
-    {
-        reply.recovery = RecoveryProof { recovery, signed_header: finality }.to_bytes();
+    if let Some(start) = &mut start {
+        start.signed_header = or_stored(start.signed_header.take(), start.header.height)?;
     }
-    for mut end in ends {
+    for end in &mut ends {
         end.signed_header = or_stored(end.signed_header.take(), end.header.height)?;
+    }
+    Ok((start, ends))
+}
+
+fn encode_handovers(start: Option<EraStart>, ends: Vec<EpochChange>) -> pb::HandoversReply {
+    let mut reply = pb::HandoversReply::default();
+    if let Some(EraStart { recovery, signed_header: Some(signed_header), .. }) = start {
+        reply.recovery = RecoveryProof { recovery, signed_header }.to_bytes();
+    }
+    for end in ends {
         match (end.handover(), &end.signed_header) {
             (Some(handover), _) => reply.certified.push(handover.to_bytes()),
             (None, Some(signed)) => {
@@ -165,5 +223,5 @@ fn encode_handovers(
             (None, None) => {}
         }
     }
-    Ok(reply)
+    reply
 }

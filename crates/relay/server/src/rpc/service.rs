@@ -54,7 +54,8 @@ impl<L: FinalChain> Relay for RelayService<L> {
     type InboundStream = Replies<pb::InboundUpdate>;
 
     async fn status(&self, _: Request<pb::StatusRequest>) -> Reply<pb::StatusReply> {
-        self.frontend.status().await.map(Response::new)
+        let relayers = self.inbound.relayers() as u32;
+        Ok(Response::new(pb::StatusReply { relayers, ..self.frontend.status().await? }))
     }
 
     async fn latest_header(&self, _: Request<pb::LatestHeaderRequest>) -> Reply<pb::HeaderReply> {
@@ -67,9 +68,15 @@ impl<L: FinalChain> Relay for RelayService<L> {
         request: Request<pb::CheckpointsRequest>,
     ) -> Reply<Self::CheckpointsStream> {
         let (connection, request) = self.frontend.accept(Scope::Public, request)?;
+        if request.compact && !request.with_messages {
+            return Ok(Response::new(self.checkpoints.subscribe_compact().map(Ok).boxed()));
+        }
         let frontend = self.frontend.clone();
         let rights = request.with_messages.then_some(move || frontend.rights(&connection));
-        Ok(Response::new(self.checkpoints.subscribe(rights).map(Ok).boxed()))
+        let named = Some(&request.destinations[..]).filter(|it| !it.is_empty());
+        Ok(Response::new(
+            self.checkpoints.subscribe(named.map(chosen_sources), rights).map(Ok).boxed(),
+        ))
     }
 
     async fn inbound(&self, request: Request<pb::InboundRequest>) -> Reply<Self::InboundStream> {
@@ -139,6 +146,15 @@ impl<L: FinalChain> Relay for RelayService<L> {
         };
         let (connection, request) = self.frontend.accept(scope, request)?;
         self.frontend.read_messages(&connection, request).await.map(Response::new)
+    }
+
+    async fn read_lanes(
+        &self,
+        request: Request<pb::ReadLanesRequest>,
+    ) -> Reply<pb::ReadLanesReply> {
+        // The handler authorizes each lane that the request names.
+        let (connection, request) = self.frontend.accept(Scope::Public, request)?;
+        self.frontend.read_lanes(&connection, request).await.map(Response::new)
     }
 
     async fn outcome(&self, request: Request<pb::OutcomeRequest>) -> Reply<pb::OutcomeReply> {

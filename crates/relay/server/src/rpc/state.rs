@@ -5,11 +5,13 @@ use std::collections::BTreeSet;
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use tidewater_connector::{CheckpointId, HANDOVERS_PER_PAGE, pb};
+use tidewater_connector::{
+    CheckpointId, HANDOVERS_PER_PAGE, MAX_KEPT_CHECKPOINTS, SOURCES_PER_PAGE, pb,
+};
 use tidewater_host::BackupSummary;
 use tidewater_net::Scope;
 use tidewater_net::tonic::Status;
-use tidewater_protocol::{Encode, Epoch, Era, Height, LedgerId, Sequence};
+use tidewater_protocol::{Encode, Epoch, Era, Height, LedgerId, Rules, Sequence};
 
 use super::connection::Connection;
 use super::frontend::{Frontend, catching_up, to_status};
@@ -25,11 +27,15 @@ impl<L: FinalChain> Frontend<L> {
         self.confirm_lease().await?;
         let tip = self.tip()?;
         Ok(pb::StatusReply {
+            rules: Rules::NEWEST.0.into(),
+            relayer_rules: self.relayer_rules().map_or(0, |it| it.0.into()),
             finality: tip.header().proof().to_bytes(),
+            finality_lag_ms: self.ledger.finality_lag_ms(),
             scheduled_recovery: tip.scheduled_recovery().map(|it| it.to_bytes()),
             inbound: encode_lanes(tip.inbound()),
             ready: self.ledger.is_ready(),
             clock_us: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64),
+            ..Default::default()
         })
     }
 
@@ -54,7 +60,9 @@ impl<L: FinalChain> Frontend<L> {
         let eras = ledger(request.eras_of)?;
         let lost = ledger(request.lost_transfers_of)?;
         let read = self.query_host(connection, move |host| {
-            Some(Ok(if let Some(source) = claims {
+            Some(Ok(if let Some((source, of)) = claims.zip(request.resolved_refund_of) {
+                host.relay_state().was_refund_resolved(source, Sequence(of)).to_bytes()
+            } else if let Some(source) = claims {
                 host.limits().inbound(source)?.claims().page(request.first_claim).to_bytes()
             } else if let Some(source) = leaves {
                 host.relay_state()
@@ -105,6 +113,9 @@ impl<L: FinalChain> Frontend<L> {
         connection: &Connection,
         request: pb::PastCertificatesRequest,
     ) -> Result<pb::PastCertificatesReply, Status> {
+        if let Some(sources) = request.kept_of {
+            return self.kept_checkpoints(connection, sources).await;
+        }
         let read = self.query(connection, move |ledger| {
             let (certificates, next) = ledger.certificates_from(Height(request.from_height))?;
             let items = certificates.iter().filter_map(|it| {
@@ -120,6 +131,32 @@ impl<L: FinalChain> Frontend<L> {
         read.await?.map_err(to_status)
     }
 
+    async fn kept_checkpoints(
+        &self,
+        connection: &Connection,
+        sources: pb::Span,
+    ) -> Result<pb::PastCertificatesReply, Status> {
+        let read = self.query_host(connection, move |host| {
+            let clients = host.relay_state().light_clients().iter().take(sources.end as usize);
+            Vec::from_iter(clients.skip(sources.start as usize).take(SOURCES_PER_PAGE).cloned())
+        });
+        let (height, clients) = read.await?;
+        let list = connection.query(move || {
+            let kept = clients.iter().flat_map(|client| {
+                let mut older = Vec::from_iter(client.trusted_certificates(0..usize::MAX));
+                older.extend(client.recent());
+                // A page beyond the last handover leaves only what the state rests on.
+                let current = client.trusted_certificates(usize::MAX - 1..usize::MAX);
+                let all = current.chain(older.into_iter().rev());
+                let (ids, mut seen) =
+                    (all.map(|it| CheckpointId::from(&it.checkpoint)), BTreeSet::new());
+                ids.filter(move |id| seen.insert(*id)).take(MAX_KEPT_CHECKPOINTS)
+            });
+            kept.map(|id| id.to_bytes()).collect()
+        });
+        Ok(pb::PastCertificatesReply { next_height: height.next().0, items: list.await? })
+    }
+
     pub(super) async fn chain_link(
         &self,
         connection: &Connection,
@@ -127,10 +164,14 @@ impl<L: FinalChain> Frontend<L> {
     ) -> Result<pb::ChainLinkReply, Status> {
         let read = self.query_host(connection, move |host| {
             let source = LedgerId(request.source.try_into().ok()?);
-            host.relay_state().chain_link(source, Era(request.era), Epoch(request.epoch))
+            let (state, era, epoch) = (host.relay_state(), Era(request.era), Epoch(request.epoch));
+            match request.wants_committee {
+                true => state.followed_committee(source, era, epoch).map(|it| it.to_bytes()),
+                false => state.chain_link(source, era, epoch).map(|it| it.to_bytes()),
+            }
         });
         let (height, link) = read.await?;
-        Ok(pb::ChainLinkReply { height: height.0, link: link.map(|it| it.to_bytes()) })
+        Ok(pb::ChainLinkReply { height: height.0, link })
     }
 
     pub(super) async fn evidence(

@@ -8,7 +8,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tidewater_aggregator::rotation_file::{self, Record};
-use tidewater_net::{Dialer, Proxy, PublicAccess, keyfile, versioned_toml};
+use tidewater_net::{Dialer, Endpoint, Proxy, PublicAccess, keyfile, versioned_toml};
 use tidewater_protocol::{CommitteeChange, Genesis};
 
 use super::Error;
@@ -28,6 +28,8 @@ pub struct Config {
     pub data: PathBuf,
     /// The address on which it serves nodes and listed clients.
     pub listen: SocketAddr,
+    /// The address at which other nodes reach this one, once it has moved (docs/operating/moving.md).
+    pub announce: Option<Endpoint>,
     /// The listener for unauthenticated clients.
     #[serde(default)]
     pub public: PublicAccess,

@@ -22,7 +22,7 @@ pub(super) fn checkpoints(source: &dyn Source) -> impl Stream<Item = CheckpointU
             item
         }
     };
-    source.checkpoints(false).map(complete).buffered(AT_ONCE)
+    source.compact_checkpoints().map(complete).buffered(AT_ONCE)
 }
 
 async fn fetch(

@@ -23,9 +23,11 @@ use std::{
     io,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 pub use config::Config;
+use futures::future::join;
 use latest_headers::LatestHeaders;
 use memory::LogCoverage;
 use parking_lot::Mutex;
@@ -33,11 +35,12 @@ use permits::Permits;
 use rotation_task::{RotationHandle, RotationService, RotationTask};
 use service::Service;
 use tidewater_connector::{
-    Source,
+    AddressBook, Source,
     pb::{rotation_server::RotationServer, validator_server::ValidatorServer},
 };
 use tidewater_net::{
-    Access, Allowance, CpuShare, Limits, Listing, Metrics, Network, NetworkError, Runtimes,
+    Access, Allowance, Contact, CpuShare, Dialer, Limits, Listing, Metrics, Network, NetworkError,
+    Runtimes,
     durable_file::seal,
     keyfile::{self, KeyError},
     listen, serve_on,
@@ -54,6 +57,8 @@ const LARGEST_REQUEST: usize = 2 * MAX_LEDGERS;
 /// The CPU quota for reading and verifying one source's answers. An honest source needs a tenth of
 /// it.
 const CORES_PER_SOURCE: f64 = 0.15;
+/// How often a ledger that is gone is asked whether it still runs.
+const GONE_POLL: Duration = Duration::from_secs(10);
 /// The CPU limit for the connections to the other validators, which agree on changes of committee.
 const CORES_FOR_PEERS: f64 = 0.5;
 
@@ -111,10 +116,10 @@ struct WatchedSource {
 }
 
 /// Runs a validator until something fails. Dropping the future stops it. It calls `connect` once for
-/// each ledger, including those that join later.
+/// each ledger, including those that join later, with the validator's dialer.
 pub async fn run(
     config: Config,
-    connect: impl Fn(&Network, LedgerId) -> Arc<dyn Source>,
+    connect: impl Fn(&Network, LedgerId, &Dialer) -> Arc<dyn Source>,
 ) -> Result<(), Error> {
     let network = Network::load(&config.network)?;
     let genesis = network.genesis().clone();
@@ -125,7 +130,7 @@ pub async fn run(
     let log_path = config.log_path();
     let mut coverage =
         LogCoverage::before_opening(&log_path, &config.vote_key).map_err(Error::file(data))?;
-    let log = open_log(&log_path, &genesis)?;
+    let mut log = open_log(&log_path, &genesis)?;
     let mut signer = match key_erasure::has_happened(&config)
         .map_err(Error::file(&config.vote_key))?
     {
@@ -145,7 +150,7 @@ pub async fn run(
         );
     }
     coverage.after_opening(&log_path, is_copy, newest).map_err(Error::file(data))?;
-    seal::note_folders(&marker, std::slice::from_ref(data)).map_err(Error::file(&marker))?;
+    log.note_as_newest(data, &marker).map_err(Error::file(&marker))?;
     let log = Arc::new(Mutex::new(log));
     VoteLog::renew_seal(&log, data).map_err(Error::file(&log_path))?;
     let sealing = keep_sealed(log.clone(), data);
@@ -157,7 +162,10 @@ pub async fn run(
         .map_err(Error::file(&latest_path))?;
     let (rotation, offers) = RotationHandle::new();
     let node = Arc::new(Node {
-        voter: Voter::new(signer),
+        voter: Voter::new(
+            signer,
+            Duration::from_millis(network.file().parameters.checkpoint_ms.get()),
+        ),
         rotation,
         latest,
         coverage,
@@ -168,7 +176,11 @@ pub async fn run(
     });
     let listener = listen(config.listen).map_err(Error::Listen)?;
     let metrics_listener = config.metrics.map(listen).transpose().map_err(Error::Listen)?;
-    let (dialer, metrics) = (config.dialer()?.with_cores(CORES_FOR_PEERS), Metrics::new());
+    let book = data.join("addresses");
+    let addresses = AddressBook::of_node(&network, config.dialer()?, book.clone());
+    let addresses = addresses.map_err(Error::file(&book))?;
+    tidewater_aggregator::follow_keys(&network, &addresses.dialer());
+    let (dialer, metrics) = (addresses.dialer().with_cores(CORES_FOR_PEERS), Metrics::new());
     metrics
         .gauge(
             "validator_damaged_logs",
@@ -187,20 +199,25 @@ pub async fn run(
     let routes =
         Routes::new(service.max_decoding_message_size(LARGEST_REQUEST)).add_service(rotation);
     let member = node.clone();
-    let batch_window = voter::batch_window(network.file().parameters.checkpoint_ms.get());
     let listing = move |it: &_| {
         member.is_member(it).then_some(Listing::Node).or(network.latest().listing(it))
     };
+    let listed = listing.clone();
+    let routes = routes.add_service(addresses.service(move |it| listed(it) == Some(Listing::Node)));
     let access = Access { listing, public: config.public, limits: limits() };
     let serving = serve_on(listener, &identity, routes, access, Runtimes::current());
     let publisher = node.clone();
-    let mut publishing =
-        JoinSet::from_iter([async move { publisher.voter.publish(log, batch_window).await }]);
+    let mut publishing = JoinSet::from_iter([async move { publisher.voter.publish(log).await }]);
     let failure = async {
         tokio::try_join!(
             async {
                 let ended = publishing.join_next().await;
                 ended.map_or(Ok(()), |joined| joined?).map_err(Error::file(&log_path))
+            },
+            async {
+                let (key, endpoint) = (identity.clone(), config.announce.clone());
+                addresses.clone().announce(key, endpoint, || node.known_nodes()).await;
+                Ok(())
             },
             async { sealing.await.map_err(Error::file(&log_path)) },
             async { node.latest.keep_saving().await.map_err(Error::file(&latest_path)) },
@@ -219,6 +236,7 @@ pub async fn run(
             },
         )
     };
+    let connect = |network: &_, ledger| connect(network, ledger, &addresses.dialer());
     let working = node.clone().watch_sources(connect, &metrics);
     tokio::select! {
         // The sources come first, so that they are connected before the first request is served.
@@ -260,17 +278,26 @@ impl Node {
             let gauge = signed.get_or_create(&labels).clone();
             let abstaining = abstentions.get_or_create(&labels).clone();
             let (node, behind, metrics) = (self.clone(), behind.clone(), metrics.clone());
-            let report = move |height: Height, outcome| {
-                report_abstention(ledger, height, outcome, &abstaining);
-                gauge.set(height.0 as i64);
+            let stop_awaiting = move || {
                 let mut behind = behind.lock();
                 behind.remove(&ledger);
                 metrics.set_ready(behind.is_empty());
             };
-
             cpu.run(async move {
-                let catching_up = node.coverage.catch_up(&*source, &node.latest);
-                tokio::join!(node.voter.watch(&*source, &node.latest, report), catching_up);
+                let report = |height: Height, outcome| {
+                    report_abstention(ledger, height, outcome, &abstaining);
+                    gauge.set(height.0 as i64);
+                    stop_awaiting();
+                };
+                loop {
+                    let catching_up = node.coverage.catch_up(&*source, &node.latest);
+                    tokio::select! {
+                        _ = join(node.voter.watch(&*source, &node.latest, report), catching_up) => return,
+                        () = node.await_dormancy(&*source, true) => stop_awaiting(),
+                    }
+                    abstaining.set(0);
+                    node.await_dormancy(&*source, false).await;
+                }
             })
         };
         let (mut network, mut watches) = (self.network.latest(), JoinSet::new());
@@ -288,6 +315,33 @@ impl Node {
             }
             network = grown;
         }
+    }
+
+    /// Waits until `source` is gone and silent, or else until it is not. While it answers, a peer that was
+    /// restored from a backup may need its messages certified again (protocol-2.md, rule 8.1).
+    async fn await_dormancy(&self, source: &dyn Source, is_dormant: bool) {
+        loop {
+            if is_dormant {
+                self.network.await_gone(source.ledger()).await;
+            }
+            if is_dormant
+                == (self.network.is_gone(source.ledger()) && source.newest().await.is_err())
+            {
+                return;
+            }
+            tokio::time::sleep(GONE_POLL).await;
+        }
+    }
+
+    /// The members of the newest committee, and every ledger's replicas.
+    fn known_nodes(&self) -> Vec<Contact> {
+        let members = self.voter.with_signer(|signer| {
+            let (committee, addresses) = signer.chain().newest();
+            Some(Contact::of_committee(committee, addresses))
+        });
+        let network = self.network.latest();
+        let replicas = network.ledgers().flat_map(|it| network.replica_contacts(it));
+        members.into_iter().flatten().chain(replicas).collect()
     }
 
     fn is_member(&self, identity: &VerifyingKey) -> bool {

@@ -38,7 +38,7 @@ use tidewater_aggregator::{
 };
 
 /// How many more peers are dialled in each poll, so that the handshakes do not hold up votes on checkpoints.
-const DIALS_PER_POLL: usize = 8;
+const DIALS_PER_POLL: usize = 16;
 
 /// What the task shares with the rest of the validator.
 pub(super) struct RotationHandle {
@@ -137,7 +137,9 @@ impl RotationTask {
             folder_anchor: network.anchor_path().map(AnchorFile::at),
             began: Instant::now(),
         };
-        signer.on_chain(task.step(signer.key())?.chain());
+        let synced = task.step(signer.key())?;
+        signer.on_chain(synced.chain());
+        signer.on_commit_vote(synced.committed_revisions());
         Ok(task)
     }
 
@@ -174,6 +176,8 @@ impl RotationTask {
             let synced = synced?;
             node.voter.with_signer(|signer| {
                 signer.on_chain(synced.chain());
+                // protocol-2.md, rule 5.9: no retired key counts here once the commit vote has left.
+                signer.on_commit_vote(synced.committed_revisions());
                 Some(())
             });
             node.rotation.synced.send_replace(Some(synced.clone()));
@@ -206,12 +210,17 @@ impl RotationTask {
             for validator in others.iter().cycle().skip(signer + 1).take(dialled) {
                 let (to, now) = (validator.member.key, Instant::now());
                 let dial = || Peer {
-                    channel: dialer.channel(&validator.contact()),
+                    channel: dialer
+                        .clone()
+                        .with_fan_out(others.len())
+                        .channel(&validator.contact()),
                     last: None,
                     due: Some(now),
                 };
                 let peer = peers.entry(to).or_insert_with(dial);
-                if peer.due.take_if(|due| *due <= now).is_some() {
+                let is_level = synced.is_level_with(peer.last.as_ref());
+                let rest = if is_level { TIMERS.rotation_backoff } else { Duration::ZERO };
+                if peer.due.take_if(|due| *due + rest <= now).is_some() {
                     let (genesis, channel) = (node.genesis.clone(), peer.channel.clone());
                     let request = synced.request(peer.last.as_ref());
                     requests.spawn(async move {

@@ -6,15 +6,12 @@
 use std::{sync::Arc, time::SystemTime};
 
 use futures::{StreamExt, stream::BoxStream};
-use tidewater_connector::{
-    chosen_sources,
-    pb::{self, validator_server::Validator},
-};
+use tidewater_connector::pb::{self, validator_server::Validator};
 use tidewater_net::{
     Caller, async_trait,
     tonic::{Request, Response, Status},
 };
-use tidewater_protocol::{Encode, Height, LedgerId, VerifyingKey};
+use tidewater_protocol::{Encode, Height, LedgerId, Rules, VerifyingKey};
 
 use super::{Node, WatchedSource};
 use crate::Voting;
@@ -53,11 +50,9 @@ impl Validator for Service {
     type VotesStream = BoxStream<'static, Result<pb::VoteBatch, Status>>;
 
     async fn votes(&self, request: Request<pb::VotesRequest>) -> Reply<Self::VotesStream> {
-        let sources = chosen_sources(&request.get_ref().sources);
-        let (listed, is_paced) = (listed_key(&request), request.get_ref().paced);
-        let frames = self.0.voter.votes.read(connection(&request), listed, is_paced, sources);
-        let frames = frames.ok_or_else(one_stream)?;
-        Ok(Response::new(frames.map(|votes| Ok(pb::VoteBatch { votes })).boxed()))
+        let (connection, listed) = (connection(&request), listed_key(&request));
+        let frames = self.0.voter.votes.read(connection, listed, request.get_ref());
+        Ok(Response::new(frames.ok_or_else(one_stream)?.map(Ok).boxed()))
     }
 
     async fn sign(&self, request: Request<pb::SignRequest>) -> Reply<pb::VoteBatch> {
@@ -68,9 +63,9 @@ impl Validator for Service {
         let answer = async || {
             let vote = match voter.votes.find(ledger, height) {
                 Some(posted) if bls => voter.bls_vote(posted).await,
-                posted => posted.map(|it| it.encoded.clone()),
+                posted => posted.map(|it| it.encoded()),
             };
-            Response::new(pb::VoteBatch { votes: Vec::from_iter(vote) })
+            Response::new(pb::VoteBatch { votes: Vec::from_iter(vote), batches: Vec::new() })
         };
         // The wait is bounded, because the stream may stop before that height or skip it, and the
         // caller asks only once.
@@ -125,7 +120,12 @@ impl Validator for Service {
             request.into_inner().block.and_then(|pb::SignRequest { source, height, .. }| {
                 voter.timestamps.lock().voted_ms(LedgerId(source.try_into().ok()?), Height(height))
             });
-        Ok(Response::new(pb::ValidatorStatus { sources, retired, voted_ms }))
+        Ok(Response::new(pb::ValidatorStatus {
+            sources,
+            retired,
+            voted_ms,
+            rules: Rules::NEWEST.0.into(),
+        }))
     }
 
     async fn latest(&self, request: Request<pb::LatestRequest>) -> Reply<pb::LatestReply> {

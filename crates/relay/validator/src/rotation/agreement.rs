@@ -234,7 +234,11 @@ impl Agreement {
         // Section 6: a proposal with a prepare certificate stays a candidate after its approvals
         // expire, because a member that is locked on it can vote for nothing else.
         let is_candidate = |&index: &usize| {
-            now_ms < self.state.proposals[index].expires_ms || self.prepared_in(index).is_some()
+            let ApprovedProposal { proposal, expires_ms, .. } = &self.state.proposals[index];
+            // protocol-2.md, rule 5.9: retired governors cannot have a rival revision endorsed.
+            let continues_ring =
+                proposal.revisions.iter().all(|it| self.genesis.ring.is_continued_by(it));
+            (now_ms < *expires_ms && continues_ring) || self.prepared_in(index).is_some()
         };
         self.candidates = self.indices().filter(is_candidate).collect();
         self.now_ms = now_ms;

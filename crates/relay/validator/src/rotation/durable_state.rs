@@ -4,8 +4,8 @@
 //! A member that holds an undecided proposal polls its peers, and offers each what that peer's last
 //! reply lacked. While nothing is proposed, no member polls.
 
-use tidewater_aggregator::{CommitteeChain, Offer, Reply, Request};
-use tidewater_protocol::{Digest, Epoch};
+use tidewater_aggregator::{CommitteeChain, Offer, Reply, Report, Request};
+use tidewater_protocol::{Digest, Epoch, Revision};
 
 use super::agreement::State;
 
@@ -29,6 +29,14 @@ impl DurableRotation {
     /// members.
     pub fn is_deciding(&self) -> bool {
         self.is_deciding
+    }
+
+    /// The revisions in the proposal that has this validator's commit vote.
+    pub fn committed_revisions(&self) -> &[Vec<Revision>] {
+        let State { report, proposals, .. } = &self.agreement;
+        let committed = report.commit.map(|vote| vote.proposal);
+        let index = report.proposals.iter().position(|it| Some(it.digest) == committed);
+        index.map_or(&[], |index| &proposals[index].proposal.revisions)
     }
 
     /// Whether the validator has learned that it has left the committee.
@@ -72,6 +80,22 @@ impl DurableRotation {
             Some(Reply::Decided(_)) | None => None,
         };
         Request { epoch, committee, offer }
+    }
+
+    /// Whether a peer that gave the reply `last` has cast every vote that this validator has. Its next
+    /// vote needs the same quorum as this validator's, so it is unlikely to have news.
+    pub fn is_level_with(&self, last: Option<&Reply>) -> bool {
+        let Some(Reply::Undecided(_, _, theirs)) = last else { return false };
+        let votes = |it: &Report| {
+            [it.prepare, it.precommit, it.commit].map(|it| it.map(|it| (it.attempt, it.proposal)))
+        };
+        let ours = &self.agreement.report;
+        ours.proposals.len() == 1
+            && ours.prepare.is_some()
+            && votes(ours)
+                .into_iter()
+                .zip(votes(theirs))
+                .all(|(own, other)| own.is_none() || own == other)
     }
 
     /// The answer to a request about `epoch` and its `committee`.

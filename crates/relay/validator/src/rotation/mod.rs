@@ -13,15 +13,15 @@ use agreement::{Agreement, EarlierState, State};
 pub use durable_state::DurableRotation;
 use tidewater_aggregator::{CommitteeChain, Offer, Reply, TrustAnchor};
 use tidewater_protocol::{
-    Bytes, CommitteeChange, Decode, DecodeError, Digest, Encode, Epoch, Genesis, PublicKey,
-    VerifyError, VoteKey,
+    AppliedChange, Bytes, CommitteeChange, Decode, DecodeError, Digest, Encode, Epoch, Genesis,
+    PublicKey, VerifyError, VoteKey,
 };
 
 /// A validator's commit votes, by epoch and committee, each with what it needs to complete that change.
 type Commits = BTreeMap<(Epoch, Digest), State>;
 
 /// The stored vote key, chain, state of the agreement, and time of leaving the committee.
-type Record<S> = (PublicKey, TrustAnchor, Vec<CommitteeChange>, S, Option<u64>);
+type Record<S> = (PublicKey, TrustAnchor, Vec<AppliedChange>, S, Option<u64>);
 
 /// Decodes what [`Rotation::sync`] stored, in this release or in one without a precommit vote.
 fn decode(bytes: Bytes) -> Result<(Record<State>, Commits), DecodeError> {
@@ -80,7 +80,7 @@ impl Rotation {
         stored: Bytes,
     ) -> io::Result<Vec<tidewater_protocol::CommitteeChange>> {
         let ((_, _, changes, ..), _) = decode(stored).map_err(io::Error::other)?;
-        Ok(changes)
+        Ok(changes.into_iter().map(|it| it.change).collect())
     }
 
     /// The state of a key that has stored nothing. Its first [`sync`](Self::sync) stores it, so that
@@ -217,7 +217,8 @@ impl Rotation {
     }
 
     fn begin_epoch(&mut self, mut state: State) {
-        let (genesis, current) = (self.chain.genesis().clone(), self.chain.current());
+        let (ring, current) = (self.chain.ring().clone(), self.chain.current());
+        let genesis = Arc::new(Genesis { ring, ..(**self.chain.genesis()).clone() });
         // Section 6, agreement rule 4: one commit vote for an epoch and committee.
         if state.report.commit.is_none()
             && let Some(committed) = self.commits.get(&(self.chain.epoch(), current.digest()))

@@ -59,7 +59,14 @@ impl VoteLog<VoteLogFile> {
     /// used another folder. It may then lack any later vote.
     pub(crate) fn is_copy(&self, folder: &Path, marker: &Path) -> io::Result<bool> {
         let is_superseded = self.stamp.is_some() && seal::is_superseded(marker, folder);
-        Ok(is_superseded || seal::is_copied_log(folder, self.stamp)?)
+        let is_behind = self.wal.was_rolled_back(&seal::high_water_mark(marker));
+        Ok(is_superseded || is_behind || seal::is_copied_log(folder, self.stamp)?)
+    }
+
+    /// Notes in and beside `marker` that this log, which is in `folder`, is the validator's newest.
+    pub(crate) fn note_as_newest(&mut self, folder: &Path, marker: &Path) -> io::Result<()> {
+        seal::note_folders(marker, &[folder.into()])?;
+        self.wal.keep_high_water_mark(&seal::high_water_mark(marker))
     }
 
     /// Seals the log anew. Votes wait only for the one record that this adds.

@@ -416,7 +416,7 @@ fn a_record_from_before_precommit_votes_keeps_its_lock() {
     };
     let prepares = |second_vote: Option<PhaseVote>| {
         let report = (vec![status(&other)], 1u32, None::<PhaseVote>, second_vote);
-        let (state, changes) = ((vec![other.clone()], report, 1u32), Admission::NONE);
+        let (state, changes) = ((vec![other.clone()], report, 1u32), <Admission>::NONE);
         let record = (key.public_key(), TrustAnchor::of(&genesis), changes, state, None::<u64>);
         let mut member = Honest::start(&genesis, 3, Some(record.to_bytes()));
         member.step(Duration::ZERO);

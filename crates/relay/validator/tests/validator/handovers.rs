@@ -51,7 +51,10 @@ fn a_member_who_stays_never_signs_a_certified_handover_against_its_vote_on_the_o
     let certificate = testing::certify(&last.header().checkpoint(), &chosen.genesis.committee);
     let mut committees = CommitteeHistory::new(chosen.genesis.clone(), SOURCE);
     committees.update(Handovers {
-        certified: vec![Handover { certificate, next }],
+        certified: vec![Handover {
+            certificate,
+            next: tidewater_protocol::NextCommittee::Whole(next),
+        }],
         ..chosen.handovers()
     });
     core.signer.on_committees(committees);
@@ -158,7 +161,7 @@ fn a_validator_retires_only_when_the_last_source_has_certified_its_handover() {
         let by = |signers| testing::certify_by(&checkpoint, &genesis.committee, signers);
         for (certificate, retired) in [(by(0..2), false), (by(0..3), is_last)] {
             let mut committees = CommitteeHistory::new(genesis.clone(), source);
-            let certified = vec![Handover::certified(certificate, next.clone())];
+            let certified = vec![Handover::certified(certificate, &genesis.committee, &next)];
             committees.update(Handovers { certified, ..history.handovers() });
             core.signer.on_committees(committees);
             assert_eq!(core.signer.is_retired(), retired);
@@ -199,7 +202,7 @@ fn governors_cannot_install_a_committee_that_its_members_operators_have_not_adop
         Err(SignError::UnknownCommittee(epoch))
     );
 
-    let anchor = TrustAnchor { epoch, committee, addresses };
+    let anchor = TrustAnchor { epoch, committee, addresses, revisions: Vec::new() };
     core.signer.on_chain(&CommitteeChain::new(history.genesis.clone(), anchor));
     core.signer.on_header(&recovered, NO_PROOFS).unwrap();
 }
@@ -278,9 +281,10 @@ fn puppet_history(genesis: &Arc<Genesis>) -> (TrustAnchor, Handovers) {
     history.recover(attackers.clone(), addresses.clone());
     let certified = Vec::from_iter((0..20).map(|_| {
         let last = history.hand_over(attackers.clone()).header().checkpoint();
-        Handover::certified(testing::certify(&last, &attackers), attackers.clone())
+        Handover::certified(testing::certify(&last, &attackers), &attackers, &attackers)
     }));
-    let anchor = TrustAnchor { epoch: Epoch(1), committee: attackers, addresses };
+    let anchor =
+        TrustAnchor { epoch: Epoch(1), committee: attackers, addresses, revisions: Vec::new() };
     (anchor, Handovers { certified, ..history.handovers() })
 }
 
@@ -330,11 +334,12 @@ fn a_chain_from_an_anchor_reads_the_handovers_that_lead_to_it_and_serves_none_of
     let (mut current, mut certified) = (history.genesis.committee.clone(), Vec::new());
     for next in [committee(1..5), committee(2..6)] {
         let last = history.hand_over(next.clone()).header().checkpoint();
-        certified.push(Handover::certified(testing::certify(&last, &current), next.clone()));
+        certified.push(Handover::certified(testing::certify(&last, &current), &current, &next));
         current = next;
     }
     let addresses = testing::addresses(&current);
-    let anchor = TrustAnchor { epoch: Epoch(2), committee: current, addresses };
+    let anchor =
+        TrustAnchor { epoch: Epoch(2), committee: current, addresses, revisions: Vec::new() };
     let mut committees = CommitteeHistory::new(history.genesis.clone(), SOURCE);
     committees.on_chain(&CommitteeChain::new(history.genesis.clone(), anchor));
     committees.update(history.handovers());
@@ -368,12 +373,13 @@ fn a_ledger_that_joined_below_the_anchor_is_followed_from_its_admission() {
     let change = net.change(Epoch(0), &net.genesis.committee, &admitting);
     let sitting = testing::adding(&committee(1..5), &[ledger_keys(newcomer)], &[]);
     let handover = net.newcomer(newcomer, &Admission(vec![change.clone()])).hand_over(&sitting);
-    let (genesis, addresses) = (Arc::new(net.genesis), testing::addresses(&sitting));
-    let anchor = TrustAnchor { epoch: Epoch(2), committee: sitting, addresses };
+    let (genesis, addresses) = (Arc::new(net.genesis.clone()), testing::addresses(&sitting));
+    let anchor =
+        TrustAnchor { epoch: Epoch(2), committee: sitting, addresses, revisions: Vec::new() };
 
     let mut committees = CommitteeHistory::new(genesis.clone(), newcomer);
     committees.on_chain(&CommitteeChain::new(genesis.clone(), anchor));
-    let (certified, admitted_by) = (vec![handover], Some(change));
+    let (certified, admitted_by) = (vec![handover], net.admission([change]).0.pop());
     let report = Handovers { certified, admitted_by, ..Handovers::default() };
     committees.update(report.clone());
     assert_eq!((committees.epoch(), committees.is_on_chain()), (Epoch(2), true));

@@ -6,6 +6,7 @@ mod agreement;
 #[path = "../../../aggregator/tests/aggregator/fixtures.rs"]
 mod fixtures;
 mod handovers;
+mod many_ledgers;
 mod process;
 mod proposal_file;
 mod signer;

@@ -41,6 +41,7 @@ impl NetworkDir {
             LedgerEntry::new(&ledger_keys(ledger), std::iter::repeat("127.0.0.1:1".into()))
         };
         let network = Network::new(NetworkFile {
+            rules: Default::default(),
             earlier_changes: Vec::new(),
             addresses: Default::default(),
             access: None,
@@ -67,6 +68,7 @@ impl NetworkDir {
     fn config(&self, number: u16) -> Config {
         let path = |name| self.folder.path().join(format!("{number}.{name}"));
         Config {
+            announce: None,
             public: Default::default(),
             network: self.folder.path().join("network.toml"),
             vote_key: path("vote"),
@@ -84,7 +86,7 @@ impl NetworkDir {
     }
 
     fn start_on(&self, number: u16, sources: Vec<Arc<dyn Source>>) -> JoinHandle<()> {
-        let running = run(self.config(number), move |_, ledger| sources[ledger.index()].clone());
+        let running = run(self.config(number), move |_, ledger, _| sources[ledger.index()].clone());
         tokio::spawn(async { running.await.unwrap() })
     }
 
@@ -308,7 +310,8 @@ async fn a_recovery_follows_a_fork(goes_on: bool, ordered: std::ops::Range<usize
     ledger.handovers.lock().clear();
     chosen.recover(ordered.0.clone(), ordered.1.clone());
     let epoch = chosen.clone().send("").header().epoch;
-    let anchor = TrustAnchor { epoch, committee: ordered.0, addresses: ordered.1 };
+    let anchor =
+        TrustAnchor { epoch, committee: ordered.0, addresses: ordered.1, revisions: Vec::new() };
     let validators = (0..6).map(|number| TrustAnchor::path_beside(&site.config(number).vote_key));
     for path in validators.chain(site.network().anchor_path()) {
         anchor.save(&path, site.genesis.network).unwrap();

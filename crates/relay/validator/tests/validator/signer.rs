@@ -125,7 +125,7 @@ fn one_signature_covers_a_whole_batch_and_all_of_it_is_logged() {
     let votes = core.flush();
     let signature = |vote: &Vote| match vote.signature {
         CheckpointSignature::Batch(_, signature) => signature,
-        CheckpointSignature::Bls(_) => panic!("a BLS vote"),
+        CheckpointSignature::Bls(..) => panic!("a BLS vote"),
     };
     for vote in &votes {
         assert_eq!(vote.verify(&history.genesis.committee), Ok(()));

@@ -132,6 +132,16 @@ impl Destination for Ledger {
 
     fn send_bundle(&self, _: Vec<tidewater_protocol::Delivery>) {}
 
+    async fn probe(&self, _: LedgerId, _: Sequence) -> bool {
+        false
+    }
+
+    async fn kept_checkpoints(
+        &self,
+    ) -> Result<Vec<tidewater_connector::CheckpointId>, LedgerError> {
+        Err(LedgerError::NotYet)
+    }
+
     fn inbound(&self, _: &[LedgerId]) -> BoxStream<'static, InboundEvent> {
         stream::pending().boxed()
     }
@@ -160,6 +170,15 @@ impl Destination for Ledger {
         Err(LedgerError::NotYet)
     }
 
+    async fn followed_committee(
+        &self,
+        _: LedgerId,
+        _: Era,
+        _: Epoch,
+    ) -> Result<Option<tidewater_protocol::Committee>, LedgerError> {
+        Ok(None)
+    }
+
     async fn chain_link(
         &self,
         _: LedgerId,
@@ -179,5 +198,9 @@ impl Destination for Ledger {
 
     async fn evidence(&self) -> Result<Vec<Evidence>, LedgerError> {
         Ok(self.evidence.lock().clone())
+    }
+
+    async fn revisions_of_dispute(&self, _: Digest) -> Result<Vec<Revision>, LedgerError> {
+        Ok(Vec::new())
     }
 }

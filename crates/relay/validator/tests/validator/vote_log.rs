@@ -157,3 +157,8 @@ fn a_log_of_an_older_or_newer_format_is_an_error_that_changes_nothing() {
         assert_eq!(std::fs::read_dir(&folder).unwrap().count(), 1);
     }
 }
+
+#[test]
+fn a_new_log_is_no_larger_among_a_thousand_ledgers_than_among_eight() {
+    assert!(new_vote_log(1024).len() == new_vote_log(8).len() && new_vote_log(8).len() < 5 << 20);
+}

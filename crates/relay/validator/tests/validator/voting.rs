@@ -46,10 +46,24 @@ fn an_abstention_for_want_of_proofs_ends_with_the_epoch() {
     let handover = history.hand_over(next.clone()).header().checkpoint();
     let certificate = testing::certify(&handover, &history.genesis.committee);
     let mut handovers = history.handovers();
-    handovers.certified.push(Handover { certificate, next });
+    handovers
+        .certified
+        .push(Handover { certificate, next: tidewater_protocol::NextCommittee::Whole(next) });
     let mut committees = CommitteeHistory::new(history.genesis.clone(), SOURCE);
     committees.update(handovers);
     core.signer.on_committees(committees);
     let tip = history.send("c");
     assert_eq!(vote_without_proofs(&mut core, &tip, &history), VotingOutcome::Accepted);
+}
+
+#[test]
+fn the_epoch_after_a_signed_handover_needs_no_answer_from_the_source() {
+    let (mut history, mut core, _) = start();
+    let (handover, first) = (history.hand_over(committee(1..5)), history.send("a"));
+    assert!(core.offer(&handover, &history).is_err(), "the change is not known to be decided");
+    core.signer.on_chain(history.committees().committee_chain());
+    assert!(core.offer(&first, &history).is_err(), "the handover has not been accepted");
+    core.offer(&handover, &history).unwrap();
+    core.offer(&first, &history).unwrap();
+    assert_eq!(core.signer.committees(SOURCE).unwrap().oldest_active_epoch(), Epoch(0));
 }

@@ -146,3 +146,18 @@ fn a_log_of_the_previous_version_is_neither_empty_nor_damaged() {
     let opened = Wal::open(file, Format { version: 2, ..FORMAT });
     assert!(matches!(opened, Err(WalError::UnknownVersion { found: 1, expected: 2 })));
 }
+
+#[test]
+fn a_copy_that_lacks_one_record_is_behind_the_high_water_mark() {
+    let folder = tempfile::tempdir().unwrap();
+    let mark = folder.path().join("mark");
+    let (mut wal, mut state, _) = open(&FORMAT.new_file(&[]), None);
+    assert!(!wal.was_rolled_back(&mark));
+    wal.keep_high_water_mark(&mark).unwrap();
+    let copy = wal.storage.bytes.clone();
+    append(&mut wal, &mut state, 1).unwrap();
+    wal.storage.tear = Some(1);
+    assert!(append(&mut wal, &mut state, 2).is_err());
+    assert!(!open(&wal.storage.bytes, None).0.was_rolled_back(&mark), "a crash is no rollback");
+    assert!(open(&copy, None).0.was_rolled_back(&mark));
+}

@@ -97,7 +97,8 @@ fn inflated(truth: u64) -> u64 {
 impl Falsify for SignedHeader {
     fn falsify(&mut self, falsifier: &Falsifier) {
         let header = &mut self.header;
-        header.outbound = forgery::checkpoint(&header.checkpoint()).outbound;
+        header.outbound =
+            forgery::checkpoint(&header.checkpoint()).lanes().map(|(_, head)| head).collect();
         header.applied.iter_mut().for_each(|head| head.size = inflated(head.size));
         header.height = either(header.height, Height(inflated(header.height.0)));
         if rand::random() {

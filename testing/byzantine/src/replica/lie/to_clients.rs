@@ -2,18 +2,29 @@
 
 use bytes::Bytes;
 use tidewater_ledger_rpc::pb;
-use tidewater_ledger_state::{Block, LedgerEvent};
+use tidewater_ledger_state::{Block, EventSalt, LedgerEvent};
 use tidewater_ledger_state::{MessageError, SourceReceipt};
-use tidewater_protocol::{BatchWithProof, Decode, Encode, SignedHeader};
+use tidewater_protocol::{BatchWithProof, Decode, Encode, SignedHeader, Versioned};
 
 use super::{Falsifier, Falsify, either, inflated};
 use crate::forgery;
+
+/// Falsifies the event in `entry`, and keeps the salt that it has under the header in `finality`.
+fn falsify_entry(falsifier: &Falsifier, finality: &Bytes, entry: &mut Bytes) {
+    let header = SignedHeader::from_bytes(finality.clone());
+    let Ok((salt, mut event)) = header.and_then(|it| EventSalt::split(it.rules(), entry.clone()))
+    else {
+        return;
+    };
+    LedgerEvent::falsify(&mut event, falsifier);
+    *entry = (salt, event).to_bytes();
+}
 
 impl Falsify for pb::FinalBlock {
     fn falsify(&mut self, falsifier: &Falsifier) {
         falsifier.recode::<Block>(&mut self.block);
         match self.entries.last_mut().filter(|_| rand::random()) {
-            Some(entry) => falsifier.recode::<LedgerEvent>(entry),
+            Some(entry) => falsify_entry(falsifier, &self.finality, entry),
             None => falsifier.recode::<SignedHeader>(&mut self.finality),
         }
     }
@@ -24,8 +35,13 @@ impl Falsify for pb::CheckpointUpdate {
     fn falsify(&mut self, falsifier: &Falsifier) {
         self.batches.iter_mut().for_each(|excerpt| falsifier.recode::<BatchWithProof>(excerpt));
         match rand::random_range(0..4) {
-            0 => self.consistency_proofs.falsify(falsifier),
+            0 => {
+                self.consistency_proofs.falsify(falsifier);
+                self.frontiers.falsify(falsifier);
+                self.appended.falsify(falsifier);
+            }
             1 => self.height = inflated(self.height),
+            _ if self.finality.is_empty() => self.delta.falsify(falsifier),
             _ => {
                 falsifier.recode::<SignedHeader>(&mut self.finality);
                 let claim = SignedHeader::from_bytes(self.finality.clone());
@@ -38,14 +54,14 @@ impl Falsify for pb::CheckpointUpdate {
 impl Falsify for pb::LookupReply {
     fn falsify(&mut self, falsifier: &Falsifier) {
         match (self.held(), rand::random_range(0..3)) {
-            (pb::Held::Here, 0) => falsifier.recode::<LedgerEvent>(&mut self.entry),
+            (pb::Held::Here, 0) => falsify_entry(falsifier, &self.finality, &mut self.entry),
             (_, 1) => self.set_held(either(pb::Held::Pruned, pb::Held::NotYet)),
             _ => falsifier.recode::<SignedHeader>(&mut self.finality),
         }
     }
 }
 
-fn inflate_balances(packed: &mut tidewater_protocol::Bytes) {
+fn inflate_balances(packed: &mut Bytes) {
     let balances = pb::unpack_balances(packed).into_iter();
     *packed = pb::pack_balances(balances.map(|balance| inflated(balance as u64).into()));
 }
@@ -104,6 +120,16 @@ impl Falsify for pb::ReadMessagesReply {
     }
 }
 
+/// False messages, or too few lanes.
+impl Falsify for pb::ReadLanesReply {
+    fn falsify(&mut self, falsifier: &Falsifier) {
+        match self.batches.last_mut().filter(|_| rand::random()) {
+            Some(batch) => falsifier.recode::<BatchWithProof>(batch),
+            None => self.batches.truncate(1),
+        }
+    }
+}
+
 /// Handovers that were never made, or none where there were some.
 impl Falsify for pb::HandoversReply {
     fn falsify(&mut self, falsifier: &Falsifier) {
@@ -142,6 +168,9 @@ impl Falsify for pb::InboundLane {
         self.epoch = either(self.epoch, inflated(self.epoch));
         self.acknowledged = inflated(self.acknowledged);
         self.settled = inflated(self.settled);
+        self.confirmed = either(inflated(self.confirmed), 0);
+        self.confirmed_sent = either(inflated(self.confirmed_sent), 0);
+        (self.awaits_acknowledgement, self.awaits_confirmation) = rand::random();
         self.frozen = rand::random();
         self.paused = either(0, 1);
     }
@@ -151,7 +180,9 @@ impl Falsify for pb::InboundUpdate {
     fn falsify(&mut self, falsifier: &Falsifier) {
         self.height = either(self.height, inflated(self.height));
         self.lanes.falsify(falsifier);
-        self.certificates.falsify(falsifier);
+        self.accepted.falsify(falsifier);
+        self.accepted = either(Bytes::new(), self.accepted.clone());
+        self.is_first = rand::random();
     }
 }
 

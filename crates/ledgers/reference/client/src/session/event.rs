@@ -5,6 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use tidewater_connector::LedgerError;
 use tidewater_ledger_rpc::pb::Declined;
 use tidewater_ledger_state::{ExecutionError, MessageError, TransactionResult};
 use tidewater_protocol::{Era, Height, Lane, LedgerId, MessageId, Sequence};
@@ -77,6 +78,14 @@ pub enum Event {
         detail: String,
         /// The wait that this replica advises.
         retry_after: Duration,
+    },
+    /// A ledger refuses the session's key the outcomes that it awaits there. The transactions may
+    /// still take effect, and their events follow once the key is listed.
+    Unreadable {
+        /// The ledger.
+        ledger: LedgerId,
+        /// The refusal, which says where to list the key.
+        reason: LedgerError,
     },
     /// The destination applied other bytes under the sequence number of one of this session's
     /// messages. The session stops waiting for it, though a governance recovery may still deliver

@@ -1,9 +1,10 @@
 //! Builds a session's events from verified blocks and receipts, and from refusals that enough
 //! replicas have confirmed. The caller verifies the blocks and receipts.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_connector::replicas::Replicas;
+use tidewater_connector::{LedgerError, replicas::Replicas};
 use tidewater_ledger_rpc::pb::{self, Declined};
 use tidewater_ledger_state::{
     Applied, LedgerEvent, Receipt, TransactionEvent, TransactionResult, restored_era_of,
@@ -31,8 +32,8 @@ pub struct EventBuilder<'a> {
 /// together.
 enum ReceiptUpdate {
     Accepted(SentRange),
-    Applied(Box<(Header, Applied)>),
-    EndOfBlock(Box<Header>),
+    Applied(Arc<Header>, Applied),
+    EndOfBlock(Arc<Header>, Digest),
     Found(Box<Finding>),
 }
 
@@ -41,28 +42,37 @@ impl<'a> EventBuilder<'a> {
         Self { dispatch, replicas, now, events: Vec::new(), updates: Vec::new() }
     }
 
+    pub fn has_events(&self) -> bool {
+        !self.events.is_empty()
+    }
+
     pub fn finish(self, receipts: &mut Receipts) -> Events {
         let Self { mut events, updates, .. } = self;
         for note in updates {
             match note {
                 ReceiptUpdate::Accepted(ours) => receipts.expect(ours),
-                ReceiptUpdate::Applied(it) => receipts.on_applied(&it.0, it.1, &mut events),
-                ReceiptUpdate::EndOfBlock(header) => receipts.on_block(&header, &mut events),
+                ReceiptUpdate::Applied(at, applied) => {
+                    receipts.on_applied(&at, applied, &mut events)
+                }
+                ReceiptUpdate::EndOfBlock(header, digest) => {
+                    receipts.on_block(&header, digest, &mut events)
+                }
                 ReceiptUpdate::Found(finding) => on_finding(*finding, receipts, &mut events),
             }
         }
         Events { at: Instant::now(), events }
     }
 
-    pub fn block(&mut self, block: FinalBlock) {
-        let header = block.finality.header();
+    pub fn block(&mut self, block: &FinalBlock) {
+        let (header, digest) =
+            (Arc::new(block.finality.header().clone()), block.finality.checkpoint().block);
         self.dispatch.on_block(self.now);
         // A block of an earlier era may be lost. If it was kept, a lookup finds its events.
         if header.era < self.replicas.seen_era() {
             return;
         }
-        block.entries.into_iter().for_each(|entry| self.entry(header, entry));
-        self.updates.push(ReceiptUpdate::EndOfBlock(header.clone().into()));
+        block.entries.iter().for_each(|entry| self.entry(&header, entry));
+        self.updates.push(ReceiptUpdate::EndOfBlock(header, digest));
     }
 
     /// Records a replica's refusals.
@@ -87,7 +97,7 @@ impl<'a> EventBuilder<'a> {
     pub fn nonce_found(&mut self, id: Digest, found: Result<Receipt, Option<UsedNonce>>) {
         let detail = match found {
             Ok(Receipt { signed_header: finality, event: entry, .. }) => {
-                self.entry(&finality.header, entry);
+                self.entry(&Arc::new(finality.header), &entry);
                 "another transaction has used this nonce"
             }
             Err(Some(UsedNonce::TooOld)) => {
@@ -107,19 +117,23 @@ impl<'a> EventBuilder<'a> {
         }
     }
 
+    pub fn unreadable(&mut self, reason: LedgerError) {
+        self.events.push(Event::Unreadable { ledger: self.replicas.ledger, reason });
+    }
+
     pub fn messages_found(&mut self, findings: Vec<Finding>) {
         self.updates
             .extend(findings.into_iter().map(|finding| ReceiptUpdate::Found(finding.into())));
     }
 
-    fn entry(&mut self, header: &Header, entry: LedgerEvent) {
+    fn entry(&mut self, header: &Arc<Header>, entry: &LedgerEvent) {
         match entry {
             LedgerEvent::Applied(applied) => {
-                self.updates.push(ReceiptUpdate::Applied((header.clone(), applied).into()))
+                self.updates.push(ReceiptUpdate::Applied(header.clone(), applied.clone()))
             }
             LedgerEvent::Transaction(TransactionEvent { id, result: verdict, .. }) => {
-                if let Some(pending) = self.dispatch.on_final(&id, self.now) {
-                    self.verdict(header, pending, verdict);
+                if let Some(pending) = self.dispatch.on_final(id, self.now) {
+                    self.verdict(header, pending, verdict.clone());
                 }
             }
             _ => {}

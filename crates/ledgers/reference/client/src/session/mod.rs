@@ -10,6 +10,7 @@ mod event;
 mod event_builder;
 mod receipt_lookup;
 mod receipts;
+mod recent_blocks;
 mod used_nonce;
 
 use std::sync::{
@@ -20,7 +21,7 @@ use std::sync::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_connector::replicas::Replicas;
-use tidewater_ledger_state::Transaction;
+use tidewater_ledger_state::{Receipt, Transaction};
 use tidewater_net::{Dialer, Network};
 use tidewater_protocol::LedgerId;
 use tokio::{sync::mpsc, task::JoinSet};
@@ -30,7 +31,9 @@ use self::{
     dispatch::{INITIAL_WINDOW, PendingTransaction},
     driver::Driver,
     receipts::Receipts,
+    recent_blocks::RecentBlocks,
 };
+use crate::TransactionId;
 
 /// The most unread batches of events. Beyond that, the session waits for its reader.
 const EVENT_QUEUE: usize = 4096;
@@ -68,6 +71,7 @@ struct SharedCounters {
     /// The total weight of all submissions, and the total up to which `try_submit` may add to it.
     submitted_weight: AtomicU64,
     covered_weight: AtomicU64,
+    recent_blocks: RecentBlocks,
 }
 
 struct LedgerHandle {
@@ -168,6 +172,12 @@ impl Session {
         if let Some(handle) = self.handle(transaction.ledger()) {
             let _ = handle.commands.try_send(Command::Copy(transaction));
         }
+    }
+
+    /// Returns the receipt of a transaction whose event has just come, if the session still has its block.
+    /// A later restore may lose that block: compare its era with [`Client::era`](crate::Client::era).
+    pub fn recent_receipt(&self, id: TransactionId) -> Option<Receipt> {
+        self.handle(id.ledger)?.counters.recent_blocks.receipt(id.hash)
     }
 
     /// Returns how many transactions await their outcome.

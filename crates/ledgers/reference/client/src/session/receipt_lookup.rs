@@ -7,10 +7,10 @@ use std::{ops::Range, sync::Arc};
 use futures::future::join_all;
 use tidewater_connector::{GrpcLedger, LedgerError, Source, replicas::Replicas};
 use tidewater_ledger_state::{LedgerEvent, Receipt};
-use tidewater_protocol::{Message, MessageBatch, MessageId, Sequence};
+use tidewater_protocol::{Message, MessageId, Sequence};
 
 use super::receipts::SentRange;
-use crate::{MessageStatus, displacement::current_status, lookup::Lookups};
+use crate::{MessageStatus, Resolution, displacement::resolve_message, lookup::Lookups};
 
 /// The most messages, and the most bytes, that one lookup compares individually.
 const COMPARED: u64 = 16;
@@ -78,19 +78,12 @@ async fn compare(
     sent: &Message,
 ) -> Option<Finding> {
     let MessageId { sequence, .. } = sent.id;
-    let is_ours = |batch: &MessageBatch| batch.iter().eq([(sequence, &sent.body[..])]);
-    let status = match destination.find_message(sent.id).await.ok()? {
-        MessageStatus::Applied(other) if !is_ours(&other.batch.messages) => {
-            current_status(source, destination, sent.id, is_ours).await.ok()?
-        }
-        status => status,
-    };
-    match status {
-        MessageStatus::Applied(bound) if is_ours(&bound.batch.messages) => {
+    match resolve_message(source, destination, sent).await.ok()? {
+        Resolution::Applied(bound) => {
             Some(Finding::Proven(bound.receipt, sequence..sequence.next()))
         }
-        MessageStatus::Applied(_) => Some(Finding::Displaced(sent.id)),
-        MessageStatus::Pruned => Some(Finding::TooOld(sent.id)),
-        MessageStatus::Pending => None,
+        Resolution::Displaced(_) => Some(Finding::Displaced(sent.id)),
+        Resolution::Pruned => Some(Finding::TooOld(sent.id)),
+        Resolution::Pending => None,
     }
 }

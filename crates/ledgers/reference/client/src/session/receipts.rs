@@ -7,9 +7,11 @@
 //! of the source's headers, they belong to one append-only tree, so the bytes are the same
 //! (protocol.md, section 2). That needs no hashing and no request. Other receipts are listed as
 //! [`unsettled`](Receipts::unsettled), and the session fetches a proof for them.
+//!
+//! All ledgers share this state, so a block touches only the lanes that it has moved.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
 };
 
@@ -21,8 +23,8 @@ use super::Event;
 /// The most [`weight`] of early receipts on a lane. Older ones are dropped, and looked up if they
 /// are needed.
 const MAX_EARLY: usize = 1 << 18;
-/// How many lane heads are always kept, for acceptances that are learned late.
-const SPARE_HEADS: usize = 1024;
+/// How many heads a source's lanes always keep together, for acceptances that are learned late.
+const SPARE_HEADS: usize = 6 * 1024;
 /// How many ranges of one lane may be looked up at a time.
 const LOOKUPS_PER_LANE: usize = 8;
 
@@ -34,6 +36,22 @@ pub struct SentRange {
     pub anchor: TreeHead,
 }
 
+/// A receipt, with the height and the time of its block.
+struct EarlyReceipt {
+    height: Height,
+    time_ms: u64,
+    applied: Applied,
+}
+
+/// What is kept of a ledger's newest header.
+#[derive(Default)]
+struct Tip {
+    digest: Option<Digest>,
+    time_ms: u64,
+    /// By peer, the outbound lane's head and the inbound lane's applied count.
+    rows: Vec<(TreeHead, u64)>,
+}
+
 #[derive(Default)]
 struct AwaitedLane {
     /// The end and the anchor of each disjoint range, keyed by its start.
@@ -41,7 +59,7 @@ struct AwaitedLane {
     /// The lane's heads in the unbroken chain of the source's newest headers, in order of size.
     heads: VecDeque<TreeHead>,
     /// The receipts whose head is larger than the newest of `heads`.
-    early: VecDeque<(Height, Applied)>,
+    early: VecDeque<EarlyReceipt>,
     early_weight: usize,
     /// The lane's applied count in the newest block that was read from its destination.
     applied: u64,
@@ -109,13 +127,18 @@ fn receipts(lane: Lane, sequences: Range<Sequence>, height: Height, applied: &Ap
 #[derive(Default)]
 pub struct Receipts {
     lanes: BTreeMap<Lane, AwaitedLane>,
-    /// The digest of each ledger's newest header.
-    newest: BTreeMap<LedgerId, Digest>,
+    tips: BTreeMap<LedgerId, Tip>,
+    /// By destination, the sources of the lanes that may have applied a message that is still awaited.
+    moved: BTreeMap<LedgerId, BTreeSet<LedgerId>>,
+    /// By destination, the source of the first message that was sent there.
+    first_sources: BTreeMap<LedgerId, LedgerId>,
 }
 
 impl Receipts {
     /// Starts waiting for the receipts of these messages.
     pub fn expect(&mut self, SentRange { lane, sequences, anchor }: SentRange) {
+        self.first_sources.entry(lane.destination).or_insert(lane.source);
+        self.moved.entry(lane.destination).or_default().insert(lane.source);
         let ranges = &mut self.lanes.entry(lane).or_default().ranges;
         match ranges.range_mut(..=sequences.start).next_back() {
             Some((_, (end, known))) if *end >= sequences.start && *known == anchor => {
@@ -123,6 +146,11 @@ impl Receipts {
             }
             _ => _ = ranges.insert(sequences.start, (sequences.end, anchor)),
         }
+    }
+
+    /// The source of the first message that was sent to `destination`.
+    pub fn first_source(&self, destination: LedgerId) -> Option<LedgerId> {
+        self.first_sources.get(&destination).copied()
     }
 
     pub fn on_applied(&mut self, at: &Header, applied: Applied, events: &mut Vec<Event>) {
@@ -135,11 +163,15 @@ impl Receipts {
         awaited.settle(lane, at.height, &applied, events);
         if applied.head.size > awaited.sent() {
             awaited.early_weight += weight(&applied);
-            awaited.early.push_back((at.height, applied));
+            awaited.early.push_back(EarlyReceipt {
+                height: at.height,
+                time_ms: at.time_ms,
+                applied,
+            });
             while awaited.early_weight > MAX_EARLY
-                && let Some((_, oldest)) = awaited.early.pop_front()
+                && let Some(oldest) = awaited.early.pop_front()
             {
-                awaited.early_weight -= weight(&oldest);
+                awaited.early_weight -= weight(&oldest.applied);
             }
         }
     }
@@ -157,29 +189,39 @@ impl Receipts {
         events.extend(ours.into_iter().map(|ours| receipts(lane, ours, at.height, applied)));
     }
 
-    /// Records a block's header. Call this after recording the block's acceptances and receipts.
-    pub fn on_block(&mut self, header: &Header, events: &mut Vec<Event>) {
-        let is_unbroken = self.newest.insert(header.ledger, header.digest()) == Some(header.parent);
-        for (other, (head, applied)) in (0..).zip(header.outbound.iter().zip(&header.applied)) {
-            let lane = Lane { source: header.ledger, destination: LedgerId(other) };
-            self.lanes.entry(lane.reverse()).or_default().applied = applied.size;
+    /// Records a block's header, which has this `digest`. Call this after recording the block's
+    /// acceptances and receipts.
+    pub fn on_block(&mut self, header: &Header, digest: Digest, events: &mut Vec<Event>) {
+        let tip = self.tips.entry(header.ledger).or_default();
+        let is_unbroken = tip.digest.replace(digest) == Some(header.parent);
+        tip.time_ms = header.time_ms;
+        tip.rows.resize(tip.rows.len().max(header.outbound.len()), (TreeHead::empty(), 0));
+        let rows = header.outbound.iter().zip(&header.applied).zip(&mut tip.rows);
+        for (other, ((head, applied), known)) in (0..).map(LedgerId).zip(rows) {
+            let lane = Lane { source: header.ledger, destination: other };
+            let before = std::mem::replace(known, (*head, applied.size));
+            if before.1 != applied.size {
+                self.lanes.entry(lane.reverse()).or_default().applied = applied.size;
+                self.moved.entry(header.ledger).or_default().insert(other);
+            }
+            if before.0 == *head && (is_unbroken || head.size == 0) {
+                continue;
+            }
             let awaited = self.lanes.entry(lane).or_default();
             if !is_unbroken {
                 awaited.heads.clear();
             }
-            if awaited.heads.back() == Some(head) {
-                continue;
-            }
             awaited.heads.push_back(*head);
             let first_awaited = awaited.ranges.keys().next().map_or(u64::MAX, |first| first.0);
-            while awaited.heads.len() > SPARE_HEADS && awaited.heads[0].size <= first_awaited {
+            let spare = SPARE_HEADS / header.outbound.len();
+            while awaited.heads.len() > spare && awaited.heads[0].size <= first_awaited {
                 awaited.heads.pop_front();
             }
             let (due, early) = std::mem::take(&mut awaited.early)
                 .into_iter()
-                .partition(|(_, early)| early.head.size <= head.size);
+                .partition(|early| early.applied.head.size <= head.size);
             awaited.early = early;
-            for (height, applied) in due {
+            for EarlyReceipt { height, applied, .. } in due {
                 awaited.early_weight -= weight(&applied);
                 awaited.settle(lane, height, &applied, events);
             }
@@ -188,16 +230,28 @@ impl Receipts {
 
     /// Returns the first awaited messages that `destination` has applied on each lane, either in a
     /// block that the session missed or under a head that the source's headers do not confirm.
-    pub fn unsettled(&self, destination: LedgerId) -> impl Iterator<Item = SentRange> {
-        let inbound = self.lanes.iter().filter(move |(lane, _)| lane.destination == destination);
-        inbound.flat_map(|(&lane, awaited)| {
-            let applied = awaited.ranges.range(..Sequence(awaited.applied)).take(LOOKUPS_PER_LANE);
-            applied.map(move |(&start, &(end, anchor))| SentRange {
+    ///
+    /// A receipt is left out while its source's blocks have only been read up to an earlier time, since
+    /// the next ones will confirm it. Otherwise a session that falls behind would add requests to its load.
+    pub fn unsettled(&mut self, destination: LedgerId) -> impl Iterator<Item = SentRange> + use<> {
+        let mut unsettled = Vec::new();
+        self.moved.entry(destination).or_default().retain(|&source| {
+            let lane = Lane { source, destination };
+            let Some(awaited) = self.lanes.get(&lane) else { return false };
+            let read_to_ms = self.tips.get(&source).map_or(u64::MAX, |tip| tip.time_ms);
+            let early = awaited.early.iter().find(|early| early.time_ms > read_to_ms);
+            let is_due =
+                |start: &Sequence| early.is_none_or(|it| *start < it.applied.sequences.start);
+            let mut applied = awaited.ranges.range(..Sequence(awaited.applied));
+            let due = applied.clone().take(LOOKUPS_PER_LANE).take_while(|(start, _)| is_due(start));
+            unsettled.extend(due.map(|(&start, &(end, anchor))| SentRange {
                 lane,
                 sequences: start..end,
                 anchor,
-            })
-        })
+            }));
+            applied.next().is_some()
+        });
+        unsettled.into_iter()
     }
 
     /// Stops waiting for a message. Returns whether it was awaited.
@@ -225,6 +279,7 @@ mod tests {
             outbound: vec![head(count); 2],
             applied: vec![TreeHead { size: count, ..TreeHead::empty() }; 2],
             settled: vec![0; 2],
+            form: tidewater_protocol::HeaderForm::Old,
             adopted: vec![era; 2],
             era,
             time_ms: 0,
@@ -241,13 +296,17 @@ mod tests {
         }
     }
 
+    fn read(receipts: &mut Receipts, header: Header, events: &mut Vec<Event>) {
+        receipts.on_block(&header, header.digest(), events);
+    }
+
     /// Accepts `sequences` in a source block that follows the last one seen, and ends with them.
     fn accept(receipts: &mut Receipts, sequences: Range<u64>, events: &mut Vec<Event>) {
-        let parent = receipts.newest.get(&LANE.source).copied().unwrap_or_default();
+        let parent = receipts.tips.get(&LANE.source).and_then(|tip| tip.digest).unwrap_or_default();
         let (anchor, header) = (head(sequences.end), header(LANE.source, sequences.end));
         let sequences = Sequence(sequences.start)..Sequence(sequences.end);
         receipts.expect(SentRange { lane: LANE, sequences, anchor });
-        receipts.on_block(&Header { parent, ..header }, events);
+        read(receipts, Header { parent, ..header }, events);
     }
 
     fn applied(sequences: Range<u64>, head: TreeHead) -> Applied {
@@ -268,7 +327,7 @@ mod tests {
     }
 
     fn unsettled(receipts: &mut Receipts, applied: u64) -> Vec<u64> {
-        receipts.on_block(&header(LANE.destination, applied), &mut Vec::new());
+        read(receipts, header(LANE.destination, applied), &mut Vec::new());
         receipts.unsettled(LANE.destination).map(|it| it.sequences.start.0).collect()
     }
 
@@ -314,6 +373,27 @@ mod tests {
     }
 
     #[test]
+    fn a_receipt_is_looked_up_only_once_its_sources_blocks_have_been_read_up_to_its_time() {
+        let (mut receipts, events) = (Receipts::default(), &mut Vec::new());
+        accept(&mut receipts, 0..2, events);
+        let at = Header { time_ms: 500, ..header(LANE.destination, 4) };
+        receipts.on_applied(&at, applied(0..4, head(4)), events);
+        assert_eq!(unsettled(&mut receipts, 4), [0; 0]);
+        read(&mut receipts, Header { time_ms: 500, ..header(LANE.source, 2) }, events);
+        assert_eq!(unsettled(&mut receipts, 4), [0]);
+    }
+
+    #[test]
+    fn a_lane_whose_receipts_are_in_is_not_looked_at_again() {
+        let (mut receipts, events) = (Receipts::default(), &mut Vec::new());
+        accept(&mut receipts, 0..2, events);
+        receipts.on_applied(&header(LANE.destination, 2), applied(0..2, head(2)), events);
+        assert_eq!(unsettled(&mut receipts, 2), [0; 0]);
+        read(&mut receipts, header(LANE.destination, 2), events);
+        assert!(receipts.moved[&LANE.destination].is_empty());
+    }
+
+    #[test]
     fn a_receipt_under_a_head_that_the_source_never_had_settles_nothing() {
         let (mut receipts, mut events) = (Receipts::default(), Vec::new());
         accept(&mut receipts, 0..2, &mut events);
@@ -327,7 +407,7 @@ mod tests {
     fn a_head_from_after_a_break_in_the_chain_settles_nothing_from_before_it() {
         let (mut receipts, mut events) = (Receipts::default(), Vec::new());
         accept(&mut receipts, 0..2, &mut events);
-        receipts.on_block(&header(LANE.source, 4), &mut events);
+        read(&mut receipts, header(LANE.source, 4), &mut events);
         accept(&mut receipts, 4..5, &mut events);
         receipts.on_applied(&header(LANE.destination, 5), applied(0..5, head(5)), &mut events);
         assert_eq!(summary(events), [(4..5, 0)]);

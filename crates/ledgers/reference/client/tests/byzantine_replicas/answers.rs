@@ -3,11 +3,11 @@
 
 use tidewater_connector::LedgerError;
 use tidewater_ledger_client::{
-    Client, Error, Event, MessageStatus, Session, SessionOptions, TransactionId,
+    Client, Error, Event, MessageStatus, Session, SessionOptions, SourceCheck, TransactionId,
 };
 use tidewater_ledger_state::{AccountId, Action, Item, Transaction, TransactionResult};
 use tidewater_net::Dialer;
-use tidewater_protocol::{LedgerId, MessageId, Sequence};
+use tidewater_protocol::{LedgerId, MessageId, Rules, Sequence, Versioned};
 
 use crate::{
     network::{ACCOUNTS, TestNetwork, owner},
@@ -36,6 +36,43 @@ async fn the_receipt_of_other_bytes_with_the_same_number_is_not_ours() {
 }
 
 #[tokio::test]
+async fn an_id_has_the_same_answer_as_the_bytes_that_were_sent_under_it() {
+    for applied in [1, 500] {
+        let network = TestNetwork::start(Behaviour::Honest);
+        let client = client(&network);
+        let accepted = client.send(network.transfer(0, 0, 0, 500)).await.unwrap();
+        network.deliver_from(&network.other_history(vec![network.transfer(0, 0, 0, applied)]));
+        let by_bytes = client.receipt(&accepted.messages[0]).await;
+        let by_id = client.resolver().receipt(first_message().into(), SourceCheck::Required).await;
+        assert_eq!(by_id, by_bytes);
+        assert_eq!(by_id.err(), (applied != 500).then(|| Error::Displaced(first_message())));
+    }
+}
+
+#[tokio::test]
+async fn one_replica_cannot_have_a_forgery_proved_after_a_recovery_and_a_pruning() {
+    let network = TestNetwork::start(Behaviour::Forked(0));
+    let [source, destination] = &network.chains;
+    let forgery = network.other_history(vec![network.transfer(0, 0, 0, 999)]);
+    network.deliver_between(&forgery, &network.stale_chains[1]);
+    source.finalize(vec![Item::Transaction(network.transfer(0, 0, 0, 5))]);
+    destination.finalize(Vec::new());
+    network.deliver();
+    // It loses no block, like any recovery from a forgery.
+    source.restore(2);
+    for chain in [source, &network.stale_chains[0]] {
+        *chain.is_outbox_pruned.lock() = true;
+    }
+    let (client, sent) = (client(&network), source.run(0, 1));
+    // Each replica is asked first at least once.
+    for _ in 0..8 {
+        let proof = client.prove(first_message()).await.unwrap();
+        let proven = proof.verify(network.file.genesis()).unwrap().message;
+        assert!(sent.iter().eq([(Sequence(0), &proven.body[..])]), "the forgery was proved");
+    }
+}
+
+#[tokio::test]
 async fn a_session_tells_its_own_messages_in_a_forged_tree_from_those_that_were_displaced() {
     whatever_one_replica_does(async |network| {
         let options = SessionOptions::default();
@@ -57,6 +94,21 @@ async fn a_session_tells_its_own_messages_in_a_forged_tree_from_those_that_were_
         assert!(outcomes.iter().any(is_second), "{outcomes:?}");
     })
     .await;
+}
+
+#[tokio::test]
+async fn no_replica_can_hide_the_era_that_its_ledger_had_adopted_from_a_receipt() {
+    let network = TestNetwork::start(Behaviour::HidesRows);
+    network.chains[0].finalize(vec![Item::Transaction(network.transfer(0, 0, 0, 1))]);
+    network.deliver();
+    let client = client(&network);
+    // Each replica is asked first once.
+    for _ in 0..4 {
+        let status = client.status(first_message()).await;
+        let Ok(MessageStatus::Applied(bound)) = status else { panic!("{status:?}") };
+        let header = &bound.receipt.signed_header.header;
+        assert_eq!((header.rules(), header.adopted.len()), (Rules::TWO, 2));
+    }
 }
 
 #[tokio::test]

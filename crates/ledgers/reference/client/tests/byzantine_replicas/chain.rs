@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_ledger_state::{
-    Block, Item, LedgerConfig, LedgerEvent, LedgerState, UncachedVerifier,
+    Block, Item, LedgerConfig, LedgerEvents, LedgerState, UncachedVerifier,
 };
 use tidewater_protocol::{
     BatchWithProof, Era, Genesis, Lane, LedgerId, MemoryTree, MessageBatch, MessageBatchBuilder,
@@ -13,7 +13,7 @@ use tidewater_protocol::{
 };
 use tokio::sync::watch;
 
-pub type Record = (SignedHeader, Vec<LedgerEvent>);
+pub type Record = (SignedHeader, LedgerEvents);
 
 pub struct Chain {
     pub state: Mutex<LedgerState>,
@@ -23,6 +23,8 @@ pub struct Chain {
     pub lost: Mutex<Vec<Record>>,
     /// The bodies of the messages to the one other ledger.
     outbox: Mutex<Vec<Bytes>>,
+    /// Whether those are no longer served.
+    pub is_outbox_pruned: Mutex<bool>,
     lane: Lane,
     /// The batches that were delivered to this ledger.
     pub delivered: Mutex<Vec<BatchWithProof>>,
@@ -39,6 +41,7 @@ impl Chain {
             history: watch::Sender::default(),
             lost: Mutex::default(),
             outbox: Mutex::default(),
+            is_outbox_pruned: Mutex::default(),
             delivered: Mutex::default(),
             blocks: Mutex::default(),
             denials: watch::Sender::default(),
@@ -86,7 +89,7 @@ impl Chain {
             *self.lost.lock() = history.split_off(height);
             let mut header = history[height - 1].0.header.clone();
             (header.era, header.height) = (Era(1), header.height.next());
-            history.push((testing::finalize(&header), Vec::new()));
+            history.push((testing::finalize(&header), LedgerEvents::default()));
         });
     }
 

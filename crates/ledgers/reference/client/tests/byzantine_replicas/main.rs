@@ -7,6 +7,7 @@ mod forks;
 mod lane_diff;
 mod lane_excerpts;
 mod network;
+mod proof_file;
 mod replica;
 mod restore;
 
@@ -131,7 +132,12 @@ async fn blocks_are_followed_without_a_gap() {
         let client = Client::new(&network.file, &Dialer::anonymous());
         let blocks = client.blocks(LedgerId(0), Some(Height(1))).unwrap().take(11);
         let seen = blocks.map(|block| (block.finality.proof().clone(), block.entries));
-        assert_eq!(seen.collect::<Vec<_>>().await, *network.chains[0].history.borrow());
+        let seen = seen.collect::<Vec<_>>().await;
+        let history = network.chains[0].history.borrow().clone();
+        assert_eq!(
+            seen,
+            Vec::from_iter(history.into_iter().map(|(it, events)| (it, events.to_vec())))
+        );
     })
     .await;
 }
@@ -168,4 +174,20 @@ async fn no_replica_decides_on_a_lanes_claims_for_good() {
         }
     };
     tokio::time::timeout(Duration::from_secs(60), granted).await.expect("a grant");
+}
+
+#[tokio::test]
+async fn a_slow_claim_is_not_repeated_at_another_replica() {
+    use tidewater_connector::replicas::{Replicas, Route};
+
+    let network = TestNetwork::start(Behaviour::Throttler);
+    let replicas = Replicas::new(&network.file, LedgerId(1), &Dialer::anonymous(), 0);
+    let asked = std::cell::Cell::new(0);
+    let slow = async |_| {
+        asked.set(asked.get() + 1);
+        tokio::time::sleep(Duration::from_millis(150)).await;
+        Ok(())
+    };
+    replicas.ask(Route::Shared(0), slow).await.unwrap();
+    assert_eq!(asked.get(), 1);
 }

@@ -10,7 +10,7 @@ use tidewater_net::{
     tonic::service::Routes,
 };
 use tidewater_protocol::{
-    BatchWithProof, Delivery, Digest, LedgerId, SigningKey, Submission, testing,
+    BatchWithProof, Delivery, Digest, LedgerId, Rules, SigningKey, Submission, testing,
 };
 use tokio::{net::TcpListener, task::JoinSet};
 
@@ -46,6 +46,7 @@ fn describe(ledger: LedgerId, listeners: &[TcpListener], behaviour: Behaviour) -
         name: testing::ledger_info(ledger).name,
         kind: Default::default(),
         max_clock_skew_ms: None,
+        limits: None,
         accounts: ACCOUNTS,
         keys_digest: Digest::default(),
         max_payload: LedgerEntry::MAX_PAYLOAD,
@@ -61,6 +62,8 @@ impl TestNetwork {
         let port = |_| listen(([127, 0, 0, 1], 0).into()).expect("a free port");
         let ledgers = [0, 1].map(|ledger| (LedgerId(ledger), [0; 4].map(port)));
         let network_file = NetworkFile {
+            // Only the second rules have headers without rows.
+            rules: if matches!(behaviour, Behaviour::HidesRows) { Rules::TWO } else { Rules::ONE },
             earlier_changes: Vec::new(),
             addresses: Default::default(),
             access: None,
@@ -102,7 +105,8 @@ impl TestNetwork {
                         | (_, Behaviour::Pruned | Behaviour::Skipped | Behaviour::Forgetful) => {
                             behaviour
                         }
-                        (2.., Behaviour::Stale) | (_, Behaviour::Throttler) => Behaviour::Slow,
+                        (2.., Behaviour::Stale)
+                        | (_, Behaviour::Throttler | Behaviour::HidesRows) => Behaviour::Slow,
                         (_, Behaviour::Early) => Behaviour::Late,
                         _ => Behaviour::Honest,
                     },
@@ -147,9 +151,12 @@ impl TestNetwork {
     }
 
     pub fn deliver_from(&self, source: &Chain) {
-        let destination = &self.chains[1];
+        self.deliver_between(source, &self.chains[1]);
+    }
+
+    pub fn deliver_between(&self, source: &Chain, destination: &Chain) {
         let checkpoint = source.tip().header.checkpoint();
-        let size = checkpoint.outbound[1].size;
+        let size = checkpoint.lane(LedgerId(1)).expect("a lane").size;
         let delivery = Delivery {
             certificate: testing::certify(&checkpoint, &self.file.genesis().committee),
             batch: BatchWithProof::build(&source.tree(), source.run(0, size), size).expect("held"),

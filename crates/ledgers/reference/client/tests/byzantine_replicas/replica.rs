@@ -19,7 +19,7 @@ use tidewater_net::{
     tonic::{Request, Response, Status, Streaming},
 };
 use tidewater_protocol::{
-    BatchWithProof, Decode, Digest, Encode, Height, InclusionProver, LedgerId, Sequence,
+    BatchWithProof, Decode, Digest, Encode, Height, InclusionProver, LedgerId, Narrow, Sequence,
     SignedHeader, testing,
 };
 use tokio::time::sleep;
@@ -60,6 +60,8 @@ pub enum Behaviour {
     Throttler,
     /// Serves receipts from the blocks that its ledger has lost.
     Replayer,
+    /// Serves true receipts under headers without their rows. The other three are [`Slow`](Self::Slow).
+    HidesRows,
     /// Honest, and answers late.
     Slow,
     /// Honest, and slow to answer lookups. The other three are [`Late`](Self::Late).
@@ -167,7 +169,8 @@ impl Replica {
         let found = records.iter().find_map(|(finality, entries)| {
             Receipt::build(finality, entries, entries.iter().position(matches)?)
         });
-        let Some(Receipt { signed_header: finality, index, event: entry, path }) = found else {
+        let Some(Receipt { signed_header: finality, index, salt, event: entry, path }) = found
+        else {
             return pb::LookupReply { finality: self.0.tip().to_bytes(), ..Default::default() };
         };
         let batch = match (subject, &entry) {
@@ -179,7 +182,10 @@ impl Replica {
             _ => None,
         };
         let batch = batch.unwrap_or_default();
-        let (finality, entry, path) = (finality.to_bytes(), entry.to_bytes(), path.to_bytes());
+        let finality =
+            if self.1 == Behaviour::HidesRows { finality.with_opening(None) } else { finality };
+        let (finality, entry, path) =
+            (finality.to_bytes(), (salt, entry).to_bytes(), path.to_bytes());
         let held = pb::Held::Here.into();
         pb::LookupReply { held, finality, entry, index, path, excerpt: batch, ..Default::default() }
     }
@@ -229,7 +235,7 @@ serving! { Ledger {
                 excerpt.events.retain(|_| behaviour == Behaviour::HidesDeliveries);
                 return Ok(pb::FinalBlock { finality: finality.to_bytes(), lane: Some(excerpt.to_bytes()), ..Default::default() });
             }
-            let entries = entries.iter().map(Encode::to_bytes).collect();
+            let entries = entries.salted().map(|it| it.to_bytes()).collect();
             let block = with_blocks.then(|| chain.blocks.lock()[finality.header.height.0 as usize - 1].to_bytes());
             Ok(pb::FinalBlock { finality: finality.to_bytes(), entries, block: block.unwrap_or_default(), lane: None })
         });
@@ -237,7 +243,12 @@ serving! { Ledger {
     }
 
     async fn lookup(&self, request: Request<pb::LookupRequest>) -> Reply<pb::LookupReply> {
-        self.look_up(request.get_ref().subject.as_ref()).await
+        let mut reply = self.look_up(request.get_ref().subject.as_ref()).await?;
+        if request.get_ref().with_certificate {
+            let first = self.0.blocks.lock().iter().find_map(|it| Some(it.deliveries().next()?.certificate.to_bytes()));
+            reply.get_mut().certificate = first.unwrap_or_default();
+        }
+        Ok(reply)
     }
 
     async fn account(&self, request: Request<pb::AccountRequest>) -> Reply<pb::AccountReply> {
@@ -318,6 +329,9 @@ serving! { Relay {
     }
 
     async fn read_messages(&self, request: Request<pb::ReadMessagesRequest>) -> Reply<pb::ReadMessagesReply> {
+        if *self.0.is_outbox_pruned.lock() {
+            return Err(Status::not_found("pruned"));
+        }
         let span = request.get_ref().sequences.unwrap_or_default();
         let end = if self.1 == Behaviour::Throttler { span.start + 1 } else { span.end };
         let end = end.min(request.get_ref().size);
@@ -344,6 +358,7 @@ serving! { Relay {
     inbound(pb::InboundRequest) -> Self::InboundStream;
     evidence(pb::EvidenceRequest) -> pb::EvidenceReply;
     trusted_certificates(pb::TrustedCertificatesRequest) -> pb::TrustedCertificatesReply;
+    read_lanes(pb::ReadLanesRequest) -> pb::ReadLanesReply;
     past_certificates(pb::PastCertificatesRequest) -> pb::PastCertificatesReply;
     chain_link(pb::ChainLinkRequest) -> pb::ChainLinkReply;
     outcome(pb::OutcomeRequest) -> pb::OutcomeReply;

@@ -76,7 +76,7 @@ impl BlockFetcher {
                         // Only a recent block can be found without its height.
                         let request = match child.and_then(|it| it.0.checked_sub(1)).map(Height) {
                             Some(own) => Frame::GetAncestors { digest, heights: own..own.next() },
-                            None => Frame::GetBlock(digest),
+                            None => Frame::GetBlock(digest, Vec::new()),
                         };
                         send(peer(*asked), request);
                         delay_ms * (2 + *asked as u64).min(16)

@@ -12,9 +12,9 @@ use tidewater_net::{Network, durable_file};
 use tidewater_protocol::{Era, Header, Height, LedgerId};
 
 use super::error::CopyError;
+use crate::config::Config;
 use crate::error::FatalError;
 use crate::execution::executor::load_state;
-use crate::process::Config;
 
 /// The extension of a folder that is still being written. Such a folder never counts as a copy.
 pub const PARTIAL: &str = "tidewater-partial";

@@ -8,8 +8,8 @@ use tidewater_ledger_store::{Directory, Disk, Mirrored, PinnedStore, is_store_fi
 use super::error::CopyError;
 use super::ledger_copies::LedgerCopies;
 use super::restore::check_one_branch;
+use crate::config::Config;
 use crate::error::FatalError;
-use crate::process::Config;
 use crate::store_seal;
 
 impl Config {

@@ -20,8 +20,8 @@ use tidewater_protocol::{Height, quorum};
 
 use super::error::CopyError;
 use super::ledger_copies::{LedgerCopies, PARTIAL, Position, StoreCopy};
+use crate::config::Config;
 use crate::error::FatalError;
-use crate::process::Config;
 use crate::store_seal;
 
 /// What a running replica says of its store.

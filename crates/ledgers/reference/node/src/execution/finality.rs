@@ -15,6 +15,7 @@ use tokio::sync::mpsc;
 use crate::clock::LedgerClock;
 use crate::error::FatalError;
 use crate::ledger::Ledger;
+use crate::oldest_revision::OldestRevision;
 use crate::p2p::message::Frame;
 use crate::p2p::peers::Peers;
 use crate::progress::{Progress, SealedBlock};
@@ -55,6 +56,7 @@ pub struct Sealer {
     peers: Peers,
     clock: LedgerClock,
     workers: Workers,
+    oldest_revision: OldestRevision,
     waiting: VecDeque<DurableBlock>,
     signatures: BTreeMap<Height, BTreeMap<u16, Signature>>,
 }
@@ -66,9 +68,10 @@ impl Sealer {
         peers: Peers,
         clock: LedgerClock,
         workers: Workers,
+        oldest_revision: OldestRevision,
     ) -> Self {
         let (waiting, signatures) = Default::default();
-        Self { ledger, progress, peers, clock, workers, waiting, signatures }
+        Self { ledger, progress, peers, clock, workers, oldest_revision, waiting, signatures }
     }
 
     pub async fn run(
@@ -141,7 +144,9 @@ impl Sealer {
         else {
             return Ok(());
         };
-        match proof.verify(self.ledger.genesis()) {
+        match self.ledger.verify_under_any_keys(&proof) {
+            // A thief could call a block final that only this replica has on its disk.
+            Ok(proof) if proof.revision() < self.oldest_revision.get() => {}
             Ok(proof) if *proof.header() == durable.executed.header => durable.proof = Some(proof),
             // Any ledger's replicas can sign a header that names this block.
             Ok(proof) if proof.header().ledger != self.ledger.id() => {}
@@ -217,10 +222,10 @@ impl Sealer {
             let signatures: Vec<_> =
                 signatures.iter().take(quorum).map(|(&by, &s)| (by, s)).collect();
             (signatures.len() == quorum)
-                .then(|| SignedHeader { header: header.clone(), signatures }.verify(genesis))
+                .then(|| SignedHeader::new(header.clone(), signatures).verify(genesis))
         };
         verify(signatures)?.ok().or_else(|| {
-            let keys = &genesis.register.ledgers()[usize::from(header.ledger.0)].replicas;
+            let keys = &genesis.keys(header.ledger).ok()?.replicas;
             signatures
                 .retain(|&by, signature| header.verify(&keys[usize::from(by)], signature).is_ok());
             verify(signatures)?.ok()

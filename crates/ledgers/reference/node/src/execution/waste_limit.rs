@@ -83,7 +83,7 @@ pub fn wasted_bytes(
             Some(delivery.batch.messages.packed().len().saturating_sub(2 * applied + OVERLAP_BYTES))
         }
         Submission::Acknowledgement(certificate) if is_valid(certificate) => {
-            let subject = (certificate.checkpoint.source, certificate.checkpoint.height);
+            let subject = (certificate.checkpoint.source, certificate.checkpoint.signed_height());
             let is_its = |event: &mut &LedgerEvent| matches!(event, LedgerEvent::Acknowledged { source, certified, .. } if (*source, *certified) == subject);
             others.extract_if(.., is_its).next().map(|_| 0)
         }

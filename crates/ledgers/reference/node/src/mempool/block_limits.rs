@@ -3,8 +3,10 @@
 //! A block within the limits fits in one network message with its finality proof, and a leader can
 //! cause no more verification work than one relayer's submission could.
 
+use std::collections::BTreeSet;
+
 use tidewater_ledger_state::{Block, Item};
-use tidewater_protocol::{BatchWithProof, Delivery, Encode, Submission};
+use tidewater_protocol::{BatchWithProof, Delivery, Encode, MAX_LEDGERS, Submission};
 use tidewater_server::pool::limits::{BLOCK_SUBMISSIONS, control_prefix};
 
 /// The limit on a block's whole encoding, including the messages that a compact block omits. The
@@ -17,9 +19,11 @@ pub const TRANSACTION_BYTES: usize = 4 << 20;
 /// Whether `block` is within all of the block limits.
 pub fn fits(block: &Block) -> bool {
     let (mut transaction_bytes, mut submissions) = (0, 0);
-    let mut control = Vec::new();
+    let (mut control, mut sources) = (Vec::new(), BTreeSet::new());
     for item in &block.items {
-        submissions += usize::from(matches!(item, Item::Submission(_)));
+        let source = item.delivery().map(|it| it.lane().source);
+        let is_first = source.is_some_and(|it| it.index() < MAX_LEDGERS && sources.insert(it));
+        submissions += usize::from(matches!(item, Item::Submission(_)) && !is_first);
         match item {
             Item::Transaction(transaction) => transaction_bytes += transaction.bytes().len(),
             Item::Submission(submission) => match &**submission {
@@ -34,7 +38,7 @@ pub fn fits(block: &Block) -> bool {
         && control_prefix(control.iter().copied()).count() == control.len()
 }
 
-/// The length of a block's encoding.
+/// The length of a block's encoding without a table of votes.
 pub fn size(block: &Block) -> usize {
     let Block { recovery_nonces: nonces, items, .. } = block;
     let head = Block { recovery_nonces: nonces.clone(), seed: block.seed, ..Block::default() };
@@ -46,9 +50,10 @@ pub fn item_size(item: &Item) -> usize {
     match (item, item.delivery()) {
         (Item::Transaction(transaction), _) => 1 + transaction.bytes().len(),
         (_, Some(Delivery { certificate, batch: BatchWithProof { messages: run, proof } })) => {
-            let tags_and_length = (0u8, 0u8, 0u32);
-            let rest = (tags_and_length, certificate, run.lane(), run.first(), proof);
-            rest.to_bytes().len() + run.packed().len()
+            let messages = run.split_at(run.first()).0;
+            let batch = BatchWithProof { messages, proof: proof.clone() };
+            let rest = Submission::Delivery(Delivery { certificate: certificate.clone(), batch });
+            1 + rest.to_bytes().len() + run.packed().len()
         }
         (_, None) => item.to_bytes().len(),
     }
@@ -130,7 +135,7 @@ mod tests {
         let checkpoint = source.cut().checkpoint();
         let mut certificate = source.certify(&checkpoint);
         let group = SignatureGroup {
-            path: BatchPath(vec![Default::default(); 6]),
+            path: BatchPath::Sided(vec![Default::default(); 6]),
             signatures: vec![(ValidatorIndex(0), Signature([0; 64]))],
         };
         certificate.signature = CertificateSignature::Batch(vec![group; MAX_MEMBERS]);

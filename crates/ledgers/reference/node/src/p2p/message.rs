@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tidewater_ledger_rpc::Class;
 use tidewater_ledger_state::Block;
 use tidewater_ledger_store::state_sync;
-use tidewater_protocol::{Digest, Era, Height, Signature, SignedHeader, canonical};
+use tidewater_protocol::{Digest, Era, Height, LedgerId, Signature, SignedHeader, canonical};
 
 pub use crate::p2p::compact_block::CompactBlock;
 use crate::view::View;
@@ -24,8 +24,8 @@ pub enum Frame {
     Block(Arc<Block>),
     /// A compact proposal, with the digest of the full block.
     CompactBlock(Digest, Box<CompactBlock>),
-    /// A request for the block with this digest.
-    GetBlock(Digest),
+    /// A request for the block with this digest. The response may omit the deliveries at these positions.
+    GetBlock(Digest, Vec<u32>),
     /// A request for a block and its ancestors, whether or not they have finality proofs.
     GetAncestors {
         /// The newest block that is wanted.
@@ -70,6 +70,9 @@ pub enum PeerRequest {
     Status(Option<u64>),
     /// Requests blocks, or part of a snapshot.
     StateSync(state_sync::Request),
+    /// Requests signatures on the headers at these heights, under the peer's current key. It may find
+    /// them in the inbox archive of this source.
+    Signatures(Vec<Height>, Option<LedgerId>),
 }
 
 /// The response to the [`PeerRequest`] variant of the same name.
@@ -78,6 +81,7 @@ pub enum PeerRequest {
 pub enum PeerResponse {
     Status(Status),
     StateSync(state_sync::Response),
+    Signatures(Vec<Option<Signature>>),
 }
 
 /// A replica's report of its own progress.
@@ -97,7 +101,7 @@ pub struct Status {
     pub is_new: bool,
     /// The newest view in its write-ahead log, or `None` if that log has lost votes.
     pub logged_view: Option<View>,
-    /// Its newest decision, or empty. It is sent only to a replica that is rejoining.
+    /// Its newest decision, or empty. It is sent only to a replica that is rejoining, or by one with no tip.
     pub decision: Bytes,
     /// The newest vote that it has from the requester, or empty. It is sent only to a replica that
     /// is rejoining.
@@ -110,19 +114,26 @@ pub struct Status {
     pub opening: Option<(Era, Digest)>,
     /// Its signature on the manifest of each of its snapshots, by height.
     pub signed_snapshots: Vec<(Height, Signature)>,
+    /// The newest revision of the keys under which its ledger has run so long that no certificate of
+    /// earlier keys is still needed.
+    pub settled_revision: u32,
 }
 
 canonical!(enum Channel { 0 => Votes, 1 => Certificates, 2 => Repairs });
 canonical!(struct Status {
     sealed, snapshot, upgraded_at, clock_ms, is_running, is_new, logged_view, decision, your_vote,
-    voting_era, era_starts <= MAX_ERA_STARTS, opening, signed_snapshots
+    voting_era, era_starts <= MAX_ERA_STARTS, opening, signed_snapshots, settled_revision
 });
-canonical!(enum PeerRequest { 0 => Status(nonce), 1 => StateSync(request) });
-canonical!(enum PeerResponse { 0 => Status(status), 1 => StateSync(response) });
+canonical!(enum PeerRequest {
+    0 => Status(nonce), 1 => StateSync(request), 2 => Signatures(heights, source)
+});
+canonical!(enum PeerResponse {
+    0 => Status(status), 1 => StateSync(response), 2 => Signatures(all)
+});
 canonical!(enum Frame {
     0 => Engine(channel, message),
     2 => Block(block),
-    3 => GetBlock(digest),
+    3 => GetBlock(digest, held),
     4 => Signature { height, signature, again },
     5 => Proof(proof),
     6 => Request(number, request),
@@ -133,6 +144,18 @@ canonical!(enum Frame {
 });
 
 impl Frame {
+    /// The block with this `digest`, without the large deliveries at the positions that it `may_omit`.
+    pub(crate) fn of_block(
+        digest: Digest,
+        block: Arc<Block>,
+        may_omit: impl Fn(u32) -> bool,
+    ) -> Self {
+        match CompactBlock::of(&block, may_omit) {
+            Some(compact) => Self::CompactBlock(digest, compact.into()),
+            None => Self::Block(block),
+        }
+    }
+
     /// The priority class in which the links carry this message.
     pub fn class(&self) -> Class {
         match self {

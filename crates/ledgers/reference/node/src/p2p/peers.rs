@@ -85,6 +85,11 @@ impl Peers {
         (me + 1..replicas).chain(0..me)
     }
 
+    /// How often a voting replica looks at its peers' statuses. Without peers that is only housekeeping.
+    pub fn review_interval(&self) -> Duration {
+        self.others().next().map_or(2 * TIMERS.maintenance_interval, |_| TIMERS.status_poll)
+    }
+
     pub fn faults(&self) -> usize {
         faults(self.replicas.into())
     }
@@ -133,6 +138,11 @@ impl Peers {
         request: PeerRequest,
         timeout: Duration,
     ) -> Option<PeerResponse> {
+        clock.timeout(timeout, self.request(peer, request)).await.ok()?.ok()
+    }
+
+    /// Sends a request. Its response may never come.
+    pub fn request(&self, peer: u16, request: PeerRequest) -> oneshot::Receiver<PeerResponse> {
         let (reply, response) = oneshot::channel();
         let number = {
             let mut state = self.state.lock();
@@ -143,7 +153,7 @@ impl Peers {
             number
         };
         self.send([peer], &Frame::Request(number, request));
-        clock.timeout(timeout, response).await.ok()?.ok()
+        response
     }
 
     pub fn on_response(&self, peer: u16, number: u64, response: PeerResponse) {

@@ -36,7 +36,7 @@ impl RateLimiter {
             Frame::Signature { .. } | Frame::Proof(_) => (3, 1000),
             Frame::Block(_)
             | Frame::CompactBlock(..)
-            | Frame::GetBlock(_)
+            | Frame::GetBlock(..)
             | Frame::GetAncestors { .. }
             | Frame::Ancestors(_) => (4, 1500),
             Frame::Request(..) | Frame::Response(..) => return true,

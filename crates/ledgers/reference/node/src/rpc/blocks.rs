@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_ledger_rpc::pb;
-use tidewater_ledger_state::{LaneExcerpt, LedgerEvent};
+use tidewater_ledger_state::{LaneExcerpt, LedgerEvents};
 use tidewater_ledger_store::Lookup;
 use tidewater_protocol::{Encode, Height, LedgerId, SignedHeader};
 use tidewater_server::rpc::subscription::{final_blocks, newest_then_later};
@@ -21,9 +21,9 @@ use super::reply_queue::reply_queue;
 use crate::timing::TIMERS;
 
 /// Encodes a block's events into one shared buffer.
-fn encode(finality: &SignedHeader, entries: &[LedgerEvent]) -> pb::FinalBlock {
+fn encode(finality: &SignedHeader, entries: &LedgerEvents) -> pb::FinalBlock {
     let mut all = Vec::with_capacity(entries.len() * 80);
-    let spans = Vec::from_iter(entries.iter().map(|entry| {
+    let spans = Vec::from_iter(entries.salted().map(|entry| {
         let start = all.len();
         entry.encode(&mut all);
         start..all.len()
@@ -108,7 +108,7 @@ impl RpcState {
         with_items: bool,
         source: Option<LedgerId>,
     ) -> RpcResult<pb::FinalBlock> {
-        let read = self.query(connection, move |rpc| {
+        let read = self.query(connection, move |rpc| -> RpcResult<_> {
             let (finality, entries) = rpc.found(rpc.outcomes(height)?)?;
             let read_items = || rpc.found(rpc.read_store(|store| store.block_at(height))?);
             let block = with_items.then(read_items).transpose()?;
@@ -118,8 +118,10 @@ impl RpcState {
             };
             let deliveries = block.iter().flat_map(|it| it.deliveries());
             let lane = Some(LaneExcerpt::build(source, &entries, deliveries).to_bytes());
-            Ok(pb::FinalBlock { lane, ..encode(&finality, &[]) })
+            Ok(pb::FinalBlock { lane, ..encode(&finality, &LedgerEvents::default()) })
         });
-        read.await?
+        let mut block = read.await??;
+        self.frontend.renew_encoded(&mut block.finality).await;
+        Ok(block)
     }
 }

@@ -12,13 +12,15 @@ use bytes::Bytes;
 use tidewater_connector::LedgerError;
 use tidewater_ledger_rpc::pb::{self, ACKNOWLEDGEMENT_BLOCKS, MAX_FOLLOWING, lookup_request};
 use tidewater_ledger_state::{
-    AccountId, Applied, LedgerEvent, Receipt, TransactionEvent, TransactionResult, event_leaves,
+    AccountId, Applied, EventSalt, LedgerEvent, LedgerEvents, Receipt, TransactionEvent,
+    TransactionResult,
 };
 use tidewater_ledger_store::{Lookup, Store};
 use tidewater_net::Scope;
 use tidewater_net::tonic::Status;
 use tidewater_protocol::{
     Decode, Digest, Encode, Header, Height, InclusionProver, LedgerId, Sequence, SignedHeader,
+    Versioned,
 };
 use tidewater_server::rpc::{Connection, to_status};
 
@@ -35,6 +37,8 @@ const FOLLOWING_BYTES: usize = 256 << 10;
 /// A reply also gets no further receipts after this time, so that it arrives before the caller
 /// times out.
 const FOLLOWING_TIME: Duration = Duration::from_millis(250);
+/// A query stops reading further receipts after this time, since the public's queries share one thread.
+const TURN: Duration = Duration::from_millis(2);
 
 #[derive(Clone, Copy)]
 pub enum Subject {
@@ -99,6 +103,38 @@ fn scan(
     Ok(Lookup::NotYet)
 }
 
+/// The `Applied` event that `reply` holds, if it has one.
+fn applied(reply: &pb::LookupReply) -> Option<Applied> {
+    let rules = SignedHeader::from_bytes(reply.finality.clone()).ok()?.rules();
+    match EventSalt::split(rules, reply.entry.clone()).ok()? {
+        (_, LedgerEvent::Applied(applied)) => Some(applied),
+        _ => None,
+    }
+}
+
+/// Consecutive receipts of one lane, for one reply.
+#[derive(Default)]
+struct ReceiptRun {
+    /// The event that the next receipt must follow, unless there are no more.
+    previous: Option<Applied>,
+    receipts: Vec<pb::FollowingReceipt>,
+}
+
+impl ReceiptRun {
+    /// The source and the first message of the next receipt, if the reply has room for it.
+    fn next_subject(&self) -> Option<(LedgerId, Sequence)> {
+        let bytes: usize = self.receipts.iter().map(|it| it.entry.len()).sum();
+        let has_room = self.receipts.len() < MAX_FOLLOWING && bytes < FOLLOWING_BYTES;
+        self.previous.as_ref().filter(|_| has_room).map(|it| (it.source, it.sequences.end))
+    }
+
+    fn push(&mut self, reply: pb::LookupReply) {
+        self.previous = applied(&reply);
+        let pb::LookupReply { finality, entry, index, path, .. } = reply;
+        self.receipts.push(pb::FollowingReceipt { finality, entry, index, path });
+    }
+}
+
 impl RpcState {
     pub(super) async fn lookup(
         self: &Arc<Self>,
@@ -112,7 +148,7 @@ impl RpcState {
         let is_sealed = self.frontend.tip()?.block.height >= signed;
         let mut reply = self.search(connection, subject, request.clone()).await?;
         if request.with_following {
-            reply.following = self.following(connection, reply.entry.clone()).await;
+            reply.following = self.following(connection, applied(&reply)).await;
         }
         if is_sealed || reply.held() == pb::Held::Here {
             return Ok(reply);
@@ -125,27 +161,43 @@ impl RpcState {
         }
     }
 
-    /// The receipts that follow `entry` on its lane. Each is a separate query against the caller's
-    /// quota.
+    /// The receipts that follow `previous` on its lane. On busy cores a query waits far longer for its
+    /// turn than it runs, so each reads several.
     async fn following(
         self: &Arc<Self>,
         connection: &Connection,
-        mut entry: Bytes,
+        previous: Option<Applied>,
     ) -> Vec<pb::FollowingReceipt> {
-        let (mut replies, mut bytes, began) = (Vec::new(), 0, Instant::now());
-        while replies.len() < MAX_FOLLOWING
-            && bytes < FOLLOWING_BYTES
-            && began.elapsed() < FOLLOWING_TIME
-            && let Ok(LedgerEvent::Applied(last)) = LedgerEvent::from_bytes(entry)
-            && let next = Subject::Message(last.source, last.sequences.end)
-            && let Ok(reply) = self.search(connection, next, Default::default()).await
-            && reply.held() == pb::Held::Here
-        {
-            (bytes, entry) = (bytes + reply.entry.len(), reply.entry.clone());
-            let pb::LookupReply { finality, entry, index, path, .. } = reply;
-            replies.push(pb::FollowingReceipt { finality, entry, index, path });
+        let (mut run, began) = (ReceiptRun { previous, ..Default::default() }, Instant::now());
+        while run.next_subject().is_some() && began.elapsed() < FOLLOWING_TIME {
+            run = self.query(connection, |rpc| rpc.extend(run)).await.unwrap_or_default();
         }
-        replies
+        // After a revision of keys, each older header takes a round trip to be signed again.
+        let (mut receipts, began) = (Vec::new(), Instant::now());
+        for mut receipt in run.receipts.into_iter().take_while(|_| began.elapsed() < FOLLOWING_TIME)
+        {
+            self.frontend.renew_encoded(&mut receipt.finality).await;
+            receipts.push(receipt);
+        }
+        receipts
+    }
+
+    /// Adds to `run` what one turn can read.
+    fn extend(&self, mut run: ReceiptRun) -> ReceiptRun {
+        let began = Instant::now();
+        while let Some((source, sequence)) = run.next_subject() {
+            let tip = self.frontend.tip();
+            let is_applied = tip.is_ok_and(|it| sequence.0 < it.finality.header().cursor(source));
+            let find = || self.find(Subject::Message(source, sequence), &Default::default());
+            match is_applied.then(find) {
+                Some(Ok(Lookup::Found(reply))) => run.push(reply),
+                _ => run.previous = None,
+            }
+            if began.elapsed() >= TURN {
+                break;
+            }
+        }
+        run
     }
 
     async fn search(
@@ -177,7 +229,10 @@ impl RpcState {
         let found =
             if has_happened { self.query(connection, find).await?? } else { Lookup::NotYet };
         match found {
-            Lookup::Found(reply) => Ok(reply),
+            Lookup::Found(mut reply) => {
+                self.frontend.renew_encoded(&mut reply.finality).await;
+                Ok(reply)
+            }
             Lookup::Pruned => match self.replica.pruned() {
                 LedgerError::Pruned => self.absent(pb::Held::Pruned, arrived_ms),
                 error => Err(to_status(error)),
@@ -245,7 +300,8 @@ impl RpcState {
             let receipt = index.and_then(|index| {
                 Receipt::from_tree(&tree.finality, &tree.entries, &tree.merkle, index)
             });
-            let Some(Receipt { signed_header: finality, index, event: entry, path }) = receipt
+            let Some(Receipt { signed_header: finality, index, salt, event: entry, path }) =
+                receipt
             else {
                 return Ok(Lookup::NotYet);
             };
@@ -273,7 +329,7 @@ impl RpcState {
             Ok(Lookup::Found(pb::LookupReply {
                 held: pb::Held::Here.into(),
                 finality: finality.to_bytes(),
-                entry: entry.to_bytes(),
+                entry: (salt, entry).to_bytes(),
                 index,
                 path: path.to_bytes(),
                 certificate: certificate.unwrap_or_default(),
@@ -331,7 +387,7 @@ impl RpcState {
     pub(super) fn outcomes(
         &self,
         height: Height,
-    ) -> RpcResult<Lookup<(SignedHeader, Vec<LedgerEvent>)>> {
+    ) -> RpcResult<Lookup<(SignedHeader, LedgerEvents)>> {
         self.read_store(|store| store.record(height))?.and_then(|record| {
             Ok(record.finality.map_or_else(
                 || self.replica.store().missing_proof(height),
@@ -348,7 +404,7 @@ impl RpcState {
         }
         Ok(self.outcomes(height)?.map(|(finality, entries)| {
             let tree =
-                Arc::new(EventTree { finality, merkle: event_leaves(&entries).collect(), entries });
+                Arc::new(EventTree { finality, merkle: entries.leaves().collect(), entries });
             let mut trees = self.trees.0.lock();
             trees.push_back(tree.clone());
             while trees.len() > MAX_CACHED_TREES

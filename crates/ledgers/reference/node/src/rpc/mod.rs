@@ -25,7 +25,7 @@ use tidewater_ledger_rpc::pb::{
 use tidewater_net::tonic::{Request, Response, Streaming, service::Routes};
 use tidewater_net::{MAX_MESSAGE, Scope, async_trait};
 use tidewater_server::RelayService;
-use tidewater_server::rpc::{Frontend, subscription};
+use tidewater_server::rpc::{ArchiveService, Frontend, subscription};
 
 use crate::replica::Replica;
 use context::{ReplyStream, RpcResult, RpcState};
@@ -39,7 +39,9 @@ pub struct Api(Arc<RpcState>);
 /// Returns the routes to both services of `replica`. Call it inside a tokio runtime.
 pub fn service(replica: Replica) -> Routes {
     let (api, relay) = Api::start(replica);
+    let archive = ArchiveService::start(api.0.frontend.clone());
     Routes::new(LedgerServer::new(api).max_decoding_message_size(MAX_MESSAGE))
+        .add_service(archive)
         .add_service(RelayServer::new(relay).max_decoding_message_size(MAX_MESSAGE))
 }
 

@@ -4,13 +4,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewater_ledger_state::LedgerEvent;
+use tidewater_ledger_state::LedgerEvents;
 use tidewater_protocol::{Height, InclusionProver, MemoryTree, SignedHeader};
 
 /// One sealed block's events, with their Merkle tree.
 pub struct EventTree {
     pub finality: SignedHeader,
-    pub entries: Vec<LedgerEvent>,
+    pub entries: LedgerEvents,
     pub merkle: MemoryTree,
 }
 

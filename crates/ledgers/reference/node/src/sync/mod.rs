@@ -5,5 +5,6 @@ pub mod catch_up;
 mod download;
 pub mod rejoin;
 mod rejoin_rules;
+pub mod retired_keys;
 pub mod snapshot_certifier;
 pub mod status;

@@ -12,7 +12,9 @@ use tidewater_protocol::{Era, Height};
 use tidewater_server::restore_check::{Finality, RestoreCheck};
 
 use super::rejoin_rules::{Observations, RejoinDecision};
-use crate::consensus::simplex::{Application, ConsensusWal, Engine, Start, VoteFilter, VoteKind};
+use crate::consensus::simplex::{
+    Application, ConsensusWal, Decision, Engine, SigningScheme, Start, VoteFilter, VoteKind,
+};
 use crate::ledger::Ledger;
 use crate::p2p::message::{Channel, Status};
 use crate::p2p::peers::Peers;
@@ -81,12 +83,13 @@ impl Rejoin {
             limits,
         );
         let (wal, filter) = (wal.clone(), VoteFilter::new(wal.clone(), doubtful_through, intact));
+        let (scheme, watcher) = (engine.scheme.clone(), context.child("era"));
         let engine = engine.run(context.child("engine"), start, filter.clone());
         tokio::select! {
             biased;
             () = engine => false,
             () = self.watch_doubtful_views(context, &wal, &filter, observed.clone()) => false,
-            () = self.await_end_of_era(context, &application, limits, observed) => true,
+            () = self.await_end_of_era(watcher, &scheme, &application, limits, observed) => true,
         }
     }
 
@@ -95,13 +98,17 @@ impl Rejoin {
     /// waits for a lost block gives way to such an order too.
     async fn await_end_of_era(
         &self,
-        context: &impl Runtime,
+        mut context: impl Runtime,
+        scheme: &SigningScheme,
         application: &Application,
         VotingLimits { voting_era: era, min_era, .. }: VotingLimits,
         mut observed: Observations,
     ) {
         loop {
-            context.sleep(TIMERS.status_poll).await;
+            let is_settled = !self.progress.awaits_recovery() && !self.progress.lacks_voted_block();
+            context
+                .sleep(if is_settled { self.peers.review_interval() } else { TIMERS.status_poll })
+                .await;
             (observed.decided, observed.executed) =
                 (application.decided_view(), self.progress.executed_view());
             let has_begun = match voting_era(observed.past()).cmp(&era) {
@@ -124,6 +131,24 @@ impl Rejoin {
             if is_over {
                 return;
             }
+            // The last of the lost blocks may turn up unsealed. No download brings that one, and sealing it
+            // may need this replica's signature.
+            if !has_begun && !is_bound {
+                for (_, status) in self.peers.statuses() {
+                    let decision = scheme.read_decision(&mut context, status.decision);
+                    if let Some(earlier) = decision.filter(|it| voting_era(it.view()) < era) {
+                        self.follow(application, earlier);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Takes a peer's decision, unless the peers have begun a later voting era: it may then be one of a
+    /// lost history.
+    fn follow(&self, application: &Application, decision: Decision) {
+        if self.peers.knows_eras() && voting_era(decision.view()) >= self.peers.voting_era() {
+            application.decide(decision);
         }
     }
 
@@ -173,12 +198,7 @@ impl Rejoin {
             for (_, proof) in proofs {
                 if let Some(decision) = scheme.read_decision(context, proof) {
                     own_votes.extend(scheme.own_vote_in(&decision));
-                    // A decision of an earlier voting era may be one of a lost history.
-                    if self.peers.knows_eras()
-                        && voting_era(decision.view()) >= self.peers.voting_era()
-                    {
-                        application.decide(decision);
-                    }
+                    self.follow(application, decision);
                 }
             }
             own_votes.extend(application.decision().and_then(|it| scheme.own_vote_in(&it)));

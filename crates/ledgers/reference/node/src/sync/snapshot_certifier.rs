@@ -12,7 +12,6 @@ use tidewater_protocol::{Height, Signature, SigningKey};
 use crate::error::FatalError;
 use crate::replica::Replica;
 use crate::runtime::Runtime;
-use crate::timing::TIMERS;
 
 /// This replica's signature on the manifest of each of its snapshots, by height.
 pub type SignedSnapshots = Arc<Mutex<Vec<(Height, Signature)>>>;
@@ -25,14 +24,20 @@ pub async fn run(
     signed: SignedSnapshots,
 ) -> Result<(), FatalError> {
     let Replica { ledger, peers, workers, .. } = &replica;
-    let replicas = &ledger.genesis().ledger(ledger.id())?.replicas;
+    let replicas = &ledger.genesis().keys(ledger.id())?.replicas;
+    // A certificate from before this start may be of retired keys.
+    let mut stale = Vec::from_iter(ledger.store.manifests().iter().map(|(it, _)| it.height));
+    stale.retain(|_| ledger.revision() > 0);
     loop {
         let (manifests, earlier) = (ledger.store.manifests(), signed.lock().clone());
         let own = Vec::from_iter(manifests.iter().map(|(it, _)| {
             (it.height, signature_at(&earlier, it.height).unwrap_or_else(|| it.sign(&key)))
         }));
         signed.lock().clone_from(&own);
-        for (manifest, _) in manifests.into_iter().filter(|(_, is_certified)| !is_certified) {
+        for (manifest, is_certified) in manifests {
+            if is_certified && !stale.contains(&manifest.height) {
+                continue;
+            }
             let theirs = peers.statuses().into_iter().map(|(peer, it)| (peer, it.signed_snapshots));
             let signatures = theirs
                 .chain([(peers.me(), own.clone())])
@@ -40,9 +45,10 @@ pub async fn run(
             if let Some(certificate) = manifest.certificate(replicas, &Vec::from_iter(signatures)) {
                 let (ledger, height) = (ledger.clone(), manifest.height);
                 workers.run(move || ledger.store.certify_snapshot(height, certificate)).await?;
+                stale.retain(|it| *it != height);
             }
         }
-        context.sleep(TIMERS.status_poll).await;
+        context.sleep(peers.review_interval()).await;
     }
 }
 

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -137,7 +138,10 @@ impl StatusResponder {
     pub fn respond(&self, peer: u16, nonce: Option<u64>) -> Status {
         let (store, progress) = (&self.ledger.store, &self.progress);
         progress.on_peer_nonce(peer, nonce);
-        let decision = nonce.and_then(|_| self.decisions.borrow().as_ref().map(Decision::to_bytes));
+        // Without a tip, this replica may need the peer's signature on a block that the peer lacks.
+        let is_wanted = nonce.is_some() || progress.tip().borrow().is_none();
+        let decision =
+            self.decisions.borrow().as_ref().filter(|_| is_wanted).map(Decision::to_bytes);
         let your_vote = nonce.and_then(|_| Some(self.votes.lock().get(&peer)?.1.clone()));
         let salvageable = store.salvageable();
         let Salvageable { sealed, snapshot } = salvageable.unwrap_or_default();
@@ -159,6 +163,7 @@ impl StatusResponder {
             era_starts: progress.era_starts(MAX_ERA_STARTS),
             opening: progress.opening(),
             signed_snapshots: self.signed_snapshots.lock().clone(),
+            settled_revision: self.ledger.settled_revision.load(Relaxed),
         }
     }
 }

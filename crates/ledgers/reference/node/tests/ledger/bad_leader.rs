@@ -5,10 +5,10 @@ use std::sync::mpsc::channel;
 
 use commonware_codec::{DecodeExt, Encode};
 use commonware_consensus::Viewable;
-use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::{Nullify, Vote};
 use commonware_consensus::types::{Epoch, Round, View};
 use commonware_cryptography::sha256;
+use tidewater_ledger_node::hooks::Scheme;
 use tidewater_ledger_node::hooks::message::{Frame, PeerRequest, PeerResponse};
 use tidewater_ledger_node::hooks::{Channel, SigningScheme, leader_of};
 use tidewater_ledger_state::{AccountId, Action, Block, Item, Payload, SendRequest, Transaction};
@@ -65,7 +65,7 @@ fn a_leader_that_makes_a_replica_fetch_its_blocks_cannot_stretch_the_timeout() {
             let (divert, diverted) = channel();
             cluster.tamper(move |from, to, frame| {
                 let is_proposal = match (&frame, vote_in(&frame)) {
-                    (Frame::GetBlock(_), _) => return divert.send((to, frame)).ok().and(None),
+                    (Frame::GetBlock(..), _) => return divert.send((to, frame)).ok().and(None),
                     _ if from != BYZANTINE => return Some(frame),
                     (Frame::Block(block), _) => leader_of(block.view, 4) == BYZANTINE,
                     (_, Some(Vote::Notarize(it))) => leader_of(it.view().get(), 4) == BYZANTINE,
@@ -78,7 +78,7 @@ fn a_leader_that_makes_a_replica_fetch_its_blocks_cannot_stretch_the_timeout() {
             let (mut held, mut released_ms, mut late_ms) = (Vec::new(), None, 0);
             let attack = async |cluster: &Cluster| {
                 for (to, frame) in diverted.try_iter() {
-                    if let Frame::GetBlock(_) = frame {
+                    if let Frame::GetBlock(..) = frame {
                         late_ms = released_ms.take().map_or(late_ms, |it| cluster.now_ms() - it);
                         cluster.send(left_out, to.into(), &frame);
                     } else {
@@ -293,7 +293,10 @@ fn a_peer_that_supplies_one_block_a_second_does_not_keep_a_replica_from_the_othe
         let mut record = async |_: &Cluster| {
             for it in std::iter::from_fn(|| sealed.try_recv().ok()) {
                 let (finality, block) = (it.finality.proof().clone(), Block::clone(&it.block));
-                archive.insert(block.height, HistoricBlock { finality, events: Vec::new(), block });
+                archive.insert(
+                    block.height,
+                    HistoricBlock { finality, events: Default::default(), block },
+                );
             }
         };
         longest_stall_ms(cluster, 500, &mut record).await;

@@ -124,6 +124,9 @@ pub fn run_test(test: impl AsyncFnOnce(&mut Cluster)) {
         let network = Testnet::new(4, 2);
         let keys = Bytes::copy_from_slice(&payer().verifying_key().0);
         let mut config = LedgerConfig::new(network.genesis.clone(), HERE, keys);
+        // The tests' bounds are for this budget.
+        config.limits.budget =
+            tidewater_protocol::Budget { bytes_per_s: 4 << 20, fuel_per_s: 8_000_000 };
         config.snapshots.blocks = 40;
         config.state_quota = 16 << 20;
         let (fast_ms, is_flooded, inboxes, tamper, disks, running) = Default::default();

@@ -1,6 +1,7 @@
 //! Tests of how a ledger admits and applies deliveries from honest and Byzantine relayers.
 
-use tidewater_protocol::{Delivery, Submission, VerifyError};
+use tidewater_connector::LARGE_DELIVERY;
+use tidewater_protocol::{Delivery, Encode, Submission, VerifyError};
 use tidewater_server::{Reputation, SubmitResult};
 
 use crate::cluster::{Cluster, HERE, THERE, run_test};
@@ -99,6 +100,31 @@ fn a_delivery_sent_to_one_replica_is_applied_though_the_other_leaders_lack_it_or
 }
 
 #[test]
+fn a_replica_that_lacks_one_delivery_of_a_block_is_sent_only_that_one() {
+    run_test(async |cluster| {
+        cluster.pay_through(0).await;
+        let (sizes, sent) = std::sync::mpsc::channel();
+        cluster.tamper(move |_, _, frame| {
+            _ = sizes.send(frame.to_bytes().len());
+            Some(frame)
+        });
+        let mut source = cluster.network.source(THERE);
+        (0..2).for_each(|_| _ = source.send(HERE, &[0; LARGE_DELIVERY - 4]));
+        let checkpoint = source.cut().checkpoint();
+        for (range, replicas) in [(1..2, 0..4), (0..1, 1..3)] {
+            let delivery = Submission::Delivery(source.delivery(&checkpoint, HERE, range));
+            for index in replicas {
+                cluster.replica(index).relay(delivery.clone(), &mut Reputation::Good).await;
+            }
+        }
+        while cluster.replica(0).state().header().applied[1].size < 2 {
+            cluster.sleep(30).await;
+        }
+        assert_eq!(sent.try_iter().max().map(|bytes| bytes / LARGE_DELIVERY), Some(1));
+    });
+}
+
+#[test]
 fn a_delivery_is_taken_even_if_no_block_is_ever_made() {
     run_test(async |cluster| {
         let mut source = cluster.network.source(THERE);
@@ -126,7 +152,12 @@ fn evidence_that_freezes_a_lane_does_not_wait_behind_replays_of_other_evidence()
         let pair = [Checkpoint { time_ms: 1, ..truth.clone() }, truth];
         let accuse = |[first, second]: [Attestation; 2]| {
             let (clash, committee) = (ConflictKind::SameHeight, Some(source.committee().clone()));
-            Submission::Evidence(Evidence { first, second, conflict: clash, committee })
+            Submission::Evidence(Evidence {
+                first,
+                second,
+                conflict: clash,
+                committee: committee.map(Into::into),
+            })
         };
         let replayed = accuse(pair.each_ref().map(|it| vote(it, source.committee(), 3).into()));
         let freezing = accuse(pair.each_ref().map(|it| source.certify(it).into()));
@@ -176,6 +207,25 @@ fn a_bundle_is_applied_in_one_block_at_once_whichever_replica_leads() {
             let counts = blocks.map(|it| it.block.deliveries().count()).filter(|count| *count > 0);
             assert_eq!(Vec::from_iter(counts), [2]);
         }
+    });
+}
+
+#[test]
+fn a_delivery_just_before_a_tick_shares_that_ticks_block() {
+    run_test(async |cluster| {
+        cluster.pay_through(0).await;
+        let (mut sealed, mut phases_ms) = (cluster.replica(1).sealed(), Vec::new());
+        for delivery in single_message_deliveries(cluster, 80) {
+            for index in 0..4 {
+                let bundle = vec![delivery.clone()];
+                cluster.replica(index).relay_bundle(bundle, &mut Reputation::Good).await;
+            }
+            cluster.sleep(7).await;
+            let blocks = std::iter::from_fn(|| Some(sealed.try_recv().ok()?.block.clone()));
+            let early = blocks.filter(|it| !it.checkpoint_requested);
+            phases_ms.extend(early.map(|it| it.time_ms % cluster.config.checkpoint_ms));
+        }
+        assert!(phases_ms.iter().max().is_some_and(|it| *it <= 35), "{phases_ms:?}");
     });
 }
 

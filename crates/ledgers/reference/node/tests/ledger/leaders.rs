@@ -5,10 +5,10 @@ use std::sync::mpsc::channel;
 
 use commonware_codec::{DecodeExt, Encode as _};
 use commonware_consensus::Viewable;
-use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::{Notarize, Proposal, Vote};
 use commonware_consensus::types::{Epoch, Round, View};
 use commonware_cryptography::sha256;
+use tidewater_ledger_node::hooks::Scheme;
 use tidewater_ledger_node::hooks::message::Frame;
 use tidewater_ledger_node::hooks::{Channel, SigningScheme, leader_of};
 use tidewater_ledger_state::Block;

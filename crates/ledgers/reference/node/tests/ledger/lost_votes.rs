@@ -4,11 +4,11 @@ use std::sync::mpsc::channel;
 
 use commonware_codec::DecodeExt;
 use commonware_consensus::Viewable;
-use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::Vote;
 use commonware_cryptography::sha256;
 use tidewater_ledger_node::RestartRefusal;
 use tidewater_ledger_node::hooks::Channel;
+use tidewater_ledger_node::hooks::Scheme;
 use tidewater_ledger_node::hooks::message::Frame;
 
 use crate::cluster::run_test;

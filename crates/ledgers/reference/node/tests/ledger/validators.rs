@@ -6,7 +6,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::UNIX_EPOCH;
 
 use commonware_codec::DecodeExt;
-use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::Vote;
 use commonware_cryptography::sha256;
 use commonware_runtime::deterministic::Context;
@@ -16,6 +15,7 @@ use parking_lot::Mutex;
 use tidewater_connector::pb;
 use tidewater_ledger_node::RestartRefusal;
 use tidewater_ledger_node::hooks::Channel;
+use tidewater_ledger_node::hooks::Scheme;
 use tidewater_ledger_node::hooks::message::{Frame, PeerResponse};
 use tidewater_net::Contact;
 use tidewater_protocol::{Checkpoint, Encode, Height, LedgerId, VerifiedHeader, VerifyingKey};

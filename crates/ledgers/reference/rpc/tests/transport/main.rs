@@ -1,5 +1,6 @@
 //! The transport, over real sockets on loopback.
 
+mod fan_out;
 mod identity;
 mod links;
 mod unauthenticated;

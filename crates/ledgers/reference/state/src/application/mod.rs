@@ -8,19 +8,16 @@ mod transactions;
 
 use std::sync::Arc;
 
-use tidewater_host::{Call, CallOutput, Ledger, PREFETCH_MESSAGES, Recipient};
-use tidewater_protocol::{Bodies, LimitChange, MessageId, VerifyError};
+use tidewater_host::{Call, CallOutput, Credit, Ledger, Recipient};
+use tidewater_protocol::{LimitChange, MessageId, VerifyError};
 
 use self::restore::Restore;
 use crate::contracts::{CallContext, Contracts, Draft, Program};
-use crate::{AccountId, AssetId, Body, Content, LedgerConfig, MessageError, Sponsors};
+use crate::{AccountId, AssetId, Body, LedgerConfig, MessageError, Sponsors};
 use crate::{
     accounts::{Accounts, Created},
     quotas::Quotas,
 };
-
-/// The approximate size of [`PREFETCH_MESSAGES`] transfers.
-const PREFETCH_BYTES: usize = 12 << 10;
 
 #[derive(Clone)]
 pub(crate) struct Application {
@@ -47,6 +44,19 @@ impl Application {
         }
         let quotas = Quotas::new(&config);
         Self { config, accounts, contracts, sponsors, quotas, notices: Vec::new(), restore: None }
+    }
+
+    /// Credits an account, and takes from that what it owes.
+    #[inline]
+    fn mint(
+        &mut self,
+        account: AccountId,
+        asset: AssetId,
+        amount: u128,
+    ) -> Result<(), MessageError> {
+        self.accounts.mint(account, asset, amount).ok_or(MessageError::Overflow)?;
+        self.collect_debt(account, asset);
+        Ok(())
     }
 
     /// The account with this address, or else a number that no account has.
@@ -96,10 +106,13 @@ impl Ledger for Application {
 
     #[inline]
     fn credit(&mut self, to: &[u8], asset: AssetId, amount: u128) -> Result<(), MessageError> {
-        let account = self.number(to);
-        self.accounts.mint(account, asset, amount).ok_or(MessageError::Overflow)?;
-        self.collect_debt(account, asset);
-        Ok(())
+        self.mint(self.number(to), asset, amount)
+    }
+
+    #[inline]
+    fn credit_account(&mut self, credit: &Credit) -> bool {
+        self.accounts.has_key(credit.to)
+            && self.mint(credit.to, credit.asset, credit.amount.into()).is_ok()
     }
 
     fn store_notice(&mut self, id: MessageId, body: &Body) {
@@ -170,18 +183,7 @@ impl Ledger for Application {
 
     /// Reads the balances that the next transfers will credit. In this tight loop the cache misses
     /// overlap, whereas execution would wait for each in turn.
-    fn prefetch(&self, upcoming: &mut Bodies) {
-        upcoming.prefetch(PREFETCH_BYTES);
-        let mut wanted = [(AccountId(0), AssetId(0)); PREFETCH_MESSAGES];
-        for (slot, (_, bytes)) in wanted.iter_mut().zip(upcoming) {
-            if let Some(Body { to, content: Content::Transfer { asset, .. }, .. }) =
-                Body::parse(bytes)
-            {
-                *slot = (number_or_max(to), asset);
-            }
-        }
-        let balances =
-            wanted.into_iter().filter_map(|(to, asset)| self.accounts.balance(to, asset));
-        std::hint::black_box(balances.fold(0, u128::wrapping_add));
+    fn prefetch(&self, upcoming: &[Option<Credit>]) {
+        upcoming.iter().flatten().for_each(|it| self.accounts.prefetch(it.to, it.asset));
     }
 }

@@ -59,6 +59,22 @@ impl Application {
         }
     }
 
+    /// Opens the assets that the register has gained. A retired asset's successor gets its balances and debts.
+    pub fn add_assets(&mut self, host: &Host) {
+        let known = self.accounts.asset_count();
+        self.accounts.add_assets(&self.config, host.register());
+        for (&old, &new) in
+            host.relay_state().successors().iter().filter(|it| it.1.index() >= known)
+        {
+            self.accounts.move_asset(old, new);
+            if let Some(Restore { debts, .. }) = &mut self.restore {
+                let debts = Arc::make_mut(debts);
+                let moved = Vec::from_iter(debts.extract_if(.., |(_, asset), _| *asset == old));
+                debts.extend(moved.into_iter().map(|((account, _), debt)| ((account, new), debt)));
+            }
+        }
+    }
+
     /// Debits the senders of lost payments again.
     pub fn debit_lost_sends(&mut self, lost: &LostSends) {
         for send in &lost.sends {

@@ -47,6 +47,7 @@ impl Application {
             Action::Send(requests) if requests.is_empty() => Err(InvalidTransaction::Empty),
             Action::Send(requests) => {
                 requests.iter().try_for_each(|request| host.check_send(request))?;
+                host.check_costs(transaction.costs())?;
                 let found = transaction.costs().iter().map(|(_, cost)| cost.fuel).sum();
                 let limit = MAX_TRANSACTION_FUEL;
                 let too_much = InvalidTransaction::TooMuchTotalFuel { found, limit };

@@ -5,6 +5,7 @@
 
 mod engine_failure;
 mod imports;
+mod instance;
 mod prices;
 mod program;
 mod storage;
@@ -18,9 +19,10 @@ use tidewater_protocol::{DecodeError, Encode, Reader};
 pub(crate) use imports::CallContext;
 pub use prices::deploy_fuel;
 pub(crate) use program::Program;
-pub use program::{InvalidContract, MAX_CODE, assemble};
+pub use program::{MAX_CODE, assemble};
 pub(crate) use storage::Draft;
 use storage::Storage;
+pub use validation::InvalidContract;
 
 use crate::AccountId;
 

@@ -1,24 +1,17 @@
-//! A compiled contract. Every call gets a fresh instance, so only the contract's storage outlives a
-//! call. A call's cost and result depend only on the code, the storage and the call.
+//! A compiled contract. Every call gets an instance in its initial state, so only the contract's storage
+//! outlives a call. A call's cost and result depend only on the code, the storage and the call.
 
 use super::engine_failure::deterministic;
 use super::imports::{self, CallContext};
-use super::{prices, validation};
+use super::instance::{InitialMemory, Instance};
+use super::prices;
+use super::validation::{self, InvalidContract, invalid};
 use crate::MessageError;
 use bytes::Bytes;
-use wasmi::{CompilationMode, Config, EnforcedLimits, Engine, Linker, Module, Store, TrapCode};
+use wasmi::{CompilationMode, Config, EnforcedLimits, Engine, Linker, Module, TrapCode};
 
 /// The size of the largest module.
 pub const MAX_CODE: usize = 256 << 10;
-
-/// Why a module is not a valid contract.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("not a valid contract: {0}")]
-pub struct InvalidContract(String);
-
-pub(super) fn invalid(why: impl ToString) -> InvalidContract {
-    InvalidContract(why.to_string())
-}
 
 /// Converts WebAssembly text or binary into a module, and checks that a ledger would deploy it.
 pub fn assemble(source: &[u8]) -> Result<Bytes, InvalidContract> {
@@ -31,6 +24,8 @@ pub(crate) struct Program {
     module: Module,
     linker: Linker<CallContext>,
     start_fuel: u64,
+    /// What restores a used instance, if the module's instances can be reused.
+    initial_memory: Option<InitialMemory>,
     /// An upper bound on the memory that the compiled contract uses.
     pub memory_bytes: u64,
 }
@@ -55,9 +50,9 @@ impl Program {
             linker: imports::linker(&engine).map_err(invalid)?,
             start_fuel: measures.start_fuel(),
             memory_bytes: measures.memory_bytes(),
+            initial_memory: measures.restorable_memory(),
         };
-        let mut store = Store::new(&engine, CallContext::default());
-        program.instantiate(&mut store).map_err(deterministic).map_err(invalid)?;
+        Instance::new(&program.linker, &program.module).map_err(deterministic).map_err(invalid)?;
         Ok(program)
     }
 
@@ -67,30 +62,27 @@ impl Program {
         let Some(left) = fuel.checked_sub(self.start_fuel) else {
             return (0, Err(MessageError::OutOfFuel));
         };
-        let mut store = Store::new(self.linker.engine(), context);
-        let ended = self.instantiate(&mut store).and_then(|handle| {
-            store.set_fuel(left)?;
-            handle.call(&mut store, ())
-        });
-        let burned = fuel - store.get_fuel().unwrap_or(0);
+        let initial = self.initial_memory.as_ref();
+        let cached = initial.and_then(|it| Instance::reuse(self.linker.engine(), &self.code, it));
+        let (left, ended) =
+            match cached.map_or_else(|| Instance::new(&self.linker, &self.module), Ok) {
+                Ok(mut instance) => {
+                    let result = instance.call(context, left);
+                    if let Some(initial) = initial {
+                        instance.keep(initial);
+                    }
+                    result
+                }
+                Err(error) => (0, Err(error)),
+            };
         let outcome = match ended.map_err(deterministic) {
-            Ok(()) => Ok(store.into_data()),
+            Ok(context) => Ok(context),
             Err(error) if error.as_trap_code() == Some(TrapCode::OutOfFuel) => {
                 Err(MessageError::OutOfFuel)
             }
             Err(_) => Err(MessageError::Trapped),
         };
-        (burned, outcome)
-    }
-
-    fn instantiate(
-        &self,
-        store: &mut Store<CallContext>,
-    ) -> Result<wasmi::TypedFunc<(), ()>, wasmi::Error> {
-        store.limiter(|context| &mut context.limits);
-        let instance = self.linker.instantiate_and_start(&mut *store, &self.module)?;
-        store.data_mut().memory = instance.get_memory(&*store, "memory");
-        instance.get_typed_func(&*store, "handle")
+        (fuel - left, outcome)
     }
 }
 

@@ -4,12 +4,21 @@
 //! checked operator by operator, before the compiler runs.
 
 use wasmparser::{
-    ConstExpr, ElementItems, ElementKind, FuncValidator, FunctionBody, Operator, Parser, Payload,
-    ValidPayload, Validator, ValidatorResources, WasmFeatures,
+    ConstExpr, DataKind, ElementItems, ElementKind, FuncValidator, FunctionBody, Operator, Parser,
+    Payload, ValidPayload, Validator, ValidatorResources, WasmFeatures,
 };
 
+use super::instance::InitialMemory;
 use super::prices;
-use super::program::{InvalidContract, invalid};
+
+/// Why a module is not a valid contract.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("not a valid contract: {0}")]
+pub struct InvalidContract(String);
+
+pub(super) fn invalid(why: impl ToString) -> InvalidContract {
+    InvalidContract(why.to_string())
+}
 
 /// The allowed features. Without multi-value, no branch, call or block yields more than one value.
 const FEATURES: WasmFeatures = WasmFeatures::WASM2
@@ -44,6 +53,9 @@ pub(super) struct Measures {
     longest_function: u64,
     /// The bytes of memory that an instance zeroes or copies.
     initialized_bytes: u64,
+    memory: InitialMemory,
+    /// Whether restoring `memory` may leave a used instance different from a new one.
+    has_other_state: bool,
 }
 
 impl Measures {
@@ -62,6 +74,11 @@ impl Measures {
             + self.items * ITEM_BYTES
             + (self.operators + self.elements) * OPERATOR_BYTES
             + self.longest_function * BUFFER_BYTES
+    }
+
+    /// The initial memory, if restoring it makes a used instance as new.
+    pub fn restorable_memory(self) -> Option<InitialMemory> {
+        (!self.has_other_state).then_some(self.memory)
     }
 
     fn add_section(&mut self, section: Payload) -> Result<(), InvalidContract> {
@@ -85,7 +102,9 @@ impl Measures {
             }
             Payload::MemorySection(memories) => {
                 for memory in memories {
-                    self.initialized_bytes += memory?.initial << 16;
+                    let size = memory?.initial << 16;
+                    self.initialized_bytes += size;
+                    self.memory.size = size as usize;
                 }
             }
             Payload::TableSection(tables) => {
@@ -110,7 +129,16 @@ impl Measures {
             Payload::DataSection(segments) => {
                 for segment in segments {
                     self.add_item(None);
-                    self.initialized_bytes += segment?.data.len() as u64;
+                    let segment = segment?;
+                    self.initialized_bytes += segment.data.len() as u64;
+                    let DataKind::Active { offset_expr, .. } = segment.kind else { continue };
+                    let data = segment.range.end - segment.data.len()..segment.range.end;
+                    match offset_expr.get_operators_reader().read()? {
+                        Operator::I32Const { value } => {
+                            self.memory.segments.push((value as u32 as usize, data))
+                        }
+                        _ => self.has_other_state = true,
+                    }
                 }
             }
             _ => {}
@@ -141,6 +169,18 @@ impl Measures {
             validator.op(offset, &operator)?;
             at_most(validator.operand_stack_height(), MAX_OPERANDS, "operands on the stack")?;
             at_most(validator.control_stack_height(), MAX_NESTING, "nested blocks")?;
+            // With `FEATURES`, no other operator changes a global, a table or a segment.
+            self.has_other_state |= matches!(
+                operator,
+                Operator::GlobalSet { .. }
+                    | Operator::TableSet { .. }
+                    | Operator::TableGrow { .. }
+                    | Operator::TableFill { .. }
+                    | Operator::TableCopy { .. }
+                    | Operator::TableInit { .. }
+                    | Operator::ElemDrop { .. }
+                    | Operator::DataDrop { .. }
+            );
             self.operators += match operator {
                 Operator::BrTable { targets } => 1 + u64::from(targets.len()),
                 _ => 1,

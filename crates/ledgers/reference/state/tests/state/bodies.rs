@@ -62,6 +62,7 @@ fn bodies_keep_their_bytes() {
         ("an announcement", Body::announcing(Announcement::Restored { era: Era(3) })),
         ("a repeated refusal", with(Content::Refusal { of, root, reason, refund: None, refunded })),
         ("a disclaimer", Body::disclaiming(of)),
+        ("an announced window", Body::announcing(Announcement::Window { always_binds: true })),
     ];
     let mut cases = Vec::from(valid.map(|(about, body)| {
         let (bytes, unstamped) = (stamped(body), body.to_bytes());

@@ -101,9 +101,16 @@ fn users_who_fill_both_lanes_in_every_outage_make_neither_pause() {
     assert!(net.sent(B, A) > 2000, "most calls are answered: {}", net.sent(B, A));
 }
 
+fn with_default_limits() -> Network {
+    Network::with(|config| {
+        let usual = LedgerConfig::new(config.genesis.clone(), config.ledger, config.keys.clone());
+        (config.limits, config.lane_limit) = (usual.limits, usual.lane_limit);
+    })
+}
+
 #[test]
 fn no_user_can_fill_a_lane_in_an_outage_of_twelve_minutes() {
-    let net = Network::new();
+    let net = with_default_limits();
     let mut limiter = net.of(A).rate_limiter();
     let (cheapest, payment) =
         (Action::Send(vec![notice(0); 1000]), Action::Send(vec![transfer(B, BOB, 1)]));
@@ -215,6 +222,7 @@ fn an_outage_queues_only_a_minute_of_fuel_and_payments_still_leave() {
     let mut net = Network::new();
     let queued = queue_calls(&mut net, 16);
     assert_eq!(queued, 64 * 8 + 16);
+    assert_eq!(queue_calls(&mut with_default_limits(), 16), queued);
     let deferred = next(&net, ALICE, Action::Send(vec![call(B, NETTING, 1, "")]));
     let told = net.of(A).check_transaction(&deferred);
     let limit = Limit::QueuedFuel { ledger: B };

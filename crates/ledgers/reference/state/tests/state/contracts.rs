@@ -195,7 +195,7 @@ fn a_captured_ledger_that_calls_in_every_block_has_no_more_passed_on_than_the_bu
         net.execute(B, Submission::Delivery(net.forge(&bodies[..10 * block])));
     }
     // One second of the budget, and one sponsor's burst.
-    let calls_per_s = Budget::default().fuel_per_s / u64::from(MAX_FUEL);
+    let calls_per_s = net.of(A).config().limits.budget.fuel_per_s / u64::from(MAX_FUEL);
     assert!((calls_per_s..=calls_per_s + 33).contains(&net.sent(B, C)), "{}", net.sent(B, C));
     assert_eq!(net.cursor(A, B), 1000);
 }

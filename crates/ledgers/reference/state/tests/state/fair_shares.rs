@@ -295,7 +295,7 @@ fn the_shares_of_many_accounts_do_not_add_up_to_unbounded_fuel() {
         fuel
     };
     let [_, fuel] = [fuel_in_20_s(), fuel_in_20_s()];
-    assert!(fuel < 21 * Budget::default().fuel_per_s, "{fuel}");
+    assert!(fuel < 21 * net.of(A).config().limits.budget.fuel_per_s, "{fuel}");
 }
 
 #[test]
@@ -315,7 +315,7 @@ fn the_shares_of_many_accounts_do_not_add_up_to_unbounded_bytes() {
         blocks.sum::<u64>()
     };
     let [_, bytes] = [bytes_in_20_s(), bytes_in_20_s()];
-    assert!(bytes < 21 * Budget::default().bytes_per_s, "{bytes}");
+    assert!(bytes < 21 * net.of(A).config().limits.budget.bytes_per_s, "{bytes}");
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! `vectors/outcome_proofs.json`, which must match byte for byte. `TIDEWATER_BLESS=1` rewrites it.
+//! The vectors of outcome proofs, which must match byte for byte. `TIDEWATER_BLESS=1` rewrites them.
 
 use serde_json::{Value, json};
 use tidewater_ledger_state::*;
@@ -7,7 +7,7 @@ use tidewater_protocol::*;
 
 use crate::network::*;
 
-const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../../vectors/outcome_proofs.json");
+const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../../vectors");
 
 fn receipt(executed: &ExecutedBlock, index: usize) -> Receipt {
     Receipt::build(&finalize(&executed.header), &executed.events, index).expect("an entry")
@@ -18,8 +18,9 @@ fn fabricated(model: &Receipt, change: impl FnOnce(&mut Header, &mut Applied)) -
     let (mut header, mut event) = (model.signed_header.header.clone(), model.event.clone());
     let LedgerEvent::Applied(applied) = &mut event else { unreachable!() };
     change(&mut header, applied);
-    header.entries = MemoryTree::from_iter([leaf_hash(&event.to_bytes())]).head();
-    Receipt::build(&finalize(&header), &[event], 0).expect("an entry")
+    let events = LedgerEvents::new(header.rules(), Digest::default(), vec![event]);
+    header.entries = events.head();
+    Receipt::build(&finalize(&header), &events, 0).expect("an entry")
 }
 
 fn delivery(net: &Network, source: LedgerId, destination: LedgerId, number: u64) -> Delivery {
@@ -39,10 +40,9 @@ fn settled(delivery: &Delivery, receipt: &Receipt, refund: Option<&BoundReceipt>
 }
 
 /// A test vector, and its outcome or the name of its error.
-fn case(about: &str, bytes: Bytes) -> (Value, String) {
+fn case(genesis: &Genesis, about: &str, bytes: Bytes) -> (Value, String) {
     let proof = OutcomeProof::from_bytes(bytes.clone()).map_err(VerifyError::from);
-    let verified =
-        proof.map_err(OutcomeError::from).and_then(|it| it.verify(&fuzz::network().genesis));
+    let verified = proof.map_err(OutcomeError::from).and_then(|it| it.verify(genesis));
     let bytes = hex::encode(bytes);
     match verified {
         Ok(VerifiedOutcome { message, outcome, .. }) => {
@@ -67,7 +67,19 @@ fn case(about: &str, bytes: Bytes) -> (Value, String) {
 
 #[test]
 fn outcome_proofs_keep_their_bytes_and_results() {
-    let mut net = Network::under(fuzz::network(), |_| {});
+    pin_outcome_proofs(fuzz::network(), &format!("{FOLDER}/outcome_proofs.json"));
+}
+
+#[test]
+fn outcome_proofs_have_the_same_results_under_rules_2() {
+    pin_outcome_proofs(
+        fuzz::network_under(Rules::TWO),
+        &format!("{FOLDER}/rules-2/outcome_proofs.json"),
+    );
+}
+
+fn pin_outcome_proofs(keys: testing::Testnet, file: &str) {
+    let mut net = Network::under(keys, |_| {});
     // Blocks without a seed must give the very proofs that an earlier release made.
     net.seed = None;
     let notice = request(B, NOBODY, Payload::Notice { text: "lost".into() });
@@ -137,7 +149,8 @@ fn outcome_proofs_keep_their_bytes_and_results() {
         receipt: fabricated(&arrival, |_, it| it.failures[0].reason = MessageError::Malformed),
         ..suspended.clone()
     };
-    let (mut elsewhere, body) = (net.keys.source(B), refund.batch.only_message().unwrap().body);
+    let (mut elsewhere, body) =
+        (net.keys.source(B), refund.batch.only_message().expect("one message").body);
     (0..2).for_each(|_| _ = elsewhere.send(C, &body));
     let misdirected = BoundReceipt {
         batch: elsewhere.batch(C, 1..2, 2),
@@ -307,17 +320,17 @@ fn outcome_proofs_keep_their_bytes_and_results() {
     for (about, bytes, expected) in
         inputs.into_iter().chain([("version 4", newer.into(), "Malformed")])
     {
-        let (case, result) = case(about, bytes);
+        let (case, result) = case(&net.keys.genesis, about, bytes);
         assert_eq!(result, expected, "{about}");
         cases.push(case);
     }
 
     let text = serde_json::to_string_pretty(&cases).expect("JSON") + "\n";
     if std::env::var_os("TIDEWATER_BLESS").is_some() {
-        std::fs::write(FILE, &text).expect("the folder is writable");
+        std::fs::write(file, &text).expect("the folder is writable");
     }
     assert!(
-        std::fs::read_to_string(FILE).is_ok_and(|it| it == text),
-        "the bytes of {FILE} have changed"
+        std::fs::read_to_string(file).is_ok_and(|it| it == text),
+        "the bytes of {file} have changed"
     );
 }

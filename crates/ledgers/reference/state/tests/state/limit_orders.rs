@@ -143,7 +143,8 @@ fn an_added_asset_is_issued_by_its_home_alone_and_moves_once_governors_set_a_cap
             Submission::CommitteeChange(net.keys.change(Epoch(0), &founders, &next)),
         );
     }
-    let handovers = [A, B].map(|it| Handover::certified(net.certificate(it), next.clone()));
+    let handovers = [A, B]
+        .map(|it| Handover::certified(net.certificate(it), &net.keys.genesis.committee, &next));
     for (ledger, handover) in [B, A].into_iter().zip(handovers) {
         net.execute(ledger, Submission::Handover(handover));
     }

@@ -97,6 +97,9 @@ impl Network {
         let state = [A, B, C].map(|ledger| {
             let usual = LedgerConfig::new(keys.genesis.clone(), ledger, accounts.clone());
             let mut config = LedgerConfig { opening_balance: OPENING, ..usual };
+            // The tests' counts, and the vectors' genesis, are for these limits.
+            config.limits.budget = Budget { bytes_per_s: 4 << 20, fuel_per_s: 8_000_000 };
+            config.lane_limit = 16_000_000;
             amend(&mut config);
             LedgerState::new(config)
         });
@@ -249,10 +252,11 @@ impl Network {
         });
         let (index, settled) = found.expect("such an event");
         let signed_header = tidewater_protocol::testing::finalize(&block.header);
-        let Receipt { index, path, .. } =
+        let Receipt { index, salt, path, .. } =
             Receipt::build(&signed_header, &block.events, index).expect("an event");
         let under = |size| self.outboxes[A.index()].batch(B, sequence..sequence + 1, size);
         SourceReceipt {
+            salt,
             chain: Chain::EMPTY,
             certificate: self.certificate(B),
             batch: under(self.cursor(A, B)),

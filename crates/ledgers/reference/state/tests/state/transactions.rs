@@ -255,20 +255,42 @@ fn a_late_transaction_that_was_called_invalid_stays_so_when_what_it_names_is_add
     }
 }
 
-#[test]
-fn a_late_transaction_gets_its_receipt_although_its_lane_is_full() {
+/// Ledgers whose lane from A to B is full, and a notice for that lane. No account has a quota for nonce gaps.
+fn with_a_full_lane() -> (Network, SendRequest) {
     let mut net = Network::with(|config| {
+        config.state_quota = 0;
         let edit = |it: &mut RegisterEntries| it.ledgers[B.index()].kind = LedgerKind::Connector;
         testing::edit_register(&mut config.genesis, edit);
     });
+    let order = net.next_order(A, B, LimitChange::SetWindow { always_binds: true });
+    _ = (net.execute(B, Submission::LimitOrder(order)), net.deliver_all(B, A));
     let notice = request(B, BOB, Payload::Notice { text: vec![0; 1 << 19].into() });
     while !net.send(A, [notice.clone()]).events.is_empty() {
         net.time_ms += 1000;
     }
+    (net, notice)
+}
+
+#[test]
+#[should_panic(expected = "the healthy lane's payment waits")] // Known issue: journal/decisions/full-lanes.md
+fn an_account_pays_a_healthy_ledger_between_its_payments_on_a_full_lane() {
+    let (mut net, notice) = with_a_full_lane();
+    let first = net.of(A).account(ALICE).unwrap().next_nonce;
+    for nonce in (first..).step_by(2).take(20) {
+        let waiting = net.sign(A, ALICE, nonce, Action::Send(vec![notice.clone()]));
+        assert!(net.of(A).check_transaction(&waiting).is_err());
+        net.execute(A, net.sign(A, ALICE, nonce + 1, Action::Send(vec![transfer(C, BOB, 1)])));
+        assert!(net.of(A).has_used(ALICE, nonce + 1), "the healthy lane's payment waits");
+    }
+}
+
+#[test]
+fn a_late_transaction_gets_its_receipt_although_its_lane_is_full() {
+    let (mut net, notice) = with_a_full_lane();
     let waiting = with_deadline(&net, ALICE, notice, net.time_ms + 60_000);
     net.time_ms += 60_000;
     net.execute_block(A, true, Vec::new());
-    let full = budget::OverLimit::indefinitely(budget::Limit::Backlog { ledger: B });
+    let full = budget::OverLimit::indefinitely(budget::Limit::Window { ledger: B });
     assert_eq!(net.of(A).check_transaction(&waiting), Err(full.into()));
     let mut forecast = net.of(A).rate_limiter();
     assert_eq!(forecast.check(&waiting), Err(full));

@@ -230,17 +230,20 @@ impl History {
         self.view().segments.windows(2).try_for_each(|pair| pair[0].write_index(pair[1].first))
     }
 
+    /// The first height of the oldest segment that has a height from `needed` on, or is newer than `horizon_ms`.
+    pub fn first_kept(&self, needed: Height, horizon_ms: u64) -> Result<Height> {
+        let segments = self.view().segments;
+        Ok(segments
+            .get(count_expired(&segments, needed, horizon_ms)?)
+            .map_or(Height(0), |it| it.first))
+    }
+
     /// Removes the segments that are entirely below `needed` and no newer than `horizon_ms`, except
     /// those with a height from `kept` on. Returns the height below which it would else have removed all.
     pub fn prune(&self, needed: Height, horizon_ms: u64, kept: Height) -> Result<Height> {
         let _maintenance = self.maintenance.lock();
         let segments = self.view().segments;
-        let is_expired = |index: u64| {
-            let next = &segments[index as usize + 1];
-            Ok(next.first <= needed && next.stored(next.first)?.commit.header.time_ms <= horizon_ms)
-        };
-        let finished = segments.len().saturating_sub(1) as u64;
-        let expired = index::partition_point(0..finished, is_expired)? as usize;
+        let expired = count_expired(&segments, needed, horizon_ms)?;
         for pair in segments.windows(2).take(expired).take_while(|pair| pair[1].first <= kept) {
             Arc::make_mut(&mut self.view.write().segments).remove(0);
             pair[0].remove(pair[1].first)?;
@@ -248,4 +251,14 @@ impl History {
         }
         Ok(if expired == 0 { Height(0) } else { segments[expired].first })
     }
+}
+
+/// How many of `segments` are entirely below `needed`, and no newer than `horizon_ms`.
+fn count_expired(segments: &[Arc<Segment>], needed: Height, horizon_ms: u64) -> Result<usize> {
+    let is_expired = |index: u64| {
+        let next = &segments[index as usize + 1];
+        Ok(next.first <= needed && next.stored(next.first)?.commit.header.time_ms <= horizon_ms)
+    };
+    let finished = segments.len().saturating_sub(1) as u64;
+    Ok(index::partition_point(0..finished, is_expired)? as usize)
 }

@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
-use tidewater_ledger_state::{AccountId, Block, LedgerEvent, TransactionEvent};
+use tidewater_ledger_state::{AccountId, Block, LedgerEvent, LedgerEvents, TransactionEvent};
 use tidewater_protocol::{Encode, Header, Height, MessageId, Signature, canonical};
 
 use super::index;
@@ -46,7 +46,7 @@ pub struct Commit {
 canonical!(struct Commit { header, acknowledged, first_unsealed, location, outcomes, decision });
 
 pub struct Outcomes {
-    pub events: Vec<LedgerEvent>,
+    pub events: LedgerEvents,
     pub notices: Vec<(AccountId, MessageId)>,
 }
 
@@ -86,7 +86,7 @@ impl SegmentWriter<'_> {
     pub fn commit(
         &mut self,
         commit: &mut Commit,
-        events: &[LedgerEvent],
+        events: &LedgerEvents,
         notices: &[(AccountId, MessageId)],
     ) {
         commit.outcomes = self.frame(OUTCOMES, &(events, notices));

@@ -3,16 +3,20 @@
 //! A validator signs only with a proof from the last checkpoint that it signed, however old that
 //! is. Such a proof starts and ends at block boundaries, so it never looks inside the largest
 //! perfect subtrees between two of them. The archive keeps the roots of those subtrees, at 33 bytes
-//! each, and recomputes the nodes above them on demand. No subtree spans more than a page.
+//! each, and recomputes the nodes above them on demand. No subtree spans more than a page, except in a
+//! *bridge*: a chunk from whose inside no proof will start, and which keeps only the few subtrees by
+//! which older proofs cross it.
 
 use std::ops::Range;
 
-use tidewater_protocol::{Digest, Frontier, Nodes, canonical};
+use tidewater_protocol::{Digest, Frontier, Nodes, canonical, node_hash};
 
 use super::page::{self, LEVEL, MESSAGES};
 
 /// The most pages in one chunk. This bounds the hashing for one node of a proof.
 pub const CHUNK_PAGES: u64 = 1024;
+/// No lane has a higher subtree.
+const MAX_LEVEL: u8 = 61;
 
 /// Consecutive full pages of a lane, reduced to subtree roots. Each chunk is stored as one file.
 #[derive(Clone, Debug)]
@@ -46,7 +50,8 @@ pub struct ChunkNodes {
 impl ArchiveChunk {
     /// The page numbers that the chunk covers.
     pub(crate) fn pages(&self) -> Range<u64> {
-        let leaves: u64 = self.subtrees.iter().map(|(level, _)| 1 << level.min(&LEVEL)).sum();
+        let widths = self.subtrees.iter().map(|(level, _)| 1 << level.min(&MAX_LEVEL));
+        let leaves = widths.fold(0, u64::saturating_add);
         let first = self.before.size() / MESSAGES;
         first..first + leaves / MESSAGES
     }
@@ -60,7 +65,8 @@ impl ArchiveChunk {
             return None;
         }
         for &(level, root) in &self.subtrees {
-            if level > LEVEL || after.size().trailing_zeros() < level.into() {
+            let is_aligned = after.size().trailing_zeros() >= level.into();
+            if level > MAX_LEVEL || !is_aligned || after.size() > u64::MAX / 4 {
                 return None;
             }
             after.append_subtree(level, root, |level, index, node| {
@@ -70,7 +76,27 @@ impl ArchiveChunk {
         is_at_a_page(&after).then(|| ChunkNodes { before: self.before.clone(), nodes, after })
     }
 
-    /// The part of a well-formed chunk that lies in `pages`.
+    /// Whether a subtree spans several pages, so that the chunk cannot be cut between them.
+    pub(crate) fn is_bridge(&self) -> bool {
+        self.subtrees.iter().any(|(level, _)| *level > LEVEL)
+    }
+
+    /// The bridge over this well-formed chunk and the `next`.
+    pub(crate) fn bridged_with(self, next: Self) -> Self {
+        let (mut end, mut subtrees) = (self.before.size(), Vec::<(u8, Digest)>::new());
+        for (mut level, mut root) in self.subtrees.into_iter().chain(next.subtrees) {
+            end += 1 << level;
+            while let Some((_, left)) =
+                subtrees.pop_if(|(of, _)| *of == level && end.trailing_zeros() > level.into())
+            {
+                (level, root) = (level + 1, node_hash(&left, &root));
+            }
+            subtrees.push((level, root));
+        }
+        Self { before: self.before, subtrees, pruned_ms: self.pruned_ms.max(next.pruned_ms) }
+    }
+
+    /// The part of a well-formed chunk, which is no bridge, that lies in `pages`.
     pub(crate) fn slice(self, pages: Range<u64>) -> Self {
         let (mut before, mut subtrees) = (self.before, Vec::new());
         let mut start = before.size();

@@ -1,7 +1,9 @@
 //! Prunes a lane's acknowledged messages, and keeps their Merkle nodes in the archive.
 
-use super::archive::CHUNK_PAGES;
-use super::lane::LaneLog;
+use std::ops::RangeInclusive;
+
+use super::archive::{CHUNK_PAGES, ChunkFile};
+use super::lane::{LaneLog, chunk_name};
 use super::page::MESSAGES;
 use super::reader::Reader;
 use crate::Result;
@@ -29,5 +31,31 @@ impl LaneLog {
             drop(tail);
             self.names(first).iter().try_for_each(|name| self.volume.remove(name))?;
         }
+    }
+
+    /// Replaces the oldest two neighbouring chunks by a bridge, among those that were pruned before
+    /// `horizon_ms` and hold none of the `needed` sizes.
+    pub fn bridge_archive(&self, horizon_ms: u64, needed: &[RangeInclusive<u64>]) -> Result<()> {
+        let is_needless = |file: &ChunkFile| {
+            let (first, end) = (file.pages.start * MESSAGES, file.pages.end * MESSAGES);
+            needed.iter().all(|sizes| *sizes.end() < first || end < *sizes.start())
+        };
+        let is_expired = |file: &&ChunkFile| file.pruned_ms < horizon_ms;
+        let expired =
+            Vec::from_iter(self.tail.read().archive.iter().take_while(is_expired).cloned());
+        let Some(index) = expired.windows(2).position(|pair| pair.iter().all(is_needless)) else {
+            return Ok(());
+        };
+        let read = |file| self.volume.read(|| Reader::new(self).chunk(file));
+        let (older, newer) = (&expired[index], &expired[index + 1]);
+        let bridge = self.write_chunk(&read(older)?.bridged_with(read(newer)?))?;
+        self.volume.sync()?;
+        let mut tail = self.tail.write();
+        tail.archive.remove(index + 1);
+        tail.archive[index] = bridge;
+        drop(tail);
+        // A start prefers the two chunks to the bridge for as long as it finds the newer one.
+        let remove = |file| self.volume.remove(&chunk_name(&self.volume, self.lane, file));
+        [newer, older].into_iter().try_for_each(remove)
     }
 }

@@ -9,7 +9,8 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use tidewater_protocol::{
-    BatchWithProof, ConsistencyProof, DecodeError, Digest, Frontier, MessageBatch, Nodes, Sequence,
+    BatchWithProof, ConsistencyProof, DecodeError, Digest, Frontier, Growth, MessageBatch, Nodes,
+    Sequence,
 };
 
 use super::LaneLog;
@@ -104,10 +105,23 @@ impl<'a> Reader<'a> {
     }
 
     pub fn consistency(&self, old: u64, new: u64) -> Result<Lookup<ConsistencyProof>> {
+        self.between(old, new, ConsistencyProof::build)
+    }
+
+    pub fn growth(&self, old: u64, new: u64) -> Result<Lookup<Growth>> {
+        self.between(old, new, Growth::build)
+    }
+
+    fn between<T>(
+        &self,
+        old: u64,
+        new: u64,
+        build: fn(&Self, u64, u64) -> Option<T>,
+    ) -> Result<Lookup<T>> {
         if old > new || new > self.log.size() {
             return Ok(Lookup::NotYet);
         }
-        match (ConsistencyProof::build(self, old, new), self.failure.take()) {
+        match (build(self, old, new), self.failure.take()) {
             (Some(proof), _) => Ok(Lookup::Found(proof)),
             (None, Some(failure)) => Err(failure),
             // The size is older than the archive, or no block ended at it.
@@ -140,7 +154,11 @@ impl<'a> Reader<'a> {
         }
         let file = end.checked_sub(1).and_then(|last| self.chunk_file(last));
         match file.filter(|file| file.pages.start < end) {
-            Some(file) => Ok(Lookup::Found(self.chunk(&file)?.slice(first..end))),
+            Some(file) => Ok(match self.chunk(&file)? {
+                chunk if !chunk.is_bridge() => Lookup::Found(chunk.slice(first..end)),
+                bridge if file.pages.end == end => Lookup::Found(bridge),
+                _ => Lookup::Pruned,
+            }),
             None => Ok(Lookup::Pruned),
         }
     }
@@ -229,7 +247,7 @@ impl<'a> Reader<'a> {
         archive.get(archive.partition_point(|file| file.pages.end <= number)).cloned()
     }
 
-    fn chunk(&self, file: &ChunkFile) -> Result<ArchiveChunk> {
+    pub(super) fn chunk(&self, file: &ChunkFile) -> Result<ArchiveChunk> {
         let volume = &self.log.volume;
         volume.open(&chunk_name(volume, self.log.lane, file))?.get(0)
     }

@@ -10,7 +10,7 @@ use tidewater_protocol::{Frontier, Genesis, LedgerId};
 
 use super::peer_set::PeerSet;
 use super::{ArchiveChunk, Backfill, Peers, Request, Response, serve_quarantined};
-use crate::outbox::CHUNK_PAGES;
+use crate::outbox::{CHUNK_PAGES, PAGE_MESSAGES};
 use crate::{Lookup, Result, Store};
 
 /// Extends each lane's archive backwards until no peer of replica `me` has more. An interruption
@@ -57,7 +57,7 @@ async fn backfill_lane(
     {
         // Small responses are merged, so that no peer can fill the directory with small files.
         let (mut pruned_ms, mut end) = (None, None);
-        while chunk.pages().count() < CHUNK_PAGES as usize {
+        while chunk.pages().count() < CHUNK_PAGES as usize && !chunk.is_bridge() {
             let fetched = fetch(store, sources, destination, &chunk, old_ms).await;
             let Ok(older) = fetched.inspect_err(|why| end = Some(*why)) else { break };
             // The first old chunk begins a file of its own, or it would lose its age.
@@ -65,6 +65,10 @@ async fn backfill_lane(
                 && !std::mem::replace(&mut has_reached_old, true)
                 && pruned_ms.is_some()
             {
+                break;
+            }
+            // A bridge has a file of its own, since it can only be served whole.
+            if older.is_bridge() && pruned_ms.is_some() {
                 break;
             }
             pruned_ms = pruned_ms.max(Some(older.pruned_ms));
@@ -95,13 +99,21 @@ async fn fetch(
     old_ms: u64,
 ) -> Result<ArchiveChunk, Backfill> {
     let end = Some(newer.pages().start).filter(|&end| end > 0).ok_or(Backfill::Complete)?;
-    let verify = |response| match response {
-        Response::Archive(chunk) if leads_to(&chunk, &newer.before) => Some(chunk),
-        _ => None,
+    let ask = |takes_bridge: bool| {
+        let is_good = move |it: &ArchiveChunk| {
+            (takes_bridge || !it.is_bridge()) && leads_to(it, &newer.before)
+        };
+        sources.fetch_older(Request::Archive { destination, end }, move |response| match response {
+            Response::Archive(chunk) if is_good(&chunk) => Some(chunk),
+            _ => None,
+        })
     };
-    let chunk = sources.fetch_older(Request::Archive { destination, end }, verify).await?;
-    let pruned_ms = confirmed_age(store, sources, Request::ArchiveAge { destination, end }, old_ms);
-    Ok(ArchiveChunk { pruned_ms: pruned_ms.await, ..chunk })
+    let chunk = ask(true).await?;
+    let pruned_ms =
+        confirmed_age(store, sources, Request::ArchiveAge { destination, end }, old_ms).await;
+    // An honest peer bridges only what is beyond the retention.
+    let chunk = if chunk.is_bridge() && pruned_ms >= old_ms { ask(false).await? } else { chunk };
+    Ok(ArchiveChunk { pruned_ms, ..chunk })
 }
 
 /// When a chunk's messages were pruned, or later. No header commits to that, and too early a time
@@ -132,6 +144,7 @@ async fn confirmed_age(
 }
 
 fn leads_to(chunk: &ArchiveChunk, tree: &Frontier) -> bool {
-    (1..=CHUNK_PAGES as usize).contains(&chunk.pages().count())
+    !chunk.pages().is_empty()
+        && chunk.subtrees.len() as u64 <= CHUNK_PAGES * PAGE_MESSAGES
         && chunk.expand().is_some_and(|nodes| nodes.after == *tree)
 }

@@ -14,12 +14,12 @@ use crate::history::VerifiedBlock;
 use crate::{Lookup, Result, Store};
 
 impl Store {
-    /// How far the history, the messages and the archive have been backfilled since the store was
+    /// How far the history, the messages and the archives have been backfilled since the store was
     /// opened or restored from a snapshot.
     pub fn backfill(&self) -> Backfill {
         let current = self.current();
-        let Backfilled { history, messages, archive } = *current.backfilled.lock();
-        history.min(messages).min(archive)
+        let Backfilled { history, messages, archive, .. } = *current.backfilled.lock();
+        if self.awaits_inbox() { Backfill::Unfinished } else { history.min(messages).min(archive) }
     }
 }
 

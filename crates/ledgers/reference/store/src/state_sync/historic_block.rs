@@ -2,7 +2,7 @@
 //! honest replica never votes for a block with an invalid range proof.
 
 use tidewater_ledger_state::{
-    AccountId, AccountNames, Applied, Block, Body, LedgerEvent, events_head,
+    AccountId, AccountNames, Applied, Block, Body, LedgerEvent, LedgerEvents,
 };
 use tidewater_protocol::{Delivery, Digest, Genesis, MessageId, SignedHeader, canonical};
 
@@ -14,7 +14,7 @@ pub struct HistoricBlock {
     /// The block's finality proof.
     pub finality: SignedHeader,
     /// The block's events.
-    pub events: Vec<LedgerEvent>,
+    pub events: LedgerEvents,
     /// The block.
     pub block: Block,
 }
@@ -37,12 +37,14 @@ impl HistoricBlock {
         };
         let is_valid = finality.header.digest() == *trusted
             && finality.header.block == block.digest()
-            && finality.header.entries == events_head(&events)
-            && finality.verify(genesis).is_ok()
+            && finality.header.entries == events.head()
+            && finality.header.has_all_rows()
             && block.deliveries().all(proves);
         if !is_valid {
             return None;
         }
+        // The digest is trusted already, so retired keys do no harm.
+        let finality = finality.verify_since(genesis, 0).ok()?.proof().clone();
         let mut notices = Vec::new();
         for event in &events {
             if let LedgerEvent::Applied(applied) = event {

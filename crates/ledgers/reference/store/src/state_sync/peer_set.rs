@@ -37,7 +37,7 @@ pub(super) struct PeerSet<'a, P> {
     store: &'a Store,
     pub peers: &'a P,
     replicas: Vec<VerifyingKey>,
-    others: Vec<u16>,
+    pub others: Vec<u16>,
     rotation: Mutex<VecDeque<u16>>,
     /// The total response time of each peer.
     time_used: Mutex<BTreeMap<u16, Duration>>,
@@ -46,7 +46,7 @@ pub(super) struct PeerSet<'a, P> {
 
 impl<'a, P: Peers> PeerSet<'a, P> {
     pub fn new(store: &'a Store, peers: &'a P, genesis: &Genesis, me: u16) -> Self {
-        let keys = genesis.ledger(store.options.ledger).map(|it| it.replicas.clone());
+        let keys = genesis.keys(store.options.ledger).map(|it| it.replicas.clone());
         let keys = keys.unwrap_or_default();
         let replicas = keys.len().max(1);
         let others = Vec::from_iter((0..replicas as u16).filter(|&peer| peer != me));

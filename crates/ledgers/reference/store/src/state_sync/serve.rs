@@ -145,6 +145,12 @@ fn answer(store: &Store, request: &Request) -> Result<Response> {
         Request::Archive { destination, end } => {
             store.ask_lane(destination, |lane| lane.chunk_before(end))?.map(Response::Archive)
         }
+        Request::Inbox { source, ref heights } => {
+            match store.inbox_page(source, heights.clone(), RESPONSE_BYTES)? {
+                (records, end) if records.is_empty() && end == heights.end => Lookup::Pruned,
+                (records, end) => Lookup::Found(Response::Inbox { records, end }),
+            }
+        }
     };
     Ok(match answer {
         Lookup::Found(response) => response,

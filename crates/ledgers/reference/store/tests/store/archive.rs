@@ -2,7 +2,7 @@
 
 use futures::executor::block_on;
 use tidewater_ledger_store::state_sync::{Request, Response, backfill_archive, restore, serve};
-use tidewater_ledger_store::{Lookup, Store};
+use tidewater_ledger_store::{Disk, Lookup, MemoryDisk, Options, Store};
 use tidewater_protocol::Sequence;
 
 use crate::chain::*;
@@ -104,5 +104,37 @@ fn one_peer_cannot_make_the_proofs_expire_by_calling_them_old() {
             matches!(age, Response::ArchiveAge(ms) if ms == store.horizon_ms(now_ms)),
             "{age:?}"
         );
+    }
+}
+
+#[test]
+fn old_proofs_shrink_to_those_from_what_a_validator_may_have_signed_and_are_backfilled() {
+    let now_ms = LATER_MS + 9 * options().proof_retention_ms;
+    let count = |disk: &dyn Disk| {
+        disk.list().unwrap().iter().filter(|it| it.starts_with("archive")).count()
+    };
+    for signed in [1, 7, 20, 33] {
+        let (disk, size) = (MemoryDisk::new(), head(signed, PARTNER).size);
+        let small_segments = Options { segment_bytes: 4 << 10, ..options() };
+        play(&start_with(&disk, small_segments).unwrap(), HEIGHTS).unwrap();
+        let store = start(&disk).unwrap();
+        store.keep_proofs_from(vec![0; PARTNER.index() + 1]);
+        store.keep_old_proofs_only_from(vec![vec![size..=size]; PARTNER.index() + 1]);
+        store.prune(LATER_MS, &[]).unwrap();
+        assert_proves_all_without_the_first_message(&store);
+        let before = count(&disk);
+        (0..before).for_each(|_| store.prune(now_ms, &[]).unwrap());
+        assert!(count(&disk) < before && count(&disk) <= 4, "{} of {before}", count(&disk));
+
+        disk.crash(0);
+        let (store, restored) = (start(&disk).unwrap(), played(0).1);
+        let peers = ThreePeers::new(&store, [FlipsBits(1), Honest, Honest]);
+        block_on(restore(&restored, &peers, &GENESIS, &Default::default(), 0)).unwrap().unwrap();
+        restored.keep_proofs_from(vec![0; PARTNER.index() + 1]);
+        block_on(backfill_archive(&restored, &peers, &GENESIS, 0, now_ms)).unwrap();
+        for store in [&store, &restored] {
+            let proven = Vec::from_iter((1..=HEIGHTS).filter(|old| proves(store, *old, HEIGHTS)));
+            assert!(proven.contains(&signed) && proven.len() < HEIGHTS as usize, "{proven:?}");
+        }
     }
 }

@@ -8,6 +8,7 @@ mod audit;
 mod chain;
 mod corruption;
 mod crashes;
+mod inbox_archive;
 mod keep_bytes;
 mod mirrored;
 mod peers;

@@ -8,7 +8,7 @@ use tidewater_ledger_store::state_sync::{
 };
 use tidewater_ledger_store::{Disk, Fault, Result, Store};
 use tidewater_protocol::Height;
-use tidewater_protocol::testing::replica_key;
+use tidewater_protocol::testing::{replica_key, revise, spare_key};
 
 use crate::audit::audit;
 use crate::chain::*;
@@ -75,6 +75,20 @@ fn a_snapshot_from_one_peer_is_trusted_only_if_two_replicas_have_signed_its_mani
         let peers = ThreePeers::new(&pruned_store, [Honest, InflatesClaims, Silent]);
         assert_eq!(recover(&played(0).1, &peers).unwrap(), restored);
     }
+}
+
+#[test]
+#[should_panic(expected = "its certificate needs a retired key")]
+fn one_peer_with_a_backup_from_before_a_revision_restores_the_others() {
+    let (backup, ledger) = (pruned_store(), options().ledger);
+    let (newest, _) = backup.manifests().pop().unwrap();
+    let signatures = [1, 2].map(|by| (by, newest.sign(&replica_key(ledger, by))));
+    backup.certify_snapshot(newest.height, signatures.into()).unwrap();
+    let list = revise(&GENESIS, ledger, |it| it.keys.replicas[2] = spare_key(0).verifying_key());
+    let (peers, genesis) =
+        (ThreePeers::new(&backup, [Honest, Silent, Silent]), GENESIS.revised(&list).unwrap());
+    let restored = block_on(restore(&played(0).1, &peers, &genesis, &Default::default(), 0));
+    assert_eq!(restored.unwrap(), Some(newest.height), "its certificate needs a retired key");
 }
 
 #[test]

@@ -48,7 +48,7 @@ fn true_certificates_pass_together_each_under_its_own_committee() {
 fn every_checkpoint_of_a_batch_of_any_size_has_a_valid_vote_and_no_other_has() {
     let (checkpoint, current) = (Target::new().checkpoint, &NET.genesis.committee);
     let at = |height| (changed(&checkpoint, |it| it.height = Height(height)), ValidatorIndex(0));
-    for size in 1..=MAX_BATCH as u64 + 2 {
+    for size in 1..=max_batch(Rules::ONE) as u64 + 2 {
         let votes = Vote::sign_batch(&Vec::from_iter((0..size).map(at)), &vote_key(0));
         for vote in &votes {
             assert_eq!(Vote::from_bytes(vote.to_bytes()).unwrap().verify(current), Ok(()));
@@ -101,7 +101,7 @@ fn an_honest_key_cannot_join_with_anothers_batch_key() {
 #[test]
 fn two_false_certificates_that_cancel_out_are_rejected() {
     let [mut first, mut second] = two_heights();
-    let [CertificateSignature::Aggregate(a), CertificateSignature::Aggregate(b)] =
+    let [CertificateSignature::Aggregate(_, a), CertificateSignature::Aggregate(_, b)] =
         [&mut first.signature, &mut second.signature]
     else {
         unreachable!()

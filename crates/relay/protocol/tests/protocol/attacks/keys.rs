@@ -56,7 +56,7 @@ fn an_address_cannot_rewrite_an_operators_terminal_or_take_another_members_numbe
     let committee = testing::committee(0..4);
     let check = |change: fn(&mut Address)| {
         changed(&testing::addresses(&committee), |it| change(&mut it.validators[0]))
-            .check(&committee)
+            .check(committee.len(), &[])
     };
     assert_eq!(check(|it| it.number = 9), Ok(()));
     assert_eq!(check(|it| it.number = 1), Err(VerifyError::BadAddresses));
@@ -115,7 +115,8 @@ fn only_canonical_points_of_the_subgroup_are_signatures() {
     let outside = (1..=255).map(|x| point(0x80, x)).find(on_curve).unwrap();
     for bytes in [point(0xc0, 0), point(0xe0, 0), outside, [0; 96], [0xff; 96]] {
         target.refuses("BadSignature", |d| {
-            d.certificate.signature = CertificateSignature::Aggregate(CompactSignature(bytes))
+            d.certificate.signature =
+                CertificateSignature::Aggregate(BatchPath::Direct, CompactSignature(bytes))
         });
     }
     let compressed = vote_key(0).sign(&Digest::default()).compact().0;
@@ -149,10 +150,10 @@ fn nobody_can_install_a_committee_without_possession() {
     ]);
     let (genesis, refused) =
         (&NET.genesis, Err(VerifyError::NoPossession { signer: ValidatorIndex(0) }));
-    assert_eq!(client.apply_handover(&source.hand_over(&unproved)), refused);
+    assert_eq!(client.apply_handover(&source.hand_over(&unproved), genesis), refused);
     assert_eq!(NET.recovery(LedgerId(0), Era(1), Epoch(0), &unproved).verify(genesis), refused);
     let change = NET.change(Epoch(0), &genesis.committee, &unproved);
-    assert_eq!(change.verify(genesis, &genesis.committee), refused);
+    assert_eq!(change.verify(genesis, &genesis.committee).map(drop), refused);
 
     // The end of an era installs nothing, and so costs no pairing.
     let proof = NET.source(LedgerId(0)).recover(&unproved);

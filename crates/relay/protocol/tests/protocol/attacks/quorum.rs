@@ -45,8 +45,8 @@ fn ronin_nothing_less_than_a_quorum_will_do() {
 #[test]
 fn ronin_a_mistaken_genesis_makes_no_quorum_of_zero() {
     let genesis = changed(&NET.genesis, |genesis| {
-        testing::edit_register(genesis, |it| it.ledgers[0].governor_quorum = 0);
-        testing::edit_register(genesis, |it| it.ledgers[0].replicas.clear());
+        testing::edit_register(genesis, |it| it.ledgers[0].first_keys.governor_quorum = 0);
+        testing::edit_register(genesis, |it| it.ledgers[0].first_keys.replicas.clear());
     });
     assert_eq!(genesis.check(), Err(VerifyError::UnsoundLedger { ledger: LedgerId(0) }));
     let unsigned = testing::finalize_by(&Target::new().source.header, []);
@@ -77,7 +77,7 @@ fn a_valid_certificate_vouches_for_no_other_root_at_its_height() {
 fn no_minority_can_change_the_committee() {
     let (genesis, current) = (&NET.genesis, &NET.genesis.committee);
     let decided = NET.change(Epoch(0), current, &committee(1..5));
-    assert_eq!(decided.verify(genesis, current), Ok(()));
+    assert_eq!(decided.verify(genesis, current).map(drop), Ok(()));
     let error = |change: fn(&mut CommitteeChange)| {
         name(&changed(&decided, change).verify(genesis, current).unwrap_err())
     };
@@ -85,7 +85,10 @@ fn no_minority_can_change_the_committee() {
     assert_eq!(error(|it| it.commits.signers.0.push(1)), "BitmapLength");
     assert_eq!(error(|it| it.attempt = 1), "BadSignature");
     assert_eq!(error(|it| it.proposal.epoch = Epoch(1)), "BadSignature");
-    assert_eq!(error(|it| it.proposal.next = committee(2..6)), "BadSignature");
+    assert_eq!(
+        error(|it| it.proposal.next = NextCommittee::Whole(committee(2..6))),
+        "BadSignature"
+    );
     assert_eq!(error(|it| it.proposal.addresses.validators[0].endpoint.push('0')), "BadSignature");
     let elsewhere = Genesis { network: NetworkId::default(), ..genesis.clone() };
     assert_eq!(decided.verify(&elsewhere, current), Err(VerifyError::BadSignature));

@@ -13,7 +13,13 @@ fn accuse(
     second: impl Into<Attestation>,
     conflict: ConflictKind,
 ) -> OfflineEvidence {
-    OfflineEvidence { first: first.into(), second: second.into(), conflict, chain: Chain::EMPTY }
+    OfflineEvidence {
+        first: first.into(),
+        second: second.into(),
+        conflict,
+        chain: Chain::EMPTY,
+        revisions: Vec::new(),
+    }
 }
 
 #[test]

@@ -72,7 +72,7 @@ fn committee_changes_keep_their_bytes_and_verdicts() {
     cases.refused(
         "another successor",
         "BadSignature",
-        &with(|it| it.proposal.next = committee(0..4)),
+        &with(|it| it.proposal.next = NextCommittee::Whole(committee(0..4))),
     );
     cases.refused(
         "another address",
@@ -132,6 +132,11 @@ fn limit_orders_keep_their_bytes_and_verdicts() {
     let lost = vec![tidewater_protocol::LostTransfer { era, sequence, from, to, asset, amount }];
     cases.valid("a debit of a lost transfer", &signed(LimitChange::DebitLost(lost.clone())));
     cases.valid("a claim of a lost transfer", &signed(LimitChange::ClaimLost(lost)));
+    cases.valid("a share of disk", &signed(LimitChange::SetQueue { bytes: 1 << 40 }));
+    cases.valid(
+        "a window that always binds",
+        &signed(LimitChange::SetWindow { always_binds: true }),
+    );
     let mut source = network().source(LANE.source);
     source.send(LANE.destination, b"gone");
     let header = source.cut();

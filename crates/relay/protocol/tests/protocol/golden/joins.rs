@@ -4,7 +4,7 @@ use serde_json::Value;
 use tidewater_protocol::testing::fuzz::{LANE, body, network};
 use tidewater_protocol::testing::{
     TestSource, Testnet, adding, adoption, certify, certify_by, committee, decide, finalize,
-    ledger_info, proposal,
+    ledger_info,
 };
 use tidewater_protocol::*;
 
@@ -39,9 +39,10 @@ impl Joined {
 
     /// The admitting committee, with another replica for the newcomer.
     fn altered(&self) -> Committee {
-        let other = ledger_info(LedgerId(9)).replicas[0];
-        let added = changed(self.admitting.added(), |it| it.ledgers[0].replicas[0] = other);
-        self.admitting.with_added(added).unwrap()
+        let other = ledger_info(LedgerId(9)).first_keys.replicas[0];
+        let added =
+            changed(self.admitting.entries(), |it| it.ledgers[0].first_keys.replicas[0] = other);
+        self.admitting.with_entries(added).unwrap()
     }
 }
 
@@ -72,17 +73,18 @@ pub fn committee_changes(cases: &mut Cases<impl FnMut(Bytes) -> Result<Value, Ve
     cases.refused(
         "a newcomer with one governor",
         "UnsoundLedger",
-        &ledger(|it| it.governor_quorum = 1),
+        &ledger(|it| it.first_keys.governor_quorum = 1),
     );
     cases.refused("an asset with a taken name", "BadName", &asset(|it| it.name = "eur".into()));
     cases.refused("an asset with no home", "UnsoundAsset", &asset(|it| it.home = NEWCOMER));
     cases.refused("31 decimals", "UnsoundAsset", &asset(|it| it.decimals = 31));
-    let unreachable = changed(&proposal(Epoch(0), current, &join.proposal.next), |it| {
+    let unreachable = changed(&join.proposal, |it| {
         it.addresses.replicas[0].pop();
     });
     let unreachable = decide(net.genesis.network, unreachable, current);
     cases.refused("a replica without an address", "BadAddresses", &unreachable);
-    let swapped = changed(&join, |it| it.proposal.next = Joined::new().altered());
+    let swapped =
+        changed(&join, |it| it.proposal.next = NextCommittee::Whole(Joined::new().altered()));
     cases.refused("other keys than the quorum committed to", "BadSignature", &swapped);
     cases.valid("the least max_payload", &ledger(|it| it.max_payload = 64 << 10));
     let (below, above) =
@@ -171,7 +173,7 @@ pub fn message_proofs(cases: &mut Cases<impl FnMut(Bytes) -> Result<Value, Verif
 
 /// Other members, with the register of `admitting`.
 fn admitting_successor(admitting: &Committee) -> Committee {
-    committee(2..9).with_added(admitting.added().clone()).unwrap()
+    committee(2..9).with_entries(admitting.entries().clone()).unwrap()
 }
 
 pub fn evidence(cases: &mut Cases<impl FnMut(Bytes) -> Result<Value, VerifyError>>) {
@@ -181,6 +183,7 @@ pub fn evidence(cases: &mut Cases<impl FnMut(Bytes) -> Result<Value, VerifyError
         second,
         conflict: ConflictKind::SameHeight,
         chain,
+        revisions: Vec::new(),
     };
     let admitted = || Chain::from(joined.admission.clone());
     let truth = joined.newcomer().cut();

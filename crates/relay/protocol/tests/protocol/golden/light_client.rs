@@ -11,7 +11,7 @@ use super::{Cases, pin};
 use crate::fixtures::{TO, changed, forge, send, source};
 
 /// A new light client, whose results show each submission's effect and the state after it.
-fn story(net: &Testnet) -> Cases<impl FnMut(Bytes) -> Result<Value, VerifyError>> {
+pub(super) fn story(net: &Testnet) -> Cases<impl FnMut(Bytes) -> Result<Value, VerifyError>> {
     let mut client = LightClient::new(&net.genesis, LANE);
     Cases::new(move |bytes| {
         let before = client.clone();
@@ -85,17 +85,17 @@ fn in_order(net: &Testnet) -> Vec<Value> {
     story.refused(
         "more than was sent",
         "NeverSent",
-        &acknowledge(&changed(&new, |c| c.applied[TO.index()].size = SENT + 1)),
+        &acknowledge(&changed(&new, |c| c.edit_rows(|c| c.applied[TO.index()].size = SENT + 1))),
     );
     story.refused(
         "more applied counts than ledgers",
         "LaneCount",
-        &acknowledge(&changed(&new, |c| c.applied.push(TreeHead::empty()))),
+        &acknowledge(&changed(&new, |c| c.edit_rows(|c| c.applied.push(TreeHead::empty())))),
     );
     story.refused(
         "a count for another era of this ledger",
         "OtherEra",
-        &acknowledge(&changed(&new, |c| c.adopted[TO.index()] = Era(1))),
+        &acknowledge(&changed(&new, |c| c.edit_rows(|c| c.adopted[TO.index()] = Era(1)))),
     );
     story.refused(
         "another source's",
@@ -120,7 +120,7 @@ fn handover(net: &Testnet) -> Vec<Value> {
 
     story.refused("the new committee, too early", "EpochAhead", &deliver(&after, 0..6));
     let early = source.certify(&changed(&first.checkpoint(), |c| c.time_ms = u64::MAX));
-    let early = Handover::certified(early, first.next.clone());
+    let early = Handover { certificate: early, ..first.clone() };
     story.refused("a handover from the future", "TimeAhead", &follow(&early));
     story.refused("a handover skipped", "EpochAhead", &follow(&second));
     assert_eq!(story.valid("the handover", &follow(&first))["epoch"], 1);
@@ -181,7 +181,7 @@ fn recovery(net: &Testnet) -> Vec<Value> {
             ["cursor"],
         4
     );
-    let honest = Checkpoint { outbound: truth.outbound.clone(), ..forged.clone() };
+    let honest = changed(&forged, |it| it.edit_rows(|it| it.outbound = truth.outbound.clone()));
     for (about, first) in [("a true message after a forged one", 4), ("and with an overlap", 1)] {
         let batch = source.batch(TO, first..5, 5);
         let delivery = Delivery { certificate: fork.certify(&honest), batch };

@@ -94,13 +94,18 @@ fn message_proofs_keep_their_bytes_and_verdicts() {
     cases.refused(
         "one vote five times",
         "BadSignature",
-        &with(&|d| d.certificate.signature = CertificateSignature::Aggregate(repeated.compact())),
+        &with(&|d| {
+            d.certificate.signature =
+                CertificateSignature::Aggregate(BatchPath::Direct, repeated.compact())
+        }),
     );
     let identity = CompactSignature(std::array::from_fn(|i| if i == 0 { 0xc0 } else { 0 }));
     cases.refused(
         "the identity as signature",
         "BadSignature",
-        &with(&|d| d.certificate.signature = CertificateSignature::Aggregate(identity)),
+        &with(&|d| {
+            d.certificate.signature = CertificateSignature::Aggregate(BatchPath::Direct, identity)
+        }),
     );
     let batched = testing::certify_in_batches(&checkpoint, founders, 0..5);
     let regrouped = |change: &dyn Fn(&mut Vec<SignatureGroup>)| {
@@ -117,15 +122,19 @@ fn message_proofs_keep_their_bytes_and_verdicts() {
     cases.refused("a signer without a batch vote", "SignersMismatch", &signed(padded));
     let twice = regrouped(&|groups| groups.push(groups[0].clone()));
     cases.refused("a batch vote twice", "SignersMismatch", &twice);
-    let empty = SignatureGroup { path: BatchPath::default(), signatures: Vec::new() };
+    let empty = SignatureGroup { path: BatchPath::Sided(Vec::new()), signatures: Vec::new() };
     cases.refused("an empty group", "SignersMismatch", &regrouped(&|it| it.push(empty.clone())));
     let outsider = regrouped(&|groups| groups[0].signatures[0].0 = ValidatorIndex(7));
     cases.refused("a batch vote past the last seat", "NoSuchSeat", &outsider);
-    let flipped = regrouped(&|groups| groups[1].path.0[0].0 ^= true);
+    let flipped = regrouped(&|groups| {
+        let BatchPath::Sided(steps) = &mut groups[1].path else { unreachable!() };
+        steps[0].0 ^= true;
+    });
     cases.refused("a sibling on the wrong side", "BadSignature", &flipped);
     let borrowed = regrouped(&|groups| groups[0].signatures[0].1 = groups[0].signatures[1].1);
     cases.refused("a batch vote in another's name", "BadSignature", &borrowed);
-    let long = regrouped(&|groups| groups[0].path.0 = vec![(false, Digest::default()); 7]);
+    let long =
+        regrouped(&|groups| groups[0].path = BatchPath::Sided(vec![(false, Digest::default()); 7]));
     cases.refused("a path of seven hashes", "Malformed", &long);
     let moved = changed(&batched, |it| it.checkpoint.height.0 += 1);
     cases.refused("batch votes for another height", "BadSignature", &signed(moved));
@@ -189,7 +198,8 @@ fn message_proofs_keep_their_bytes_and_verdicts() {
     cases.refused("a handover skipped", "EpochAhead", &proof(&[&second], &after_second));
     cases.refused("a handover replayed", "EpochOver", &proof(&[&first, &first], &after_first));
     cases.refused("the old committee after its handover", "EpochOver", &proof(&[&first], &good));
-    let swapped = changed(&first, |handover| handover.next = outsiders.clone());
+    let swapped =
+        changed(&first, |handover| handover.next = NextCommittee::Whole(outsiders.clone()));
     cases.refused("another committee attached", "NotAHandover", &proof(&[&swapped], &after_first));
     let early = changed(&in_first, |c| c.height = first.height());
     cases.refused(
@@ -256,8 +266,7 @@ fn message_proofs_keep_their_bytes_and_verdicts() {
         "CommitteeTooSmall",
         &under(&lone, &puppet.delivery(&signed_alone, TO, 6..7)),
     );
-    let handed =
-        |certificate| proof(&[&Handover::certified(certificate, first.next.clone())], &after_first);
+    let handed = |certificate| proof(&[&Handover { certificate, ..first.clone() }], &after_first);
     cases.refused(
         "a handover short of a quorum",
         "TooFewSigners",

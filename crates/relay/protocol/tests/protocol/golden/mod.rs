@@ -1,13 +1,20 @@
 //! The golden vectors. Each case states the verdict that it expects, and the files in `vectors/`
 //! must match byte for byte. `TIDEWATER_BLESS=1` rewrites them, which is a change of protocol.
 
+mod address_records;
 mod evidence;
 mod finality;
 mod governance;
 mod joins;
+mod lane_orders;
 mod light_client;
 mod message_proofs;
+mod recoveries;
+mod revisions;
 mod rival_changes;
+mod second_form;
+mod steps;
+mod switch;
 mod tree;
 
 use std::path::{Path, PathBuf};

@@ -63,7 +63,7 @@ fn evidence_under_a_trust_anchor_keeps_its_bytes_and_verdicts() {
     let genesis = Genesis { anchors: vec![(epoch, anchor.clone())], ..net.genesis.clone() };
     let mut cases = Cases::new(|bytes| judge(&genesis, bytes));
     let among = |epoch, current: &Committee, newcomer, last| {
-        let joined = 3 + current.added().ledgers.len() as u16..=last;
+        let joined = 3 + current.entries().ledgers.len() as u16..=last;
         let admitting =
             adding(current, &Vec::from_iter(joined.map(LedgerId).map(ledger_info)), &[]);
         let admission = Admission(vec![net.change(epoch, current, &admitting)]);
@@ -75,6 +75,7 @@ fn evidence_under_a_trust_anchor_keeps_its_bytes_and_verdicts() {
             second,
             conflict: ConflictKind::SameHeight,
             chain: admission.into(),
+            revisions: Vec::new(),
         }
     };
     let twice = |epoch, current, newcomer| among(epoch, current, newcomer, newcomer);
@@ -100,7 +101,7 @@ fn evidence_under_a_trust_anchor_keeps_its_bytes_and_verdicts() {
         &among(epoch, &committee(3..7), 4, 4),
     );
     cases.valid("the anchor overrules only another ledger", &among(Epoch(0), founders, 3, 4));
-    let successor = |members| committee(members).with_added(anchor.added().clone()).unwrap();
+    let successor = |members| committee(members).with_entries(anchor.entries().clone()).unwrap();
     let [first, second] = [0..4, 1..5].map(|it| net.change(epoch, &anchor, &successor(it)));
     cases.valid("two successors of the anchor", &accuse(&[], &first, &second));
     let committee = hex::encode(anchor.to_bytes());
@@ -123,7 +124,7 @@ fn a_change_of_a_later_attempt_verifies_only_if_it_is_listed_and_convicts_nobody
     let listing = Genesis { earlier_changes: vec![proposal(&first)], ..net.genesis.clone() };
     let earlier = in_attempt_1(&first);
     assert!(earlier.verify(&net.genesis, founders).is_err());
-    assert_eq!(earlier.verify(&listing, founders), Ok(()));
+    assert_eq!(earlier.verify(&listing, founders).map(drop), Ok(()));
     assert!(in_attempt_1(&rival).verify(&listing, founders).is_err());
     assert!(accuse(&[], &earlier, &rival).verify(&listing).is_err());
     assert!(accuse(&[], &first, &rival).verify(&listing).is_ok());

@@ -459,6 +459,11 @@ impl Dispatch {
             // Nor does it cost any once an honest replica has seen the nonce used. Only a lookup can end
             // that transaction, and nothing earns it a retry.
             let is_used = quorums.confirms(pending.declined(Declined::NonceUsed));
+            // Until that lookup has had its turn, copies would only take the replicas' time from it.
+            if is_used && pending.awaits_lookup {
+                pending.timer_started_at = Some(now);
+                continue;
+            }
             if !confirms && !is_used && !self.retries.try_spend() {
                 self.next_overdue_at = now;
                 continue;

@@ -197,6 +197,9 @@ impl Pacemaker {
     pub fn due_ms(&self, entered_ms: u64) -> u64 {
         // A parent with a timestamp in the future must not delay the proposal.
         let parent_ms = self.parent.time_ms.min(entered_ms);
+        if self.parent.is_empty && self.view_times.len() == 1 {
+            return parent_ms + self.timing.lone_heartbeat_ms;
+        }
         parent_ms + self.timing.heartbeat_ms(parent_ms, self.parent.is_empty)
     }
 

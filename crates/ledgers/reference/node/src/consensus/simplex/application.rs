@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use commonware_actor::Feedback;
 use commonware_consensus::simplex::Plan;
-use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::{Activity, Attributable, Context};
 use commonware_consensus::types::Round;
 use commonware_consensus::{Automaton, CertifiableAutomaton, Epochable, Relay, Reporter, Viewable};
@@ -15,6 +14,7 @@ use parking_lot::Mutex;
 use tidewater_protocol::{Digest, Era};
 use tokio::sync::{mpsc, oneshot, watch};
 
+use super::scheme::Scheme;
 use super::signing_scheme::Decision;
 use crate::clock::LedgerClock;
 use crate::consensus::pacemaker::Pacemaker;

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use commonware_consensus::simplex::elector::{Config, Elector, Scheduled, Terms};
-use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::types::{Participant, Round};
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_utils::ordered::Set;
 
+use super::scheme::Scheme;
 use super::signing_scheme::SigningScheme;
 use crate::view::{leader_of, view_of};
 

@@ -7,19 +7,19 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use commonware_codec::{Decode, DecodeExt, Encode};
-use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::{Attributable, Certificate, Finalization, Vote};
 use commonware_consensus::types::Participant;
 use commonware_consensus::{Epochable, Viewable};
 use commonware_cryptography::certificate::{Scheme as _, Verifier};
-use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
+use commonware_cryptography::ed25519::PublicKey;
 use commonware_cryptography::sha256;
 use commonware_parallel::Sequential;
-use commonware_utils::ordered::Set;
 use rand_core::CryptoRng;
 use tidewater_ledger_state::LedgerConfig;
 use tidewater_protocol::{Digest, Era, SigningKey};
 
+use super::scheme::{Scheme, public_keys};
+use crate::oldest_revision::OldestRevision;
 use crate::p2p::message::Channel;
 use crate::view::{View, view_in};
 
@@ -107,6 +107,7 @@ impl VoteKind {
 /// The public keys of a ledger's replicas, and this replica's secret key.
 #[derive(Clone)]
 pub struct SigningScheme {
+    /// The replicas' first keys, by which the engine knows them.
     keys: Arc<[PublicKey]>,
     scheme: Scheme,
 }
@@ -115,15 +116,20 @@ impl SigningScheme {
     /// Returns `None` unless `key` is one of the ledger's distinct replica keys. Votes cover the
     /// genesis block, so a replica with other accounts or parameters takes no part.
     pub fn new(config: &LedgerConfig, key: &SigningKey) -> Option<Self> {
-        let replicas = &config.genesis.register.ledger(config.ledger)?.replicas;
-        let keys =
-            replicas.iter().map(|key| PublicKey::decode(Bytes::copy_from_slice(&key.0)).ok());
-        let keys = keys.collect::<Option<Vec<_>>>()?;
-        let secret = PrivateKey::decode(Bytes::copy_from_slice(&key.seed())).ok()?;
-        let namespace = [b"tidewater/engine", &config.genesis_digest().0[..]];
-        let participants = Set::try_from(keys.clone()).ok()?;
-        let scheme = Scheme::signer(&namespace.concat(), participants, secret)?;
-        Some(Self { keys: keys.into(), scheme })
+        let keys = public_keys(&config.genesis.ledger(config.ledger).ok()?.first_keys)?;
+        Some(Self { keys: keys.into(), scheme: Scheme::new(config, key)? })
+    }
+
+    /// The oldest revision whose keys count in a peer's certificate. It begins as the current one.
+    pub(crate) fn oldest_revision(&self) -> OldestRevision {
+        self.scheme.oldest.clone()
+    }
+
+    /// The scheme for the certificates on this replica's own disk, in which every retired key counts.
+    pub(crate) fn for_own_disk(&self) -> Self {
+        let mut trusting = self.clone();
+        trusting.scheme.oldest = OldestRevision::default();
+        trusting
     }
 
     /// The commonware scheme that signs and verifies votes.

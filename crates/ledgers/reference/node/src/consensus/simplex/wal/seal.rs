@@ -17,11 +17,14 @@ impl ConsensusWal {
     /// `marker` shows that the replica has since used another folder.
     pub fn seal(&self, folder: &Path, marker: &Path) -> io::Result<()> {
         let is_superseded = self.stamp().is_some() && seal::is_superseded(marker, folder);
-        if is_superseded || seal::is_copied_log(folder, self.stamp())? {
+        let mark = seal::high_water_mark(marker);
+        let is_behind = self.log.lock().was_rolled_back(&mark);
+        if is_superseded || is_behind || seal::is_copied_log(folder, self.stamp())? {
             tracing::warn!("the consensus write-ahead log is a copy; rejoining as with a lost one");
             self.set_complete_after(None)?;
         }
         seal::note_folders(marker, &[folder.into()])?;
+        self.log.lock().keep_high_water_mark(&mark)?;
         self.renew_seal(folder)
     }
 

@@ -1,0 +1,170 @@
+//! Sends a message from an account of an EVM ledger, and waits until its block is final.
+//!
+//! The salt follows the call's arguments, where the gateway does not read it. A transaction has no
+//! deadline on this kind of ledger, so one that has left may be mined for as long as its nonce is unused.
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use tidewater_deploy::NetworkDir;
+use tidewater_evm::abi::Gateway;
+use tidewater_evm::{AccountKey, B256, Error, Node, Receipt, Signed, SolEvent, calls};
+use tidewater_ledger_client::Salt;
+use tidewater_ledger_state::SendRequest;
+use tidewater_protocol::{Height, Lane, Message, MessageId, Sequence};
+use tokio::time::{sleep, timeout};
+
+use super::Sender;
+use crate::connection::POLL_INTERVAL;
+use crate::evm_ledger::{self, EvmAccount};
+use crate::undecided::Undecided;
+use crate::{last_words, names};
+
+/// A message that is final on an EVM ledger.
+pub struct SentOnChain {
+    pub transaction: B256,
+    pub nonce: u64,
+    pub height: Height,
+    pub message: Message,
+}
+
+impl Sender {
+    pub async fn send_on_chain(
+        &self,
+        dir: &NetworkDir,
+        from: EvmAccount,
+        request: &SendRequest,
+    ) -> Result<SentOnChain> {
+        ensure!(
+            self.deadline.is_none(),
+            "a transaction on an EVM chain has no deadline: use --expires-in"
+        );
+        let (key, node) = (self.chain_key(dir, from)?, evm_ledger::connect(dir, from.ledger).await);
+        let unsent = |error: anyhow::Error| match self.nonce {
+            Some(nonce) if matches!(error.downcast_ref(), Some(Error::Unreachable { .. })) => {
+                anyhow!(Undecided(format!(
+                    "cannot tell whether nonce {nonce} is used: {error}. Repeat this very command"
+                )))
+            }
+            _ => error,
+        };
+        let node = node.map_err(unsent)?;
+        let contracts = node.file().deployed()?;
+        let lock = self.lock_account(from.ledger, &from.address, dir).await;
+        let salt = self.salt.or(self.nonce.is_none().then(Salt::random));
+        let (nonce, signed) = self.sign_call(&node, &key, request, salt).await.map_err(unsent)?;
+
+        let was_used =
+            node.mined_nonces(from.address).await.map_err(|it| unsent(it.into()))? > nonce;
+        let (transaction, salt) =
+            (signed.hash, salt.map(|it| format!(" --salt {it}")).unwrap_or_default());
+        let undecided = |cause: &str| {
+            anyhow!(Undecided(format!(
+                "{cause} whether transaction {transaction} is final, or will be. To learn how it ends, look it \
+                 up on the chain, or repeat the command with --nonce {nonce}{salt}: that never pays twice"
+            )))
+        };
+        last_words::set(undecided("interrupted: cannot tell").to_string(), false)?;
+        match node.broadcast(from.address, &signed).await {
+            // With --nonce, a refusal may be due to the transaction of an earlier run.
+            Err(error @ (Error::Refused { .. } | Error::NoGas(_))) if self.nonce.is_none() => {
+                bail!(error)
+            }
+            Err(error) => tracing::debug!("{error}"),
+            Ok(()) => {}
+        }
+        drop(lock);
+        let settled = timeout(self.timeout, async {
+            loop {
+                match final_receipt(&node, transaction).await {
+                    // A node may show that a nonce has just been used before it serves the receipt.
+                    Ok(receipt) if receipt.is_some() || was_used => return receipt,
+                    _ => sleep(POLL_INTERVAL).await,
+                }
+            }
+        });
+        let settled = settled
+            .await
+            .map_err(|_| undecided(&format!("cannot tell after {:?}", self.timeout)))?;
+        let receipt = settled.ok_or_else(|| {
+            Undecided(format!(
+                "nonce {nonce} of {from} is used, and the node has no receipt of this run's transaction \
+                 {transaction}. An earlier run with other fees may have used it: look it up on the chain"
+            ))
+        })?;
+        ensure!(
+            receipt.is_success(),
+            "transaction {transaction} reverted, and had no effect but for its gas"
+        );
+
+        let logs = receipt.logs.iter().filter(|log| log.address == contracts.gateway);
+        let sent = logs.filter_map(|log| Gateway::Sent::decode_log_data(log).ok()).next();
+        let sent = sent.context("the gateway sent no message")?;
+        let lane = Lane { source: from.ledger, destination: request.destination };
+        let message = Message {
+            id: MessageId { lane, sequence: Sequence(sent.sequence) },
+            body: sent.body.0,
+        };
+        let name = names::message(message.id);
+        last_words::set(
+            format!("the message is final. Do not send it again: see `tidewater status {name}`"),
+            true,
+        )?;
+        let height = Height(receipt.block_number.saturating_sub(contracts.first_block) + 1);
+        Ok(SentOnChain { transaction, nonce, height, message })
+    }
+
+    fn chain_key(&self, dir: &NetworkDir, from: EvmAccount) -> Result<AccountKey> {
+        let of_faucet = || {
+            let number = dir
+                .genesis_accounts(from.ledger)
+                .ok()?
+                .iter()
+                .position(|it| *it == from.address)?;
+            Some(dir.faucet().ok()?.evm_key(from.ledger, number as u64))
+        };
+        let key = match &self.key {
+            Some(file) => AccountKey::read(file)?,
+            None => of_faucet()
+                .context("the faucet has no key of that account. Name its key with --key")?,
+        };
+        ensure!(
+            key.address() == from.address,
+            "that is the key of {}, and not of {from}",
+            key.address()
+        );
+        Ok(key)
+    }
+
+    /// Returns the nonce and the transaction. A call that would revert costs no gas and no nonce.
+    async fn sign_call(
+        &self,
+        node: &Node,
+        key: &AccountKey,
+        request: &SendRequest,
+        salt: Option<Salt>,
+    ) -> Result<(u64, Signed)> {
+        let mut call = calls::send(node.file().deployed()?.gateway, request);
+        let salt = salt.map(|it| it.to_string()).unwrap_or_default();
+        call.input = [&call.input[..], salt.as_bytes()].concat().into();
+        let next = node.next_nonce(key.address()).await?;
+        let nonce = self.nonce.unwrap_or(next);
+        ensure!(nonce <= next, "nothing was sent, because the account's next nonce is {next}");
+        if nonce == next {
+            node.check_gas(key.address(), call.gas).await?;
+            node.simulate(key.address(), &call).await.context("nothing was sent")?;
+        }
+        Ok((nonce, call.sign(key, node.file().chain_id, nonce, node.fees().await?)))
+    }
+}
+
+/// Returns `None` if the transaction is not mined, and otherwise waits until its block is final.
+async fn final_receipt(node: &Node, transaction: B256) -> Result<Option<Receipt>, Error> {
+    let mut last_final = node.final_block().await?;
+    loop {
+        match node.receipt(transaction).await? {
+            Some(it) if it.block_number > last_final.number => {
+                last_final = node.await_final(it.block_number).await?;
+            }
+            receipt => return Ok(receipt),
+        }
+    }
+}

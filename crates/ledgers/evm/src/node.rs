@@ -1,0 +1,345 @@
+//! A client of one node's JSON-RPC. The node is trusted to tell the truth, but not to tell all of it.
+//!
+//! Logs are read from the receipts of a block's transactions, each of which must be there. So no limit
+//! that a node puts on `eth_getLogs`, or on the length of a reply, can hide one.
+
+use std::collections::HashMap;
+use std::error::Error as _;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use alloy::primitives::{Address, B256, Bloom, BloomInput, Bytes, Log, U64, U128, U256};
+use alloy::rpc::client::RpcClient;
+use alloy::sol_types::SolCall;
+use alloy::transports::http::Http;
+use alloy::transports::{RpcError, TransportError};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer};
+use serde_json::{Value, json};
+use tokio::sync::watch;
+
+use crate::abi::describe_revert;
+use crate::chain_file::{ChainFile, Finality};
+use crate::error::{Error, Result};
+use crate::transaction::{Fees, Signed, Transaction};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+/// How many single receipts are requested at once.
+const RECEIPTS_IN_FLIGHT: usize = 16;
+
+/// A block's header, and the hashes of its transactions.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Block {
+    /// Its number.
+    #[serde(deserialize_with = "quantity")]
+    pub number: u64,
+    /// Its hash.
+    pub hash: B256,
+    /// Its parent's hash.
+    pub parent_hash: B256,
+    /// Its Unix time, in seconds.
+    #[serde(deserialize_with = "quantity")]
+    pub timestamp: u64,
+    /// The most gas that it could have held.
+    #[serde(deserialize_with = "quantity")]
+    pub gas_limit: u64,
+    base_fee_per_gas: Option<U128>,
+    logs_bloom: Bloom,
+    transactions: Vec<B256>,
+}
+
+/// What a mined transaction did.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Receipt {
+    /// The transaction's hash.
+    pub transaction_hash: B256,
+    /// Its block's number.
+    #[serde(deserialize_with = "quantity")]
+    pub block_number: u64,
+    /// Its logs, in order.
+    pub logs: Vec<Log>,
+    block_hash: B256,
+    #[serde(deserialize_with = "quantity")]
+    status: u64,
+}
+
+impl Receipt {
+    /// Whether the transaction took effect.
+    pub fn is_success(&self) -> bool {
+        self.status == 1
+    }
+}
+
+fn quantity<'a, D: Deserializer<'a>>(from: D) -> std::result::Result<u64, D::Error> {
+    U64::deserialize(from).map(|number| number.to())
+}
+
+/// One node of a chain. Cloning is cheap, and connections are opened on first use.
+#[derive(Clone)]
+pub struct Node {
+    client: RpcClient,
+    file: Arc<ChainFile>,
+    /// The RPC address without its path or password.
+    origin: Arc<str>,
+    /// The newest block's number, which one task polls for all who wait.
+    head: Arc<OnceLock<watch::Receiver<u64>>>,
+}
+
+impl Node {
+    /// A client of the node that `file` names. Nothing is checked yet.
+    pub fn new(file: ChainFile) -> Result<Self> {
+        let url = file.rpc.parse::<reqwest::Url>().ok();
+        let url = url.filter(|it| matches!(it.scheme(), "http" | "https")).ok_or_else(|| {
+            Error::Invalid(
+                "an RPC address must be a URL that begins with http:// or https://".into(),
+            )
+        })?;
+        // This fails only if the process has chosen its provider already.
+        #[allow(deprecated, reason = "the rest of Tidewater uses ring too")]
+        let _ = rustls::crypto::ring::default_provider().install_default();
+        let mut http = reqwest::Client::builder().timeout(REQUEST_TIMEOUT).no_proxy();
+        if url.scheme() == "http" {
+            http = http.tls_certs_only([]);
+        }
+        let http = http.build().map_err(|error| Error::Invalid(error.to_string()))?;
+        let origin = url.origin().ascii_serialization().into();
+        let client = RpcClient::new(Http::with_client(http, url), false);
+        Ok(Self { client, file: file.into(), origin, head: Arc::default() })
+    }
+
+    /// Like [`Self::new`], and checks that the node is on the file's chain.
+    pub async fn connect(file: ChainFile) -> Result<Self> {
+        let node = Self::new(file)?;
+        node.check_chain().await.map(|()| node)
+    }
+
+    /// The chain's settings.
+    pub fn file(&self) -> &ChainFile {
+        &self.file
+    }
+
+    /// Fails unless the node is on the file's chain.
+    pub async fn check_chain(&self) -> Result<()> {
+        let found = self.request::<U64>("eth_chainId", json!([])).await?.to();
+        let (node, expected) = (self.origin.to_string(), self.file.chain_id);
+        if found == expected { Ok(()) } else { Err(Error::WrongChain { node, found, expected }) }
+    }
+
+    /// Makes any request.
+    pub async fn request<T: DeserializeOwned>(
+        &self,
+        method: &'static str,
+        params: Value,
+    ) -> Result<T> {
+        let reply = self.client.request::<_, Box<serde_json::value::RawValue>>(method, params);
+        let reply = reply.await.map_err(|error| self.explain(method, &error))?;
+        serde_json::from_str(reply.get()).map_err(|error| {
+            Error::Invalid(format!("cannot read the node's reply to {method}: {error}"))
+        })
+    }
+
+    fn explain(&self, method: &'static str, error: &TransportError) -> Error {
+        if let RpcError::ErrorResp(reply) = error {
+            return match reply.as_revert_data() {
+                Some(data) => Error::Reverted(describe_revert(&data)),
+                None => {
+                    Error::Refused { method, message: reply.message.replace(char::is_control, "") }
+                }
+            };
+        }
+        // The outer errors quote the whole URL.
+        let causes = std::iter::successors(error.source(), |&cause| cause.source());
+        let cause = causes.last().map_or_else(|| error.to_string(), ToString::to_string);
+        Error::Unreachable { node: self.origin.to_string(), cause }
+    }
+
+    /// Waits for a block above `number`, however long the node is away, and returns the newest
+    /// block's number.
+    pub async fn block_after(&self, number: u64) -> u64 {
+        let poll = || {
+            let (newest, head) = watch::channel(0);
+            let node = Self { head: Arc::default(), ..self.clone() };
+            tokio::spawn(async move {
+                while !newest.is_closed() {
+                    if let Ok(found) = node.request::<U64>("eth_blockNumber", json!([])).await {
+                        let found: u64 = found.to();
+                        newest.send_if_modified(|it| std::mem::replace(it, found) != found);
+                    }
+                    tokio::time::sleep(Duration::from_millis(node.file.poll_ms.get())).await;
+                }
+            });
+            head
+        };
+        let mut head = self.head.get_or_init(poll).clone();
+        let newest = head.wait_for(|newest| *newest > number).await.map(|it| *it);
+        match newest {
+            Ok(newest) => newest,
+            // The runtime is shutting down.
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    /// The newest block.
+    pub async fn latest_block(&self) -> Result<Block> {
+        self.block_named(json!("latest"), || "a latest block".into()).await
+    }
+
+    /// The newest final block.
+    pub async fn final_block(&self) -> Result<Block> {
+        let missing =
+            "a finalized block. If its consensus has no forks, set `finality = \"latest\"`";
+        match self.file.finality {
+            Finality::Latest => self.latest_block().await,
+            Finality::Finalized => {
+                match self.block_named(json!("finalized"), || missing.into()).await {
+                    Err(Error::Refused { message, .. }) => {
+                        Err(Error::Missing(format!("{missing} ({message})")))
+                    }
+                    block => block,
+                }
+            }
+        }
+    }
+
+    /// Waits until block `number` is final, and returns the newest final block.
+    pub async fn await_final(&self, number: u64) -> Result<Block> {
+        let mut head = number.saturating_sub(1);
+        loop {
+            head = self.block_after(head).await;
+            let block = self.final_block().await?;
+            if block.number >= number {
+                return Ok(block);
+            }
+        }
+    }
+
+    /// The block with this number.
+    pub async fn block(&self, number: u64) -> Result<Block> {
+        self.block_named(json!(U64::from(number)), || format!("block {number}")).await
+    }
+
+    async fn block_named(&self, name: Value, missing: impl FnOnce() -> String) -> Result<Block> {
+        let block: Option<_> = self.request("eth_getBlockByNumber", json!([name, false])).await?;
+        block.ok_or_else(|| Error::Missing(missing()))
+    }
+
+    /// The receipts of those transactions of `block` in which `contract` logged something, in order,
+    /// with only its logs.
+    pub async fn receipts(&self, block: &Block, contract: Address) -> Result<Vec<Receipt>> {
+        if !block.logs_bloom.contains_input(BloomInput::Raw(contract.as_slice())) {
+            return Ok(Vec::new());
+        }
+        // A node may lack this method, or cut its reply short. The rest is then read one by one.
+        let listed = self.request("eth_getBlockReceipts", json!([U64::from(block.number)])).await;
+        let listed: Vec<Receipt> = listed.unwrap_or_default();
+        let mut listed: HashMap<_, _> =
+            listed.into_iter().map(|it| (it.transaction_hash, it)).collect();
+        let known = Vec::from_iter(block.transactions.iter().map(|it| (*it, listed.remove(it))));
+        let receipts = stream::iter(known).map(|(hash, known)| async move {
+            let receipt = if known.is_some() { known } else { self.receipt(hash).await? };
+            let receipt = receipt.filter(|it| it.block_hash == block.hash);
+            receipt.ok_or_else(|| {
+                Error::Missing(format!("the receipt of {hash} in block {}", block.number))
+            })
+        });
+        let mut receipts: Vec<Receipt> =
+            receipts.buffered(RECEIPTS_IN_FLIGHT).try_collect().await?;
+        receipts.retain_mut(|receipt| {
+            receipt.logs.retain(|log| log.address == contract);
+            !receipt.logs.is_empty()
+        });
+        Ok(receipts)
+    }
+
+    /// A transaction's receipt, if it is mined.
+    pub async fn receipt(&self, hash: B256) -> Result<Option<Receipt>> {
+        self.request("eth_getTransactionReceipt", json!([hash])).await
+    }
+
+    /// Calls a contract's view on the newest block.
+    pub async fn view<C: SolCall>(&self, contract: Address, call: C) -> Result<C::Return> {
+        self.view_at(None, contract, call).await
+    }
+
+    /// Calls a contract's view on block `number`, or else on the newest.
+    pub async fn view_at<C: SolCall>(
+        &self,
+        number: Option<u64>,
+        contract: Address,
+        call: C,
+    ) -> Result<C::Return> {
+        let block = number.map_or(json!("latest"), |it| json!(U64::from(it)));
+        let params = json!([{ "to": contract, "data": Bytes::from(call.abi_encode()) }, block]);
+        C::abi_decode_returns(&self.request::<Bytes>("eth_call", params).await?).map_err(|_| {
+            Error::Missing(format!("a contract at {contract} that answers {}", C::SIGNATURE))
+        })
+    }
+
+    /// Runs a transaction on the newest block without sending it, and returns its output.
+    pub async fn simulate(&self, from: Address, transaction: &Transaction) -> Result<Bytes> {
+        let Transaction { to, input, gas } = transaction;
+        let call = json!({ "from": from, "to": to, "data": input, "gas": U64::from(*gas) });
+        self.request("eth_call", json!([call, "latest"])).await
+    }
+
+    /// A transaction with a quarter more gas than the node estimates for it.
+    pub async fn estimated(
+        &self,
+        from: Address,
+        to: Option<Address>,
+        input: Vec<u8>,
+    ) -> Result<Transaction> {
+        let input = Bytes::from(input);
+        let call = json!([{ "from": from, "to": to, "data": input }]);
+        let gas: u64 = self.request::<U64>("eth_estimateGas", call).await?.to();
+        Ok(Transaction { to, input, gas: gas.saturating_add(gas / 4) })
+    }
+
+    /// How many of an account's transactions are mined.
+    pub async fn mined_nonces(&self, account: Address) -> Result<u64> {
+        self.transaction_count(account, json!("latest")).await
+    }
+
+    /// The nonce after those of an account's mined and waiting transactions.
+    pub async fn next_nonce(&self, account: Address) -> Result<u64> {
+        self.transaction_count(account, json!("pending")).await
+    }
+
+    async fn transaction_count(&self, account: Address, block: Value) -> Result<u64> {
+        Ok(self.request::<U64>("eth_getTransactionCount", json!([account, block])).await?.to())
+    }
+
+    /// Fees that suffice even if the base fee doubles. They are 0 on a chain whose gas is free.
+    pub async fn fees(&self) -> Result<Fees> {
+        let price = self.request::<U128>("eth_gasPrice", json!([]));
+        let (price, block) = futures::try_join!(price, self.latest_block())?;
+        let base: u128 = block.base_fee_per_gas.unwrap_or_default().to();
+        let tip = price.to::<u128>().saturating_sub(base);
+        Ok(Fees { max: base.saturating_mul(2).saturating_add(tip), tip })
+    }
+
+    /// Fails unless `account` can pay for so much `gas` now.
+    pub async fn check_gas(&self, account: Address, gas: u64) -> Result<()> {
+        let balance: U256 = self.request("eth_getBalance", json!([account, "latest"])).await?;
+        let cost = U256::from(self.fees().await?.max) * U256::from(gas);
+        if balance >= cost { Ok(()) } else { Err(Error::NoGas(account)) }
+    }
+
+    /// Hands a transaction of `from` to the node. After [`Error::Unreachable`], the node may have it.
+    pub async fn broadcast(&self, from: Address, signed: &Signed) -> Result<()> {
+        let sent = self.request::<B256>("eth_sendRawTransaction", json!([signed.bytes])).await;
+        let Err(Error::Refused { message, .. }) = &sent else { return sent.map(drop) };
+        // JSON-RPC has no codes for these. The words are those of geth, anvil and Besu.
+        let says = |words: &[&str]| words.iter().any(|it| message.to_lowercase().contains(it));
+        if says(&["already known", "already imported", "known transaction"]) {
+            Ok(())
+        } else if says(&["insufficient funds", "upfront cost"]) {
+            Err(Error::NoGas(from))
+        } else {
+            sent.map(drop)
+        }
+    }
+}

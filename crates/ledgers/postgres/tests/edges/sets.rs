@@ -1,0 +1,163 @@
+//! `pay_many`: each row of a set is paid once, or fails alone.
+
+use rand::seq::SliceRandom;
+use tidewater_connector::api::{CommitRequest, LostPayment};
+use tidewater_postgres::Login;
+
+use crate::fixture::{Ledger, assert_fails, pay, pay_many, references, request, run, try_run};
+use crate::logins::mallory;
+
+/// One column of a set's results.
+fn column(results: &str, index: usize) -> Vec<&str> {
+    results.lines().map(|row| row.split('|').nth(index).unwrap()).collect()
+}
+
+#[tokio::test]
+async fn a_bad_row_fails_alone_with_the_error_of_a_single_send() {
+    let mut ledger = Ledger::start().await;
+    run(&ledger.app, &pay("used", "alice", "1")).await;
+    let bad = [
+        "'k', 'alice', 'paris', 'c', 'EUR', 0.001",
+        "'k', 'alice', 'paris', 'c', 'EUR', 'NaN'",
+        "'k', 'alice', 'paris', 'c', 'EUR', 1e131071",
+        "'k', 'alice', 'rome', 'c', 'EUR', 1",
+        "'k', 'alice', 'paris', 'c', 'XXX', 1",
+        r"'k', 'alice', 'paris', '\xno', 'EUR', 1",
+        "'k', 'alice', 'paris', 'c', 'EUR', 1, '', '-infinity'",
+        "null, 'alice', 'paris', 'c', 'EUR', 1",
+        "'k', null, 'paris', 'c', 'EUR', 1",
+        "repeat('k', 9000), 'alice', 'paris', 'c', 'EUR', 1",
+        "'used', 'alice', 'paris', 'c', 'EUR', 2",
+        "'k', 'nobody', 'paris', 'c', 'EUR', 1",
+        "'k', 'bob', 'paris', 'c', 'EUR', 1001",
+    ];
+    let rows = bad.iter().enumerate().flat_map(|(place, arguments)| {
+        [format!("tidewater.request({arguments})"), request(99 - place, "alice", "1")]
+    });
+    let results = run(&ledger.app, &pay_many(rows)).await;
+    for (place, arguments) in bad.iter().enumerate() {
+        let single = ledger.app.simple_query(&format!("select ledger.pay({arguments})")).await;
+        let error = single.unwrap_err().as_db_error().unwrap().clone();
+        let expected = format!("{}||{}|{}", 2 * place + 1, error.code().code(), error.message());
+        assert_eq!(results.lines().nth(2 * place).unwrap(), expected);
+    }
+    let good = Vec::from_iter((0..bad.len()).map(|place| (99 - place).to_string()));
+    assert_eq!(references(&ledger.agent.take(99).await)[1..], good);
+    assert_eq!(ledger.balance("alice").await, "986.00");
+    assert_eq!(ledger.balance("bob").await, "1000.00");
+    assert_eq!(run(&ledger.app, "select * from ledger.pay_many('{}')").await, "");
+    assert_fails(&ledger.app, "select ledger.pay_many(null)", "must be a list").await;
+}
+
+#[tokio::test]
+async fn repeating_a_set_or_a_part_of_one_pays_nobody_twice() {
+    let mut ledger = Ledger::start().await;
+    let set = |rows: &[(&str, &str)]| pay_many(rows.iter().map(|it| request(it.0, "alice", it.1)));
+    let rows = [("c", "600"), ("b", "600"), ("c", "600"), ("b", "600"), ("a", "300"), ("a", "1")];
+    let first = run(&ledger.app, &set(&rows)).await;
+    assert_eq!(column(&first, 1), ["1", "", "1", "", "5", ""]);
+    assert_eq!(column(&first, 2), ["", "23514", "", "23514", "", "23505"]);
+    for level in ["read committed", "repeatable read", "serializable"] {
+        run(&ledger.app, &format!("set default_transaction_isolation = '{level}'")).await;
+        assert_eq!(column(&run(&ledger.app, &set(&rows)).await, 1), column(&first, 1));
+    }
+    assert_eq!(run(&ledger.app, &pay("a", "alice", "300")).await, "5");
+    assert_eq!(ledger.balance("alice").await, "100.00");
+
+    run(&ledger.owner, "select ledger.deposit('{alice}', 'EUR', 5000)").await;
+    assert_eq!(column(&run(&ledger.app, &set(&rows[..4])).await, 2), [""; 4]);
+    assert_eq!(references(&ledger.agent.take(9).await), ["c", "a", "b"]);
+    assert_eq!(ledger.balance("alice").await, "4500.00");
+
+    let expiring = request("e", "bob", "1").replace(')', ", '2030-01-01Z')");
+    run(&ledger.app, &pay_many([expiring])).await;
+    assert_eq!(ledger.agent.take(9).await[0].expires_ms, 1_893_456_000_000);
+}
+
+#[tokio::test]
+async fn a_set_with_random_keys_is_paid_once_or_not_at_all_in_any_form_of_call() {
+    let mut ledger = Ledger::start().await;
+    let call = "ledger.pay_many(array(
+        select tidewater.request(gen_random_uuid()::text, 'alice', 'paris', 'carol', 'EUR', 1)))";
+    let mut paid = 0;
+    for statement in [
+        format!("select * from {call}"),
+        format!("select {call}"),
+        format!("select ({call}).*"),
+        format!("select ({call}).id, ({call}).error"),
+        format!("select (r).* from (select {call} as r) s"),
+    ] {
+        let is_paid = try_run(&ledger.app, &statement).await.is_ok();
+        assert_eq!(ledger.agent.take(9).await.len(), usize::from(is_paid), "{statement}");
+        paid += u32::from(is_paid);
+    }
+    assert!(paid >= 3);
+    assert_eq!(ledger.balance("alice").await, format!("{}.00", 1000 - paid));
+}
+
+#[tokio::test]
+async fn a_row_that_the_owners_function_refuses_or_omits_leaves_no_debit() {
+    let mut ledger = Ledger::start().await;
+    let books = "create table public.debits (amount numeric);
+        create or replace function tidewater_private.debit(payments tidewater_private.payment[])
+        returns table (index integer, account text, refusal text) language sql as $$
+            insert into public.debits select amount from unnest(payments);
+            select index, sender, case amount when 2 then 'not today' end from unnest(payments) where amount <> 4 $$";
+    run(&ledger.owner, books).await;
+    let rows = ["1", "2", "4", "8"].map(|it| request(it, "alice", it));
+    assert_eq!(column(&run(&ledger.app, &pay_many(rows)).await, 2), ["", "23514", "23514", ""]);
+    assert_eq!(run(&ledger.owner, "select sum(amount) from public.debits").await, "9.00");
+    assert_eq!(references(&ledger.agent.take(9).await), ["1", "8"]);
+}
+
+#[tokio::test]
+async fn a_set_obeys_logins_rate_limits_and_lost_payments_row_by_row() {
+    let mut ledger = Ledger::start().await;
+    let mallory = mallory(&ledger).await;
+    run(&ledger.owner, "select ledger.assign('{bob}', 'mallory', 1)").await;
+    let rows = [("a", "alice"), ("b", "bob"), ("c", "bob")].map(|it| request(it.0, it.1, "1"));
+    let results = run(&mallory, &format!("begin; {}", pay_many(rows))).await;
+    assert_eq!(column(&results, 2), ["42501", "", "53400"]);
+    // That open transaction does not hold her key.
+    run(&ledger.app, &pay("a", "alice", "1")).await;
+
+    let (destination, asset, amount) = ("paris".into(), "EUR".into(), "250".into());
+    let lost = LostPayment {
+        destination,
+        sequence: 7,
+        sender: "alice".into(),
+        asset,
+        amount,
+        ..Default::default()
+    };
+    ledger.agent.step(CommitRequest { lost: vec![lost], ..Default::default() }).await;
+    run(&ledger.owner, "select ledger.deposit('{dora}', 'EUR', 1)").await;
+    let rows = [("a", "alice"), ("b", "alice"), ("c", "dora")].map(|it| request(it.0, it.1, "1"));
+    assert_eq!(column(&run(&ledger.app, &pay_many(rows)).await, 2), ["", "55000", ""]);
+    assert_fails(&ledger.app, &pay("b", "alice", "1"), "a restore has lost").await;
+}
+
+#[tokio::test]
+async fn concurrent_sets_in_any_order_neither_deadlock_nor_pay_twice() {
+    let ledger = Ledger::start().await;
+    let accounts = "select ledger.deposit('{0,1,2,3,4,5}', 'EUR', 1000);
+                    select ledger.assign('{1,4}', 'ledger_app', 1000000)";
+    run(&ledger.owner, accounts).await;
+    let payer = async |number: usize| {
+        let client = ledger.connect(Login::App).await;
+        for round in 0..20 {
+            // Pairs of payers share their keys, and one row in seven is an overdraft.
+            let mut rows = Vec::from_iter((0..42).map(|it| {
+                let key = format!("{}-{round}-{it}", number / 2);
+                request(key, &(it % 6).to_string(), if it % 7 == 0 { "5000" } else { "1" })
+            }));
+            rows.shuffle(&mut rand::rng());
+            let results = run(&client, &pay_many(rows)).await;
+            assert_eq!(column(&results, 2).concat(), "23514".repeat(6));
+        }
+    };
+    futures::future::join_all((0..6).map(payer)).await;
+    for account in 0..6 {
+        assert_eq!(ledger.balance(&account.to_string()).await, "640.00");
+    }
+}

@@ -1,0 +1,40 @@
+"""A restored ledger takes no send until its lost payments are debited."""
+
+import os
+import tempfile
+import unittest
+
+import connector_pb2 as pb
+import ledger
+
+
+class RestoreTest(unittest.TestCase):
+    def setUp(self):
+        folder = tempfile.TemporaryDirectory()
+        self.addCleanup(folder.cleanup)
+        os.environ["TIDEWATER_DATA"] = folder.name
+        with ledger.connect() as db:
+            db.executescript(ledger.SCHEMA)
+        ledger.open_account("alice")
+
+    def assert_refused(self, amount, reason):
+        with self.assertRaisesRegex(SystemExit, reason):
+            ledger.send("alice", "frankfurt", "7", "EUR", amount)
+
+    def test_an_account_cannot_spend_a_lost_payments_value_again(self):
+        connector = ledger.Connector()
+        connector.Open(pb.OpenRequest(version=1, lease=7), None)
+        credit = pb.Effect(recipient=b"alice", asset="EUR", amount="100")
+        connector.Commit(pb.CommitRequest(lease=7, step=1, effects=[credit]), None)
+
+        for is_restoring in (True, False):
+            connector.Poll(pb.PollRequest(lease=7, is_restoring=is_restoring), None)
+            self.assert_refused("100", "was restored")
+        connector.Commit(pb.CommitRequest(lease=7, step=2, is_restoring=True), None)
+        self.assert_refused("100", "was restored")
+
+        lost = pb.LostPayment(sender=b"alice", asset="EUR", amount="60")
+        connector.Commit(pb.CommitRequest(lease=7, step=3, lost=[lost]), None)
+        self.assert_refused("100", "too small a balance")
+        ledger.send("alice", "frankfurt", "7", "EUR", "40")
+        self.assertEqual(ledger.balance("alice", "EUR"), 0)

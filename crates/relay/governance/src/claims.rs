@@ -1,0 +1,84 @@
+//! Plans the orders that make and pay claims (limits.md, "Claims").
+
+use std::ops::Range;
+
+use anyhow::{Result, ensure};
+use tidewater_host::limits::Claim;
+use tidewater_protocol::{AccountAddress, LimitChange, Sequence};
+
+/// What a ledger knows of an outbound lane that its governors are about to close.
+pub struct ClosingLane {
+    /// The messages whose outcomes it has kept.
+    pub known: Range<Sequence>,
+    /// Whether it has a settling certificate. A lane that is frozen or awaits an adoption has none.
+    pub is_settling: bool,
+    /// The destination's own headers have confirmed the messages before this one.
+    pub confirmed: Sequence,
+    /// An earlier order to close the lane has listed the messages before this one.
+    pub listed: Sequence,
+}
+
+impl ClosingLane {
+    /// The first message that is to become a claim: the `chosen` one, or else the first whose outcome is
+    /// missing or in doubt (protocol-2.md, rule 8.5).
+    pub fn first_claimed(&self, chosen: Option<Sequence>) -> Result<Sequence> {
+        let (least, decided) = (self.known.start.max(self.listed), self.known.end);
+        let most = least.max(decided).max(self.confirmed);
+        // The certificates of a lane that has stopped may be forged, so only the peer's own headers count.
+        let in_doubt = if self.is_settling { decided } else { decided.min(self.confirmed) };
+        let first = chosen.unwrap_or(in_doubt.max(least));
+        ensure!(
+            (least..=most).contains(&first),
+            "--from must be from {least} to {most}, so nothing was signed"
+        );
+        Ok(first)
+    }
+}
+
+/// The order that pays `claim`, or a `part` of it, `to` an account. One that a restore has lost is paid only
+/// its `lost_debt`.
+pub fn plan_pay_out(
+    number: u64,
+    claim: &Claim,
+    to: AccountAddress,
+    part: Option<u128>,
+    lost_debt: Option<u128>,
+) -> Result<LimitChange> {
+    let repayment = lost_debt.map(|it| it.min(claim.amount));
+    let amount = part.or(repayment).unwrap_or(claim.amount);
+    let is_repayment = repayment.is_some_and(|it| (1..=it).contains(&amount));
+    ensure!(
+        is_repayment || claim.is_settled_by(amount),
+        "that amount cannot settle claim {number}"
+    );
+    Ok(LimitChange::PayOut { claim: number, asset: claim.asset, to, amount })
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_host::limits::Cause;
+    use tidewater_protocol::AssetId;
+
+    use super::*;
+
+    #[test]
+    fn a_lane_that_has_stopped_makes_claims_of_all_that_its_destination_has_not_confirmed() {
+        let first = |is_settling, chosen: Option<u64>| {
+            let (known, confirmed, listed) = (Sequence(2)..Sequence(9), Sequence(5), Sequence(0));
+            let lane = ClosingLane { known, is_settling, confirmed, listed };
+            lane.first_claimed(chosen.map(Sequence)).ok().map(|it| it.0)
+        };
+        assert_eq!([true, false].map(|it| first(it, None)), [Some(9), Some(5)]);
+        assert_eq!([1, 2, 9, 10].map(|it| first(true, Some(it))), [None, Some(2), Some(9), None]);
+    }
+
+    #[test]
+    fn a_claim_is_paid_whole_unless_it_repays_a_lost_accounts_debt() {
+        let (account, cause) = (AccountAddress::default(), Cause::Refund(Sequence(0)));
+        let claim = Claim { account, asset: AssetId(0), amount: 20, cause };
+        let paid =
+            |part, debt| Some(plan_pay_out(0, &claim, account, part, debt).ok()?.payment()?.2);
+        assert_eq!([None, Some(15), Some(99)].map(|it| paid(None, it)), [20, 15, 20].map(Some));
+        assert_eq!([None, Some(4), Some(15)].map(|it| paid(Some(5), it)), [None, None, Some(5)]);
+    }
+}

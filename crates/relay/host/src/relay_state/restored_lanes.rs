@@ -1,0 +1,122 @@
+//! The queries on restores, and the steps in which [their rules](crate::restore) need a lane's light client.
+
+use tidewater_protocol::{
+    Era, Header, LedgerId, MessageId, Reconciliation, ReconciliationPage, Sequence, VerifyError,
+};
+
+use super::RelayState;
+use crate::restore::{Arrival, Restores};
+use crate::{EraLog, Event, Loss, LostSends, LostTransfersPage, OutcomeLog};
+
+impl RelayState {
+    #[inline]
+    pub(crate) fn restores(&self) -> &Restores {
+        &self.epochs.restores
+    }
+
+    pub(crate) fn restores_mut(&mut self) -> &mut Restores {
+        &mut self.epochs.restores
+    }
+
+    /// Classifies the inbound message `id`, whose body is `bytes`.
+    #[inline]
+    pub(crate) fn classify(&self, id: MessageId, bytes: &[u8]) -> Arrival {
+        Arrival::of(id.sequence, bytes, &self.clients[id.lane.source.index()], self.restores())
+    }
+
+    /// The era that this ledger began when it last abandoned lost blocks. It is 0 if it never has.
+    pub fn restored_era(&self) -> Era {
+        self.restores().era()
+    }
+
+    /// What the lane to `other` has lost, while that lane and its reverse wait for a reconciliation.
+    pub fn loss(&self, other: LedgerId) -> Option<Loss> {
+        self.restores().loss(other)
+    }
+
+    /// The record of the lost transfers between this ledger and `other`, from the `first` debited one on.
+    pub fn lost_transfers_page(&self, other: LedgerId, first: u64) -> LostTransfersPage {
+        let starts = self.recoveries().iter().map(|it| (it.header.era, it.header.lane_head(other)));
+        self.restores().lost_transfers_page(other, first, starts.collect())
+    }
+
+    /// A ledger whose reconciliation may still debit any account, and that has not been deferred.
+    pub fn awaited_reconciliation(&self) -> Option<LedgerId> {
+        self.restores().awaited_reconciliation()
+    }
+
+    /// The outcomes of the messages to `destination`, where `header` is the last block's.
+    pub fn outcome_log(&self, destination: LedgerId, header: &Header) -> OutcomeLog {
+        self.restores().outcome_log(destination, header)
+    }
+
+    /// Notes that message `id` announces the restore that began `era`. Every later message of its lane
+    /// is a new one, whatever the lost history sent.
+    pub(crate) fn on_source_restored(&mut self, id: MessageId, era: Era) {
+        self.clients[id.lane.source.index()].forget_reopened(Sequence(u64::MAX));
+        self.log_beginning(id.lane.source, era, id.sequence);
+        // An adoption that skipped this era knew only where a later one began.
+        if self.light_client(id.lane.source).is_some_and(|it| era <= it.era()) {
+            self.epochs.restores.on_adoption(id.lane.source, era, id.sequence);
+        }
+    }
+
+    /// Whether an adoption has just moved the cursor back over an announcement of `source`.
+    pub(crate) fn take_reopened_announcement(&mut self, source: LedgerId) -> bool {
+        let cursor = self.light_client(source).map(|it| it.cursor());
+        cursor.is_some_and(|cursor| self.restores_mut().take_reopened_announcement(source, cursor))
+    }
+
+    /// Applies one page of a reconciliation: see [`Restores::reconcile`].
+    pub(crate) fn reconcile(
+        &mut self,
+        order: &Reconciliation,
+        index: u32,
+        page: &ReconciliationPage,
+    ) -> Result<(bool, Option<LostSends>), VerifyError> {
+        // Section 6, "After a restore": it is for one of this ledger's inbound lanes.
+        self.config.genesis.ledger(order.lane.source)?;
+        let client = self.light_client(order.lane.source).filter(|it| it.lane() == order.lane);
+        client.ok_or(VerifyError::WrongLane { found: order.lane })?;
+        self.epochs.restores.reconcile(order, index, page, &self.config.genesis)
+    }
+
+    /// What this ledger remembers of the eras of `source`.
+    pub fn era_log(&self, source: LedgerId) -> EraLog {
+        self.epochs.restores.eras.get(&source).cloned().unwrap_or_default()
+    }
+
+    /// Notes that the lane from `source` has at most `kept` messages from before `era`.
+    pub(super) fn log_beginning(&mut self, source: LedgerId, era: Era, kept: Sequence) {
+        // Only a forged announcement names an era that was not adopted.
+        if self.light_client(source).is_some_and(|it| era <= it.era()) {
+            self.epochs.restores.eras.entry(source).or_default().begin(era, kept);
+        }
+    }
+
+    /// An event for each ledger whose newest era has risen in the block of `header`.
+    pub(crate) fn eras_learnt<T>(&self, header: &Header) -> impl Iterator<Item = Event<T>> {
+        header.lanes().filter_map(|(source, head)| {
+            let era = self.light_client(source)?.newest_era();
+            let logged = self.epochs.restores.eras.get(&source).map_or(Era(0), |it| it.newest);
+            (era > logged).then_some(Event::EraKnown {
+                source,
+                era,
+                answers_end: Sequence(head.size),
+            })
+        })
+    }
+
+    /// Notes the eras of which the block with this finished `header` has learnt.
+    pub(super) fn log_newest_eras(&mut self, header: &Header) {
+        for (source, head) in header.lanes() {
+            let Some(newest) = self.light_client(source).map(|it| it.newest_era()) else {
+                continue;
+            };
+            let logs = &mut self.epochs.restores.eras;
+            if newest != logs.get(&source).map_or(Era(0), |it| it.newest) {
+                logs.entry(source).or_default().learn(newest, Sequence(head.size));
+            }
+        }
+    }
+}

@@ -1,0 +1,328 @@
+//! What a restored ledger knows of its lost history (protocol.md, section 6, "After a restore").
+//!
+//! The other ledgers have acted on what that history decided, so nothing may be decided again. Each
+//! pair of lanes waits until the governors have brought the other ledger's records. Those are kept
+//! until the cursor has passed every message that they concern.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tidewater_protocol::{
+    Decode, Digest, Era, Genesis, Header, LedgerId, LimitChange, LostSend, LostTransfer,
+    MAX_AMOUNT, MessageId, Reconciliation, ReconciliationPage, Sequence, TreeHead, VerifyError,
+    canonical,
+};
+
+use super::lost_transfers::{LostTransfers, LostTransfersPage};
+use super::{EraLog, Loss, OutcomeLog};
+use crate::{Event, MessageError};
+
+/// The lost messages that one destination has applied. The ledger must debit their senders, except
+/// where it still holds the send, and must not send those again.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LostSends {
+    /// The ledger that applied them.
+    pub destination: LedgerId,
+    /// The messages, in the order in which they were applied.
+    pub sends: Vec<LostSend>,
+    /// Whether they come with the lane's reconciliation, and not with a later order to debit them.
+    pub is_reconciliation: bool,
+    /// The number of the lane's first lost message, if a reconciliation may have left some out.
+    pub incomplete_from: Option<Sequence>,
+}
+
+/// What the source of an inbound message has recorded of the lost history's decision on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum LostOutcome {
+    /// It was delivered.
+    Delivered,
+    /// It was refused, and any refund has been made.
+    Refused(MessageError),
+    /// It had an outcome, whose record has been pruned.
+    Unknown,
+}
+
+/// The state that this ledger's own restores have left, and that which those of others would need.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub(crate) struct Restores {
+    /// The era that the last restore began. It is 0 if there was none.
+    era: Era,
+    /// By the other ledger, the pairs of lanes that wait for their reconciliation.
+    waiting: BTreeMap<LedgerId, Waiting>,
+    /// By source, the records that concern messages at or after the cursor, oldest first.
+    records: BTreeMap<LedgerId, Vec<Record>>,
+    /// By destination, what this ledger would tell it after a restore of its own.
+    outcomes: BTreeMap<LedgerId, OutcomeLog>,
+    /// By source, what this ledger would tell it of its eras.
+    pub eras: BTreeMap<LedgerId, EraLog>,
+    /// By source, the number of its last announcement of a limit.
+    announced_at: BTreeMap<LedgerId, Sequence>,
+    /// By the other ledger, the transfers that no lane will carry again.
+    transfers: BTreeMap<LedgerId, LostTransfers>,
+}
+
+canonical!(struct Restores { era, waiting, records, outcomes, eras, announced_at, transfers });
+
+#[derive(Clone, PartialEq, Eq)]
+struct Waiting {
+    loss: Loss,
+    /// The pages so far, by the digest of their order. Governors may give one order up for another.
+    pages: BTreeMap<Digest, Vec<Arc<ReconciliationPage>>>,
+    /// Whether the governors have let transfers to other ledgers go on meanwhile.
+    is_deferred: bool,
+}
+
+canonical!(struct Waiting { loss, pages, is_deferred });
+
+/// The fields of a [`Reconciliation`] that has taken effect.
+#[derive(Clone, PartialEq, Eq)]
+struct Record {
+    source_era: Era,
+    known_from: Sequence,
+    decided: Sequence,
+    refusals: Arc<BTreeMap<Sequence, MessageError>>,
+    /// The first lost message of the reverse lane.
+    lost_from: Sequence,
+    answers_end: Sequence,
+    has_all_sends: bool,
+    /// The listed lost messages that were refused, unless `has_all_sends`.
+    refused_sends: Arc<BTreeSet<Sequence>>,
+}
+
+canonical!(struct Record {
+    source_era, known_from, decided, refusals, lost_from, answers_end, has_all_sends, refused_sends
+});
+
+impl Restores {
+    /// Makes the lanes to and from each of the `others` wait, given the size of the outbound one,
+    /// and the adopted era and the cursor of the inbound one.
+    pub fn begin(
+        &mut self,
+        backup_era: Era,
+        new_era: Era,
+        others: impl Iterator<Item = (LedgerId, Sequence, (Era, Sequence))>,
+    ) {
+        self.era = new_era;
+        for (other, sent, applied) in others {
+            if !self.waiting.contains_key(&other) {
+                let transfers = self.transfers.entry(other).or_default();
+                (transfers.applied, transfers.sent) = (applied, (backup_era, sent));
+            }
+            // A backup that was taken while a lane waited lacks all that the one before it lacked.
+            let loss = self.waiting.get(&other).map(|it| Loss { new_era, ..it.loss });
+            let loss = loss.unwrap_or(Loss { backup_era, sent, new_era });
+            self.waiting
+                .insert(other, Waiting { loss, pages: BTreeMap::new(), is_deferred: false });
+        }
+    }
+
+    /// Lets transfers to the other ledgers go on, if the lanes with `other` wait.
+    pub fn defer(&mut self, other: LedgerId) {
+        self.waiting.entry(other).and_modify(|it| it.is_deferred = true);
+    }
+
+    /// Stores one page of `order`, and returns whether it was new. After the last page it returns the
+    /// lost messages too, and the lanes no longer wait.
+    pub fn reconcile(
+        &mut self,
+        order: &Reconciliation,
+        index: u32,
+        page: &ReconciliationPage,
+        genesis: &Genesis,
+    ) -> Result<(bool, Option<LostSends>), VerifyError> {
+        // Section 6, "After a restore": an order is for one restore, and a lane is reconciled once.
+        if order.era != self.era {
+            return Err(VerifyError::OtherEra { found: order.era, current: self.era });
+        }
+        let (source, digest) = (order.lane.source, order.digest(genesis.network));
+        let Some(waiting) = self.waiting.get_mut(&source) else { return Ok((false, None)) };
+        // Section 6, "After a restore": each page is taken once, in order.
+        let (found, expected) =
+            (index.into(), waiting.pages.get(&digest).map_or(0, Vec::len) as u64);
+        if found < expected {
+            return Ok((false, None));
+        }
+        if found > expected {
+            return Err(VerifyError::OrderAhead { found, expected });
+        }
+        // Section 6, "After a restore": this ledger's own governors approved that very page.
+        order.verify(index, page, genesis)?;
+        if order.is_deferral() {
+            return Ok((!std::mem::replace(&mut waiting.is_deferred, true), None));
+        }
+        let pages = waiting.pages.entry(digest).or_default();
+        pages.push(Arc::new(page.clone()));
+        if pages.len() < order.pages.len() {
+            return Ok((true, None));
+        }
+        let reason = |tag: u8| MessageError::from_bytes(vec![tag].into());
+        let refusals = pages.iter().flat_map(|page| &page.refusals);
+        let refusals = refusals.map(|it| (it.0, reason(it.1).unwrap_or(MessageError::Declined)));
+        let Reconciliation { source_era, known_from, decided, answers_end, has_all_sends, .. } =
+            *order;
+        let sends = Vec::from_iter(pages.iter().flat_map(|page| page.sends.iter().cloned()));
+        let refused_sends = sends.iter().filter(|it| !has_all_sends && it.refusal.is_some());
+        self.records.entry(source).or_default().push(Record {
+            source_era,
+            known_from,
+            decided,
+            refusals: Arc::new(refusals.collect()),
+            lost_from: waiting.loss.sent,
+            answers_end,
+            has_all_sends,
+            refused_sends: Arc::new(refused_sends.map(|it| it.sequence).collect()),
+        });
+        let incomplete_from = (!has_all_sends).then_some(waiting.loss.sent);
+        self.waiting.remove(&source);
+        let lost =
+            LostSends { destination: source, sends, is_reconciliation: true, incomplete_from };
+        Ok((true, Some(lost)))
+    }
+
+    /// Drops the records of `source` that concern only messages before `cursor`.
+    pub fn forget_before(&mut self, source: LedgerId, cursor: Sequence) {
+        if let Some(records) = self.records.get_mut(&source) {
+            records.retain(|it| cursor < it.decided.max(it.answers_end));
+        }
+    }
+
+    /// Notes that `source` began `era` with a lane of `sent` messages. Later numbers are of new
+    /// messages, about which older records say nothing.
+    pub fn on_adoption(&mut self, source: LedgerId, era: Era, sent: Sequence) {
+        let records = self.records.get_mut(&source).into_iter().flatten();
+        for record in records.filter(|it| it.source_era < era) {
+            record.decided = record.decided.min(sent);
+            record.answers_end = record.answers_end.min(sent);
+        }
+    }
+
+    /// Whether a reconciliation may concern a message from `source` at or after the cursor.
+    #[inline]
+    pub fn has_records(&self, source: LedgerId) -> bool {
+        self.records(source).next().is_some()
+    }
+
+    fn records(&self, source: LedgerId) -> impl Iterator<Item = &Record> {
+        self.records.get(&source).into_iter().flatten()
+    }
+
+    pub fn era(&self) -> Era {
+        self.era
+    }
+
+    pub fn loss(&self, other: LedgerId) -> Option<Loss> {
+        self.waiting.get(&other).map(|it| it.loss)
+    }
+
+    pub fn lost_transfers_page(
+        &self,
+        other: LedgerId,
+        first: u64,
+        era_starts: Vec<(Era, TreeHead)>,
+    ) -> LostTransfersPage {
+        self.transfers.get(&other).cloned().unwrap_or_default().page(first, era_starts)
+    }
+
+    pub fn lost_transfers(&mut self, other: LedgerId) -> &mut LostTransfers {
+        self.transfers.entry(other).or_default()
+    }
+
+    /// Checks an order about the lane from `source`, if it names lost transfers.
+    pub fn check_lost(
+        &self,
+        source: LedgerId,
+        change: &LimitChange,
+        asset_count: usize,
+    ) -> Result<(), VerifyError> {
+        let record = self.transfers.get(&source);
+        let (transfers, first) = match change {
+            // limits.md, "Lost transfers": the reconciliation may yet list them.
+            LimitChange::DebitLost(it) => {
+                (it, record.filter(|_| self.loss(source).is_none()).map(|it| it.sent))
+            }
+            LimitChange::ClaimLost(it) => (it, record.map(|it| it.applied)),
+            _ => return Ok(()),
+        };
+        (transfers.len() <= LostTransfer::PER_ORDER)
+            .then_some(())
+            .ok_or(VerifyError::InvalidLimit)?;
+        for &LostTransfer { era, sequence, asset, amount, .. } in transfers {
+            (amount <= MAX_AMOUNT).then_some(()).ok_or(VerifyError::InvalidLimit)?;
+            if asset.index() >= asset_count {
+                return Err(VerifyError::UnknownAsset { asset });
+            }
+            // limits.md, "Lost transfers": the backup has the effect of every earlier one.
+            first.filter(|it| *it <= (era, sequence)).ok_or(VerifyError::NotLost)?;
+            // limits.md, "Lost transfers": what was sent since the restore has its debit.
+            if matches!(change, LimitChange::DebitLost(_)) && era >= self.era {
+                return Err(VerifyError::NotLost);
+            }
+        }
+        Ok(())
+    }
+
+    /// A ledger whose reconciliation may still debit any account, and that has not been deferred.
+    pub fn awaited_reconciliation(&self) -> Option<LedgerId> {
+        self.waiting.iter().find(|(_, it)| !it.is_deferred).map(|(other, _)| *other)
+    }
+
+    /// Whether any lane waits for its reconciliation, even one that has been deferred.
+    pub fn has_unreconciled_lane(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    /// The lost history's decision on message `sequence` from `source`, if the source has learnt it.
+    pub fn lost_outcome(&self, source: LedgerId, sequence: Sequence) -> Option<LostOutcome> {
+        let records = self.records(source).filter(|it| sequence < it.decided);
+        let outcomes = records.map(|record| match record.refusals.get(&sequence) {
+            Some(reason) => LostOutcome::Refused(*reason),
+            None if sequence < record.known_from => LostOutcome::Unknown,
+            None => LostOutcome::Delivered,
+        });
+        outcomes.min_by_key(|it| *it == LostOutcome::Unknown)
+    }
+
+    /// If message `sequence` from `source`, which refuses number `of`, answers a lost message:
+    /// whether that message is known to be among those that the governors listed.
+    pub fn answers_lost_message(
+        &self,
+        source: LedgerId,
+        sequence: Sequence,
+        of: Sequence,
+    ) -> Option<bool> {
+        let mut records = self.records(source);
+        records
+            .find(|it| sequence < it.answers_end && of >= it.lost_from)
+            .map(|it| it.has_all_sends || it.refused_sends.contains(&of))
+    }
+
+    /// Notes that message `id` announces a limit.
+    pub fn on_announcement(&mut self, id: MessageId) {
+        self.announced_at.insert(id.lane.source, id.sequence);
+    }
+
+    /// Whether an adoption has just moved the `cursor` back over an announcement of `source`.
+    pub fn take_reopened_announcement(&mut self, source: LedgerId, cursor: Sequence) -> bool {
+        let announced_at = &mut self.announced_at;
+        announced_at.get(&source) >= Some(&cursor) && announced_at.remove(&source).is_some()
+    }
+
+    /// Adds the outcomes in the `events` of the block after `parent` to their lanes' logs.
+    pub fn log_outcomes<T>(&mut self, events: &[Event<T>], parent: &Header) {
+        for event in events {
+            let Event::Settled(settled) = event else { continue };
+            let start = settled.sequences.start.max(settled_in(parent, settled.destination));
+            let log = self.outcomes.entry(settled.destination);
+            log.or_insert_with(|| OutcomeLog::after(start)).record(settled);
+        }
+    }
+
+    pub fn outcome_log(&self, destination: LedgerId, header: &Header) -> OutcomeLog {
+        let log = self.outcomes.get(&destination).cloned();
+        log.unwrap_or_else(|| OutcomeLog::after(settled_in(header, destination)))
+    }
+}
+
+fn settled_in(header: &Header, destination: LedgerId) -> Sequence {
+    Sequence(header.settled.get(destination.index()).copied().unwrap_or(0))
+}

@@ -1,0 +1,140 @@
+"""Section 8: the ways in which two statements about one source contradict each other.
+
+Says nothing of who signed them.
+"""
+
+from dataclasses import dataclass
+
+from .certificate import Certificate, Vote
+from .checkpoint import Checkpoint
+from .encoding import U8, U16, U64, Digest, Reader, encode
+from .header import SignedHeader
+from .row import Opening, Row
+from .tree import Consistency, TreeHead, verify_consistency
+from .verify_error import VerifyError, require
+
+_KINDS = Vote, Certificate, SignedHeader
+
+
+@dataclass(frozen=True)
+class Attestation:
+    """Tags 0 to 2 are of rules 1. Tags 4 to 6 are of rules 2, and may come with a row."""
+
+    signed: Vote | Certificate | SignedHeader
+    opening: Opening | None = None
+
+    @staticmethod
+    def read_from(reader: Reader) -> "Attestation":
+        tag = reader.read(U8)
+        rules, kind = tag // 4 + 1, tag % 4
+        require(rules <= reader.rules and kind < len(_KINDS), "Malformed", f"the tag {tag}")
+        signed = reader.read_under(rules, _KINDS[kind])
+        return Attestation(signed, reader.read(Opening | None) if rules > 1 else None)
+
+    def __bytes__(self) -> bytes:
+        rules = self.signed.rules
+        tag = 4 * (rules - 1) + _KINDS.index(type(self.signed))
+        opening = encode(self.opening, Opening | None) if rules > 1 else b""
+        return bytes([tag]) + encode(self.signed, rules=rules) + opening
+
+    @property
+    def checkpoint(self) -> Checkpoint:
+        return self.signed.checkpoint
+
+    def row(self, peer: int) -> Row:
+        return self.checkpoint.row(peer, self.opening)
+
+    def lane(self, destination: int) -> TreeHead:
+        is_trail = destination == self.checkpoint.source
+        return self.checkpoint.trail if is_trail else self.row(destination).outbound
+
+
+@dataclass(frozen=True)
+class SameHeight:
+    pass
+
+
+@dataclass(frozen=True)
+class PastHandover:
+    pass
+
+
+@dataclass(frozen=True)
+class LaneShrank:
+    destination: U16
+
+
+@dataclass(frozen=True)
+class Prefix:
+    root: Digest
+    proof: Consistency
+
+
+@dataclass(frozen=True)
+class LanesDiverge:
+    destination: U16
+    size: U64
+    first: Prefix
+    second: Prefix
+
+
+@dataclass(frozen=True)
+class TimeFell:
+    pass
+
+
+@dataclass(frozen=True)
+class EpochsDisagree:
+    pass
+
+
+@dataclass(frozen=True)
+class AppliedFell:
+    source: U16
+
+
+Conflict = (
+    SameHeight | PastHandover | LaneShrank | LanesDiverge | TimeFell | EpochsDisagree | AppliedFell
+)
+
+
+def verify_conflict(conflict: Conflict, first: Attestation, second: Attestation) -> None:
+    a, b = first.checkpoint, second.checkpoint
+    require((a.network, a.source) == (b.network, b.source), "NoClash", "two sources")
+    require(a.era == b.era, "NoClash", "two eras")
+    # Rule 10.2: only a conflict that reads a row has one.
+    is_of_a_lane = (
+        isinstance(conflict, LaneShrank | LanesDiverge) and conflict.destination != a.source
+    )
+    if not (is_of_a_lane or isinstance(conflict, AppliedFell)):
+        require(first.opening is None and second.opening is None, "Malformed", "a needless row")
+    try:
+        holds = _holds(conflict, first, second)
+    except VerifyError as error:
+        raise VerifyError("NoClash", error) from error
+    require(holds, "NoClash", type(conflict).__name__)
+
+
+def _holds(conflict: Conflict, first: Attestation, second: Attestation) -> bool:
+    a, b = first.checkpoint, second.checkpoint
+    if isinstance(conflict, SameHeight):
+        return a.number == b.number and a != b
+    if a.number >= b.number:
+        return False
+    match conflict:
+        case PastHandover():
+            return a.next is not None and a.epoch == b.epoch
+        case LaneShrank(destination):
+            return first.lane(destination).size > second.lane(destination).size
+        case LanesDiverge(destination, size):
+            for prefix, it in (conflict.first, first), (conflict.second, second):
+                verify_consistency(TreeHead(size, prefix.root), it.lane(destination), prefix.proof)
+            return conflict.first.root != conflict.second.root
+        case TimeFell():
+            return a.time_ms > b.time_ms
+        case EpochsDisagree():
+            return a.epoch > b.epoch or (a.epoch == b.epoch and a.committee != b.committee)
+        case AppliedFell(source):
+            old, new = first.row(source), second.row(source)
+            before, after = ((it.adopted, it.applied.size) for it in (old, new))
+            return before > after or (before == after and old.applied != new.applied)

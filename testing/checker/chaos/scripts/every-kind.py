@@ -1,0 +1,84 @@
+"""The script of `../full`: faults of each kind of node, beside new validators, new keys and a join.
+
+It needs --evm, --connector, a database, and two reference ledgers without a liar.
+No fault begins more than --seconds after the start of the set-up.
+"""
+
+import time
+
+import __main__ as play
+
+CHAIN, CONNECTOR, DATABASE = play.EVM[0], play.SQLITE[0], play.PG[0]
+FIRST, SECOND = play.rng.sample(range(play.A.bad_replicas, DATABASE), 2)
+LAST_START = play.START + play.A.seconds
+
+
+def honest(pattern, count=None):
+    found = play.nodes(pattern)
+    return play.rng.sample(found, count) if count else found
+
+
+def ledger(number, count=None):
+    return honest(f"ledger/{number}/.*", count)
+
+
+def crash(disk):
+    return lambda victims: play.kill(victims, disk)
+
+
+def together(is_beyond, seconds, faults, *changes):
+    """Plays these faults and changes at once, and waits until every node and lane has caught up."""
+    if time.time() > LAST_START:
+        return play.note("left out, for lack of time", faults=[name for name, _, _ in faults])
+    threads = [play.background(play.fault, name, who, is_beyond, begin, seconds) for name, who, begin in faults]
+    for thread in threads + [play.background(it) for it in changes]:
+        thread.join(play.A.patience + seconds)
+        if thread.is_alive():
+            play.note("stalled", what="a change")
+    play.settle(", ".join(name for name, _, _ in faults))
+    time.sleep(2)
+
+
+together(
+    False,
+    3,
+    [
+        ("kill replica, empty disk", ledger(FIRST, 1), crash("empty")),
+        ("kill replica, stale disk", ledger(SECOND, 1), crash("stale")),
+        ("kill sealer, empty disk", ledger(CHAIN, 1), crash("empty")),
+        ("kill relayer", honest("relayer/.*", 1), play.kill),
+        ("kill gateway", honest("gateway/.*", 1), play.kill),
+    ],
+)
+together(
+    True,
+    6,
+    [
+        ("kill ledger", ledger(FIRST), play.kill),
+        ("kill database", honest("database/.*", 1), play.kill),
+        ("kill connector", honest("connector/.*"), play.kill),
+        ("pause chain", honest("chain/.*"), play.pause),
+    ],
+    play.rotate,
+)
+together(
+    False,
+    3,
+    [("kill replica, damaged disk", ledger(SECOND, 1), crash("damaged"))],
+    lambda: play.revise(FIRST, DATABASE, CHAIN, CONNECTOR),
+)
+validators = honest("validator/.*", play.F + 2)
+together(
+    True,
+    4,
+    [
+        ("kill validators, empty disk", validators[:2], crash("empty")),
+        ("cut validators", validators[2:], play.cut),
+        ("pause two replicas", ledger(SECOND, 2), play.pause),
+        ("kill sealers, empty disk", ledger(CHAIN), crash("empty")),
+        ("kill agents", ledger(DATABASE) + ledger(CONNECTOR), play.kill),
+    ],
+)
+together(False, 3, [("cut replica", ledger(FIRST, 1), play.cut)], play.join)
+everything = play.nodes("(ledger|validator|relayer|database|connector)/.*", False)
+together(True, 1, [("kill everything", everything, play.kill)])

@@ -1,0 +1,129 @@
+//! The three ledgers of a restore scenario, with their clock.
+
+use std::ops::{Index, IndexMut};
+
+use anyhow::Result;
+use tidewater_protocol::testing::{Testnet, edit_register};
+use tidewater_protocol::{Lane, LedgerId, LedgerKind, Rules};
+
+use super::ledger::Ledger;
+use crate::Counters;
+use crate::rng::SimRng;
+use crate::world::{SimRules, rules};
+
+pub const LEDGERS: [LedgerId; 3] = [LedgerId(0), LedgerId(1), LedgerId(2)];
+
+pub fn lanes() -> impl Iterator<Item = Lane> {
+    let all = LEDGERS
+        .into_iter()
+        .flat_map(|source| LEDGERS.map(|destination| Lane { source, destination }));
+    all.filter(|it| it.source != it.destination)
+}
+
+pub struct Network {
+    pub rng: SimRng,
+    pub keys: Testnet,
+    pub now_ms: u64,
+    /// Whether a ledger may have pruned the blocks that another's governors read.
+    pub prunes: bool,
+    pub counters: Counters,
+    /// The share, in percent, of the actions and losses that are kept to the first two ledgers.
+    focus: u64,
+    ledgers: Vec<Ledger>,
+}
+
+impl Network {
+    pub fn new(rng: SimRng) -> Result<Self> {
+        let mut keys = match rules() {
+            SimRules::Two => Testnet::under(Rules::TWO, 4, LEDGERS.len() as u16),
+            _ => Testnet::new(4, LEDGERS.len() as u16),
+        };
+        keys.genesis.recovery_delay_ms = 300;
+        edit_register(&mut keys.genesis, |entries| {
+            for entry in entries.ledgers.iter_mut().filter(|_| rng.percent(50)) {
+                entry.kind = LedgerKind::Connector;
+                entry.first_keys.replicas.truncate(1);
+            }
+        });
+        let ledgers = LEDGERS.iter().map(|it| Ledger::new(&keys, *it)).collect::<Result<_>>()?;
+        let (prunes, counters, focus) = (rng.percent(30), Counters::default(), rng.one_of([0, 70]));
+        let mut net = Self { rng, keys, now_ms: 1000, prunes, counters, focus, ledgers };
+        for id in LEDGERS {
+            // An agent stores a snapshot after 512 steps, which must sometimes fall within a restore.
+            let is_old = net[id].is_database() && net.rng.percent(15);
+            let blocks = if is_old { net.rng.within(430..510) } else { 1 };
+            (0..blocks).try_for_each(|_| net.make_block(id))?;
+            net.back_up(id);
+        }
+        Ok(net)
+    }
+
+    /// Counts and logs an event.
+    pub fn note(&mut self, event: &'static str, about: impl std::fmt::Debug) {
+        tracing::info!("{:>6} ms  {event}: {about:?}", self.now_ms);
+        self.counters.add(event, 1);
+    }
+
+    /// Draws a lane. The hard cases need both ends of one pair to be restored.
+    pub fn any_lane(&self) -> Lane {
+        let is_focused = self.rng.percent(self.focus);
+        let lanes = lanes().filter(|it| !is_focused || it.source.max(it.destination) == LEDGERS[1]);
+        self.rng.any(lanes).expect("there are lanes")
+    }
+
+    /// Whether both ends of `lane` answer.
+    pub fn are_up(&self, lane: Lane) -> bool {
+        self[lane.source].is_up() && self[lane.destination].is_up()
+    }
+
+    /// Has ledger `id` make a block, unless it is down.
+    pub fn make_block(&mut self, id: LedgerId) -> Result<()> {
+        self.now_ms += self.rng.within(1..40);
+        if self[id].is_up() {
+            self.ledgers[id.index()].make_block(&self.rng, self.now_ms)?;
+        }
+        let reported = self[id].with_database(|it| std::mem::take(&mut it.counters));
+        self.counters.merge(reported.unwrap_or_default());
+        Ok(())
+    }
+
+    pub fn restart(&mut self, id: LedgerId) -> Result<()> {
+        self.note("restarts", id);
+        self[id].restart()?;
+        // An agent's first step has no submission but a recovery.
+        self.make_block(id)
+    }
+
+    pub fn back_up(&mut self, id: LedgerId) {
+        self.note("backups", (id, self[id].host().header().position()));
+        self[id].back_up();
+    }
+
+    pub fn restore(&mut self, id: LedgerId) -> Result<()> {
+        let confirmed =
+            LEDGERS.iter().map(|it| self[*it].host().relay_state().confirmed_from(id)).sum();
+        self.counters.add("messages that were confirmed before a restore", confirmed);
+        self.ledgers[id.index()].restore(&self.rng)?;
+        let event = if self[id].is_database() {
+            "restores of a database"
+        } else {
+            "restores of a reference ledger"
+        };
+        self.note(event, (id, self[id].host().header().position()));
+        Ok(())
+    }
+}
+
+impl Index<LedgerId> for Network {
+    type Output = Ledger;
+
+    fn index(&self, id: LedgerId) -> &Ledger {
+        &self.ledgers[id.index()]
+    }
+}
+
+impl IndexMut<LedgerId> for Network {
+    fn index_mut(&mut self, id: LedgerId) -> &mut Ledger {
+        &mut self.ledgers[id.index()]
+    }
+}
