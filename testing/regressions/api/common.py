@@ -1,0 +1,230 @@
+"""A small network in a temporary folder, for the scripts beside this file.
+
+Run a script from a checkout's root: `testing/isolate python SCRIPT [--control]`, with the program in
+$TIDEWATER_BIN and sdk/python/src on PYTHONPATH. Exit codes: 1 the bug, 0 right, 2 the set-up failed.
+"""
+
+import contextlib
+import json
+import os
+import re
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+import traceback
+import urllib.error
+import urllib.request
+from pathlib import Path
+
+BIN = os.path.abspath(os.environ["TIDEWATER_BIN"])
+CONTROL = "--control" in sys.argv
+CRATES = {
+    "ledger-client": "ledgers/reference/client",
+    "ledger-state": "ledgers/reference/state",
+    "net": "support/net",
+    "protocol": "relay/protocol",
+}
+
+
+def _failed(kind, error, trace):
+    traceback.print_exception(kind, error, trace)
+    print("set-up failed", flush=True)
+    os._exit(2)
+
+
+sys.excepthook = _failed
+
+
+class Net:
+    """`with Net() as net:` makes the folder, and afterwards ends every process and removes it."""
+
+    def __enter__(self):
+        self.root = Path(tempfile.mkdtemp(prefix="tw-"))
+        self.root.chmod(0o755)
+        self.dir = self.root / ".tidewater"
+        self.host = self.dir / "hosts/local"
+        self.children, self.up_args = [], []
+        return self
+
+    def __exit__(self, *_):
+        for child in reversed(self.children):
+            stop(child)
+        shutil.rmtree(self.root, ignore_errors=True)
+
+    def serve(self, *args, name):
+        """Starts a command that keeps running. Returns it, and the JSON that it prints when it is ready."""
+        out, err = (open(self.root / f"{name}.{it}", "w") for it in ("out", "err"))
+        child = subprocess.Popen(
+            [BIN, *map(str, args), "--json"], cwd=self.root, stdout=out, stderr=err
+        )
+        self.children.append(child)
+        text = lambda: (self.root / f"{name}.out").read_text()
+        until(lambda: text().endswith("\n") or child.poll() is not None, 120)
+        assert '"http"' in text(), text() + (self.root / f"{name}.err").read_text()[-2000:]
+        return child, json.loads(text().splitlines()[0])
+
+    def up(self, *args):
+        """Starts or resumes the network, and waits for all of its nodes."""
+        self.process, self.info = self.serve(
+            "up", "--http", "127.0.0.1:0", *self.up_args, *args, name="up"
+        )
+        self.url = self.info["http"]
+        configs = [
+            it.read_text()
+            for role in ("ledger", "validator")
+            for it in self.host.glob(f"{role}-*.toml")
+        ]
+        for address in re.findall(r'(?m)^metrics = "(.*)"', "\n".join(configs)):
+            assert until(lambda: is_ready(address), 120), f"{address} was never ready"
+
+    def open(self, ledgers=2, *args):
+        """A new open network."""
+        self.up(
+            "--ledgers",
+            ledgers,
+            "--validators",
+            4,
+            "--accounts",
+            20 * ledgers,
+            "--relayers",
+            1,
+            "--checkpoint-ms",
+            100,
+            *args,
+        )
+
+    def private(self, ledgers=2, top="", tables="", nodes=None):
+        """A new network from `init`. `self.url` is a gateway with the faucet's key, which reads everything."""
+        nodes = json.dumps(
+            [*(nodes or [f"ledger/0..{ledgers - 1}/0..3"]), "validator/0..3", "relayer/0"]
+        )
+        (self.root / "topology.toml").write_text(
+            f"accounts = {20 * ledgers}\n{top}\n[parameters]\ncheckpoint_ms = 100\n{tables}\n"
+            f'[[host]]\nname = "local"\naddress = "127.0.0.1"\nnodes = {nodes}\n'
+        )
+        self.run("init", "topology.toml")
+        self.up_args = ["--host", "local"]
+        self.up()
+
+    def explorer(self, *args, name="explorer", http="127.0.0.1:0"):
+        return self.serve("explorer", "--http", http, *args, name=name)[1]["http"]
+
+    def run(self, *args, check=True, timeout=180):
+        done = subprocess.run(
+            [BIN, *map(str, args)], cwd=self.root, capture_output=True, text=True, timeout=timeout
+        )
+        assert not check or done.returncode == 0, f"tidewater {args}\n{done.stdout}{done.stderr}"
+        return done
+
+    def json(self, *args, check=True):
+        return json.loads(self.run(*args, "--json", check=check).stdout)
+
+    def pid(self, name):
+        return next(it["pid"] for it in self.json("nodes")["nodes"] if it["name"] == name)
+
+    def governors(self, ledger):
+        return [self.dir / f"faucet/governor-{ledger}-{n}.key" for n in (0, 1)]
+
+    def pay(self, sender, to, amount="1", *args):
+        return self.json(
+            "send",
+            "transfer",
+            "--from",
+            sender,
+            "--to",
+            to,
+            "--amount",
+            amount,
+            "--wait",
+            "--timeout",
+            90,
+            *args,
+        )
+
+    def restore(self, backup, ledger=0, name="london", others=(1,), after_order=lambda: None):
+        """A ledger loses all its disks, and is restored from `backup` by docs/operating/after-a-restore.md."""
+        self.run("nodes", "stop", f"ledger/{ledger}/0..3")
+        for folder in self.host.glob(f"data/ledger-{ledger}-*"):
+            shutil.rmtree(folder)
+        self.run("restore", backup, "--ledger", name)
+        self.run("nodes", "start", f"ledger/{ledger}/0..3")
+        assert until(lambda: "was restored" in self.run("health", check=False).stdout, 60)
+        plan = f"plan-{time.time_ns()}.toml"
+        self.run("recovery", "propose", plan)
+        for key in self.governors(ledger):
+            self.run("recovery", "order", plan, "--key", key)
+        assert until(lambda: self.run("balance", f"{name}/1", check=False).returncode == 0, 60)
+        after_order()
+        for key in self.governors(ledger):
+            self.run("recovery", "reconcile", plan, "--key", key)
+        for key in (key for other in others for key in self.governors(other)):
+            self.run("recovery", "adopt", plan, "--from", name, "--key", key)
+
+
+def rust(net, source):
+    """Builds a program against the checkout's SDK, in $CARGO_TARGET_DIR if that is set. The first build takes minutes."""
+    (crate := net.root / "payer").mkdir()
+    paths = "".join(
+        f'tidewater-{name} = {{ path = "{Path.cwd()}/crates/{path}" }}\n'
+        for name, path in CRATES.items()
+    )
+    (crate / "Cargo.toml").write_text(
+        f'[package]\nname = "payer"\nedition = "2024"\n[[bin]]\nname = "payer"\npath = "main.rs"\n[workspace]\n[profile.dev]\ndebug = false\n'
+        f'[profile.dev.package.curve25519-dalek]\nopt-level = 3\n[dependencies]\ntokio = {{ version = "1", features = ["full"] }}\n{paths}'
+    )
+    (crate / "main.rs").write_text(source)
+    shutil.copy("Cargo.lock", crate)
+    target = Path(os.environ.get("CARGO_TARGET_DIR", crate / "target")).resolve()
+    subprocess.run(["cargo", "build", "--quiet", "--target-dir", target], cwd=crate, check=True)
+    return shutil.copy(target / "debug/payer", crate)
+
+
+def is_ready(address):
+    with (
+        contextlib.suppress(OSError),
+        socket.create_connection(address.rsplit(":", 1), timeout=5) as link,
+    ):
+        link.sendall(b"GET /readyz HTTP/1.0\r\n\r\n")
+        return b" 200 " in link.makefile("rb").readline()
+
+
+def stop(child):
+    if child.poll() is None:
+        child.send_signal(signal.SIGTERM)
+        try:
+            child.wait(20)
+        except subprocess.TimeoutExpired:
+            child.kill()
+            child.wait()
+
+
+def until(holds, seconds):
+    end = time.time() + seconds
+    while not (found := holds()) and time.time() < end:
+        time.sleep(0.2)
+    return found
+
+
+_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def http(url, post=None, headers=None, timeout=60):
+    """The status and the JSON of one request."""
+    headers = {"Content-Type": "application/json", **(headers or {})}
+    try:
+        with _OPENER.open(
+            urllib.request.Request(url, post and json.dumps(post).encode(), headers),
+            timeout=timeout,
+        ) as it:
+            return it.status, json.load(it)
+    except urllib.error.HTTPError as error:
+        return error.code, json.load(error)
+
+
+def verdict(is_right, words):
+    print(f"ok (it looked for this: {words})" if is_right else f"BUG: {words}", flush=True)
+    sys.exit(0 if is_right else 1)
