@@ -10,7 +10,10 @@
 #   arguments: eventful earlier_network_488b43de_eventful.tar.xz
 # test: a_network_of_3dea7f5b_with_a_join_and_restores_survives_a_killed_upgrade
 #   arguments: eventful earlier_network_3dea7f5b_eventful.tar.xz
-"""Upgrades the data that 3dea7f5b or 488b43de left: `earlier_network.py busy|quiet|unprepared|eventful [ARCHIVE]`. `make_earlier_network.py` describes it.
+# test: a_network_of_5a7d5a61_with_a_join_and_a_restore_survives_a_killed_upgrade
+#   arguments: eventful earlier_network_5a7d5a61_eventful.tar.xz
+#   bug: upgrade-1
+"""Upgrades the data that 3dea7f5b, 488b43de or 5a7d5a61 left: `earlier_network.py busy|quiet|unprepared|eventful [ARCHIVE]`. `make_earlier_network.py` describes it.
 
 busy: every node and `upgrade` refuse, and change nothing. quiet: the network goes on, with its balances, its proof and its laggard.
 unprepared: blocks and steps that sent the old bodies are replayed, and the bodies in the lanes keep their outcomes.

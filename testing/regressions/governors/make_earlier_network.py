@@ -6,7 +6,7 @@ busy: london has refused a payment as OverCap, and frankfurt has made payments, 
 quiet: the changelog's steps were followed. ledger/0/3 has a store from before the first payment, and has no snapshot.
 
 With --unprepared, for 488b43de, it has one moment: both ledgers have paid, been refused and refunded since london's snapshot, and each has a payment in its lane.
-With --eventful, for 488b43de too, a validator has also equivocated, madrid has joined, and london has been restored from a backup.
+With --eventful, for 488b43de or 5a7d5a61, a validator has also equivocated, madrid has joined, and london has been restored from a backup.
 With --eventful --first, for 3dea7f5b, frankfurt has been restored too, more proofs are kept, and the steps of upgrade.md were followed.
 That release has no reconciliation, so london's lost payment stays undebited. $TIDEWATER_BIN must lie beside the earlier harness."""
 import re, shutil, subprocess, sys, time

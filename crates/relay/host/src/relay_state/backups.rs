@@ -57,6 +57,12 @@ impl Backups {
         Ok(backups)
     }
 
+    /// Reads the layout of `5a7d5a61`, which ends after the claims.
+    pub fn decode_without_successors(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let (skipped, earlier_holds, claims) = reader.read()?;
+        Ok(Self { skipped, earlier_holds, claims, ..Self::default() })
+    }
+
     fn may_have_had_claim(&self, source: LedgerId, claim: u64) -> bool {
         self.claims.is_empty() || self.claims.get(source.index()).is_some_and(|it| claim < *it)
     }

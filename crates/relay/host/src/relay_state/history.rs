@@ -9,7 +9,9 @@ use super::{backups::Backups, confirmations::Confirmations, revisions::RevisionL
 use super::{closures::Closure, epochs::Epochs, evidence_log::EvidenceLog, outcomes::LaneOutcomes};
 
 /// The mark of the current layout. An earlier release had the number of lanes in its place.
-const LAYOUT: u32 = u32::MAX - 1;
+const LAYOUT: u32 = u32::MAX - 4;
+/// The mark of the layout that has neither resolved refunds nor successors of assets.
+const LAYOUT_WITHOUT_SUCCESSORS: u32 = u32::MAX - 1;
 /// The mark of the closed lanes. They come before the layout's mark, unless there are none.
 const CLOSURES: u32 = u32::MAX - 3;
 const LAYOUT_WITH_HOLDS: u32 = u32::MAX;
@@ -62,6 +64,9 @@ impl Decode for History {
         let closures = if has_closures { reader.read()? } else { BTreeMap::new() };
         let (outcomes, confirmations, backups) = match reader.read()? {
             LAYOUT => reader.read()?,
+            LAYOUT_WITHOUT_SUCCESSORS => {
+                (reader.read()?, reader.read()?, Backups::decode_without_successors(reader)?)
+            }
             LAYOUT_WITH_HOLDS => {
                 (reader.read()?, reader.read()?, Backups::decode_with_holds(reader)?)
             }
