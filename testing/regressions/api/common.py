@@ -1,7 +1,7 @@
 """A small network in a temporary folder, for the scripts beside this file.
 
-Run a script from a checkout's root: `testing/isolate python SCRIPT [--control]`, with the program in
-$TIDEWATER_BIN and sdk/python/src on PYTHONPATH. Exit codes: 1 the bug, 0 right, 2 the set-up failed.
+Run a script as `testing/isolate python SCRIPT [--control]`, with the program in $TIDEWATER_BIN and
+sdk/python/src on PYTHONPATH. Exit codes: 1 the bug, 0 right, 2 the set-up failed.
 """
 
 import contextlib
@@ -22,6 +22,7 @@ from pathlib import Path
 
 BIN = os.path.abspath(os.environ["TIDEWATER_BIN"])
 CONTROL = "--control" in sys.argv
+SOURCE = Path(os.environ.get("TIDEWATER_SOURCE") or Path(__file__).resolve().parents[3])
 CRATES = {
     "ledger-client": "ledgers/reference/client",
     "ledger-state": "ledgers/reference/state",
@@ -56,13 +57,22 @@ class Net:
         shutil.rmtree(self.root, ignore_errors=True)
 
     def serve(self, *args, name):
-        """Starts a command that keeps running. Returns it, and the JSON that it prints when it is ready."""
-        out, err = (open(self.root / f"{name}.{it}", "w") for it in ("out", "err"))
-        child = subprocess.Popen(
-            [BIN, *map(str, args), "--json"], cwd=self.root, stdout=out, stderr=err
-        )
+        """Starts a command that keeps running.
+
+        Returns it, and the JSON that it prints when it is ready.
+        """
+        with (
+            open(self.root / f"{name}.out", "w") as out,
+            open(self.root / f"{name}.err", "w") as err,
+        ):
+            child = subprocess.Popen(
+                [BIN, *map(str, args), "--json"], cwd=self.root, stdout=out, stderr=err
+            )
         self.children.append(child)
-        text = lambda: (self.root / f"{name}.out").read_text()
+
+        def text():
+            return (self.root / f"{name}.out").read_text()
+
         until(lambda: text().endswith("\n") or child.poll() is not None, 120)
         assert '"http"' in text(), text() + (self.root / f"{name}.err").read_text()[-2000:]
         return child, json.loads(text().splitlines()[0])
@@ -79,7 +89,7 @@ class Net:
             for it in self.host.glob(f"{role}-*.toml")
         ]
         for address in re.findall(r'(?m)^metrics = "(.*)"', "\n".join(configs)):
-            assert until(lambda: is_ready(address), 120), f"{address} was never ready"
+            assert until(lambda at=address: is_ready(at), 120), f"{address} was never ready"
 
     def open(self, ledgers=2, *args):
         """A new open network."""
@@ -98,7 +108,10 @@ class Net:
         )
 
     def private(self, ledgers=2, top="", tables="", nodes=None):
-        """A new network from `init`. `self.url` is a gateway with the faucet's key, which reads everything."""
+        """A new network from `init`.
+
+        `self.url` is a gateway with the faucet's key, which reads everything.
+        """
         nodes = json.dumps(
             [*(nodes or [f"ledger/0..{ledgers - 1}/0..3"]), "validator/0..3", "relayer/0"]
         )
@@ -146,7 +159,9 @@ class Net:
         )
 
     def restore(self, backup, ledger=0, name="london", others=(1,), after_order=lambda: None):
-        """A ledger loses all its disks, and is restored from `backup` by docs/operating/after-a-restore.md."""
+        """A ledger loses all its disks, and is restored from `backup` by
+        docs/operating/after-a-restore.md.
+        """
         self.run("nodes", "stop", f"ledger/{ledger}/0..3")
         for folder in self.host.glob(f"data/ledger-{ledger}-*"):
             shutil.rmtree(folder)
@@ -166,18 +181,23 @@ class Net:
 
 
 def rust(net, source):
-    """Builds a program against the checkout's SDK, in $CARGO_TARGET_DIR if that is set. The first build takes minutes."""
+    """Builds a program against the checkout's SDK, in $CARGO_TARGET_DIR if that is set.
+
+    The first build takes minutes.
+    """
     (crate := net.root / "payer").mkdir()
     paths = "".join(
-        f'tidewater-{name} = {{ path = "{Path.cwd()}/crates/{path}" }}\n'
+        f'tidewater-{name} = {{ path = "{SOURCE}/crates/{path}" }}\n'
         for name, path in CRATES.items()
     )
     (crate / "Cargo.toml").write_text(
-        f'[package]\nname = "payer"\nedition = "2024"\n[[bin]]\nname = "payer"\npath = "main.rs"\n[workspace]\n[profile.dev]\ndebug = false\n'
-        f'[profile.dev.package.curve25519-dalek]\nopt-level = 3\n[dependencies]\ntokio = {{ version = "1", features = ["full"] }}\n{paths}'
+        '[package]\nname = "payer"\nedition = "2024"\n[[bin]]\nname = "payer"\npath = "main.rs"\n'
+        "[workspace]\n[profile.dev]\ndebug = false\n"
+        "[profile.dev.package.curve25519-dalek]\nopt-level = 3\n[dependencies]\n"
+        f'tokio = {{ version = "1", features = ["full"] }}\n{paths}'
     )
     (crate / "main.rs").write_text(source)
-    shutil.copy("Cargo.lock", crate)
+    shutil.copy(SOURCE / "Cargo.lock", crate)
     target = Path(os.environ.get("CARGO_TARGET_DIR", crate / "target")).resolve()
     subprocess.run(["cargo", "build", "--quiet", "--target-dir", target], cwd=crate, check=True)
     return shutil.copy(target / "debug/payer", crate)

@@ -1,4 +1,6 @@
-"""A small private network from `tidewater init`, with every node as a child process of the script."""
+"""A small private network from `tidewater init`, with every node as a child process of the
+script.
+"""
 
 import contextlib
 import json
@@ -77,7 +79,8 @@ class Net:
         (self.root / "logs").mkdir()
         (self.root / "topology.toml").write_text(
             f"accounts = {100 * ledgers}\n{top}\n[parameters]\ncheckpoint_ms = 100\n{parameters}\n"
-            f"[[host]]\nname = 'local'\naddress = '127.0.0.1'\nfirst_port = 7100\nnodes = {nodes}\n{tail}\n"
+            "[[host]]\nname = 'local'\naddress = '127.0.0.1'\nfirst_port = 7100\n"
+            f"nodes = {nodes}\n{tail}\n"
         )
         self.run("init", "topology.toml")
 
@@ -93,10 +96,10 @@ class Net:
         return tomllib.loads((self.host / f"{node}.toml").read_text())
 
     def spawn(self, name, *command):
-        log = open(self.root / f"logs/{name}.log", "a")
-        self.nodes[name] = subprocess.Popen(
-            list(map(str, command)), cwd=self.root, stdout=log, stderr=log
-        )
+        with open(self.root / f"logs/{name}.log", "a") as log:
+            self.nodes[name] = subprocess.Popen(
+                list(map(str, command)), cwd=self.root, stdout=log, stderr=log
+            )
 
     def start(self, *nodes):
         for it in nodes:
@@ -229,7 +232,9 @@ class Net:
             it.write_text(edit(it.read_text()))
 
     def list_reader(self, *names):
-        """Lists the faucet's key as a reader of ledgers that are yet to join (docs/operating/join.md)."""
+        """Lists the faucet's key as a reader of ledgers that are yet to join
+        (docs/operating/join.md).
+        """
         key = tomllib.loads((self.dir / "network.toml").read_text())["clients"][0]
         self.edit_network_files(
             lambda text: text + "".join(f'\n[access.{it}]\nreaders = ["{key}"]\n' for it in names)

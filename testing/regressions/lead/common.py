@@ -1,8 +1,8 @@
 """Small networks, proxies and PostgreSQL servers for the scripts beside this file.
 
-Run a script from a checkout's root as `testing/isolate python SCRIPT [--control]`, with the program in
-$TIDEWATER_BIN and sdk/python/src on PYTHONPATH. It exits with 1 for its bug, 0 if the system is right,
-and 2 if its set-up failed.
+Run a script as `testing/isolate python SCRIPT [--control]`, with the program in $TIDEWATER_BIN and
+sdk/python/src on PYTHONPATH. It exits with 1 for its bug, 0 if the system is right, and 2 if its
+set-up failed.
 """
 
 import asyncio
@@ -77,7 +77,10 @@ def execute(*command, check=True, timeout=180, **options):
 
 
 def main(play, mounts=False):
-    """Runs `play(net)`, which returns the sentences that describe a bug. `mounts` gives it a private mount namespace."""
+    """Runs `play(net)`, which returns the sentences that describe a bug.
+
+    `mounts` gives it a private mount namespace.
+    """
     if mounts and "--has-namespace" not in sys.argv:
         unshare = ["unshare", "--mount", "--propagation", "private"]
         if subprocess.run([*unshare, "true"]).returncode:
@@ -152,7 +155,8 @@ class Net:
             "relayer/0",
         ]
         (self.root / "topology.toml").write_text(
-            f"accounts = {accounts * len(replicas)}\n{top}\n[parameters]\ncheckpoint_ms = {checkpoint_ms}\n{tables}\n"
+            f"accounts = {accounts * len(replicas)}\n{top}\n[parameters]\n"
+            f"checkpoint_ms = {checkpoint_ms}\n{tables}\n"
             f"[[host]]\nname = 'local'\naddress = '127.0.0.1'\nfirst_port = 7100\nnodes = {nodes}\n"
         )
         self.replicas = replicas
@@ -279,7 +283,8 @@ class Net:
 class Link:
     """A folder whose network.toml leads to each node through a proxy.
 
-    The proxy delays bytes, passes at most `rate` bytes a second from a node, and counts them in `received`.
+    The proxy delays bytes, passes at most `rate` bytes a second from a node, and counts them in
+    `received`.
     """
 
     def __init__(self, net, name, round_trip=0.0, rate=1e9):
@@ -328,7 +333,9 @@ def postgres_program(name):
 
 
 class Server:
-    """A PostgreSQL server with the example ledger, in which alice has 1,000 USD, or a standby of one."""
+    """A PostgreSQL server with the example ledger, in which alice has 1,000 USD, or a standby of
+    one.
+    """
 
     def __init__(self, net, name, standby_of=None):
         with socket.create_server(("127.0.0.1", 0)) as probe:
@@ -362,7 +369,8 @@ class Server:
             )
         with open(self.data / "postgresql.conf", "a") as file:
             file.write(
-                f"port = {self.port}\nlisten_addresses = '127.0.0.1'\nunix_socket_directories = ''\nshared_buffers = 16MB\n"
+                f"port = {self.port}\nlisten_addresses = '127.0.0.1'\n"
+                "unix_socket_directories = ''\nshared_buffers = 16MB\n"
             )
         net.servers.append(self)
         self.start()
@@ -371,7 +379,8 @@ class Server:
             self.sql("create database bank owner owner", "postgres", "postgres")
             net.run("postgres", "install", "--database", self.url("owner"), "--example-ledger")
             self.sql(
-                "create role relay login in role tidewater_agent; create role shop login in role tidewater_app"
+                "create role relay login in role tidewater_agent; create role shop login in role "
+                "tidewater_app"
             )
             self.sql("insert into ledger_private.accounts values ('alice')")
             self.sql(
@@ -443,4 +452,7 @@ class Server:
 
 def database_ledger(url, single_copy=False):
     """The topology's table that makes london the database at `url`."""
-    return f"[ledger.0]\nkind = 'postgres'\ndatabase = '{url}'\nsingle_copy = {json.dumps(single_copy)}"
+    return (
+        f"[ledger.0]\nkind = 'postgres'\ndatabase = '{url}'\n"
+        f"single_copy = {json.dumps(single_copy)}"
+    )

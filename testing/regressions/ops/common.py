@@ -117,16 +117,19 @@ class Net:
         return json.loads(self.run(*args, "--json", check=check).stdout)
 
     def spawn(self, *args, name="up"):
-        out, err = (open(self.root / f"{name}.{it}", "w") for it in ("out", "err"))
-        self.children.append(
-            subprocess.Popen(
-                [self.bin, *map(str, args)],
-                cwd=self.root,
-                stdout=out,
-                stderr=err,
-                stdin=subprocess.DEVNULL,
+        with (
+            open(self.root / f"{name}.out", "w") as out,
+            open(self.root / f"{name}.err", "w") as err,
+        ):
+            self.children.append(
+                subprocess.Popen(
+                    [self.bin, *map(str, args)],
+                    cwd=self.root,
+                    stdout=out,
+                    stderr=err,
+                    stdin=subprocess.DEVNULL,
+                )
             )
-        )
         return self.children[-1]
 
     def init(self, ledgers=2, replicas=(4, 4, 4), top="", parameters="", tables="", extra=()):
@@ -136,7 +139,8 @@ class Net:
             *extra,
         ]
         (self.root / "topology.toml").write_text(
-            f"accounts = {20 * ledgers}\n{top}\n[parameters]\ncheckpoint_ms = 100\n{parameters}\n{tables}\n"
+            f"accounts = {20 * ledgers}\n{top}\n[parameters]\ncheckpoint_ms = 100\n{parameters}\n"
+            f"{tables}\n"
             f"[[host]]\nname = 'local'\naddress = '127.0.0.1'\nfirst_port = 7100\nnodes = {nodes}\n"
         )
         self.replicas = replicas
@@ -262,8 +266,12 @@ class Net:
         """Account 18 makes 2,000 payments of one cent in one transaction. It needs pynacl."""
         from nacl.signing import SigningKey
 
-        number = lambda width, it: it.to_bytes(width, "big")
-        tagged = lambda tag, it: hashlib.sha256(bytes([len(tag)]) + tag.encode() + it).digest()
+        def number(width, it):
+            return it.to_bytes(width, "big")
+
+        def tagged(tag, it):
+            return hashlib.sha256(bytes([len(tag)]) + tag.encode() + it).digest()
+
         network, seed = (
             bytes.fromhex(self.ask("/v1/network")["id"]),
             bytes.fromhex((self.dir / "faucet/seed.key").read_text().split()[1]),
@@ -294,7 +302,10 @@ class Net:
         )
 
     def prune(self, source, destination, is_pruned):
-        """Sends large notices and small payments until `is_pruned()`. A store is pruned in segments of 32 MiB."""
+        """Sends large notices and small payments until `is_pruned()`.
+
+        A store is pruned in segments of 32 MiB.
+        """
         (self.root / "text").write_bytes(b"x" * 1_000_000)
         for _ in range(12):
             for _ in range(12):
@@ -332,7 +343,9 @@ class Net:
         need(False, f"{path} has no answer")
 
     def far_folder(self, name, ledger, round_trip):
-        """A governor's folder, whose network file leads to each node through a proxy that delays every byte."""
+        """A governor's folder, whose network file leads to each node through a proxy that delays
+        every byte.
+        """
 
         async def pipe(source, sink):
             loop = asyncio.get_running_loop()

@@ -6,7 +6,6 @@ It is a shortened copy of testing/regressions/database/bank.py.
 import glob
 import json
 import os
-import re
 import shutil
 import signal
 import socket
@@ -17,6 +16,8 @@ import time
 import traceback
 from pathlib import Path
 
+import psycopg
+
 
 def fail_set_up(kind, error, trace):
     traceback.print_exception(kind, error, trace)
@@ -26,8 +27,6 @@ def fail_set_up(kind, error, trace):
 
 sys.excepthook = fail_set_up
 sys.stdout.reconfigure(line_buffering=True)
-
-import psycopg
 
 BIN = os.path.abspath(os.environ["TIDEWATER_BIN"])
 CONTROL = "--control" in sys.argv
@@ -99,7 +98,11 @@ class Db:
         )
         settings = json.loads((self.folder / "server.json").read_text())
         self.passwords = dict(
-            zip(["postgres", "ledger_owner", "ledger_agent", "ledger_app"], settings["passwords"])
+            zip(
+                ["postgres", "ledger_owner", "ledger_agent", "ledger_app"],
+                settings["passwords"],
+                strict=False,
+            )
         )
         self.port = int(settings["address"].split(":")[1])
         self.point_at(self.port)
@@ -157,7 +160,6 @@ class Server:
 
     def start(self, *settings):
         flags = [it for setting in settings for it in ("-c", setting)]
-        log = open(f"{self.data}.log", "a")
         command = [
             program("postgres"),
             "-D",
@@ -168,7 +170,8 @@ class Server:
             str(self.port),
             *flags,
         ]
-        self.process = subprocess.Popen(command, stdout=log, stderr=log, cwd="/", **self.user)
+        with open(f"{self.data}.log", "a") as log:
+            self.process = subprocess.Popen(command, stdout=log, stderr=log, cwd="/", **self.user)
         need(until(lambda: is_up(self.port), 90), f"{self.data.name} did not start")
 
     def crash(self):
@@ -226,7 +229,7 @@ class Bank:
             ]
             for db in filter(None, self.db):
                 need(
-                    until(lambda: one(db.app, "select count(*) from tidewater.ledgers"), 60),
+                    until(lambda db=db: one(db.app, "select count(*) from tidewater.ledgers"), 60),
                     "the agent did not run",
                 )
         except BaseException:
@@ -242,10 +245,13 @@ class Bank:
         shutil.rmtree(self.root, ignore_errors=True)
 
     def spawn(self, *args, name="up"):
-        out, err = (open(self.root / f"{name}.{it}", "w") for it in ("out", "err"))
-        self.children.append(
-            subprocess.Popen([BIN, *map(str, args)], cwd=self.root, stdout=out, stderr=err)
-        )
+        with (
+            open(self.root / f"{name}.out", "w") as out,
+            open(self.root / f"{name}.err", "w") as err,
+        ):
+            self.children.append(
+                subprocess.Popen([BIN, *map(str, args)], cwd=self.root, stdout=out, stderr=err)
+            )
         return self.children[-1]
 
     def run(self, *args, check=True, timeout=180):
@@ -270,10 +276,12 @@ class Bank:
         return (self.host / f"logs/{name}.log").read_text()
 
     def govern(self, ledger, *words):
-        """Runs one `recovery` command with each of two governors' keys, and returns the last output."""
+        """Runs one `recovery` command with each of two governors' keys, and returns the last
+        output.
+        """
         for n in (0, 1):
 
-            def signs():
+            def signs(n=n):
                 self.last = self.run(
                     "recovery",
                     *words,

@@ -1,14 +1,24 @@
 """A small network in a temporary folder, for the scripts beside this file."""
 
-import contextlib, json, os, re, shutil, signal, socket, subprocess, sys, tempfile, time, traceback
+import contextlib
+import json
+import os
+import re
+import shutil
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+import traceback
 from http.client import HTTPConnection, HTTPException
 from pathlib import Path
 
-sys.dont_write_bytecode = True
-sys.excepthook = lambda *error: traceback.print_exception(*error) or os._exit(2)
-from tidewater import Account, Client, Key, Notice, Order, Transfer, reported_genesis
+from tidewater import Account, Client, Key, Notice, Order, reported_genesis
 from tidewater.encoding import tagged
 from tidewater.transaction import Send
+
+sys.excepthook = lambda *error: traceback.print_exception(*error) or os._exit(2)
 
 BIN = os.path.abspath(os.environ["TIDEWATER_BIN"])
 CONTROL = "--control" in sys.argv
@@ -99,12 +109,14 @@ class Net:
         self.replicas = replicas
         nodes = [f"ledger/0..1/0..{replicas - 1}", "validator/0..3", "relayer/0"]
         (self.root / "topology.toml").write_text(
-            f"accounts = 80\n{top}\n[parameters]\ncheckpoint_ms = 100\nsnapshot_ms = 1000\nrecovery_delay_ms = 1000\n"
-            f'[[host]]\nname = "local"\naddress = "127.0.0.1"\nfirst_port = {free_ports(4 * replicas + 10)}\nnodes = {nodes}\n'
+            f"accounts = 80\n{top}\n[parameters]\ncheckpoint_ms = 100\nsnapshot_ms = 1000\n"
+            "recovery_delay_ms = 1000\n"
+            '[[host]]\nname = "local"\naddress = "127.0.0.1"\n'
+            f"first_port = {free_ports(4 * replicas + 10)}\nnodes = {nodes}\n"
         )
         self.run("init", "topology.toml", "--dir", ".tidewater")
 
-    def spawn(self, name, *args, env={}):
+    def spawn(self, name, *args, env=None):
         with (
             open(self.root / f"{name}.out", "w") as out,
             open(self.root / f"{name}.err", "w") as err,
@@ -115,12 +127,12 @@ class Net:
                     cwd=self.root,
                     stdout=out,
                     stderr=err,
-                    env={**os.environ, **env},
+                    env={**os.environ, **(env or {})},
                 )
             )
         return self.children[-1]
 
-    def up(self, env={}):
+    def up(self, env=None):
         self.process = self.spawn("up", "up", "--json", "--http", "127.0.0.1:0", env=env)
         until(lambda: (self.root / "up.out").read_text().endswith("\n"), 120) or failed(
             (self.root / "up.err").read_text()[-2000:]
@@ -216,7 +228,10 @@ class Net:
                 )
 
     def advance(self, height):
-        """Small notices from london, until it has reached this height. A replica takes a snapshot only if that is 1,000 blocks ahead."""
+        """Small notices from london, until it has reached this height.
+
+        A replica takes a snapshot only if that is 1,000 blocks ahead.
+        """
         end = time.time() + 300
         with self.client() as client:
             while (self.metric("ledger/0/0", "ledger_height") or 0) < height:

@@ -6,6 +6,7 @@ A script exits with 1 for its bug, 0 if the system is right, and 2 if its set-up
 import contextlib
 import json
 import os
+import shlex
 import shutil
 import signal
 import socket
@@ -16,10 +17,10 @@ import time
 import traceback
 from pathlib import Path
 
-BIN = str(Path(os.environ.get("TIDEWATER_BIN", "target/release/tidewater")).resolve())
+BIN = str(Path(os.environ["TIDEWATER_BIN"]).resolve())
 CONTROL = "--control" in sys.argv
 CLEANUP = contextlib.ExitStack()
-SMALL = "--ledgers 2 --validators 4 --relayers 1 --accounts 20 --checkpoint-ms 200".split()
+SMALL = shlex.split("--ledgers 2 --validators 4 --relayers 1 --accounts 20 --checkpoint-ms 200")
 
 
 class Bug(Exception):
