@@ -251,13 +251,13 @@ impl Limits {
         is_payee_lost: bool,
     ) -> Result<bool, VerifyError> {
         let lane = self.lane_for(order.lane, &order.change)?;
+        // A quorum of this ledger's governors approved the order. Every later answer shows private state.
+        order.verify(genesis)?;
         // An order is valid only with the lane's next number, so none can be replayed.
         if !lane.is_next(order.number, order.digest(genesis.network))? {
             return Ok(false);
         }
-        self.check_change(lane, &order.change, is_payee_lost)?;
-        // A quorum of this ledger's governors approved the order.
-        order.verify(genesis).map(|()| true)
+        self.check_change(lane, &order.change, is_payee_lost).map(|()| true)
     }
 
     /// Like [`Self::check_order`], for all the orders for which `order` stands (protocol-2.md, rule 7.5).
@@ -267,6 +267,7 @@ impl Limits {
         genesis: &Genesis,
     ) -> Result<bool, VerifyError> {
         order.check()?;
+        order.verify(genesis)?;
         let digest = order.digest(genesis.network);
         for (lane, numbers) in order.numbers() {
             for change in &order.changes {
@@ -277,7 +278,7 @@ impl Limits {
                 self.check_change(lane, change, false)?;
             }
         }
-        order.verify(genesis).map(|()| true)
+        Ok(true)
     }
 
     /// The limits of `lane`, if `change` can apply to them.

@@ -101,7 +101,7 @@ fn an_order_that_may_have_been_executed_or_may_still_be_is_never_void() {
     let (genesis, mut limits) = (&net.keys.genesis, net.of(B).limits().clone());
     assert!(!limits.check_order(&newcomers, genesis).unwrap_err().voids_order());
 
-    let resume = |number| LimitOrder::new(LANE, number, LimitChange::Resume);
+    let resume = |number| order(&net, number, LimitChange::Resume);
     (2..=REMEMBERED_ORDERS as u64).for_each(|it| limits.execute_order(&resume(it), genesis));
     assert_eq!(limits.check_order(&resume(1), genesis), Ok(false));
     let forgotten = limits.check_order(&order(&net, 0, pay_out(0, 20)), genesis).unwrap_err();
@@ -157,4 +157,23 @@ fn bad_signatures_do_not_void_an_order() {
     damaged.approvals[0].1 = damaged.approvals[1].1;
     let error = net.of(B).limits().check_order(&damaged, &net.keys.genesis).unwrap_err();
     assert!(error == VerifyError::BadSignature && !error.voids_order());
+}
+
+#[test]
+fn the_answer_to_an_unsigned_order_does_not_depend_on_the_state() {
+    let mut net = with_claims(&[20, 30]);
+    net.execute(B, Submission::LimitOrder(order(&net, 0, pay_out(0, 20))));
+    let unnamed =
+        |amount| LimitChange::PayOutWithoutClaim { asset: AssetId(0), to: BOB.into(), amount };
+    let pay_outs = [(0, 20), (0, 21), (1, 30), (1, 31), (2, 30)].map(|it| pay_out(it.0, it.1));
+    let dismissals = [0..2, 0..3].map(|claims| LimitChange::Dismiss { claims });
+    for change in pay_outs.into_iter().chain([30, 31].map(unnamed)).chain(dismissals) {
+        for number in 0..3 {
+            let unsigned = LimitOrder::new(LANE, number, change.clone());
+            assert_eq!(
+                net.of(B).check_limit_order(&unsigned, &net.ledgers[B.index()].accounts),
+                Err(VerifyError::TooFewSigners { found: 0, needed: 2 })
+            );
+        }
+    }
 }

@@ -78,6 +78,10 @@ fn an_order_that_fails_on_one_lane_changes_none() {
             order(&net, &[(B, 0)], &[LimitChange::Pause, unknown], 2),
             VerifyError::UnknownAsset { asset: AssetId(9) },
         ),
+        (
+            order(&net, &[(B, 0), (C, 2)], &pause, 0),
+            VerifyError::TooFewSigners { found: 0, needed: 2 },
+        ),
         (order(&net, &[(B, 0), (B, 0)], &pause, 2), malformed.clone()),
         (order(&net, &[(B, 0)], &[LimitChange::Dismiss { claims: 0..1 }], 2), malformed),
     ] {

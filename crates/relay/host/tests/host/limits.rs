@@ -318,12 +318,14 @@ fn stored_limits_of_another_shape_or_with_an_impossible_value_are_refused() {
 #[test]
 fn an_order_that_was_just_executed_is_redundant_and_the_greatest_cap_is_allowed() {
     let mut net = Network::new();
-    let mut order = LimitOrder::new(LANE, 0, set_cap(MAX_CAP));
-    net.execute(B, signed(&net, B, 2, order.clone()));
+    let orders = [MAX_CAP, 1].map(|cap| signed(&net, B, 2, LimitOrder::new(LANE, 0, set_cap(cap))));
+    net.execute(B, orders[0].clone());
     assert_eq!(net.limits(B, A).cap, MAX_CAP);
-    assert_eq!(net.of(B).limits().check_order(&order, &net.keys.genesis), Ok(false));
-    order.change = set_cap(1);
-    assert!(net.of(B).limits().check_order(&order, &net.keys.genesis).is_err());
+    let answers = orders.map(|it| {
+        let Submission::LimitOrder(order) = it else { unreachable!() };
+        net.of(B).limits().check_order(&order, &net.keys.genesis)
+    });
+    assert_eq!(answers, [Ok(false), Err(VerifyError::OrderSuperseded { number: 0 })]);
 }
 
 /// B is the home of asset 0.

@@ -28,16 +28,19 @@ impl Application {
             return Err(InvalidTransaction::WrongLedger { found, expected });
         }
         let nonces = self.accounts.nonces(account);
+        let is_owner = self.accounts.key(&self.config, account).as_ref() == Some(transaction.key());
         // ledger.md, "After a restore": a lost block may have executed this very transaction, so it is
-        // neither executed nor called invalid. A nonce that the backup has used has its receipt.
+        // neither executed nor called invalid. A nonce that the backup has used has its receipt, which only
+        // the account's owner may learn.
         if let Some(valid) = self.restore.as_ref().map(|it| it.nonces())
             && !valid.contains(&nonce)
-            && !nonces.is_some_and(|it| it.is_used(nonce) && !it.has_retired(valid.start))
+            && !nonces
+                .is_some_and(|it| is_owner && it.is_used(nonce) && !it.has_retired(valid.start))
         {
             return Err(InvalidTransaction::NonceInDoubt { nonce });
         }
         let nonces = nonces.ok_or(InvalidTransaction::UnknownAccount { account })?;
-        if self.accounts.key(&self.config, account).as_ref() != Some(transaction.key()) {
+        if !is_owner {
             return Err(InvalidTransaction::WrongKey { account });
         }
         if nonces.is_used(nonce) {

@@ -443,3 +443,21 @@ fn a_transfer_that_the_backup_lacks_becomes_a_claim_once_and_one_that_it_has_nev
     assert_eq!(claims, [(BOB.address(), 70, Cause::LostCredit(Sequence(1)))]);
     assert_eq!(net.of(B).limit_summaries()[0].assets[0].received, 71);
 }
+
+#[test]
+fn a_strangers_key_gets_one_answer_for_used_and_unused_nonces() {
+    let mut net = Network::new();
+    let action = Action::Send(vec![transfer(A, BOB, 1)]);
+    net.execute(B, net.sign(B, ALICE, 0, action.clone()));
+    let backup = net.back_up(B);
+    net.execute_block(B, true, Vec::new());
+    let (_, recovery) = restore(&mut net, backup);
+    net.execute(B, recovery);
+    for nonce in [0, 1] {
+        let network = net.keys.genesis.network;
+        let probe =
+            Transaction::sign(network, B, ALICE, nonce, action.clone(), &key(NOBODY)).unwrap();
+        let error = net.of(B).check_transaction(&probe);
+        assert_eq!(error, Err(InvalidTransaction::NonceInDoubt { nonce }));
+    }
+}
