@@ -169,7 +169,8 @@ impl RelayState {
         let lacking = self.lacking_assets(messages.lane().source);
         let must_wait = |(_, body)| {
             let value = Body::parse(body).and_then(|it| it.content.value());
-            value.is_some_and(|(asset, _)| lacking.contains(&asset.index()))
+            // Value needs a cap that this ledger has announced, but anybody can send an amount of 0.
+            value.is_some_and(|(asset, amount)| amount > 0 && lacking.contains(&asset.index()))
         };
         (lacking.is_empty() || !messages.iter().any(must_wait))
             .then_some(())

@@ -1,6 +1,6 @@
 //! Joins: how a ledger's register grows, and what no quorum, ledger or governors can do to it.
 
-use tidewater_host::{Event, InvalidSend, Payload, SendRequest};
+use tidewater_host::{Event, InvalidSend, MessageError, Payload, SendRequest};
 use tidewater_protocol::testing::{
     adding, adoption, certify, committee, finalize, finalize_by, ledger_info, replica_key,
 };
@@ -223,6 +223,20 @@ fn value_in_a_new_asset_waits_until_its_destination_has_that_asset() {
     assert_eq!(net.would_apply(B, &francs), Err(VerifyError::UnknownAssets));
     net.hand_over(B, &admitting());
     assert_eq!(net.would_apply(B, &francs), Ok(true));
+}
+
+#[test]
+fn a_transfer_of_nothing_in_an_asset_that_its_destination_lacks_holds_up_no_payment() {
+    let mut net = Network::new();
+    let handover = net.hand_over(A, &admitting());
+    net.execute(B, handover);
+    let nothing = Payload::Transfer { asset: FRANC, amount: 0, reference: "".into() };
+    net.send(A, [request(B, BOB, nothing)]);
+    net.send(A, [transfer(B, BOB, 5)]);
+    assert_eq!(net.would_apply(B, &net.delivery(A, B, 0..2)), Ok(true));
+    assert_eq!(reasons(&net.deliver_all(A, B)), [MessageError::UnknownAsset]);
+    assert_eq!(reasons(&net.deliver_all(B, A)), []);
+    assert_eq!((net.balance(B, BOB), net.in_flight()), (OPENING + 5, 0));
 }
 
 #[test]
