@@ -52,10 +52,20 @@ contract AdoptionTest is Fixture {
         expectRejected(IErrors.OtherEra.selector);
     }
 
-    function test_messages_after_the_announcement_of_a_restore_are_new() public {
+    function test_a_copied_payment_that_follows_the_announcement_of_a_restore_is_credited_once() public {
         recover(false);
         expectApplied(Make.announcement(abi.encodePacked(hex"03", uint64(1))));
-        expectApplied(Make.transfer(BOB, MINTED, 100));
+        expectRefused(Make.transfer(BOB, MINTED, 100), Reasons.APPLIED_EARLIER, "");
+        assertEq(minted.balanceOf(BOB), 101);
+    }
+
+    function test_an_equal_payment_with_the_era_of_a_restore_is_new() public {
+        recover(false);
+        expectApplied(Make.announcement(abi.encodePacked(hex"03", uint64(1))));
+        bytes memory payment = Make.transfer(BOB, MINTED, 100);
+        // The last byte of its era.
+        payment[8] = 0x01;
+        expectApplied(payment);
         assertEq(minted.balanceOf(BOB), 201);
     }
 

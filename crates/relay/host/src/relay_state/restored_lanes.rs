@@ -1,7 +1,8 @@
 //! The queries on restores, and the steps in which [their rules](crate::restore) need a lane's light client.
 
 use tidewater_protocol::{
-    Era, Header, LedgerId, MessageId, Reconciliation, ReconciliationPage, Sequence, VerifyError,
+    Era, Header, LedgerId, MessageId, Reconciliation, ReconciliationPage, Rules, Sequence,
+    VerifyError,
 };
 
 use super::RelayState;
@@ -50,10 +51,16 @@ impl RelayState {
         self.restores().outcome_log(destination, header)
     }
 
-    /// Notes that message `id` announces the restore that began `era`. Every later message of its lane
-    /// is a new one, whatever the lost history sent.
+    /// Notes that message `id` announces the restore that began `era`.
     pub(crate) fn on_source_restored(&mut self, id: MessageId, era: Era) {
-        self.clients[id.lane.source.index()].forget_reopened(Sequence(u64::MAX));
+        let client = &mut self.clients[id.lane.source.index()];
+        // Section 6, "After a restore": a source that recovered under rules 1 may have sent bodies with no
+        // stamp, which can equal lost ones. Any other's reopened leaves stay, since a forger may have
+        // copied the messages that follow.
+        let adopted = client.chain().recovery.as_ref().map(|it| &it.recovery.committee);
+        if adopted.unwrap_or(client.committee()).rules() == Rules::ONE {
+            client.forget_reopened(Sequence(u64::MAX));
+        }
         self.log_beginning(id.lane.source, era, id.sequence);
         // An adoption that skipped this era knew only where a later one began.
         if self.light_client(id.lane.source).is_some_and(|it| era <= it.era()) {

@@ -4,6 +4,7 @@ mod budgets;
 mod captured;
 mod claims;
 mod closing;
+mod copied_payments;
 mod evidence;
 mod joins;
 mod jumped;

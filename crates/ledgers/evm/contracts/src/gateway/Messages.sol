@@ -99,13 +99,7 @@ abstract contract Messages is Calls {
 
     function _receiveAnnouncement(Lane storage lane, Progress memory progress, Span fields) private returns (uint8) {
         uint256 kind = fields.read(0, 1);
-        if (kind == Bodies.HOLD_FROM) return Reasons.NONE;
-        if (kind == Bodies.RESTORED) {
-            // protocol.md, "After a restore": every later message has a debit of its own.
-            if (lane.reopenedEnd != 0) ++lane.reopenedGeneration;
-            lane.reopenedEnd = 0;
-            return Reasons.NONE;
-        }
+        if (kind == Bodies.HOLD_FROM || kind == Bodies.RESTORED) return Reasons.NONE;
         lane.announcedEnd = progress.sequence + 1;
         if (kind == Bodies.CAP) {
             (uint32 asset, uint128 cap) = _value(fields, 1);
