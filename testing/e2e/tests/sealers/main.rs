@@ -12,4 +12,5 @@ mod forgery;
 mod network;
 mod plain_ledger;
 mod replaced_asset;
+mod restored_peer;
 mod revisions;

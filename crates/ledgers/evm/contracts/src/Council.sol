@@ -47,7 +47,7 @@ contract Council is ICouncil, Ownable2Step {
         require(action.nonce == nonce, WrongNonce(action.nonce, nonce));
         (uint256 count, bool hasOwner) = votes(hashOf(action));
         bool hasQuorum = count >= _sealers.length - _faulty();
-        require(hasQuorum && (hasOwner || _onlyAnnounces(action)), NotApproved(count, hasOwner));
+        require(hasQuorum && (hasOwner || _onlyAnnounces(action) || _isFence(action)), NotApproved(count, hasOwner));
         IGateway(gateway).act(action);
     }
 
@@ -136,6 +136,13 @@ contract Council is ICouncil, Ownable2Step {
             if (bytes4(action.calls[i]) != IActions.announceLimits.selector) return false;
         }
         return action.calls.length > 0 && action.submission.length == 0;
+    }
+
+    /// A fence has no calls. It only voids the votes of actions about one lane that takes no deliveries.
+    function _isFence(Action calldata action) private view returns (bool) {
+        if (action.calls.length > 0 || action.submission.length > 0 || action.lanes.length > 1) return false;
+        Lane memory lane = IGateway(gateway).laneOf(action.lanes[0]);
+        return lane.isStopped || !lane.exists;
     }
 
     /// A sealer votes unattended, so one with the owner's account would lift the owner's own stops.

@@ -75,6 +75,15 @@ contract CouncilTest is Fixture {
         assertEq(sent(), 1);
     }
 
+    function test_a_fence_needs_no_owner_and_voids_the_votes_to_end_a_stop() public {
+        voteToStop(OWNER, 0);
+        Action memory lift = approve(listOf(abi.encodeCall(IActions.liftStop, PEER)), 3, true);
+        expectNoAction(approve(new bytes[](0), 2, false), IErrors.NotApproved.selector);
+        council.execute(approve(new bytes[](0), 3, false));
+        expectNoAction(lift, IErrors.WrongNonce.selector);
+        require(gateway.laneOf(PEER).isStopped);
+    }
+
     function test_an_action_takes_effect_whole_or_not_at_all() public {
         bytes[] memory calls = new bytes[](2);
         (calls[0], calls[1]) = (pause, abi.encodeCall(IActions.liftStop, PEER));

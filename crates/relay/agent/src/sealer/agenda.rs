@@ -13,6 +13,7 @@ use tidewater_protocol::{
 };
 
 use super::action::{Action, ActionCall};
+use super::era_ends::EraEnds;
 use crate::effects::NoEvent;
 
 /// Beyond this many orders, the oldest is dropped. Only the ledger's own governors can add one.
@@ -30,9 +31,11 @@ pub struct Agenda {
     pub tokens: BTreeSet<AssetId>,
     /// The retired assets whose tokens have yet to move, each with its successor.
     pub successors: BTreeMap<AssetId, AssetId>,
+    /// The ends of sources' eras that wait for a fence.
+    pub era_ends: EraEnds,
 }
 
-canonical!(struct Agenda { orders, unannounced, replaced, tokens, successors });
+canonical!(struct Agenda { orders, unannounced, replaced, tokens, successors, era_ends });
 
 impl Agenda {
     /// Whether the agenda has `order`, or a page of the same list that gets at least as far.
@@ -82,6 +85,9 @@ impl Agenda {
 
     /// Records an action, in a register of so many `assets`.
     pub fn on_acted(&mut self, action: &Action, assets: usize) {
+        if action.calls.is_empty() && action.submission.is_empty() {
+            self.era_ends.on_fence(&action.lanes);
+        }
         for call in &action.calls {
             match call {
                 ActionCall::OpenLane { peer, .. } => _ = self.replaced.remove(peer),

@@ -125,6 +125,13 @@ pub struct LaneView {
     pub nonce: u64,
 }
 
+impl LaneView {
+    /// Whether the contracts accept the source's certificates.
+    pub fn is_running(&self) -> bool {
+        self.exists && !self.is_stopped && self.state != LaneState::Closed
+    }
+}
+
 /// The votes for one action.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Votes {

@@ -15,6 +15,7 @@ mod action;
 mod agenda;
 mod chain;
 mod contract_state;
+mod era_ends;
 mod error;
 mod finality_lag;
 mod follower;

@@ -13,9 +13,7 @@ use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use tidewater_host::{Host, Route};
-use tidewater_protocol::{
-    Digest, Encode, Lane, LaneState, LedgerId, NextCommittee, Submission, quorum,
-};
+use tidewater_protocol::{Digest, Encode, Lane, LedgerId, NextCommittee, Submission, quorum};
 use tidewater_server::{LiveState, Runtime};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -123,7 +121,7 @@ impl Poster {
         let host = &replay.host;
         let ending = HashSet::<_>::from_iter(waiting.iter().filter_map(|it| ended_by(host, it)));
         for (&source, lane) in &contracts.lanes {
-            let is_running = lane.exists && !lane.is_stopped && lane.state != LaneState::Closed;
+            let is_running = lane.is_running();
             let is_handover =
                 |it: &Submission| matches!(it, Submission::Handover(it) if it.source() == source);
             let is_verified = is_followed(host, source, lane) || waiting.iter().any(is_handover);
@@ -205,6 +203,7 @@ impl Poster {
     fn has_effect(&self, Replay { host, agenda, .. }: &Replay, note: &Submission) -> bool {
         match Route::of(note) {
             Ok(Route::Action) => !agenda.covers(note, host) && try_order(host, note).is_some(),
+            _ if agenda.era_ends.covers(note) => false,
             _ if matches!(note, Submission::JointConfirmation(it) if host.is_closed_by(it)) => true,
             _ => host.relay_state().would_apply(note, &mut self.ledger.certificates()) == Ok(true),
         }

@@ -20,6 +20,29 @@ const ASSETS_PER_ACTION: u32 = 64;
 
 /// Every action for which an honest sealer votes now. Rivals for one nonce are left to the owner.
 pub fn due_actions(replay: &Replay, contracts: &ContractState) -> Vec<Action> {
+    let fences = Vec::from_iter(due_fences(replay, contracts));
+    let mut due = due_changes(replay, contracts);
+    // A fence would void its rivals' votes, so it comes first.
+    due.retain(|it| !fences.iter().any(|fence| fence.is_rival_of(it)));
+    due.extend(fences);
+    due
+}
+
+/// A fence for each lane that takes no deliveries, and whose source's era has ended. Only an action
+/// can make it take them again, so it still takes none when the fence gets this nonce.
+fn due_fences(replay: &Replay, contracts: &ContractState) -> impl Iterator<Item = Action> {
+    let ended =
+        contracts.lanes.iter().filter(|(peer, _)| replay.agenda.era_ends.is_waiting(**peer));
+    ended.filter(|(_, lane)| !lane.is_running()).map(|(&peer, lane)| Action {
+        lanes: vec![peer],
+        nonce: lane.nonce,
+        submission: Bytes::new(),
+        calls: Vec::new(),
+    })
+}
+
+/// The due actions that have calls.
+fn due_changes(replay: &Replay, contracts: &ContractState) -> Vec<Action> {
     let Replay { host, agenda, .. } = replay;
     let mut actions = Vec::new();
     let mut add = |lanes: &[LedgerId], submission, calls| {
@@ -93,6 +116,7 @@ pub fn has_ended(Replay { host, agenda, .. }: &Replay, source: LedgerId) -> bool
     client.is_some_and(|it| {
         it.check_active().is_err() || !host.relay_state().has_same_assets(it.committee())
     }) || host.relay_state().is_closed(source)
+        || agenda.era_ends.is_waiting(source)
         || agenda.orders.iter().any(|it| ended_by(host, it) == Some(source))
 }
 

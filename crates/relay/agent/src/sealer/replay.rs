@@ -6,6 +6,7 @@ use tidewater_protocol::{Decode, Digest, Encode, LaneState, Submission};
 use super::action::ActionCall;
 use super::agenda::Agenda;
 use super::chain::{ChainBlock, Recorded};
+use super::era_ends::begun_era;
 use super::error::SealerError;
 use super::log_reader::Position;
 use crate::effects::NoEvent;
@@ -56,7 +57,7 @@ impl Replay {
         // Only those who may read the chain know its blocks' hashes.
         let seed = Digest::tagged("tidewater/evm-seed/1", &id.hash.0);
         let mut block = host.begin_recorded_block(*time_ms, seed);
-        let (mut submissions, mut orders) = (Vec::new(), Vec::new());
+        let (mut submissions, mut orders, mut era_ends) = (Vec::new(), Vec::new(), Vec::new());
         for (_, event) in events {
             match event {
                 Recorded::Started | Recorded::LaneStopped(_) => {}
@@ -75,6 +76,7 @@ impl Replay {
                 // A faulty sealer can log anything, so an invalid note changes nothing.
                 Recorded::Noted(bytes) => match Submission::from_bytes(bytes.clone()) {
                     Ok(order) if Route::of(&order) == Ok(Route::Action) => orders.push(order),
+                    Ok(note) if begun_era(&note).is_some() => era_ends.push(note),
                     Ok(note) if block.apply_note(&note, verifier) == Ok(true) => {
                         submissions.push(note);
                     }
@@ -105,6 +107,9 @@ impl Replay {
                 }
             }
         }
+        let enforced = agenda.era_ends.enforced();
+        submissions
+            .extend(enforced.filter(|it| block.apply_note(it, verifier) == Ok(true)).cloned());
         let (output, unannounced) =
             block.finish(digest, is_checkpoint_due, |it| agenda.may_have_token(*it));
         agenda.unannounced.extend(unannounced.into_iter().map(|peer| (peer, 0)));
@@ -113,6 +118,7 @@ impl Replay {
             agenda.drop_stale_orders(host);
         }
         orders.into_iter().for_each(|order| agenda.on_order(order, host));
+        agenda.era_ends.on_block(era_ends, host, &agenda.orders, verifier);
         Ok((output, submissions))
     }
 }

@@ -6,7 +6,8 @@ use tidewater_host::{
     Body, Content, HostConfig, MessageError, MessageFailure, RecordedDelivery, UncachedVerifier,
 };
 use tidewater_protocol::testing::{
-    Testnet, adding, certify, endorse, governor_key, ledger_info, reseating, revise, spare_key,
+    Testnet, adding, adoption, certify, endorse, governor_key, ledger_info, reseating, revise,
+    spare_key,
 };
 use tidewater_protocol::*;
 
@@ -90,6 +91,16 @@ impl Sealer {
         let [action] = self.due();
         self.act(action.clone());
         action.calls
+    }
+
+    fn stop(&mut self, source: LedgerId) {
+        self.contracts.lanes.get_mut(&source).unwrap().is_stopped = true;
+        self.log(Recorded::LaneStopped(source));
+    }
+
+    /// The era of `source` before which `recovery reconcile` takes this ledger's records as final.
+    fn newest_era(&self, source: LedgerId) -> Era {
+        self.replay.host.relay_state().era_log(source).newest
     }
 
     fn order_cap(&mut self, peers: &[LedgerId], asset: AssetId, cap: u128) {
@@ -265,4 +276,77 @@ fn a_delivery_under_a_false_certificate_is_recorded_and_ends_its_lane() {
         assert_eq!(sealer.replay.host.header().cursor(source), 1);
     }
     assert_eq!([B, C].map(|it| has_ended(&sealer.replay, it)), [true, false]);
+}
+
+#[test]
+fn an_era_is_not_said_to_have_ended_while_the_contracts_take_its_deliveries() {
+    let mut sealer = Sealer::new();
+    let ended = Submission::EraEnded(sealer.keys.source(B).recover(&sealer.keys.genesis.committee));
+    let is_new =
+        |it: &Sealer| it.replay.host.relay_state().would_apply(&ended, &mut UncachedVerifier);
+    sealer.note(ended.clone());
+    assert_eq!((sealer.newest_era(B), is_new(&sealer), sealer.due()), (Era(0), Ok(true), []));
+    assert!(has_ended(&sealer.replay, B));
+
+    sealer.stop(B);
+    let [fence] = sealer.due();
+    assert!(!fence.needs_owner());
+    sealer.act(fence);
+    assert_eq!((sealer.newest_era(B), is_new(&sealer), sealer.due()), (Era(1), Ok(false), []));
+}
+
+#[test]
+fn an_era_is_not_said_to_have_ended_while_an_action_could_still_resume_its_lane() {
+    for exists in [true, false] {
+        let mut sealer = Sealer::new();
+        let lane = sealer.contracts.lanes.get_mut(&B).unwrap();
+        lane.epoch = sealer.replay.host.relay_state().light_client(B).unwrap().into();
+        (lane.exists, lane.is_stopped) = (exists, exists);
+        if !exists {
+            sealer.order_cap(&[B], FIRST, 1);
+        }
+        let [voted] = sealer.due();
+        assert!(matches!(
+            voted.calls[0],
+            ActionCall::LiftStop { .. } | ActionCall::OpenLane { .. }
+        ));
+
+        let proof = sealer.keys.source(B).recover(&sealer.keys.genesis.committee);
+        sealer.note(Submission::EraEnded(proof));
+        assert_eq!(sealer.newest_era(B), Era(0));
+        assert_eq!(sealer.approve(), []);
+        assert_eq!(sealer.newest_era(B), Era(1));
+        assert!(voted.nonce < sealer.contracts.lanes[&B].nonce);
+    }
+}
+
+#[test]
+fn a_later_era_needs_another_fence_only_if_an_adoption_was_due() {
+    let mut sealer = Sealer::new();
+    let mut peer = sealer.keys.source(B);
+    let [first, second, third] = [(); 3].map(|()| peer.recover(&sealer.keys.genesis.committee));
+    sealer.note(Submission::EraEnded(first));
+    sealer.stop(B);
+    assert_eq!(sealer.approve(), []);
+    sealer.note(Submission::EraEnded(second.clone()));
+    let [] = sealer.due();
+    sealer.log(Recorded::Noted(Bytes::new()));
+    assert_eq!(sealer.newest_era(B), Era(2));
+
+    sealer.note(Submission::Adoption(adoption(OWN, &second, Resumption::default())));
+    assert!(sealer.due::<1>()[0].needs_owner());
+    sealer.note(Submission::EraEnded(third));
+    sealer.log(Recorded::Noted(Bytes::new()));
+    assert_eq!(sealer.newest_era(B), Era(2));
+    assert_eq!(sealer.approve(), []);
+    assert_eq!((sealer.newest_era(B), sealer.due()), (Era(3), []));
+}
+
+#[test]
+fn a_false_proof_that_an_era_has_ended_stops_no_lane() {
+    let mut sealer = Sealer::new();
+    let mut proof = sealer.keys.source(B).recover(&sealer.keys.genesis.committee);
+    proof.recovery.approvals.clear();
+    sealer.note(Submission::EraEnded(proof));
+    assert!(!has_ended(&sealer.replay, B));
 }
