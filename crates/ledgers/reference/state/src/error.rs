@@ -21,6 +21,10 @@ pub enum InvalidTransaction {
         "cannot tell whether nonce {nonce} was used: the ledger has lost blocks since, and no longer takes it. Check whether the payment was made, and sign anything new with the account's next nonce"
     )]
     NonceInDoubt { nonce: u64 },
+    #[error(
+        "nonce {nonce} is reserved for the time after a restore, and is not taken before one. Sign anything new with the account's next nonce"
+    )]
+    NonceOfLaterEra { nonce: u64 },
     #[error("its account, a destination or an asset did not exist yet at its deadline")]
     AddedAfterDeadline,
     #[error("it sends no message")]

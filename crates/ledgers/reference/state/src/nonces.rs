@@ -6,6 +6,8 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
+use crate::application::restore::RESERVED_NONCES;
+
 /// The most ranges of unused nonces that an account may have below its greatest used nonce.
 pub const MAX_GAPS: usize = 16_384;
 /// The minimum age at which a gap is retired. Until then its transactions may only be waiting for a
@@ -40,10 +42,15 @@ impl Nonces {
         nonce < self.floor || nonce == u64::MAX || below.is_some_and(|(_, it)| nonce < it.end)
     }
 
-    /// The nonce after the greatest used one below [`NEXT_NONCE_LIMIT`].
+    /// The nonce after the greatest used one below [`NEXT_NONCE_LIMIT`], on a ledger that was never
+    /// restored. It is not among the [`RESERVED_NONCES`], which an earlier release's blocks may have used.
     pub fn next(&self) -> u64 {
+        if RESERVED_NONCES.contains(&self.floor) {
+            return self.next_within(RESERVED_NONCES.end..NEXT_NONCE_LIMIT);
+        }
+        let is_usable = |end: &u64| *end < NEXT_NONCE_LIMIT && !RESERVED_NONCES.contains(end);
         let ranges = self.ranges.iter().flat_map(|ranges| ranges.range(..NEXT_NONCE_LIMIT));
-        ranges.map(|(_, it)| it.end).rfind(|end| *end < NEXT_NONCE_LIMIT).unwrap_or(self.floor)
+        ranges.map(|(_, it)| it.end).rfind(is_usable).unwrap_or(self.floor)
     }
 
     /// The nonce after the greatest used one among `valid`, or else the first of those.
@@ -134,6 +141,15 @@ mod tests {
             nonces.mark(nonce..nonce + 1, MAX_GAPS, 0);
         }
         assert_eq!(nonces.next(), 6);
+    }
+
+    #[test]
+    fn no_reserved_nonce_is_suggested_even_after_one_was_used() {
+        let (mut nonces, used) = (Nonces::default(), RESERVED_NONCES.start);
+        nonces.mark(used..used + 1, MAX_GAPS, 0);
+        assert_eq!(nonces.next(), 0);
+        nonces.mark(used + 2..used + 3, 1, 0);
+        assert_eq!(nonces.next(), RESERVED_NONCES.end);
     }
 
     #[test]

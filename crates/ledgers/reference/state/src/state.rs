@@ -12,6 +12,7 @@ use tidewater_protocol::{
 };
 
 use crate::accounts::NUMBERS_PER_ERA;
+use crate::application::restore::era_needed_for;
 use crate::limits::{LaneSummary, Limits};
 use crate::{
     AccountId, Block, Contract, InvalidTransaction, Item, LedgerConfig, LedgerEvents, RateLimiter,
@@ -153,6 +154,11 @@ impl LedgerState {
     /// cheap, so call it before verifying the signature.
     pub fn check_transaction(&self, transaction: &Transaction) -> Result<(), InvalidTransaction> {
         self.application.validate(transaction, self.host.config())?;
+        // ledger.md, "After a restore": a restore could lose this nonce's block, and then take it again.
+        let nonce = transaction.nonce();
+        if era_needed_for(nonce) > self.relay_state().restored_era() {
+            return Err(InvalidTransaction::NonceOfLaterEra { nonce });
+        }
         let time_ms = self.header().time_ms;
         if transaction.is_late(time_ms) {
             self.application.validate_late(transaction, self.relay_state())?;
@@ -174,6 +180,7 @@ impl LedgerState {
         let can_be_added = match error {
             // It never becomes valid, but it may have been executed, whatever its deadline.
             InvalidTransaction::NonceInDoubt { .. } => return true,
+            InvalidTransaction::NonceOfLaterEra { .. } => true,
             InvalidTransaction::UnknownAccount { account } => {
                 let slots = self.config().accounts().saturating_add(max_created(self.config()));
                 account.0 / NUMBERS_PER_ERA <= self.host.relay_state().restored_era().0

@@ -133,6 +133,27 @@ fn a_block_without_a_seed_gets_no_vote() {
 }
 
 #[test]
+fn a_block_with_a_later_eras_nonce_gets_no_vote() {
+    run_test(async |cluster| {
+        cluster.pay_through(0).await;
+        let early = Item::from(cluster.transfer_under((1 << 52) + (1 << 40), Default::default()));
+        let (item, (proposed, proposals)) = (early.clone(), std::sync::mpsc::channel());
+        cluster.edit(BYZANTINE, move |block, _| {
+            block.items.push(item.clone());
+            _ = proposed.send(());
+        });
+        let mut sealed = cluster.replica(0).sealed();
+        while proposals.try_recv().is_err() {
+            assert!(!sealed.recv().await.unwrap().block.items.contains(&early));
+        }
+        for _ in 0..8 {
+            assert!(!sealed.recv().await.unwrap().block.items.contains(&early));
+        }
+        cluster.pay_through(0).await;
+    });
+}
+
+#[test]
 fn a_block_whose_whole_encoding_is_too_large_gets_no_vote() {
     run_test(async |cluster| {
         cluster.pay_through(0).await;

@@ -288,12 +288,16 @@ impl Cluster {
     }
 
     pub fn transfer_with(&mut self, reference: Bytes) -> Transaction {
+        self.nonce += 1;
+        self.transfer_under(self.nonce, reference)
+    }
+
+    pub fn transfer_under(&self, nonce: u64, reference: Bytes) -> Transaction {
         let payload = Payload::Transfer { asset: AssetId(0), amount: 1, reference };
         let order =
             SendRequest { destination: THERE, to: AccountId(0).into(), expires_ms: None, payload };
-        self.nonce += 1;
         let (network, action) = (self.config.genesis.network, Action::Send(vec![order]));
-        Transaction::sign(network, HERE, AccountId(0), self.nonce, action, &payer()).unwrap()
+        Transaction::sign(network, HERE, AccountId(0), nonce, action, &payer()).unwrap()
     }
 
     /// A transaction that deploys the example contract, with `padding` extra bytes (16 KiB to 2

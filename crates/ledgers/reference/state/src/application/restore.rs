@@ -18,6 +18,18 @@ const NONCES_PER_ERA: u64 = 1 << 40;
 /// Later eras share this one's nonces, so that all stay below 2^62.
 const LAST_ERA: u64 = 1 << 21;
 
+/// The nonces that belong to restored eras.
+pub(crate) const RESERVED_NONCES: Range<u64> =
+    FIRST_NONCE + NONCES_PER_ERA..FIRST_NONCE + (LAST_ERA + 1) * NONCES_PER_ERA;
+
+/// The era that a restore must have begun before `nonce` is taken, or 0 if it needs none.
+pub(crate) fn era_needed_for(nonce: u64) -> Era {
+    match RESERVED_NONCES.contains(&nonce) {
+        true => restored_era_of(nonce, Era(LAST_ERA)),
+        false => Era(0),
+    }
+}
+
 /// The era of the last restore before a block of `block_era` that used `nonce`, or 0 if there was none.
 pub fn restored_era_of(nonce: u64, block_era: Era) -> Era {
     let era = Era(nonce.saturating_sub(FIRST_NONCE) / NONCES_PER_ERA);

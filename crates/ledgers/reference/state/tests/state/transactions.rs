@@ -7,6 +7,21 @@ use tidewater_protocol::{testing::finalize, testing::finalize_by, *};
 use crate::network::*;
 
 #[test]
+fn a_later_eras_nonce_is_refused_but_not_called_invalid_while_a_restore_could_let_it_pay() {
+    let net = Network::new();
+    let (state, first) = (net.of(A), (1 << 52) + (1 << 40));
+    let sign = |nonce| net.sign(A, ALICE, nonce, Action::Send(vec![transfer(B, BOB, 10)]));
+    for nonce in [first, 1 << 60, first + (1 << 61) - 1] {
+        let error = state.check_transaction(&sign(nonce)).unwrap_err();
+        assert_eq!(error, InvalidTransaction::NonceOfLaterEra { nonce });
+        assert!(state.may_become_valid(&sign(nonce), error));
+    }
+    for nonce in [first - 1, first + (1 << 61)] {
+        assert_eq!(state.check_transaction(&sign(nonce)), Ok(()));
+    }
+}
+
+#[test]
 fn a_transaction_sent_twice_pays_once() {
     let mut net = Network::new();
     let transaction = net.sign(A, ALICE, 7, Action::Send(vec![transfer(B, BOB, 10)]));
