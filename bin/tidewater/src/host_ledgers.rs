@@ -1,15 +1,23 @@
-//! The ledgers of one host, as `backup` and `restore` select them.
+//! The ledgers of one host, as `backup` and `restore` select them, and their running replicas.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use futures::future::join_all;
+use tidewater_cli::block_on;
 use tidewater_deploy::{Host, Kind};
 use tidewater_ledger_node::Config;
-use tidewater_net::NodeName;
-use tidewater_protocol::LedgerId;
+use tidewater_ledger_node::copies::RunningReplica;
+use tidewater_ledger_rpc::pb::{ConditionRequest, diagnostics_client::DiagnosticsClient};
+use tidewater_net::{Network, NodeName, keyfile};
+use tidewater_protocol::{Height, LedgerId};
 
 use crate::names;
 use crate::network_dir::NetworkDirArg;
+
+/// How long a replica may take to describe its store.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct HostLedgersArg {
@@ -76,4 +84,27 @@ impl HostLedgersArg {
         let host = self.host.as_ref().map(|name| format!(" --host {name}")).unwrap_or_default();
         self.dir_arg.suggest(&format!("{command}{host}"))
     }
+}
+
+/// What the running replicas of `config`'s ledger, on any host, say of their stores.
+pub fn running_replicas(
+    config: &Config,
+    network: &Network,
+    is_asked: impl Fn(u16) -> bool,
+) -> Result<Vec<RunningReplica>> {
+    let contacts = (0..).zip(network.replica_contacts(config.ledger));
+    let asked = contacts.filter(|(index, _)| is_asked(*index));
+    let key = keyfile::read_node_keys(&config.key)?.remove(0);
+    let dialer = config.address_book(network, &key)?.dialer();
+    // A running replica must be noticed, even if this host has not learned its present key.
+    tidewater_aggregator::follow_keys(network, &dialer);
+    let dialer = dialer.following(network);
+    let ask = async |(index, contact)| {
+        let mut client = DiagnosticsClient::new(dialer.channel(&contact));
+        let reply = tokio::time::timeout(ANSWER_TIMEOUT, client.condition(ConditionRequest {}));
+        let reply = reply.await.ok()?.ok()?.into_inner();
+        let (height, is_current) = (Height(reply.height), reply.has_current_store);
+        Some(RunningReplica { index, height, is_current })
+    };
+    block_on(async { Ok(join_all(asked.map(ask)).await.into_iter().flatten().collect()) })
 }

@@ -9,11 +9,12 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use serde_json::json;
 use tidewater_cli::Output;
+use tidewater_ledger_node::Config;
 use tidewater_ledger_node::copies::{Backup, CopyError, LedgerCopies, PARTIAL};
-use tidewater_net::durable_file;
-use tidewater_protocol::LedgerId;
+use tidewater_net::{Network, durable_file};
+use tidewater_protocol::{Height, LedgerId, quorum};
 
-use crate::host_ledgers::{HostLedger, HostLedgersArg};
+use crate::host_ledgers::{HostLedger, HostLedgersArg, running_replicas};
 use crate::names;
 
 const FOR_A_DATABASE: &str = "it is a PostgreSQL database. Back it up with `pg_basebackup \
@@ -37,6 +38,8 @@ struct Copied {
     ledger: LedgerId,
     #[serde(flatten)]
     backup: Backup,
+    /// How many blocks it lacks that other hosts had before it began, unless none answered.
+    blocks_behind: Option<u64>,
 }
 
 pub fn run(args: Args, out: Output) -> Result<ExitCode> {
@@ -44,11 +47,17 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     for (id, ledger) in args.ledgers.open()?.1 {
         let reason = match ledger {
             HostLedger::Replicas(replicas) => {
-                let has_run = replicas.iter().any(|(_, it)| it.store_folder().exists());
-                match LedgerCopies::new(replicas, &[]) {
+                let has_run = replicas.iter().any(|(_, it)| it.has_run());
+                match LedgerCopies::new(replicas.clone(), &[]) {
                     Err(CopyError::NoAdmission) if !has_run => "it has not been admitted yet",
                     copies => {
-                        sources.push((id, copies.with_context(|| cannot_back_up(id))?));
+                        let copies = copies.with_context(|| cannot_back_up(id))?;
+                        let reached = height_elsewhere(&replicas, copies.network(), id);
+                        if reached.is_none() {
+                            let name = names::ledger(id);
+                            notes.push(format!("Cannot tell whether ledger {name} has later blocks: no other host answered."));
+                        }
+                        sources.push((id, copies, reached));
                         continue;
                     }
                 }
@@ -64,25 +73,52 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
 
     let target = PathBuf::from_iter(std::path::absolute(&args.target)?.components());
     let copied = write_folder(&target, |folder| {
-        let copy = |(ledger, copies): (LedgerId, LedgerCopies)| {
-            let backup = copies.back_up(&folder.join(format!("ledger-{}", ledger.0)));
-            Ok(Copied { ledger, backup: backup.with_context(|| cannot_back_up(ledger))? })
+        let copy = |(ledger, copies, reached): (LedgerId, LedgerCopies, Option<Height>)| {
+            let target = folder.join(format!("ledger-{}", ledger.0));
+            let backup = copies.back_up(&target, reached.unwrap_or_default());
+            let backup = backup.with_context(|| cannot_back_up(ledger))?;
+            let blocks_behind = reached.map(|it| it.0.saturating_sub(backup.newest.height.0));
+            Ok(Copied { ledger, backup, blocks_behind })
         };
         sources.into_iter().map(copy).collect::<Result<Vec<_>>>()
     })?;
 
-    let verified = copied.iter().map(|Copied { ledger, backup }| {
-        format!(
-            "Ledger {} is copied and verified, up to {}.",
-            names::ledger(*ledger),
-            backup.newest
-        )
+    let verified = copied.iter().map(|Copied { ledger, backup, blocks_behind }| {
+        let (name, newest) = (names::ledger(*ledger), backup.newest);
+        match blocks_behind {
+            Some(count @ 1..) => format!(
+                "Ledger {name} is copied only up to {newest}: this host is {count} blocks behind the \
+                 others. Start its replica, or back up another host."
+            ),
+            _ => format!("Ledger {name} is copied and verified, up to {newest}."),
+        }
     });
     let restore = args.ledgers.suggest(&format!("restore {}", args.target.display()));
     let last = format!("The backup holds no keys and no votes. To use it: {restore}");
     let text = Vec::from_iter(verified.chain(notes).chain([last])).join("\n");
     out.result(&json!({ "folder": target, "ledgers": copied, "not_copied": not_copied }), text)?;
-    Ok(ExitCode::SUCCESS)
+    let is_behind = copied.iter().any(|it| it.blocks_behind > Some(0));
+    Ok(if is_behind { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+}
+
+/// A height that the ledger has reached on other hosts, which is 0 if it has none, and `None` if none
+/// answers. Of f + 1 answers or more, f false ones cannot raise it.
+fn height_elsewhere(
+    replicas: &[(u16, Config)],
+    network: &Network,
+    ledger: LedgerId,
+) -> Option<Height> {
+    let local = Vec::from_iter(replicas.iter().filter(|(_, it)| it.has_run() || it.key.exists()));
+    let count = network.replica_contacts(ledger).len();
+    if local.len() == count {
+        return Some(Height(0));
+    }
+    let is_remote = |index| local.iter().all(|(it, _)| *it != index);
+    let running = running_replicas(&local.first()?.1, network, is_remote);
+    let running = running.inspect_err(|error| tracing::warn!("{error:#}")).ok()?;
+    let mut heights = Vec::from_iter(running.iter().filter(|it| it.is_current).map(|it| it.height));
+    heights.sort_unstable();
+    heights.get(heights.len().saturating_sub(count - quorum(count) + 1)).copied()
 }
 
 fn cannot_back_up(ledger: LedgerId) -> String {

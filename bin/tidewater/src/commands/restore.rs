@@ -3,27 +3,21 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
-use futures::future::join_all;
 use serde::Serialize;
 use serde_json::json;
-use tidewater_cli::{Output, block_on};
+use tidewater_cli::Output;
 use tidewater_deploy::Host;
 use tidewater_ledger_node::Config;
 use tidewater_ledger_node::copies::{
-    Change, CopyError, LedgerCopies, Restored, RestoredReplica, RunningReplica, find_stores,
+    Change, CopyError, LedgerCopies, Restored, RestoredReplica, find_stores,
 };
-use tidewater_ledger_rpc::pb::{ConditionRequest, diagnostics_client::DiagnosticsClient};
-use tidewater_net::{Dialer, Network, NodeName, keyfile};
-use tidewater_protocol::{Height, LedgerId};
+use tidewater_net::NodeName;
+use tidewater_protocol::LedgerId;
 
-use crate::host_ledgers::{HostLedger, HostLedgersArg};
+use crate::host_ledgers::{HostLedger, HostLedgersArg, running_replicas};
 use crate::names;
-
-/// How long a replica may take to say whether its store is current.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 
 const FOR_A_DATABASE: &str = "it is a PostgreSQL database. Promote its synchronous standby with \
     `pg_ctl promote`, or recover its base backup with all the WAL that `pg_receivewal --synchronous` \
@@ -102,13 +96,8 @@ fn restore(
     arg: &HostLedgersArg,
 ) -> Result<Restored> {
     let (_, config) = replicas.first().cloned().ok_or(CopyError::NoStore)?;
-    let key = keyfile::read_node_keys(&config.key)?.remove(0);
     let copies = LedgerCopies::new(replicas, stores)?;
-    let dialer = config.address_book(copies.network(), &key)?.dialer();
-    // A running replica must be noticed, even if this host has not learned its present key.
-    tidewater_aggregator::follow_keys(copies.network(), &dialer);
-    let dialer = dialer.following(copies.network());
-    let running = block_on(async { Ok(ask_replicas(copies.network(), &dialer, ledger).await) })?;
+    let running = running_replicas(&config, copies.network(), |_| true)?;
     copies.restore(stores, &running).map_err(|error| match error {
         CopyError::Running(indexes) => {
             let names = listed(indexes.into_iter().map(|it| NodeName::Replica(ledger, it)));
@@ -120,19 +109,6 @@ fn restore(
         }
         other => other.into(),
     })
-}
-
-/// What the ledger's running replicas, on any host, say of their stores.
-async fn ask_replicas(network: &Network, dialer: &Dialer, ledger: LedgerId) -> Vec<RunningReplica> {
-    let ask = async |(index, contact)| {
-        let mut client = DiagnosticsClient::new(dialer.channel(&contact));
-        let reply = tokio::time::timeout(ANSWER_TIMEOUT, client.condition(ConditionRequest {}));
-        let reply = reply.await.ok()?.ok()?.into_inner();
-        let (height, is_current) = (Height(reply.height), reply.has_current_store);
-        Some(RunningReplica { index, height, is_current })
-    };
-    let answers = join_all((0..).zip(network.replica_contacts(ledger)).map(ask)).await;
-    answers.into_iter().flatten().collect()
 }
 
 fn describe(ledger: LedgerId, restored: &Restored) -> Vec<String> {

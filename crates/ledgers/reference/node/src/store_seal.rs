@@ -80,6 +80,11 @@ pub fn is_current(folder: &Path, key: &Path, store: &Store) -> bool {
         && read().is_some_and(|reached| reached <= store.committed())
 }
 
+/// Whether the replica with this key file has sealed a store, wherever that is now.
+pub fn was_ever_sealed(key: &Path) -> bool {
+    marker(key).exists()
+}
+
 /// Removes the seal of a store that is set aside.
 pub fn remove(store: &Path) -> io::Result<()> {
     tidewater_net::durable_file::erase(&path(store))

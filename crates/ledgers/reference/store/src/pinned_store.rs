@@ -4,15 +4,16 @@
 //! length, and begins again if the list of files has changed meanwhile. A file's length is noted
 //! before that of the files to which it refers. The result is a state that a crash could have left.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
-use crate::disk::ReadOnly;
+use crate::disk::{CopyOnWrite, ReadOnly};
 use crate::identity::Identity;
 use crate::log::TEMP_SUFFIX;
+use crate::store::Quarantined;
 use crate::volume::{self, Volume};
 use crate::{Disk, Error, File, Options, Result, Store, ages, quarantine};
 
@@ -27,6 +28,19 @@ pub struct PinnedStore(Arc<BTreeMap<String, Arc<PinnedFile>>>);
 struct PinnedFile {
     file: fs::File,
     size: u64,
+}
+
+impl PinnedFile {
+    /// Whether `longer` has this file's bytes, and more.
+    fn is_beginning_of(&self, longer: &Self) -> bool {
+        let is_equal_at = |offset: u64| {
+            let mut ours = vec![0; COPIED_AT_ONCE.min((self.size - offset) as usize)];
+            let mut theirs = ours.clone();
+            let read = self.read(offset, &mut ours).and_then(|()| longer.read(offset, &mut theirs));
+            read.is_ok() && ours == theirs
+        };
+        self.size < longer.size && (0..self.size).step_by(COPIED_AT_ONCE).all(is_equal_at)
+    }
 }
 
 impl PinnedStore {
@@ -60,6 +74,34 @@ impl PinnedStore {
         quarantine::salvage(root, identity, options)
     }
 
+    /// Like [`Self::read`], for each quarantined store that can be read.
+    pub fn read_quarantined(&self, options: Options) -> Result<Vec<Store>> {
+        let all = Quarantined::open_all(&(Arc::new(self.clone()) as Arc<dyn Disk>), options)?;
+        Ok(all.into_iter().filter_map(|it| Arc::into_inner(it)?.store).collect())
+    }
+
+    /// A disk with these files, whose changes stay in memory.
+    pub fn copy_on_write(&self) -> Result<Arc<dyn Disk>> {
+        Ok(Arc::new(CopyOnWrite::new(self).map_err(|cause| Error::disk("the folder", cause))?))
+    }
+
+    /// The names of the files that only `other` has, or of which this view has only the beginning.
+    pub fn lacks(&self, other: &Self) -> BTreeSet<String> {
+        let lacked = other.0.iter().filter(|(name, theirs)| {
+            self.0.get(*name).is_none_or(|ours| ours.is_beginning_of(theirs))
+        });
+        lacked.map(|(name, _)| name.clone()).collect()
+    }
+
+    /// This view, but with `other`'s files of these `names`.
+    #[must_use]
+    pub fn with(&self, other: &Self, names: &BTreeSet<String>) -> Self {
+        let files = self.0.iter().chain(other.0.iter().filter(|(name, _)| names.contains(*name)));
+        let mut merged = BTreeMap::new();
+        merged.extend(files.map(|(name, file)| (name.clone(), file.clone())));
+        Self(Arc::new(merged))
+    }
+
     /// Durably copies the files to an empty disk.
     pub fn copy_to(&self, target: &dyn Disk) -> Result<()> {
         let mut buffer = vec![0; COPIED_AT_ONCE];
@@ -83,7 +125,7 @@ impl PinnedStore {
 pub fn is_store_file(name: &str) -> bool {
     name == ages::NAME
         || volume::parse(name.trim_end_matches(TEMP_SUFFIX)).is_some()
-        || !quarantine::numbers(&[name.into()]).is_empty()
+        || quarantine::is_quarantined_file(name)
 }
 
 /// The store's files. History refers to blocks, and offsets refer to pages, so those come last.

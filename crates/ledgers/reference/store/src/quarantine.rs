@@ -48,6 +48,11 @@ pub fn numbers(names: &[String]) -> BTreeSet<u64> {
     names.iter().filter_map(number).collect()
 }
 
+/// Whether a file with this name belongs to a quarantined store.
+pub fn is_quarantined_file(name: &str) -> bool {
+    !numbers(&[name.into()]).is_empty()
+}
+
 impl Quarantined {
     /// Opens every quarantined store on the disk, newest first.
     pub fn open_all(disk: &Arc<dyn Disk>, options: Options) -> Result<Vec<Arc<Self>>> {

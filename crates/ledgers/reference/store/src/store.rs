@@ -250,6 +250,11 @@ impl Store {
         now_ms.saturating_sub(self.options.retention_ms)
     }
 
+    /// Whether both stores are copies, of any age, of one that was once created empty.
+    pub fn has_origin_of(&self, other: &Self) -> bool {
+        self.identity.salt == other.identity.salt
+    }
+
     pub(crate) fn current(&self) -> Arc<Generation> {
         self.current.read().clone()
     }

@@ -2,16 +2,22 @@
 
 use std::cmp::Reverse;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use serde::Serialize;
-use tidewater_ledger_store::Error;
+use tidewater_ledger_store::{Error, PinnedStore};
 use tidewater_net::durable_file;
 use tidewater_protocol::{Decode, Encode, Era, Height, LedgerId};
 
 use super::error::CopyError;
-use super::ledger_copies::{LedgerCopies, MANIFEST, Position};
+use super::ledger_copies::{LedgerCopies, MANIFEST, Position, StoreCopy};
+use crate::config::Config;
+use crate::store_seal;
 
 const MANIFEST_VERSION: u16 = 1;
+
+/// How long a backup waits for this host to get the blocks that others already have.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A verified copy of a store.
 #[derive(Debug, Serialize)]
@@ -23,17 +29,36 @@ pub struct Backup {
     pub newest: Position,
 }
 
+impl Config {
+    /// Whether the replica has ever run on this host, even if its data folder is gone.
+    pub fn has_run(&self) -> bool {
+        self.store_folder().exists()
+            || self.mirror.as_deref().is_some_and(PinnedStore::exists)
+            || store_seal::was_ever_sealed(&self.key)
+    }
+}
+
 impl LedgerCopies {
     /// Copies the newest intact store to the folder `target`. Any replica can be restored from it.
-    pub fn back_up(&self, target: &Path) -> Result<Backup, CopyError> {
-        let (mut sources, mut failure) = (Vec::new(), CopyError::NoStore);
+    /// A running replica may be a moment behind its peers, so it has some time to reach `wanted`.
+    pub fn back_up(&self, target: &Path, wanted: Height) -> Result<Backup, CopyError> {
+        let (mut sources, mut failure) = (Vec::<StoreCopy>::new(), CopyError::NoStore);
         let mut pass_over = |error| {
             tracing::warn!("{error}");
             failure = error;
         };
-        for (_, config) in &self.replicas {
-            sources
-                .extend(self.read(&config.store_folder()).map_err(&mut pass_over).ok().flatten());
+        let deadline = Instant::now() + CATCH_UP_TIMEOUT;
+        loop {
+            let is_last_try = Instant::now() >= deadline;
+            for folder in self.replicas.iter().flat_map(|(_, config)| config.store_folders()) {
+                sources.extend(self.read(&folder).map_err(&mut pass_over).ok().flatten());
+            }
+            let reached = sources.iter().map(|it| it.newest.height).max();
+            if is_last_try || reached.is_none_or(|it| it >= wanted) {
+                break;
+            }
+            sources.clear();
+            std::thread::sleep(CATCH_UP_TIMEOUT / 10);
         }
         sources.sort_by_key(|it| Reverse(it.newest));
         for source in sources {

@@ -35,6 +35,17 @@ pub struct Position {
     pub height: Height,
 }
 
+impl Position {
+    pub(super) fn newest(store: &Store) -> Self {
+        Self::at(store, store.committed())
+    }
+
+    fn at(store: &Store, height: Height) -> Self {
+        let header = store.header(height).ok().and_then(|it| it.found());
+        Self { era: header.map(|it| it.era).unwrap_or_default(), height }
+    }
+}
+
 impl fmt::Display for Position {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         write!(out, "height {} of era {}", self.height, self.era)
@@ -65,7 +76,7 @@ pub fn find_stores(folder: &Path) -> Result<Vec<PathBuf>, CopyError> {
 /// A store that has been read, but not verified.
 pub(super) struct StoreCopy {
     pub folder: PathBuf,
-    files: PinnedStore,
+    pub files: PinnedStore,
     pub store: Store,
     pub newest: Position,
 }
@@ -77,11 +88,7 @@ impl StoreCopy {
 
     /// The newest block that has a finality proof.
     pub fn newest_final(&self) -> Position {
-        self.position(Height(self.store.first_unsealed().0.saturating_sub(1)))
-    }
-
-    fn position(&self, height: Height) -> Position {
-        Position { era: self.header(height).map(|it| it.era).unwrap_or_default(), height }
+        Position::at(&self.store, Height(self.store.first_unsealed().0.saturating_sub(1)))
     }
 }
 
@@ -143,8 +150,21 @@ impl LedgerCopies {
             }
             store => store.map_err(|error| CopyError::of_store(folder, error))?,
         };
-        let copy = StoreCopy { folder: folder.into(), files, store, newest: Position::default() };
-        Ok(Some(StoreCopy { newest: copy.position(copy.store.committed()), ..copy }))
+        Ok(Some(StoreCopy {
+            folder: folder.into(),
+            files,
+            newest: Position::newest(&store),
+            store,
+        }))
+    }
+
+    /// The newest block of the stores that an unfinished repair has quarantined in `folder`.
+    pub(super) fn newest_quarantined(&self, folder: &Path) -> Result<Position, CopyError> {
+        if !PinnedStore::exists(folder) {
+            return Ok(Position::default());
+        }
+        let stores = PinnedStore::open(folder).and_then(|it| it.read_quarantined(self.options));
+        Ok(stores.map_err(FatalError::from)?.iter().map(Position::newest).max().unwrap_or_default())
     }
 
     /// Writes `source` to `target`, whose earlier contents are removed, and verifies the result.
@@ -169,13 +189,19 @@ impl LedgerCopies {
         durable_file::create(&copy, &admission).map_err(CopyError::file(&copy))
     }
 
-    /// Opens a store as a replica does, checks every checksum in it, and executes the blocks after
-    /// its newest snapshot, each of which must give the stored header.
-    pub(super) fn verify(&self, disk: Arc<dyn Disk>) -> Result<Store, FatalError> {
+    /// Like [`Self::verify`], but writes nothing to the files.
+    pub(super) fn verify_unchanged(&self, files: &PinnedStore) -> Result<Store, FatalError> {
+        self.verify(files.copy_on_write()?)
+    }
+
+    /// Opens a store as a replica does, checks every checksum in it, finds every block and message,
+    /// and executes the blocks after its newest snapshot, each of which must give the stored header.
+    fn verify(&self, disk: Arc<dyn Disk>) -> Result<Store, FatalError> {
         let (store, mut scrubber) = (Store::open(disk, self.options)?, Scrubber::default());
         while scrubber.passes == 0 {
             scrubber.step(&store, SCRUBBED_AT_ONCE)?;
         }
+        store.check_complete()?;
         let mut state = load_state(&self.ledger, &store)?;
         for height in (state.header().height.0 + 1..=store.committed().0).map(Height) {
             let stored = store.block_at(height)?.found().zip(store.header(height)?.found());

@@ -6,6 +6,7 @@ mod backup;
 mod error;
 mod ledger_copies;
 mod mirror;
+mod mirror_volume;
 mod restore;
 
 pub use backup::Backup;

@@ -87,13 +87,15 @@ struct Local<'a> {
     /// The lock on its store, or `None` while the replica runs.
     lock: Option<Arc<Directory>>,
     copy: Option<StoreCopy>,
+    /// The newest block that an unfinished repair has quarantined.
+    quarantined: Position,
     is_damaged: bool,
     is_current: bool,
 }
 
 impl Local<'_> {
     fn newest(&self) -> Position {
-        self.copy.as_ref().map(|it| it.newest).unwrap_or_default()
+        self.copy.as_ref().map(|it| it.newest).unwrap_or_default().max(self.quarantined)
     }
 }
 
@@ -122,6 +124,14 @@ impl LedgerCopies {
         let newest = newest.newest;
         sources.retain(|it| it.newest == newest);
         others.iter().try_for_each(|it| self.check_reaches_backup(newest, it))?;
+        // A store's quarantined files stay with it, and are copied with it.
+        let copied = self.newest_quarantined(&sources[0].folder)?.max(newest);
+        let kept = locals.iter().map(Local::newest).fold(copied, Position::max);
+        for folder in others {
+            if self.newest_quarantined(folder)? > kept {
+                return Err(CopyError::NewerDamaged(CopyError::Repairing(folder.clone()).into()));
+            }
+        }
 
         // A replica reports no era, so its height is taken to be of the newest.
         let is_local = |index| locals.iter().any(|it| it.index == index);
@@ -193,7 +203,7 @@ impl LedgerCopies {
             (Some(damage), ..) => Err(damage),
             (_, None, _) => Ok(running.iter().any(|it| it.index == index && it.is_current)),
             (_, Some(_), None) => Ok(false),
-            (_, Some(disk), Some(_)) => (self.verify(disk.clone()))
+            (_, Some(_), Some(copy)) => (self.verify_unchanged(&copy.files))
                 .map(|store| store_seal::is_current(&folder, &config.key, &store))
                 .map_err(|error| CopyError::of_store(&folder, error)),
         };
@@ -204,9 +214,12 @@ impl LedgerCopies {
             }
             is_current => (false, is_current?),
         };
-        // Opening a store may write an index that it lacked.
+        let quarantined = self.newest_quarantined(&folder)?;
+        let is_damaged =
+            is_damaged || quarantined > copy.as_ref().map(|it| it.newest).unwrap_or_default();
+        // Locking a store may create a file.
         lock.iter().for_each(|_| give_to_owner(config, &folder));
-        Ok(Local { index, config, folder, lock, copy, is_damaged, is_current })
+        Ok(Local { index, config, folder, lock, copy, quarantined, is_damaged, is_current })
     }
 
     /// Replaces a stopped replica's store by the first intact one of the equally new `sources`.

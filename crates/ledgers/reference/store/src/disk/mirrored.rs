@@ -1,106 +1,173 @@
 //! A [`Disk`] that writes to two disks, and reads from the first. A sync returns only when both have
 //! synced, so after a crash either holds everything that was called durable.
 
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::RwLock;
+
 use super::{Disk, File};
+use crate::log::TEMP_SUFFIX;
+use crate::volume;
 
 const COMPARED_AT_ONCE: u64 = 1 << 20;
 
+/// The kinds of files that refer to others, each after those to which it refers.
+const COPIED_LAST: [&str; 6] = ["pages", "history", "index", "snapshot", "certificate", "identity"];
+
 /// Two disks with the same files.
-pub struct Mirrored([Arc<dyn Disk>; 2]);
+pub struct Mirrored {
+    disks: [Arc<dyn Disk>; 2],
+    /// Held shared while a name appears on one disk after the other, and exclusively to wait for that.
+    naming: RwLock<()>,
+}
 
 impl Mirrored {
-    /// A file on a disk that is being overwritten, and so holds no usable store.
+    /// A file on a disk to which the other is being copied. The other then has all that this one had.
     pub const INCOMPLETE: &str = "incomplete";
+    /// The name of a file while it is being copied.
+    pub const DRAFT: &str = "incomplete.draft";
 
-    /// Whether a crash has interrupted [`Self::new`] while it overwrote `disk`.
+    /// Whether a crash has interrupted [`Self::new`] while it copied to `disk`.
     pub fn is_incomplete(disk: &dyn Disk) -> io::Result<bool> {
         Ok(disk.list()?.iter().any(|name| name == Self::INCOMPLETE))
     }
 
-    /// Makes the other disk equal to `disks[source]`, except for the files that are each disk's `own`.
+    /// Gives `disks[source]` the other disk's `borrowed` files, and then makes the other equal to it,
+    /// except for the files that are each disk's `own`.
+    ///
+    /// Only files that differ are written. Each is replaced atomically, after those to which it
+    /// refers, and removals come last. So a crash leaves a store that was slightly behind intact.
     pub fn new(
         disks: [Arc<dyn Disk>; 2],
         source: usize,
+        borrowed: &BTreeSet<String>,
         own: fn(&str) -> bool,
     ) -> io::Result<Self> {
-        let (from, to) = (&disks[source], &disks[1 - source]);
-        let list = |disk: &Arc<dyn Disk>| {
-            let names = disk.list()?.into_iter();
-            io::Result::Ok(Vec::from_iter(
-                names.filter(|name| !own(name) && name != Self::INCOMPLETE),
-            ))
+        let (from, to) = (&*disks[source], &*disks[1 - source]);
+        // A log that is extended backwards must have no gap at any moment.
+        let mut borrowed = Vec::from_iter(borrowed);
+        borrowed.sort_by_cached_key(|name| (stage(name), Reverse(numbers(name))));
+        borrowed.into_iter().try_for_each(|name| copy(to, from, name))?;
+        unmark(from)?;
+
+        let list = |disk: &dyn Disk| {
+            let is_shared = |name: &String| !own(name) && !name.starts_with(Self::INCOMPLETE);
+            io::Result::Ok(BTreeSet::from_iter(disk.list()?.into_iter().filter(is_shared)))
         };
-        let (wanted, present) = (list(from)?, list(to)?);
-        to.create(Self::INCOMPLETE).and_then(|_| to.sync())?;
-        let mut surplus = present.iter().filter(|name| wanted.binary_search(name).is_err());
-        surplus.try_for_each(|name| to.remove(name))?;
+        let (mut wanted, present, mut differing) = (list(from)?, list(to)?, Vec::new());
+        let mut equal = Vec::new();
+        wanted.retain(|name| !name.ends_with(TEMP_SUFFIX));
         for name in &wanted {
-            let exists = present.binary_search(name).is_ok();
-            let copy = if exists { to.open(name) } else { to.create(name) }?;
-            make_equal(&*from.open(name)?, &*copy)?;
+            match present.contains(name).then(|| to.open(name)).transpose()? {
+                Some(file) if is_equal(&*from.open(name)?, &*file)? => equal.push(file),
+                _ => differing.push(name),
+            }
         }
-        to.sync()?;
-        to.remove(Self::INCOMPLETE).and_then(|()| to.sync())?;
-        Ok(Self(disks))
+        differing.sort_by_cached_key(|name| (stage(name), numbers(name)));
+        if !differing.is_empty() || wanted != present {
+            to.create(Self::INCOMPLETE).and_then(|_| to.sync())?;
+        }
+        equal.iter().try_for_each(|file| file.sync())?;
+        differing.into_iter().try_for_each(|name| copy(from, to, name))?;
+        present.difference(&wanted).try_for_each(|name| to.remove(name))?;
+        to.sync().and_then(|()| unmark(to))?;
+        Ok(Self { disks, naming: RwLock::default() })
     }
 
     fn both(
         &self,
         open: impl Fn(&dyn Disk) -> io::Result<Arc<dyn File>>,
     ) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(MirroredFile([open(&*self.0[0])?, open(&*self.0[1])?])))
+        Ok(Arc::new(MirroredFile([open(&*self.disks[0])?, open(&*self.disks[1])?])))
     }
 }
 
-/// Durably writes the pieces of `copy` that differ from the original's.
-fn make_equal(original: &dyn File, copy: &dyn File) -> io::Result<()> {
-    let size = original.size()?;
-    for offset in (0..size).step_by(COMPARED_AT_ONCE as usize) {
-        let mut wanted = vec![0; COMPARED_AT_ONCE.min(size - offset) as usize];
-        let mut found = wanted.clone();
-        original.read(offset, &mut wanted)?;
+fn stage(name: &str) -> Option<usize> {
+    let (kind, ..) = volume::parse(name)?;
+    COPIED_LAST.iter().position(|it| *it == kind)
+}
+
+fn numbers(name: &str) -> Option<Vec<u64>> {
+    volume::parse(name).map(|(.., numbers)| numbers)
+}
+
+/// Durably removes the mark and the draft of a copy, if they are there.
+fn unmark(disk: &dyn Disk) -> io::Result<()> {
+    let mut left = disk.list()?.into_iter().filter(|name| name.starts_with(Mirrored::INCOMPLETE));
+    left.try_for_each(|name| disk.remove(&name).and_then(|()| disk.sync()))
+}
+
+/// Reads a file in pieces, each with its offset.
+fn pieces(file: &dyn File) -> io::Result<impl Iterator<Item = io::Result<(u64, Vec<u8>)>>> {
+    let size = file.size()?;
+    Ok((0..size).step_by(COMPARED_AT_ONCE as usize).map(move |offset| {
+        let mut piece = vec![0; COMPARED_AT_ONCE.min(size - offset) as usize];
+        file.read(offset, &mut piece).map(|()| (offset, piece))
+    }))
+}
+
+/// Whether `copy` can be read, and has the original's bytes.
+fn is_equal(original: &dyn File, copy: &dyn File) -> io::Result<bool> {
+    for piece in pieces(original)? {
+        let (offset, wanted) = piece?;
+        let mut found = vec![0; wanted.len()];
         if copy.read(offset, &mut found).is_err() || found != wanted {
-            copy.write(offset, &wanted)?;
+            return Ok(false);
         }
     }
-    copy.truncate(size).and_then(|()| copy.sync())
+    Ok(original.size()? == copy.size()?)
+}
+
+/// Copies a file atomically and durably.
+fn copy(from: &dyn Disk, to: &dyn Disk, name: &str) -> io::Result<()> {
+    let (original, draft) = (from.open(name)?, to.create(Mirrored::DRAFT)?);
+    for piece in pieces(&*original)? {
+        piece.and_then(|(offset, bytes)| draft.write(offset, &bytes))?;
+    }
+    draft.sync()?;
+    to.rename(Mirrored::DRAFT, name).and_then(|()| to.sync())
 }
 
 impl Disk for Mirrored {
     fn list(&self) -> io::Result<Vec<String>> {
-        self.0[0].list()
+        self.disks[0].list()
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        self.both(|disk| disk.open(name))
+        self.both(|disk| disk.open(name)).or_else(|_| {
+            let _settled = self.naming.write();
+            self.both(|disk| disk.open(name))
+        })
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let _naming = self.naming.read();
         self.both(|disk| disk.create(name))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.0.iter().try_for_each(|disk| disk.rename(from, to))
+        let _naming = self.naming.read();
+        self.disks.iter().try_for_each(|disk| disk.rename(from, to))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        self.0.iter().try_for_each(|disk| disk.remove(name))
+        self.disks.iter().try_for_each(|disk| disk.remove(name))
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.0.iter().try_for_each(|disk| disk.sync())
+        self.disks.iter().try_for_each(|disk| disk.sync())
     }
 
     fn pause(&self, time: Duration) {
-        self.0[0].pause(time);
+        self.disks[0].pause(time);
     }
 
     fn salt(&self) -> u64 {
-        self.0[0].salt()
+        self.disks[0].salt()
     }
 }
 

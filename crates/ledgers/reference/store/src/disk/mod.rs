@@ -4,6 +4,7 @@
 //! synced. Until then, a crash may keep any part of a change.
 
 mod contents;
+mod copy_on_write;
 mod directory;
 mod memory;
 mod mirrored;
@@ -13,6 +14,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub(crate) use copy_on_write::CopyOnWrite;
 pub use directory::Directory;
 pub use memory::{Fault, MemoryDisk};
 pub use mirrored::Mirrored;
