@@ -3,9 +3,9 @@
 //!
 //! Each range is proved under the tree at which the lane's stored messages begin, so one honest peer
 //! is enough. The messages that were *sent* within the retention are required. Older ones may have
-//! been acknowledged within it, which no header shows, or be kept by size, so they are fetched while f + 1 peers hold
-//! them or may: a silent peer has not said that it lacks them. A lane that may not be pruned
-//! takes whatever any peer holds.
+//! been acknowledged within it, which no header shows, or be kept by size, so they are fetched from any peer
+//! that proves them. They are awaited while f + 1 peers hold them or may: a silent peer has not said that
+//! it lacks them. A lane that may not be pruned awaits every peer.
 
 use std::ops::Range;
 
@@ -89,7 +89,7 @@ struct LaneBackfill<'a, P> {
 
 impl<P: Peers> LaneBackfill<'_, P> {
     /// Fetches segments until not even one more page can be had, and returns why. Messages before
-    /// `required` are fetched only if f + 1 peers may have them, or if any may and the lane `is_kept`.
+    /// `required` are awaited only if f + 1 peers may have them, or if any may and the lane `is_kept`.
     async fn run(&self, required: u64, is_kept: bool) -> Result<Backfill> {
         let (mut span, mut may_grow) = (FIRST_SPAN, true);
         while let end @ 1.. = self.log.oldest() {
@@ -102,10 +102,12 @@ impl<P: Peers> LaneBackfill<'_, P> {
                 false => self.sources.count_holders(probe).await,
             };
             let fetched = match holding {
-                _ if holding + silent < holders => Err(Backfill::Complete),
                 0 => Err(Backfill::Unfinished),
                 _ => self.fetch_segment(first..end).await?,
             };
+            // No f peers can keep the backfill unfinished, by silence or by a false offer.
+            let fetched = fetched
+                .map_err(|why| if holding + silent < holders { Backfill::Complete } else { why });
             match fetched {
                 Ok(bytes) if may_grow && bytes < self.store.options.segment_bytes / 2 => span *= 2,
                 Ok(_) => {}

@@ -89,3 +89,17 @@ fn messages_that_silent_peers_may_hold_are_awaited() {
         assert_eq!(oldest_message(&store), 0, "{reachable:?}");
     }
 }
+
+#[test]
+fn kept_messages_are_fetched_from_the_only_peer_that_has_them() {
+    let ((_, holder), now_ms) = (played(55), RETENTION_MS + 100_000);
+    let [store, other] = [played(0).1, played(0).1];
+    for new in [&store, &other] {
+        let all = ThreePeers::new(&holder, [Honest; 3]);
+        block_on(restore(new, &all, &GENESIS, &Default::default(), 0)).unwrap();
+    }
+    let mut peers = ThreePeers::new(&other, [Honest; 3]);
+    peers.peers[2].0 = &holder;
+    assert_eq!(recover(&store, &peers, now_ms).unwrap(), Backfill::Complete);
+    assert_eq!(oldest_message(&store), 0);
+}
