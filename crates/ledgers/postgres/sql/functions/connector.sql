@@ -24,6 +24,23 @@ begin
     return result;
 end $$;
 
+-- Fails if anybody may call a function that acts with the owner's privileges. The views need two harmless
+-- ones, and the owner creates three after the installation, in a schema that applications cannot use.
+create or replace function tidewater_private.require_private_functions() returns void
+language plpgsql as $$
+declare
+    exposed text := (
+        select string_agg(oid::regproc::text, ', ' order by oid::regproc::text) from pg_proc
+        where pronamespace in ('tidewater'::regnamespace, 'tidewater_private'::regnamespace) and prosecdef
+          and proname not in ('check_isolation', 'find_account', 'apply', 'debit', 'account')
+          and has_function_privilege('public', oid, 'execute'));
+begin
+    if exposed is not null then
+        raise sqlstate 'TW002' using message = format(
+            'run `tidewater postgres install` to set this database''s privileges again: PUBLIC may call %s', exposed);
+    end if;
+end $$;
+
 -- `Open`. It always writes, so its commit waits until the synchronous standbys have everything before it.
 -- That matters because a step whose wait was cut short is visible here, though a standby may lack it.
 --
@@ -38,6 +55,7 @@ declare
     reordered bigint := 0;
 begin
     perform tidewater_private.require_durability();
+    perform tidewater_private.require_private_functions();
     if current_setting('server_encoding') <> 'UTF8' then
         raise sqlstate 'TW002' using message = 'the database''s encoding must be UTF8';
     elsif to_regprocedure('tidewater_private.apply(tidewater_private.effect[])') is null then

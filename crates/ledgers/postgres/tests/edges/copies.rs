@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewater_connector::api::{
     CommitRequest, Connector, ConnectorError, LostPayment, PollRequest,
 };
-use tidewater_postgres::{Login, PostgresConnector};
+use tidewater_postgres::{InstallOptions, Login, PostgresConnector, install};
 
 use crate::fixture::{Ledger, assert_fails, pay, references, run, taking, wait_until};
 use crate::standby;
@@ -93,4 +93,20 @@ async fn no_step_is_made_while_commits_wait_for_no_standby() {
     // The server accepts a connection only after it has signalled every session.
     ledger.connect(Login::App).await;
     assert!(is_refusal(ledger.agent.try_step(taking(1)).await.unwrap_err()));
+}
+
+#[tokio::test]
+async fn the_agent_refuses_a_database_in_which_anybody_may_pay_until_it_is_installed_again() {
+    let mut ledger = Ledger::start().await;
+    let database = ledger.server.database(Login::Owner).unwrap();
+    for function in ["tidewater.pay", "tidewater.pay_many", "tidewater_private.commit"] {
+        run(&ledger.owner, &format!("grant execute on function {function} to public")).await;
+        let error = ledger.agent.open().await.unwrap_err();
+        assert!(matches!(error, ConnectorError::Misconfigured(it) if it.ends_with(function)));
+        install(&database, InstallOptions::default()).await.unwrap();
+        ledger.agent.open().await.unwrap();
+    }
+    let direct = pay("direct", "alice", "1").replace("ledger.", "tidewater.");
+    assert_fails(&ledger.app, &direct, "permission denied").await;
+    run(&ledger.app, &pay("checked", "alice", "1")).await;
 }
