@@ -120,51 +120,74 @@ begin
     return (effect.index, case failure.state when '22003' then 'overflow' else 'declined' end, failure.message);
 end $$;
 
--- Bisects a batch with probes, and judges each effect that fails alone.
-create or replace function tidewater_private.bisect(effects tidewater_private.effect[], overdue jsonb) returns tidewater_private.refusal[]
+-- The error, if any, of a call with the `accepted` effects and some `candidates`. Returns come first in a call.
+create or replace function tidewater_private.probe(accepted tidewater_private.effect[], candidates tidewater_private.effect[])
+returns tidewater_private.failure
 language plpgsql as $$
 declare
-    half integer := cardinality(effects) / 2;
-    failure tidewater_private.failure := (tidewater_private.call_owner(effects, true)).failure;
+    effects tidewater_private.effect[] := accepted || candidates;
 begin
-    if failure is null then
-        return '{}';
-    elsif half > 0 then
-        return tidewater_private.bisect(effects[:half], overdue) || tidewater_private.bisect(effects[half + 1:], overdue);
+    if (effects[cardinality(effects)]).kind = 'return' then
+        effects := array(select e from unnest(effects) e order by e.index);
     end if;
-    -- The first probe may have met a table that was being rewritten.
-    failure := (tidewater_private.call_owner(effects, true)).failure;
-    return case when failure is null then '{}' else array[tidewater_private.judge(effects[1], failure, overdue)] end;
+    return (tidewater_private.call_owner(effects, true)).failure;
 end $$;
 
--- Finds the first effect with which a batch fails, where none fails alone. `failure` is the batch's. Only a
--- RAISE refuses that effect. Otherwise the step fails with SQLSTATE TW004, and the agent gives it a later one.
-create or replace function tidewater_private.first_conflict(effects tidewater_private.effect[], failure tidewater_private.failure,
-                                                            overdue jsonb) returns tidewater_private.refusal
+-- Like `judge`, for an effect that fails after others which pass. Unless a RAISE rejects it, it is to blame only
+-- if it fails alone in the same way. Otherwise the step fails with SQLSTATE TW004, and the agent gives it a later one.
+create or replace function tidewater_private.judge_after_others(effect tidewater_private.effect, failure tidewater_private.failure,
+                                                                overdue jsonb) returns tidewater_private.refusal
 language plpgsql as $$
 declare
-    passing integer := 0;
-    failing integer := cardinality(effects);
-    middle integer;
-    probed tidewater_private.failure;
+    alone tidewater_private.failure;
 begin
-    while failing - passing > 1 loop
-        middle := (passing + failing) / 2;
-        probed := (tidewater_private.call_owner(effects[:middle], true)).failure;
-        if probed is null then
-            passing := middle;
+    if failure.is_explicit and effect.kind <> 'return' then
+        return tidewater_private.judge(effect, failure, overdue);
+    end if;
+    alone := tidewater_private.probe('{}', array[effect]);
+    if alone.cause = failure.cause or effect.kind = 'return' and alone.state is not null then
+        return tidewater_private.judge(effect, failure, overdue);
+    elsif effect.kind = 'return' then
+        return (effect.index, null::text, 'it fails only together with another: ' || failure.message);
+    end if;
+    raise sqlstate 'TW004' using message = failure.message, hint = effect.source, column = coalesce(effect.sequence::text, '');
+end $$;
+
+-- Judges each effect that fails after the accepted ones before it. An effect may depend on those, and the owner's
+-- function need not work twice in a transaction, so every probe repeats them. A galloping search finds each failure.
+create or replace function tidewater_private.find_failures(effects tidewater_private.effect[], overdue jsonb)
+returns tidewater_private.refusal[]
+language plpgsql as $$
+declare
+    accepted tidewater_private.effect[] := '{}';
+    refusals tidewater_private.refusal[] := '{}';
+    decided integer := 0;
+    -- The end of the shortest prefix that is known to fail. While there is none, `stride` doubles.
+    failing integer := cardinality(effects);
+    stride integer := 1;
+    probed integer;
+    failure tidewater_private.failure;
+begin
+    while decided < cardinality(effects) loop
+        probed := coalesce((decided + failing + 1) / 2, least(decided + stride, cardinality(effects)));
+        failure := tidewater_private.probe(accepted, effects[decided + 1 : probed]);
+        if failure is null then
+            accepted := accepted || effects[decided + 1 : probed];
+            stride := 2 * (probed - decided);
+            decided := probed;
+            failing := nullif(failing, probed);
+        elsif failing is distinct from probed then
+            -- A prefix must fail twice, since the first call may have met a table that was being rewritten.
+            failing := probed;
         else
-            failing := middle;
-            failure := probed;
+            refusals := refusals || case when cardinality(accepted) = 0 then tidewater_private.judge(effects[probed], failure, overdue)
+                                         else tidewater_private.judge_after_others(effects[probed], failure, overdue) end;
+            stride := 1;
+            decided := probed;
+            failing := null;
         end if;
     end loop;
-    if (effects[failing]).kind = 'return' then
-        return ((effects[failing]).index, null::text, 'it fails only together with another: ' || failure.message);
-    elsif failure.is_explicit then
-        return tidewater_private.judge(effects[failing], failure, overdue);
-    end if;
-    raise sqlstate 'TW004' using message = failure.message, hint = (effects[failing]).source,
-                                 column = coalesce((effects[failing]).sequence::text, '');
+    return refusals;
 end $$;
 
 -- Applies a batch, without the effects that fail, in the only call of the owner's function that is kept.
@@ -174,7 +197,7 @@ language plpgsql as $$
 declare
     failed tidewater_private.refusal[] := '{}';
     surplus tidewater_private.refusal[];
-    is_bisected boolean := false;
+    judged tidewater_private.refusal[];
     call record;
     broken tidewater_private.failure;
 begin
@@ -195,13 +218,13 @@ begin
             return failed || array(select tidewater_private.judge(e, broken, '{}') from unnest(effects) e);
         elsif surplus <> '{}' then
             failed := failed || surplus;
-        elsif not is_bisected then
-            failed := failed || tidewater_private.bisect(effects, overdue);
-            is_bisected := true;
         else
             -- The later of two effects gives way, so the returns come last here.
-            failed := failed || tidewater_private.first_conflict(
-                array(select e from unnest(effects) e order by e.kind = 'return', e.index), call.failure, overdue);
+            judged := tidewater_private.find_failures(array(select e from unnest(effects) e order by e.kind = 'return', e.index), overdue);
+            if judged = '{}' then
+                raise serialization_failure using message = 'the owner''s function failed, and then passed: ' || (call.failure).message;
+            end if;
+            failed := failed || judged;
         end if;
         effects := array(select e from unnest(effects) e where e.index not in (select index from unnest(failed)));
     end loop;
