@@ -1,4 +1,4 @@
-//! Upgrading a database that has schema version 6 or 19, and installing again.
+//! Upgrading a database that has schema version 6, 19 or 20, and installing again.
 
 use tidewater_connector::api::ConnectorError;
 use tidewater_postgres::{
@@ -68,6 +68,44 @@ const VERSION_19: &str = concat!(
     include_str!("../released/roles.sql"),
     r#"
     insert into tidewater_private.migrations select generate_series(1, 19);
+    grant bank_agent to ledger_agent; grant bank_app to ledger_app;
+    select ledger.deposit('{alice}', 'EUR', 100), ledger.assign('{alice}', 'ledger_app', null);
+    select tidewater_private.open(7, 'london');
+    select tidewater_private.commit(7, 1, '{"releases": {}, "ledgers": [{"name": "paris", "max_data": 99}],
+        "assets": [{"name": "EUR", "decimals": 2, "home": "paris"}], "effects": []}', '{}', '{}', '{}')"#,
+);
+
+/// What version 20 installed under the prefix `bank`.
+const VERSION_20: &str = concat!(
+    "set tidewater.role_prefix = 'bank'; set tidewater.existing_objects = '{}';",
+    "set search_path = pg_catalog;",
+    include_str!("../../sql/bootstrap.sql"),
+    include_str!("../released/version_20/text.sql"),
+    include_str!("../released/version_20/statistics.sql"),
+    include_str!("../../sql/migrations/006_tables.sql"),
+    include_str!("../../sql/migrations/019_tables.sql"),
+    include_str!("../../sql/migrations/020_tables.sql"),
+    include_str!("../released/version_20/keys.sql"),
+    include_str!("../released/version_20/views.sql"),
+    include_str!("../released/version_20/send_gate.sql"),
+    include_str!("../released/version_20/pay.sql"),
+    include_str!("../released/version_20/sequencer.sql"),
+    include_str!("../released/version_20/apply.sql"),
+    include_str!("../released/version_20/effects.sql"),
+    include_str!("../released/version_20/quotas.sql"),
+    include_str!("../released/version_20/restores.sql"),
+    include_str!("../released/version_20/durability.sql"),
+    include_str!("../released/version_20/connector.sql"),
+    include_str!("../released/version_20/prune.sql"),
+    include_str!("../../sql/example/006_tables.sql"),
+    include_str!("../../sql/example/019_tables.sql"),
+    include_str!("../../sql/example/020_tables.sql"),
+    include_str!("../released/version_20/example_accounts.sql"),
+    include_str!("../released/version_20/example_views.sql"),
+    include_str!("../released/version_20/example_pay.sql"),
+    include_str!("../released/version_20/roles.sql"),
+    r#"
+    insert into tidewater_private.migrations select generate_series(1, 20);
     grant bank_agent to ledger_agent; grant bank_app to ledger_app;
     select ledger.deposit('{alice}', 'EUR', 100), ledger.assign('{alice}', 'ledger_app', null);
     select tidewater_private.open(7, 'london');
@@ -191,7 +229,7 @@ async fn an_upgraded_schema_has_the_functions_views_and_columns_of_a_new_one() {
         union all select definition from pg_views where schemaname ~ '^(tidewater|ledger)'
         union all select concat_ws(' ', table_schema, table_name, column_name, udt_name)
                   from information_schema.columns where table_schema ~ '^(tidewater|ledger)' order by 1";
-    for schema in [VERSION_6, VERSION_19] {
+    for schema in [VERSION_6, VERSION_19, VERSION_20] {
         let ledger = Ledger::start().await;
         let owner = install_released(&ledger, schema).await;
         install(&bank(&ledger, Login::Owner), InstallOptions::default()).await.unwrap();
@@ -281,4 +319,32 @@ async fn installing_again_keeps_a_function_of_another_role_and_a_view_that_was_r
     install(&database, InstallOptions { confine_apps: true, ..Default::default() }).await.unwrap();
     assert_eq!(ledger.agent.step(applying([transfer(0, "bob", 1)])).await.refusals, []);
     assert_fails(&ledger.app, "table ledger.balances", "permission denied").await;
+}
+
+#[tokio::test]
+async fn an_upgrade_from_20_keeps_keys_balances_waiting_sends_and_privileges() {
+    let ledger = Ledger::start().await;
+    let owner = install_released(&ledger, VERSION_20).await;
+    let app = bank(&ledger, Login::App).connect().await.unwrap();
+    let pruned = run(&app, &pay("pruned", "alice", "5")).await;
+    let end = "insert into tidewater_private.outcomes (send, step, status)
+               select send, 0, 'delivered' from tidewater_private.queue;
+               delete from tidewater_private.queue; select tidewater_private.prune('infinity')";
+    assert_eq!(run(&owner, end).await, "1");
+    let waiting = run(&app, &pay("rent", "alice", "5")).await;
+
+    let found = install(&bank(&ledger, Login::Owner), InstallOptions::default()).await.unwrap();
+    assert_eq!(found.previous_version, 20);
+    assert_fails(&owner, "select tidewater_private.poll(7)", "another agent").await;
+    assert_eq!(run(&app, &pay("pruned", "alice", "5")).await, pruned);
+    assert_eq!(run(&app, &pay("rent", "alice", "5")).await, waiting);
+    run(&app, &pay("rest", "alice", "90")).await;
+    let mut agent = Agent::new(bank(&ledger, Login::Agent));
+    agent.open().await.unwrap();
+    agent.step(applying([transfer(0, "alice", 500)])).await;
+    assert_fails(&app, &pay("too much", "alice", "5.01"), "has 5.00 EUR").await;
+    assert_eq!(references(&agent.take(9).await), ["rent", "rest"]);
+    let senders = "select grantee::regrole from pg_proc, aclexplode(proacl)
+                   where oid = 'tidewater.pay'::regproc order by grantee::regrole::text";
+    assert_eq!(run(&owner, senders).await, "bank_sender\nledger_owner");
 }

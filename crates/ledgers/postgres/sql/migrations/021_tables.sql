@@ -1,0 +1,56 @@
+-- From version 20 to 21: sets of sends, packed keys, runs and batches.
+
+-- This fences an agent of an earlier release, which then finds the new version.
+update tidewater_private.lease set lease = 0;
+
+-- This is here because every send reads the row anyway. An update of the row would look like a restore.
+do $$ begin
+    execute format('alter table tidewater_private.send_gate add has_pruned_keys boolean not null default %L',
+                   exists (select from tidewater_private.pruned_keys));
+end $$;
+
+-- Whether an equal send that is in doubt may be this very payment (restores.sql).
+alter table tidewater_private.lost_payments add may_be_in_doubt boolean not null default false;
+drop function if exists tidewater_private.resolve;
+
+-- One row of the set that `tidewater.pay_many` takes, with the arguments of `tidewater.pay`.
+create type tidewater.request as (
+    key text collate "C", sender text collate "C", destination text collate "C", recipient text collate "C",
+    asset text collate "C", amount numeric, reference text collate "C", expires_at timestamptz);
+
+-- What became of that row: it has either an id, or an error with its SQLSTATE.
+create type tidewater.result as (index integer, id bigint, error_code text, error text);
+
+-- The keys of pruned sends, packed by ranges of their hashes (keys.sql). `pruned_keys` has those that
+-- are not yet packed.
+create table tidewater_private.key_pages (
+    first_hash bytea primary key,
+    entries bytea not null
+) with (vacuum_truncate = off);
+alter table tidewater_private.key_pages alter entries set storage plain, alter entries set statistics 0;
+insert into tidewater_private.key_pages values ('', '');
+
+-- A row of these two is now a run of sends (outcomes.sql): `send`, and then those in `more`.
+alter table tidewater_private.messages add more bigint[] not null default '{}';
+alter table tidewater_private.outcomes add more bigint[] not null default '{}';
+
+-- A step's effects, with a null for each that it did not apply. `received` has those that it refused, and all of earlier versions.
+create table tidewater_private.received_batches (
+    step bigint primary key,
+    at timestamptz not null default statement_timestamp(),
+    size integer not null,
+    effects tidewater_private.effect[] not null
+) with (vacuum_truncate = off);
+alter table tidewater_private.received_batches alter effects set statistics 0;
+-- The default compression would take longer than the rest of the step.
+do $$ begin
+    alter table tidewater_private.received_batches alter effects set compression lz4;
+exception when feature_not_supported then
+    alter table tidewater_private.received_batches alter effects set storage external;
+end $$;
+
+-- These are gone, or their signatures have changed.
+drop function if exists tidewater_private.commit, tidewater_private.receive, tidewater_private.batch,
+    tidewater.pay(text, text, text, text, text, numeric, text, timestamptz, boolean), tidewater_private.is_pruned,
+    tidewater_private.require_debit, tidewater_private.require_first_send, tidewater_private.require_open_gate,
+    tidewater_private.bisect, tidewater_private.first_conflict;

@@ -1,0 +1,193 @@
+-- The calls of the owner's function `apply`, and what an error in it means.
+--
+-- An effect is refused only if the function returns it, or rejects it with a RAISE statement. Any other
+-- error may pass, so the step fails with SQLSTATE TW003, and the agent holds that effect's lane. The
+-- connector names the errors that have lasted too long in `overdue`, and then they refuse too.
+-- No error ever refuses a return.
+
+-- What decides which rows a relation's name stands for, as the caller's snapshot shows it.
+create or replace function tidewater_private.definition(relation oid) returns text
+language plpgsql stable as $$
+begin
+    return (select (c.relfilenode, n.nspname, c.relname, c.relispartition,
+                    array(select xmin from pg_rewrite where ev_class = c.oid order by oid))::text
+            from pg_class c join pg_namespace n on n.oid = c.relnamespace where c.oid = relation);
+end $$;
+
+-- A checksum of the types of all columns, outside temporary tables and partitions. 16384 is the first id
+-- of an object that PostgreSQL did not create itself.
+create or replace function tidewater_private.column_types() returns text
+language sql stable
+return (select coalesce(sum(hashtextextended(concat_ws(' ', a.attrelid, a.attnum, a.atttypid, a.atttypmod), 0)), 0)::text
+        from pg_class c join pg_attribute a on a.attrelid = c.oid
+        where c.oid >= 16384 and c.relkind in ('r', 'p', 'v', 'm', 'f', 'c') and c.relpersistence <> 't'
+          and not c.relispartition and a.attnum > 0);
+
+-- Calls the owner's function once. A call that fails, and any probe, is undone.
+create or replace function tidewater_private.call_owner(effects tidewater_private.effect[], is_probe boolean,
+                                                        out refusals tidewater_private.refusal[], out failure tidewater_private.failure)
+language plpgsql as $$
+declare
+    -- A table that was rewritten or swapped in after a statement's snapshot looks empty to that statement.
+    -- This cursor has the snapshot from before the call, and reads the locks after it. The call itself has
+    -- rewritten or created the tables that it holds exclusively.
+    earlier cursor for
+        select array_agg(relation), array_agg(tidewater_private.definition(relation))
+        from (select relation from pg_locks where pid = pg_backend_pid() and locktype = 'relation'
+              group by relation having not bool_or(mode = 'AccessExclusiveLock')) used;
+    -- A call stack whose first frame is PL/pgSQL's, and has the word RAISE outside every quoted name. The
+    -- other words depend on the server's language.
+    raised constant text := E'^(?=[^"\n]*PL/pgSQL)([^"\n]|"[^"]*")*RAISE[^"\n]*(\n|$)';
+    relations oid[];
+    definitions text[];
+    changed regclass;
+    context text;
+    table_name text;
+    constraint_name text;
+begin
+    if not is_probe then
+        open earlier;
+    end if;
+    refusals := array(select (r.index, case when tidewater_private.is_utf8(r.reason) then coalesce(r.reason, 'declined')
+                                            else 'declined' end, null)::tidewater_private.refusal
+                      from tidewater_private.apply(effects) r (index, reason) where r.index is not null);
+    -- A deferred constraint would otherwise fail at commit, where no single effect can be blamed.
+    set constraints all immediate;
+    if is_probe then
+        raise sqlstate 'TW000';
+    end if;
+    fetch earlier into relations, definitions;
+    close earlier;
+    select relation into changed from unnest(relations, definitions) used (relation, definition)
+    where (definition = tidewater_private.definition(relation)) is not true limit 1;
+    if changed is not null then
+        raise serialization_failure using message = format('%s was rewritten or replaced during the step', changed);
+    elsif exists (select index from unnest(refusals) except select index from unnest(effects)) then
+        raise sqlstate 'TW002' using message = 'tidewater_private.apply has refused an index that is not in its batch';
+    end if;
+exception when sqlstate 'TW000' then
+when others or assert_failure then
+    -- Deadlocks, shutdowns, lock timeouts and a read-only database fail the whole step, and so does a
+    -- cancellation, which OTHERS excludes.
+    if left(sqlstate, 2) in ('40', '57', '72', 'TW') or sqlstate in ('55P03', '55006', '25006') then
+        raise;
+    end if;
+    get stacked diagnostics context = pg_exception_context, table_name = table_name, constraint_name = constraint_name;
+    refusals := null;
+    failure := (sqlstate,
+                case when tidewater_private.is_utf8(sqlerrm) then left(sqlerrm, 1000) else 'SQLSTATE ' || sqlstate end,
+                concat_ws(' ', sqlstate, table_name, constraint_name),
+                -- A lost connection, exhausted resources, an I/O error and corruption are never a decision.
+                left(sqlstate, 2) not in ('08', '53', '58', 'XX') and (sqlstate = 'P0001' or
+                    tidewater_private.is_utf8(context) and context ~ raised));
+end $$;
+
+-- Returns the refusal of an effect on which the owner's function fails, or else holds the effect's lane.
+-- A return's refusal has no reason, which means that it is to be offered again.
+create or replace function tidewater_private.judge(effect tidewater_private.effect, failure tidewater_private.failure, overdue jsonb)
+returns tidewater_private.refusal
+language plpgsql as $$
+begin
+    if effect.kind = 'return' then
+        return (effect.index, null::text, failure.message);
+    elsif (failure.is_explicit or overdue -> effect.source ? failure.cause) is not true then
+        raise sqlstate 'TW003' using message = failure.message, detail = coalesce(failure.cause, ''), hint = effect.source,
+                                     column = coalesce(effect.sequence::text, '');
+    -- The catalog is read once in a step.
+    elsif not failure.is_explicit and current_setting('tidewater.has_read_types', true) is distinct from 'true' then
+        if nullif(current_setting('tidewater.column_types', true), '') <> tidewater_private.column_types() then
+            raise sqlstate 'TW005' using message =
+                'a table has changed, so the owner''s function is tried in a new session: ' || failure.message;
+        end if;
+        perform set_config('tidewater.has_read_types', 'true', true);
+    end if;
+    return (effect.index, case failure.state when '22003' then 'overflow' else 'declined' end, failure.message);
+end $$;
+
+-- Bisects a batch with probes, and judges each effect that fails alone.
+create or replace function tidewater_private.bisect(effects tidewater_private.effect[], overdue jsonb) returns tidewater_private.refusal[]
+language plpgsql as $$
+declare
+    half integer := cardinality(effects) / 2;
+    failure tidewater_private.failure := (tidewater_private.call_owner(effects, true)).failure;
+begin
+    if failure is null then
+        return '{}';
+    elsif half > 0 then
+        return tidewater_private.bisect(effects[:half], overdue) || tidewater_private.bisect(effects[half + 1:], overdue);
+    end if;
+    -- The first probe may have met a table that was being rewritten.
+    failure := (tidewater_private.call_owner(effects, true)).failure;
+    return case when failure is null then '{}' else array[tidewater_private.judge(effects[1], failure, overdue)] end;
+end $$;
+
+-- Finds the first effect with which a batch fails, where none fails alone. `failure` is the batch's. Only a
+-- RAISE refuses that effect. Otherwise the step fails with SQLSTATE TW004, and the agent gives it a later one.
+create or replace function tidewater_private.first_conflict(effects tidewater_private.effect[], failure tidewater_private.failure,
+                                                            overdue jsonb) returns tidewater_private.refusal
+language plpgsql as $$
+declare
+    passing integer := 0;
+    failing integer := cardinality(effects);
+    middle integer;
+    probed tidewater_private.failure;
+begin
+    while failing - passing > 1 loop
+        middle := (passing + failing) / 2;
+        probed := (tidewater_private.call_owner(effects[:middle], true)).failure;
+        if probed is null then
+            passing := middle;
+        else
+            failing := middle;
+            failure := probed;
+        end if;
+    end loop;
+    if (effects[failing]).kind = 'return' then
+        return ((effects[failing]).index, null::text, 'it fails only together with another: ' || failure.message);
+    elsif failure.is_explicit then
+        return tidewater_private.judge(effects[failing], failure, overdue);
+    end if;
+    raise sqlstate 'TW004' using message = failure.message, hint = (effects[failing]).source,
+                                 column = coalesce((effects[failing]).sequence::text, '');
+end $$;
+
+-- Applies a batch, without the effects that fail, in the only call of the owner's function that is kept.
+create or replace function tidewater_private.apply_batch(effects tidewater_private.effect[], overdue jsonb)
+returns tidewater_private.refusal[]
+language plpgsql as $$
+declare
+    failed tidewater_private.refusal[] := '{}';
+    surplus tidewater_private.refusal[];
+    is_bisected boolean := false;
+    call record;
+    broken tidewater_private.failure;
+begin
+    while effects <> '{}' loop
+        call := tidewater_private.call_owner(effects, false);
+        if call.refusals is not null then
+            return failed || call.refusals;
+        end if;
+        broken := (tidewater_private.call_owner('{}', true)).failure;
+        -- Any other return can wait, so a batch that fails keeps one for each of at most 64 accounts.
+        surplus := array(
+            select (e.index, null, 'it fails only together with others, or has not been tried alone')::tidewater_private.refusal
+            from unnest(effects) e where e.kind = 'return' and e.index not in (
+                select min(r.index) from unnest(effects) r where r.kind = 'return' group by r.recipient order by 1 limit 64));
+        if broken.state is not null then
+            -- A function that fails even on an empty batch refuses nothing, however long that lasts.
+            broken := (broken.state, broken.message, null::text, false);
+            return failed || array(select tidewater_private.judge(e, broken, '{}') from unnest(effects) e);
+        elsif surplus <> '{}' then
+            failed := failed || surplus;
+        elsif not is_bisected then
+            failed := failed || tidewater_private.bisect(effects, overdue);
+            is_bisected := true;
+        else
+            -- The later of two effects gives way, so the returns come last here.
+            failed := failed || tidewater_private.first_conflict(
+                array(select e from unnest(effects) e order by e.kind = 'return', e.index), call.failure, overdue);
+        end if;
+        effects := array(select e from unnest(effects) e where e.index not in (select index from unnest(failed)));
+    end loop;
+    return failed;
+end $$;
