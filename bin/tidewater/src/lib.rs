@@ -20,6 +20,7 @@ mod message_outcome;
 mod message_text;
 mod names;
 mod network_dir;
+mod output_file;
 mod placement;
 mod query_target;
 mod register_change;

@@ -251,8 +251,7 @@ fn write(
     let roots = roots_of_trust(network, summary.rests_on_anchor);
     let path = file.unwrap_or_else(|| format!("{id:.16}.evidence").into());
     let file = path.display();
-    tidewater_net::durable_file::create(&path, bytes)
-        .with_context(|| format!("cannot write {file}"))?;
+    crate::output_file::write(&path, bytes, |old| EvidenceFile::from_bytes(old).is_ok())?;
     let (verify, bytes) = (dir_arg.suggest(&format!("evidence verify {file}")), bytes.len());
     let text = format!(
         "Wrote {file}, {bytes} bytes. Anyone who has {roots} can verify it offline:\n  {verify}"

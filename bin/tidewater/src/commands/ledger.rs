@@ -138,8 +138,9 @@ fn candidate(args: CandidateArgs, dir: &NetworkDir, out: Output) -> Result<()> {
     let ledger = joining.create_with(dir, |ledger| {
         let text =
             versioned_toml::to_string(&LedgerCandidate { number: id, ledger: ledger.clone() })?;
-        tidewater_net::durable_file::create(&path, text.as_bytes())
-            .with_context(|| format!("cannot write {file}"))
+        crate::output_file::write(&path, text.as_bytes(), |_| {
+            versioned_toml::load::<LedgerCandidate>(&path).is_ok()
+        })
     })?;
     let candidate = LedgerCandidate { number: id, ledger };
     let mut nodes = kind.nodes(id, candidate.ledger.replicas.len() as u16);

@@ -14,7 +14,7 @@ use tidewater_connector::LedgerError;
 use tidewater_deploy::NetworkDir;
 use tidewater_gateway::Observer;
 use tidewater_ledger_client::{Client, Error, TransactionId, check_proof_is_of};
-use tidewater_ledger_state::{OutcomeProof, ProvenOutcome, VerifiedOutcome};
+use tidewater_ledger_state::{OutcomeProof, ProvenOutcome, Receipt, VerifiedOutcome};
 use tidewater_protocol::{Decode, Encode, MessageName, WithAdmission};
 
 use super::verify::transaction_outcome;
@@ -168,8 +168,10 @@ fn write(
     out: Output,
 ) -> Result<ExitCode> {
     let (file, bytes) = (path.display(), proof.len());
-    tidewater_net::durable_file::create(path, proof)
-        .with_context(|| format!("cannot write {file}"))?;
+    crate::output_file::write(path, proof, |old| {
+        WithAdmission::<OutcomeProof>::from_bytes(old.clone()).is_ok()
+            || WithAdmission::<Receipt>::from_bytes(old).is_ok()
+    })?;
     let about =
         result["transaction"].as_str().map(|id| format!(" --accept {outcome} --transaction {id}"));
     let verify = dir_arg.suggest(&format!("verify {file}{}", about.unwrap_or_default()));

@@ -3,11 +3,11 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use serde_json::json;
 use tidewater_cli::Output;
 use tidewater_deploy::{NetworkDir, Placement};
-use tidewater_net::{NodeName, versioned_toml};
+use tidewater_net::{NodeName, ValidatorEntry, versioned_toml};
 
 use crate::committee_change::fingerprint;
 use crate::placement::placement;
@@ -35,8 +35,9 @@ pub fn make(args: Args, dir: &NetworkDir, out: Output) -> Result<()> {
     let path = args.out.unwrap_or_else(|| format!("validator-{number}.member").into());
     let (file, config) = (path.display(), host.config(args.name));
     let member = host.add_validator_with(number, args.address, |member| {
-        tidewater_net::durable_file::create(&path, versioned_toml::to_string(member)?.as_bytes())
-            .with_context(|| format!("cannot write {file}"))
+        crate::output_file::write(&path, versioned_toml::to_string(member)?.as_bytes(), |_| {
+            versioned_toml::load::<ValidatorEntry>(&path).is_ok()
+        })
     })?;
     let start = match host.is_running() {
         true => "`tidewater up` starts it in a moment.".to_owned(),
