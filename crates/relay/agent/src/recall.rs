@@ -101,13 +101,18 @@ impl Recall {
         Some(reason.map_or(Fate::Delivered, Fate::Refused))
     }
 
-    /// Restricts a request's takes from the lanes that are being compared to sends from before the
-    /// recovery.
+    /// Restricts a request's takes to sends from before the recovery, on the lanes that are being
+    /// compared and on those whose taken sends wait here for that.
     pub fn restrict(&self, host: &Host, request: &mut CommitRequest) {
         let Some(start) = host.relay_state().recoveries().last() else { return };
         let name = |id: &LedgerId| &host.register().ledgers()[id.index()].name;
+        let relay = host.relay_state();
+        let waits = |id| relay.loss(id).is_some() && !relay.is_open(id) && !relay.is_closed(id);
+        let compared =
+            host.register().ledger_ids().filter(|it| self.lanes.contains_key(it) || waits(*it));
+        let compared = Vec::from_iter(compared);
         for take in &mut request.takes {
-            if self.lanes.keys().any(|it| *name(it) == take.destination) {
+            if compared.iter().any(|it| *name(it) == take.destination) {
                 take.made_before_ms = start.header.time_ms;
             }
         }

@@ -52,13 +52,16 @@ begin
         jsonb_build_object(lane, jsonb_build_array(unread::text, next_row[1], next_row[2])))::text, false);
 end $$;
 
--- Like `take`, for the sends that were made before a time. It needs no cursor, since it is rarely called.
+-- Like `take`, for the sends from before the latest restore. It needs no cursor, since it is rarely called.
+-- `cutoff` is by the agent's clock, and counts only if no step has marked those sends.
 create or replace function tidewater_private.take_older(lane text, max_sends bigint, max_bytes bigint, cutoff timestamptz) returns bigint[]
 language sql as $$
     with oldest as (
         select q.ctid, q.xid, q.send, sum(q.bytes) over (order by q.xid, q.send) - q.bytes < max_bytes as fits
         from tidewater_private.queue q
-        where q.destination = lane and (select sent_at from tidewater_private.sends where id = q.send) < cutoff
+        where q.destination = lane
+          and coalesce(q.send <= (select last_restored_send from tidewater_private.send_gate),
+                       (select sent_at from tidewater_private.sends where id = q.send) < cutoff)
         order by q.xid, q.send limit max_sends
     ), deleted as (
         delete from tidewater_private.queue where ctid = any (array(select ctid from oldest where fits))

@@ -54,3 +54,6 @@ drop function if exists tidewater_private.commit, tidewater_private.receive, tid
     tidewater.pay(text, text, text, text, text, numeric, text, timestamptz, boolean), tidewater_private.is_pruned,
     tidewater_private.require_debit, tidewater_private.require_first_send, tidewater_private.require_open_gate,
     tidewater_private.bisect, tidewater_private.first_conflict;
+
+-- The last id that a send from before the latest restore can have (send_gate.sql).
+alter table tidewater_private.send_gate add last_restored_send bigint;
