@@ -1,0 +1,13 @@
+# sql-10: a bad payment got a good one refused
+
+**How it showed.** An owner required a notice before each payment. An unannounced payment in the same step got an announced one refused.
+
+**Who found it.** An outside check of the connectors.
+
+**Cause.** Bisection tried each half of the batch alone.
+
+**Fix.** `find_failures` tries prefixes, without the refused effects. Keeping the passing halves applied would be cheaper, but a function need not work twice in one transaction (database-4).
+
+**Tests.** `sql_10_probe_out_of_order.py`.
+
+**Cost and limits.** Each error repeats the accepted effects before it, so a batch with many errors takes quadratic time. That was not measured. A function that treats a batch otherwise than its effects in order can still refuse a good message.

@@ -1,0 +1,13 @@
+# sql-4, sql-11 and sql-1: the wrong sends were compared after a restore
+
+**How it showed.** A send left twice if it was prepared in the backup, or if the clock of the database was ahead. A new send on a deferred lane was called delivered, and never left.
+
+**Who found it.** An outside check of the connectors.
+
+**Cause.** The comparison took the committed sends from before a time, and a deferred lane took any send.
+
+**Fix.** While the gate is closed, a step records the last id of a send, and fails while a prepared transaction has one. A lane that awaits its comparison takes only sends up to that id.
+
+**Tests.** `sql_4_prepared_send_leaves_twice.py`, `sql_11_database_clock_pays_twice.py` and `sql_1_new_send_after_deferral.py`.
+
+**Cost and limits.** A recovery waits for the coordinator. New sends on a deferred lane cause a step at each checkpoint. Other connectors still go by the time, and sends are still matched by their contents.
