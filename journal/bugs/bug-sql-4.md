@@ -11,3 +11,5 @@
 **Tests.** `sql_4_prepared_send_leaves_twice.py`, `sql_11_database_clock_pays_twice.py` and `sql_1_new_send_after_deferral.py`.
 
 **Cost and limits.** A recovery waits for the coordinator. New sends on a deferred lane cause a step at each checkpoint. Other connectors still go by the time, and sends are still matched by their contents.
+
+**What failed.** sql-1 is still open: its script fails as before, and is expected to. The gate closes again at the later reconciliation, which probably moves the recorded id past the new sends.

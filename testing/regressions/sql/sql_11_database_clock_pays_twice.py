@@ -55,8 +55,9 @@ with Bank() as net:
     net.run("nodes", "stop", "ledger/0/0")
     sql(
         london.app,
-        "select ledger.pay('salary ' || n, '0', 'frankfurt', '7', 'EUR', 1, 'salary ' || n) from "
-        "generate_series(1, 3000) n",
+        """select count(id) from ledger.pay_many(array(
+           select tidewater.request('salary ' || n, '0', 'frankfurt', '7', 'EUR', 1, 'salary ' || n)
+           from generate_series(1, 3000) n))""",
     )
     backup.copy_of(london.root)
     net.run("nodes", "start", "ledger/0/0")
