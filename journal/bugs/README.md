@@ -1,6 +1,6 @@
 # Bugs
 
-Each entry says how one bug showed, who found it, its cause, its fix, its test and its cost. The [known issues](../../docs/known-issues.md) list those that are open.
+Each entry says how one bug showed, who found it, its cause, its fix, its test and its cost. The [known issues](../../README.md#known-issues) list those that are open.
 
 - [A flood of handshakes evicted a listed key's new connection](bug-unread-hint.md)
 - [agent-1: an agent and its standby fenced each other for ever](bug-agent-1.md)

@@ -1,6 +1,6 @@
 # What we know of the open bugs that the first fixes left or caused
 
-The README's [known issues](../../docs/known-issues.md) say what each costs a user. This page keeps the causes, and the fixes that are left to try. None of those has been built.
+The README's [known issues](../../README.md#known-issues) say what each costs a user. This page keeps the causes, and the fixes that are left to try. None of those has been built.
 
 | entries | found by | cause | fix to try |
 | --- | --- | --- | --- |

@@ -74,9 +74,9 @@ fn every_link_of_the_manual_leads_somewhere() {
 }
 
 #[test]
-fn only_the_known_issues_name_a_bug() {
+fn the_manual_names_no_bug_by_its_id() {
     let mut named = Vec::new();
-    for page in manual().into_iter().filter(|it| !it.ends_with("known-issues.md")) {
+    for page in manual() {
         let text = prose(&page);
         for series in BUG_SERIES.map(|it| format!("{it}-")) {
             if text.split(&series).skip(1).any(|rest| rest.starts_with(char::is_numeric)) {
