@@ -1,0 +1,41 @@
+# test: an_old_plan_abandons_no_later_loss
+#   fails with: BUG: one governor has abandoned blocks
+#   bug: ops-13
+"""A plan and a signature from before a loss abandon that loss's blocks, so one governor decides it
+alone.
+
+recovery.md: "A plan abandons a ledger's lost blocks only if it was written after the loss ...
+`order` refuses any other plan." One governor signs after a first loss, which a newer copy then
+heals. After a second loss, another governor signs the old plan.
+
+--control: the plan was written and signed without any loss.
+"""
+
+from common import CONTROL, main, need
+
+
+def play(net):
+    net.start()
+    net.run("backup", "monday", "--ledger", "london")
+    need(net.pays("london", "frankfurt"), "a payment")
+    if not CONTROL:
+        net.run("nodes", "stop", "ledger/0/0..3")
+        net.run("backup", "newest", "--ledger", "london")
+        net.lose_and_restore(0, "monday")
+    net.run("recovery", "propose", "plan.toml")
+    net.run("recovery", "order", "plan.toml", "--key", net.key(0, 0))
+    if not CONTROL:
+        net.run("nodes", "stop", "ledger/0/0..3")
+        net.run("restore", "newest", "--ledger", "london")
+        net.run("nodes", "start", "ledger/0/0..3")
+    need(net.pays("london", "frankfurt", 60), "a payment after the first signature")
+
+    net.lose_and_restore(0, "monday")
+    done = net.show("recovery", "order", "plan.toml", "--key", net.key(0, 1))
+    return [
+        "one governor has abandoned blocks that did not exist when the plan was written and the "
+        "other signed"
+    ] * ("has begun era" in done.text)
+
+
+main(play)

@@ -1,0 +1,51 @@
+"""A ledger that is restored by backups.md forks and is frozen, if no payment has crossed its lanes
+since the backup.
+
+Every validator and the relayer run throughout. backups.md says that the ledger then either signs
+nothing, or goes on.
+
+--control: london makes one payment after the backup. It then signs nothing, and is recovered.
+"""
+
+import shutil
+import time
+
+from common import CONTROL, main, need, until
+
+
+def play(net):
+    net.start()
+    net.pay("london/1", "frankfurt/1", 1, "--wait")
+    time.sleep(5)
+    net.run("backup", "monday")
+    CONTROL and net.pay("london/1", "frankfurt/1", 1, "--wait")
+    time.sleep(3)
+
+    net.run("nodes", "stop", "ledger/0/0..3")
+    for replica in range(4):
+        shutil.rmtree(net.data(0, replica))
+    net.run("restore", "monday", "--ledger", "london")
+    net.run("nodes", "start", "ledger/0/0..3")
+
+    def is_lost():
+        return "was restored from an old backup" in net.run("health", check=False).text
+
+    need(
+        until(lambda: net.is_ready("ledger/0/0") or is_lost(), 60),
+        "london neither runs nor reports a loss",
+    )
+    if is_lost():
+        net.show("health")
+        net.recover(0, "plan.toml", [1])
+    time.sleep(5)
+    pays = net.pays("london", "frankfurt", 15)
+    is_frozen = "by a fork of ledger london" in net.show("health").text
+    net.show("evidence", "list")
+    need(pays or is_frozen, "no payment arrives")
+    return [
+        "after a restore by the runbook, london has forked, its lanes are frozen, and evidence "
+        "names its honest replicas"
+    ] * is_frozen
+
+
+main(play)

@@ -1,0 +1,99 @@
+"""A payment that was delivered and debited is answered with 422 `invalid`.
+
+Senders repeat their POSTs, as those do that have missed the first answer. Just then london fails,
+and is restored from a backup. They go on posting the same bytes. --control: their first repeats
+come after the failure. --long: london is down for 70 s.
+"""
+
+import os
+import signal
+import sys
+import threading
+import time
+
+from lib import CONTROL, main, need, say, until
+
+
+def play(net):
+    net.start("rr")
+    net.backup(0, "backup")
+    posts = [
+        {
+            "transaction": net.sign(
+                0, 10 + n, 0, [dict(dst=1, to="9", amount=50000, mark=f"invoice-{n}")]
+            ).hex()
+        }
+        for n in range(20)
+    ]
+    [net.get("/v1/transactions", it) for it in posts]
+    net.get("/v1/messages/0/1/19/receipt")
+    pids, answers, stop = (
+        [it["pid"] for name, it in net.nodes().items() if name.startswith("ledger/0/")],
+        {},
+        threading.Event(),
+    )
+
+    def repeat(n):
+        for _ in range(200):
+            answers[n] = net.ask("/v1/transactions", posts[n])
+            if answers[n][0] != 503 or stop.wait(1):
+                break
+
+    def repeats():
+        for n in range(20):
+            threading.Thread(target=repeat, args=(n,), daemon=True).start()
+            time.sleep(0.04)
+
+    def other_user():
+        for n in range(8):
+            threading.Thread(
+                target=net.ask,
+                args=(
+                    "/v1/transactions",
+                    {
+                        "transaction": net.sign(
+                            0, 8, n, [dict(dst=1, to="8", amount=1, mark="other")]
+                        ).hex()
+                    },
+                ),
+                daemon=True,
+            ).start()
+            if stop.wait(10):
+                break
+
+    CONTROL or repeats()
+    [os.kill(it, signal.SIGSTOP) for it in pids]
+    net.run("nodes", "stop", "ledger/0/0..3")
+    CONTROL and repeats()
+    "--long" in sys.argv and (
+        threading.Thread(target=other_user, daemon=True).start(),
+        time.sleep(70),
+    )
+    net.lose_and_restore(0, "backup")
+    said = net.recover(0)
+    until(lambda: len(answers) == 20, 35)
+    time.sleep(3)
+    stop.set()
+    say(
+        "`reconcile` lists",
+        sum(it["is_delivered"] for it in said["lanes"][0]["report"]["lost"]),
+        "of the 20 as delivered. The last answers:",
+        [answers[n][0] for n in sorted(answers)],
+    )
+
+    def balance(account):
+        return net.json("balance", account)["balances"]["EUR"]
+
+    need(
+        balance("frankfurt/9") == "10000010000.00"
+        and all(balance(f"london/{10 + n}") == "9999999500.00" for n in range(20)),
+        "the payments were not made",
+    )
+    return [
+        f"london/{10 + n} has paid 500.00 EUR, and is told {code} {a['type']}: {a['detail']}"
+        for n, (code, a) in answers.items()
+        if code in (409, 422)
+    ]
+
+
+main(play)
