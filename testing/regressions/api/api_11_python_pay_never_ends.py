@@ -1,3 +1,6 @@
+# test: python_pay_gives_up_beside_a_sender_that_wins_every_nonce
+#   fails with: BUG: `pay` outlasted its patience
+#   bug: api-11
 """Python's `pay` neither pays nor gives up while another client sends from the same account.
 
 The other client wins every race: it pays between each of the payer's signatures and its submission.

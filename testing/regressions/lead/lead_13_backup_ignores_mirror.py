@@ -1,6 +1,3 @@
-# test: backup_copies_a_mirror_whose_store_is_lost
-#   fails with: BUG: the mirror has every block
-#   bug: lead-13
 """`backup` overlooks a stopped replica's mirror, although it is the host's newest intact store.
 
 --control: the mirror is lost, and the store survives."""

@@ -1,3 +1,4 @@
+# test: an_old_last_signed_makes_no_second_history
 """With an old `last_signed`, an agent signs two histories that both verify.
 
 The validators are down while the first is signed. Needs `pg_config` or TIDEWATER_POSTGRES_BIN.

@@ -1,6 +1,3 @@
-# test: a_slow_mirror_is_not_called_corrupt
-#   fails with: BUG: with a slow disk and no damage
-#   bug: store-5
 """A slow mirror makes the replica call an intact file corrupt, and exit.
 
 london has one replica. Each rename on its mirror's volume takes 0.3 s, as on a busy network disk.
