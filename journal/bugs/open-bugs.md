@@ -20,6 +20,20 @@ The README's [known issues](../../README.md#known-issues) say what each costs a 
 | users-5, users-9 (what remains) | The fixes' author | A lane may queue 2,048 s of its byte budget, of which ten minutes are already 2.4 GB, and [320 s of a raised fuel budget](bug-users-9.md). | Let governors set each lane's backlog apart from its rate. |
 | users-8, known-19 (what remains) | A review of what users can send, and a reading of this journal | See [users-8](bug-users-8.md#why-no-rule-of-admission-mends-the-rest) and [known-19](bug-known-19-ledger.md). | The same entries. |
 
+## Which open bugs have a test
+
+`git grep -e 'fails with:' -e should_panic` finds the tests that are expected to fail. The script of a find such as ops-8 is `testing/regressions/ops/ops_8_*.py`.
+
+These scripts declare no test yet, because they hang on a race, a quick machine or a mount namespace, repeat another, or have not run twice: api-1, api-8, api-12, api-16, api-17, api-18, core-3, core-5, core-7, lead-1, lead-2, lead-3, lead-4, lead-6, lead-10, lead-12, lead-14, lead-18, ops-5, ops-6, ops-7, ops-14, record-1, record-3, record-5, record-6, record-8, sql-3, sql-9, sql-14, sql-15, store-3, store-4, store-6, store-7, store-8, store-9, store-10.
+
+- ops-5 now passes, and that shows no fix: the restored ledger goes on with no recovery, and nobody proves a fork.
+- core-5 passes too. Its forced pause did not cause the delay, although the code still charges wall time.
+- core-7 passed in its one run, under rules 1, with a dispute that froze the lane.
+
+A known issue with neither a mark nor one of these scripts has no test.
+
+## The rest
+
 Smaller things that were noticed and not mended:
 
 - A gateway's handlers are bounded by count and not by bytes, and a listed key is not charged for the read buffers that it pins.
