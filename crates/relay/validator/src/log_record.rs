@@ -2,14 +2,14 @@
 //!
 //! A record holds each checkpoint as a [`Delta`] from the one of the same source before it, so a write
 //! costs only the rows that changed. A snapshot depends on no earlier record. An earlier release's
-//! record is a plain list of checkpoints.
+//! record is a plain list of checkpoints, which a stamp may follow.
 
 use std::collections::BTreeMap;
 
 use tidewater_connector::Delta;
 use tidewater_net::durable_file::seal::Stamp;
 use tidewater_protocol::{
-    Bytes, Checkpoint, Decode, DecodeError, Digest, Encode, LedgerId, NetworkId, canonical,
+    Bytes, Checkpoint, Decode, DecodeError, Digest, Encode, LedgerId, NetworkId, Reader, canonical,
 };
 
 /// The first bytes of a record. No plain list is so long.
@@ -17,7 +17,7 @@ const MARKER: [u8; 4] = [0xff; 4];
 
 /// One record, as it is on disk.
 pub(crate) enum Record {
-    Plain(Vec<Checkpoint>),
+    Plain(Vec<Checkpoint>, Option<Stamp>),
     Deltas(Deltas),
 }
 
@@ -34,16 +34,18 @@ canonical!(struct Deltas { fingerprint, network, checkpoints, stamp });
 
 impl Record {
     pub fn decode(payload: Bytes) -> Result<Self, DecodeError> {
-        match payload.starts_with(&MARKER) {
-            true => Deltas::from_bytes(payload.slice(MARKER.len()..)).map(Self::Deltas),
-            false => Vec::from_bytes(payload).map(Self::Plain),
+        if payload.starts_with(&MARKER) {
+            return Deltas::from_bytes(payload.slice(MARKER.len()..)).map(Self::Deltas);
         }
+        let mut reader = Reader::new(payload.clone());
+        let (signed, rest) = (reader.read()?, payload.slice(reader.position()..));
+        Ok(Self::Plain(signed, (!rest.is_empty()).then(|| Stamp::from_bytes(rest)).transpose()?))
     }
 
     /// Whether it holds no vote for any other than `network`.
     pub fn is_of(&self, network: NetworkId) -> bool {
         match self {
-            Self::Plain(signed) => signed.iter().all(|it| it.network == network),
+            Self::Plain(signed, _) => signed.iter().all(|it| it.network == network),
             Self::Deltas(record) => record.network == network || record.checkpoints.is_empty(),
         }
     }
@@ -86,7 +88,7 @@ impl Bases {
         record: Record,
     ) -> Result<(Vec<Checkpoint>, Option<Stamp>), DecodeError> {
         let (deltas, stamp) = match record {
-            Record::Plain(signed) => return Ok((signed, None)),
+            Record::Plain(signed, stamp) => return Ok((signed, stamp)),
             Record::Deltas(record) => (record.checkpoints, record.stamp),
         };
         let rebuild = |(source, delta): (LedgerId, Delta)| {
