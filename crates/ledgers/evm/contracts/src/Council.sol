@@ -11,6 +11,7 @@ import {Ownable, Ownable2Step} from "@openzeppelin/contracts/access/Ownable2Step
 /// account count for nothing.
 contract Council is ICouncil, Ownable2Step {
     uint256 private constant MAX_SEALERS = 64;
+    uint8 private constant CLOSED = 2;
 
     address public immutable gateway;
     uint64 public immutable delayS;
@@ -142,7 +143,7 @@ contract Council is ICouncil, Ownable2Step {
     function _isFence(Action calldata action) private view returns (bool) {
         if (action.calls.length > 0 || action.submission.length > 0 || action.lanes.length > 1) return false;
         Lane memory lane = IGateway(gateway).laneOf(action.lanes[0]);
-        return lane.isStopped || !lane.exists;
+        return lane.isStopped || !lane.exists || lane.state == CLOSED;
     }
 
     /// A sealer votes unattended, so one with the owner's account would lift the owner's own stops.

@@ -84,6 +84,12 @@ contract CouncilTest is Fixture {
         require(gateway.laneOf(PEER).isStopped);
     }
 
+    function test_a_fence_needs_the_owner_until_its_lane_is_closed() public {
+        expectNoAction(approve(new bytes[](0), 3, false), IErrors.NotApproved.selector);
+        council.execute(approve(listOf(abi.encodeCall(IActions.setState, (PEER, 2))), 3, true));
+        council.execute(approve(new bytes[](0), 3, false));
+    }
+
     function test_an_action_takes_effect_whole_or_not_at_all() public {
         bytes[] memory calls = new bytes[](2);
         (calls[0], calls[1]) = (pause, abi.encodeCall(IActions.liftStop, PEER));

@@ -20,7 +20,7 @@ interface ICouncil is IErrors {
 
     /// Carries out an action that has the sum of its lanes' nonces, and the votes of q sealers and of the owner.
     /// One that has calls, all of them `announceLimits`, and no submission, needs no owner. Nor does one with neither,
-    /// about one lane that is stopped or was never opened. Anybody may call this.
+    /// about one lane that is stopped or closed, or was never opened. Anybody may call this.
     function execute(Action calldata action) external;
 
     /// Votes to stop the lane from `source`, which the owner or f + 1 sealers do. It has no effect if the
