@@ -1,13 +1,18 @@
 # test: an_adoption_that_skips_a_pruned_restore_names_the_payments_that_are_gone
 #   bug: governors-69
+# test: a_backup_with_unconfirmed_payments_can_skip_a_pruned_restore
+#   arguments: --unconfirmed
+#   bug: adopt-too-old
 """london is restored, pays frankfurt, prunes that lane, and has a second recovery.
 
 frankfurt is then restored from before it had adopted the first. Its adoption of the second must
 resume where london's backup ended, so that the payment is named as gone and is not passed over.
+With `--unconfirmed`, frankfurt's backup has a payment that london had yet to confirm.
 """
 
 import os
 import subprocess
+import sys
 
 from ops import main, need, until
 from runbook_restore import outlive_the_retention
@@ -51,12 +56,22 @@ def play(net):
     def lane(field):
         return net.json("health", "--lane", LANE, check=False).get(field)
 
+    def stop_before_a_confirmation():
+        net.run("nodes", "start", "relayer/0", check=False)
+        pay(1)
+        net.run("nodes", "stop", "relayer/0")
+        return not until(lambda: lane("confirmed") == lane("sent"), 2)
+
     net.start("snapshot_ms = 1000", "recovery_delay_ms = 1000", retention=2)
     net.backup(0, "backup-0")
     for _ in range(20):
         pay(1)
     need(until(lambda: lane("confirmed") == 20, 60), "the confirmation")
+    if is_unconfirmed := "--unconfirmed" in sys.argv:
+        need(until(stop_before_a_confirmation, 120), "an unconfirmed payment")
     net.backup(1, "backup-1")
+    if is_unconfirmed:
+        net.run("nodes", "start", "relayer/0")
     restore(net, 0, "first.toml")
     net.adopt("first.toml", 1, "london")
     let_a_day_pass(net)

@@ -75,15 +75,18 @@ pub async fn plan_resumption<L: RecoveredLane>(
     // This is a binary search over the trees. A list of forgeries would miss a skipped message,
     // which has no effect but still takes a true message's sequence number.
     let (mut shared, mut first) = (held.start, held.end.min(Sequence(sent.size)));
+    let mut has_matched = false;
     while shared < first {
         let probe = Sequence(shared.0.midpoint(first.0));
         let head = source.head_after(probe).await?;
         let have_diverged = head.is_some() && head != tree.head_at(probe.next().0);
+        has_matched |= head.is_some() && !have_diverged;
         if have_diverged { first = probe } else { shared = probe.next() }
     }
-    // The trees were not compared before `held`, and a skipped era may have sent others there.
+    // Without a match the trees were not compared before `first`, since one ledger or the other no longer
+    // has those messages. A skipped era may have sent others there.
     let mut skipped_start = None;
-    if first <= held.start && eras.end > eras.start.next() {
+    if !has_matched && eras.end > eras.start.next() {
         let start = source.era_starts().await?.into_iter().find(|(era, _)| *era > eras.start);
         skipped_start = start.map(|(_, head)| head).filter(|head| head.size < first.0);
     }
@@ -92,5 +95,5 @@ pub async fn plan_resumption<L: RecoveredLane>(
         None if first.0 == sent.size => (sent, ConsistencyProof::default()),
         None => source.prefix(first).await?,
     };
-    Ok(Resumption::at(from, proof, first.max(held.start)))
+    Ok(Resumption::at(from, proof, Sequence(from.size).max(held.start)))
 }

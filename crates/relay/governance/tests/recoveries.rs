@@ -113,8 +113,8 @@ fn an_unused_draft_of_an_earlier_epoch_becomes_no_trust_anchor() {
     );
 }
 
-/// A lane with one message for each letter, whose era 1 began after the first.
-struct Sent(MemoryTree);
+/// A lane with one message for each letter, whose era 1 began after the first, and that has pruned so many.
+struct Sent(MemoryTree, u64);
 
 fn tree(letters: &str) -> MemoryTree {
     letters.bytes().map(|it| Digest::of(&[it])).collect()
@@ -124,10 +124,11 @@ impl RecoveredLane for Sent {
     type Error = Infallible;
 
     async fn head_after(&self, sequence: Sequence) -> Result<Option<TreeHead>, Infallible> {
-        Ok(self.0.head_at(sequence.next().0))
+        Ok(self.0.head_at(sequence.next().0).filter(|_| sequence.0 >= self.1))
     }
 
     async fn prefix(&self, end: Sequence) -> Result<(TreeHead, ConsistencyProof), Infallible> {
+        assert!(end.0 >= self.1, "too old to know");
         let head = self.0.head_at(end.0).unwrap();
         Ok((head, self.consistency(head).await?))
     }
@@ -150,11 +151,24 @@ fn a_lane_resumes_at_its_first_difference_and_never_after_the_start_of_a_skipped
         ("a", "aXYZ", 3, 1, (1, 3)),
         ("abc", "aXYZ", 4, 2, (1, 4)),
     ] {
-        let (source, tree) = (Sent(tree(sent)), tree(applied));
+        let (source, tree) = (Sent(tree(sent), 0), tree(applied));
         let held = AppliedSuffix { sequences: Sequence(held_from)..Sequence(tree.size()), tree };
         let planned = plan_resumption(&source, source.0.head(), Era(0)..Era(era), &held);
         let Ok(found) = planned.now_or_never().unwrap();
         assert_eq!((found.from.size, found.list_from.0), expected, "{sent} and {applied}");
         assert_eq!(found.proof.verify(&found.from, &source.0.head()), Ok(()));
+    }
+}
+
+#[test]
+fn a_lane_resumes_at_the_start_of_a_skipped_era_whose_messages_are_pruned() {
+    for (sent, pruned) in [("abcdef", 5), ("abcdef", 4), ("abcd", 4)] {
+        for held_from in 0..=4 {
+            let (source, tree) = (Sent(tree(sent), pruned), tree("aXYZ"));
+            let held = AppliedSuffix { sequences: Sequence(held_from)..Sequence(4), tree };
+            let planned = plan_resumption(&source, source.0.head(), Era(0)..Era(2), &held);
+            let Ok(found) = planned.now_or_never().unwrap();
+            assert_eq!((found.from.size, found.list_from.0), (1, held_from.max(1)));
+        }
     }
 }

@@ -127,18 +127,14 @@ impl Client {
         sources: &[LedgerId],
     ) -> Result<Vec<LaneDiff>, Error> {
         let client = self.exhaustive();
-        let (tip, mut gap) = (client.newest(destination).await?, Height(0));
-        loop {
-            match client.diff_above(gap, tip.header(), sources).await? {
-                Reading::Whole(diffs) => return Ok(diffs),
-                Reading::BrokenAt(height) => gap = height,
-            }
-        }
+        let tip = client.newest(destination).await?;
+        let read = |oldest| client.diff_from(oldest, tip.header(), sources);
+        client.read_kept_blocks(tip.header(), None, read).await
     }
 
-    async fn diff_above(
+    async fn diff_from(
         &self,
-        gap: Height,
+        oldest: Height,
         tip: &Header,
         sources: &[LedgerId],
     ) -> Result<Reading<Vec<LaneDiff>>, Error> {
@@ -156,7 +152,6 @@ impl Client {
             diffs.push(LaneDiff::new(Lane { source, destination }, tip.cursor(source), adopted));
         }
 
-        let oldest = self.oldest_block(destination, None, gap, tip.height).await?;
         let start =
             self.reading_start(oldest, tip, None, |it| were_all_sent(&ends, sources, it)).await?;
         if let Some(start) = &start {
@@ -228,6 +223,30 @@ impl Client {
         Ok(AppliedSuffix { sequences: Sequence(start)..Sequence(applied), tree })
     }
 
+    /// Calls `read` with the oldest block from which all are kept up to `tip`, and again whenever it
+    /// meets a gap or is overtaken by pruning. For `source`, see [`Self::oldest_block`].
+    pub(crate) async fn read_kept_blocks<T, F: Future<Output = Result<Reading<T>, Error>>>(
+        &self,
+        tip: &Header,
+        source: Option<LedgerId>,
+        read: impl Fn(Height) -> F,
+    ) -> Result<T, Error> {
+        let oldest_above = |gap| self.oldest_block(tip.ledger, source, gap, tip.height);
+        let mut oldest = oldest_above(Height(0)).await?;
+        loop {
+            oldest = match read(oldest).await {
+                Ok(Reading::Whole(result)) => return Ok(result),
+                Ok(Reading::BrokenAt(gap)) => oldest_above(gap).await?,
+                Err(error @ Error::Ledger(LedgerError::Pruned)) => {
+                    let kept = oldest_above(Height(oldest.0.saturating_sub(1))).await?;
+                    let is_same_era = self.ledger(tip.ledger)?.seen_era() == tip.era;
+                    (kept > oldest && is_same_era).then_some(kept).ok_or(error)?
+                }
+                Err(error) => return Err(error),
+            };
+        }
+    }
+
     /// The result of a reading that ended after block `last`, short of `tip`, or gave no block. It
     /// is repeated only if it got somewhere, and the ledger was not restored meanwhile.
     pub(crate) fn broken<T>(&self, last: Height, tip: &Header) -> Result<Reading<T>, Error> {
@@ -239,7 +258,7 @@ impl Client {
 
     /// Returns a block above `gap` that is kept, and whose parent is not. With a `source`, a key
     /// that may read only that ledger's lanes will do.
-    pub(crate) async fn oldest_block(
+    async fn oldest_block(
         &self,
         ledger: LedgerId,
         source: Option<LedgerId>,

@@ -25,25 +25,20 @@ impl Client {
         committees: &[Committee],
     ) -> Result<LostHistory, Error> {
         let client = self.exhaustive();
-        let (tip, mut gap) = (client.newest(lane.source).await?, Height(0));
-        loop {
-            match client.lost_above(gap, tip.header(), lane, loss, committees).await? {
-                Reading::Whole(history) => return Ok(history),
-                Reading::BrokenAt(height) => gap = height,
-            }
-        }
+        let tip = client.newest(lane.source).await?;
+        let read = |oldest| client.lost_from(oldest, tip.header(), lane, loss, committees);
+        client.read_kept_blocks(tip.header(), Some(lane.destination), read).await
     }
 
-    async fn lost_above(
+    async fn lost_from(
         &self,
-        gap: Height,
+        oldest: Height,
         tip: &Header,
         lane: Lane,
         loss: Loss,
         committees: &[Committee],
     ) -> Result<Reading<LostHistory>, Error> {
         let (restored, replicas) = (lane.destination, self.ledger(lane.source)?);
-        let oldest = self.oldest_block(lane.source, Some(restored), gap, tip.height).await?;
         let lost = LostLane { lane: lane.reverse(), loss, committees };
         let is_in_backup = |it: Header| std::future::ready(Ok(lost.is_in_backup(&it)));
         let start = self.reading_start(oldest, tip, Some(restored), is_in_backup).await?;

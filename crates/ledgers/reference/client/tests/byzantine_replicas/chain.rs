@@ -25,6 +25,8 @@ pub struct Chain {
     outbox: Mutex<Vec<Bytes>>,
     /// Whether those are no longer served.
     pub is_outbox_pruned: Mutex<bool>,
+    /// The height below which blocks are no longer served.
+    pub pruned_below: Mutex<u64>,
     lane: Lane,
     /// The batches that were delivered to this ledger.
     pub delivered: Mutex<Vec<BatchWithProof>>,
@@ -42,6 +44,7 @@ impl Chain {
             lost: Mutex::default(),
             outbox: Mutex::default(),
             is_outbox_pruned: Mutex::default(),
+            pruned_below: Mutex::default(),
             delivered: Mutex::default(),
             blocks: Mutex::default(),
             denials: watch::Sender::default(),

@@ -75,3 +75,17 @@ async fn old_blocks_are_read_only_from_the_first_forgery_on() {
     let lane = &client.diff_lanes(LedgerId(1), &[LedgerId(0)]).await.expect("an answer")[0];
     assert_eq!((Vec::from_iter(lane.differences.keys()), lane.compared), (vec![&Sequence(0)], 1));
 }
+
+#[tokio::test]
+async fn the_comparison_begins_again_if_its_blocks_are_pruned_meanwhile() {
+    // The search for the first block to read asks for block 5. The reading asks for the items of block 2.
+    for behaviour in [Behaviour::PrunesAt(5, false), Behaviour::PrunesAt(2, true)] {
+        let network = TestNetwork::start(behaviour);
+        network.deliver_from(&network.other_history(vec![network.transfer(1, 0, 2, 9)]));
+        (1..7).for_each(|hour| network.chains[1].finalize_at(hour * 3_600_000, Vec::new()));
+
+        let client = Client::new(&network.file, &Dialer::anonymous());
+        let lane = &client.diff_lanes(LedgerId(1), &[LedgerId(0)]).await.expect("an answer")[0];
+        assert_eq!((lane.applied, lane.compared), (1, 0));
+    }
+}

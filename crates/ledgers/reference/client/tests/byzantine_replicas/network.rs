@@ -102,6 +102,7 @@ impl TestNetwork {
                         }
                         (0, _)
                         | (1, Behaviour::Stale)
+                        | (_, Behaviour::PrunesAt(..))
                         | (_, Behaviour::Pruned | Behaviour::Skipped | Behaviour::Forgetful) => {
                             behaviour
                         }

@@ -41,6 +41,9 @@ pub enum Behaviour {
     Pruned,
     /// Has skipped the finality proof of block 2. All replicas have.
     Skipped,
+    /// Prunes the blocks below height 4 once it is asked for this height, with or without the block's
+    /// items. All replicas do.
+    PrunesAt(u64, bool),
     /// Has pruned all blocks but its newest. Three replicas have, and the fourth is [`Distant`](Self::Distant).
     Forgetful,
     /// This many replicas serve a lane's excerpts without their events. The others are [`Distant`](Self::Distant).
@@ -216,6 +219,12 @@ serving! { Ledger {
 
     async fn follow(&self, request: Request<pb::FollowRequest>) -> Reply<Self::FollowStream> {
         let (forges, chain, with_blocks) = (self.1 == Behaviour::Forger, self.0.clone(), request.get_ref().with_blocks);
+        if self.1 == Behaviour::PrunesAt(request.get_ref().from_height, with_blocks) {
+            *self.0.pruned_below.lock() = 4;
+        }
+        if request.get_ref().from_height < *self.0.pruned_below.lock() {
+            return Err(Status::not_found("pruned"));
+        }
         if self.1 == Behaviour::Forgetful && request.get_ref().from_height < self.0.tip().header.height.0 {
             return Err(Status::not_found("pruned"));
         } else if self.1 == Behaviour::Distant {
