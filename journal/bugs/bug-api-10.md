@@ -12,3 +12,4 @@ The answer is "try later" until the deadline. "Invalid" would be false, since a 
 **Cost.** Times in nanoseconds, and one in eight random numbers of 64 bits, no longer work as nonces.
 
 **Left.** If an earlier release took such a nonce, and a restore loses that block and begins that nonce's era, it can still pay again. A backup made after the upgrade has the nonce.
+The restored ledger has no record of that transaction, and cannot tell it from a new one: a signature covers no era, and the earlier release took every nonce, so no other range is safe either. `a_later_eras_nonce_that_an_earlier_release_took_is_not_taken_again_after_a_restore` is expected to fail.

@@ -52,6 +52,8 @@ with Net() as net:
 
     opening = balances()
     net.run("backup", "backup")
+    # The restore must lose a block that others have seen, even if the ledger refuses those nonces.
+    net.pay("london/1", "frankfurt/1")
 
     order = Order(1, b"7", None, honest.units.transfer("100", "EUR"))
     stored = deceived.sign(alice, Send((order,)))

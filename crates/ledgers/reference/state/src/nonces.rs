@@ -6,7 +6,16 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-use crate::application::restore::RESERVED_NONCES;
+/// The nonces of the restored eras begin here: above any time in microseconds, and far enough below
+/// 2^53 that JavaScript can hold those of 4,095 eras.
+pub(crate) const FIRST_NONCE: u64 = 1 << 52;
+pub(crate) const NONCES_PER_ERA: u64 = 1 << 40;
+/// Later eras share this one's nonces, so that all stay below 2^62.
+pub(crate) const LAST_ERA: u64 = 1 << 21;
+
+/// The nonces that belong to restored eras.
+pub(crate) const RESERVED_NONCES: Range<u64> =
+    FIRST_NONCE + NONCES_PER_ERA..FIRST_NONCE + (LAST_ERA + 1) * NONCES_PER_ERA;
 
 /// The most ranges of unused nonces that an account may have below its greatest used nonce.
 pub const MAX_GAPS: usize = 16_384;

@@ -9,18 +9,8 @@ use tidewater_host::{Host, LostSends};
 use tidewater_protocol::{Era, LimitChange, LimitOrder, VerifyError, canonical};
 
 use super::Application;
+use crate::nonces::{FIRST_NONCE, LAST_ERA, NONCES_PER_ERA, RESERVED_NONCES};
 use crate::{AccountId, AssetId};
-
-/// The nonces of the restored eras begin here: above any time in microseconds, and far enough below
-/// 2^53 that JavaScript can hold those of 4,095 eras.
-const FIRST_NONCE: u64 = 1 << 52;
-const NONCES_PER_ERA: u64 = 1 << 40;
-/// Later eras share this one's nonces, so that all stay below 2^62.
-const LAST_ERA: u64 = 1 << 21;
-
-/// The nonces that belong to restored eras.
-pub(crate) const RESERVED_NONCES: Range<u64> =
-    FIRST_NONCE + NONCES_PER_ERA..FIRST_NONCE + (LAST_ERA + 1) * NONCES_PER_ERA;
 
 /// The era that a restore must have begun before `nonce` is taken, or 0 if it needs none.
 pub(crate) fn era_needed_for(nonce: u64) -> Era {

@@ -461,3 +461,17 @@ fn a_strangers_key_gets_one_answer_for_used_and_unused_nonces() {
         assert_eq!(error, Err(InvalidTransaction::NonceInDoubt { nonce }));
     }
 }
+
+#[test]
+#[should_panic(expected = "taken again")] // Known issue: journal/bugs/bug-api-10.md
+fn a_later_eras_nonce_that_an_earlier_release_took_is_not_taken_again_after_a_restore() {
+    let mut net = Network::new();
+    let action = Action::Open { key: key(BOB).verifying_key() };
+    let transaction = net.sign(B, ALICE, (1 << 52) + (1 << 40), action);
+    let backup = net.back_up(B);
+    let executed = net.execute(B, transaction.clone());
+    assert!(matches!(result(&executed), TransactionResult::Opened(_)));
+    let (_, recovery) = restore(&mut net, backup);
+    net.execute(B, recovery);
+    assert!(net.of(B).check_transaction(&transaction).is_err(), "taken again");
+}
