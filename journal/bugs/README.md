@@ -2,6 +2,12 @@
 
 Each entry says how one bug showed, who found it, its cause, its fix, its test and its cost. The [known issues](../../README.md#known-issues) list those that are open.
 
+- [`recovery adopt` failed with "too old to know", or passed over pruned payments](bug-adopt-too-old.md)
+- [api-10: a nonce of a later era paid before a restore, and again after it](bug-api-10.md)
+- [After a restore, a payment that a forger had copied was credited twice](bug-copied-payment.md)
+- [A stranger read a private ledger's claims and used nonces from its refusals (core-1, api-5, api-4)](bug-core-1.md)
+- [A transfer of 0 in a new asset stopped a lane (core-6)](bug-core-6.md)
+- [evm-era-end: a chain took a restored peer's lost payments without their debits](bug-evm-era-end.md)
 - [A flood of handshakes evicted a listed key's new connection](bug-unread-hint.md)
 - [agent-1: an agent and its standby fenced each other for ever](bug-agent-1.md)
 - [agent-2: reads of the agent's store were charged to nobody](bug-agent-2.md)

@@ -13,5 +13,6 @@
 Keeping the rule for announcements without a stamp leaves the second sequence open, since a forger chooses the bytes.
 
 **Tests.** `copied_payments.rs` in the host's tests has both sequences, and the earlier release's case. `Adoption.t.sol` has the first. It replaces a test which required the very same bytes to be credited twice: its successor gives the second payment the era of the restore, as a source does. No test shows the bug on real processes.
+Without the fix, and on the code of `5a7d5a61`, both sequences credit 1,007 for payments of 507. `under_rules_1_a_copied_payment_is_credited_once_too` is expected to fail.
 
 **Cost.** A lost history's leaves stay in the state until the source has confirmed as many messages, and on a chain for good. A network has the bug until it switches to rules 2.
