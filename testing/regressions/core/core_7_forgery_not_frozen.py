@@ -1,15 +1,18 @@
+# test: heavy::a_relayer_of_one_lane_freezes_a_forgery_that_it_did_not_see_live
+#   bug: core-7
 """A relayer that is listed for a lane, but not for its source's other lanes, never freezes a
 forgery on that lane that it did not see live.
 
 The source has pruned old blocks, and the relayer is paused while three of four validators forge a
-payment at a height that is not pruned. --control: the relayer is listed for every lane. Needs
-pynacl.
+payment at a height that is not pruned. The destination cannot reach the source, so its own check
+finds nothing. --control: the relayer is listed for every lane.
 """
 
 import hashlib
 import json
 import re
 import signal
+import socket
 import time
 import tomllib
 import urllib.request
@@ -114,6 +117,10 @@ def play(net):
                 "[access.london]\n", f'[access.london]\nrelayers.frankfurt = ["{honest}"]\n'
             )
         )
+    closed = socket.socket()
+    closed.bind(("127.0.0.1", 0))
+    london = json.dumps([f"ledger/0/{it}" for it in range(4)])
+    proxy = f'proxy = {{ address = "127.0.0.1:{closed.getsockname()[1]}", only = {london} }}\n'
     net.start_all()
     net.spawn("gateway", BIN, "explorer", "--http", "127.0.0.1:7099")
 
@@ -168,6 +175,12 @@ def play(net):
             break
     need(until(is_pruned, 40, pause=1), "london did not prune")
     net.kill("relayer-0", "relayer-1")
+    for replica in net.named("ledger-1-"):
+        net.kill(replica)
+        file = net.host / f"{replica}.toml"
+        file.write_text(proxy + file.read_text())
+        net.start(replica)
+        need(until(lambda it=replica: net.is_ready(it), 90), "a replica did not become ready")
     net.start("relayer-0")
     time.sleep(15)
 

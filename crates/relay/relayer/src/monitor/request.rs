@@ -57,7 +57,7 @@ pub struct EvidenceInputs {
     pub ending: Option<VerifiedHeader>,
     /// The results of the reads that succeeded.
     pub read: Vec<BatchWithProof>,
-    /// Whether the source has pruned the suspect's height, and has answered or pruned every read.
+    /// Whether the source has pruned the suspect's height, and has answered, pruned or refused every read.
     pub pruned: bool,
 }
 

@@ -129,7 +129,11 @@ async fn fetch(
     let reads = reads.map(|(to, sequences, head)| source.read(to, sequences, head, 0));
     let height = request.suspect.checkpoint().height;
     let (finality, read) = tokio::join!(source.header_at(height), join_all(reads));
-    let is_definitive = |read: &Result<_, _>| matches!(read, Ok(_) | Err(LedgerError::Pruned));
+    // A lane that this relayer may not read is left to its own relayers. Waiting for it would fill the
+    // monitor's queue with true certificates.
+    let is_definitive = |read: &Result<_, _>| {
+        matches!(read, Ok(_) | Err(LedgerError::Pruned | LedgerError::Refused(_)))
+    };
     // A forged certificate may claim height 0, which no header has, so that counts as pruned.
     let is_pruned = finality == Err(LedgerError::Pruned) || height.0 == 0;
     let needs_ending = is_pruned && request.needs_ending;
