@@ -18,4 +18,4 @@ A replica that has prepared a recovery, and has not voted in it, now follows its
 ## An invalid proof during a revision
 
 The next full run failed `every_answer::is_true_across_a_revision_of_keys`: the gateway served a proof that did not verify. By reading, it had fetched the receipts under the old keys, and then added the key proofs that retire them.
-It now verifies a file that has key proofs, and answers "ask again" if that fails.
+The client now reads a proof again if a revision became known meanwhile, and verifies a file that has key proofs. `a_proof_whose_keys_are_retired_while_it_is_read_is_read_again` forces the race, and without those two checks its file fails with `RetiredKey`.

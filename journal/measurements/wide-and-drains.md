@@ -57,7 +57,7 @@ It shared its machine with builds and other networks, at a load average of 150 t
 
 An idle replica of the test build takes 8% of a core, as it did at `488b43de`. Twenty networks at once thus burn 17 of 32 cores, so the run slows down several times when other work takes a third of the machine.
 
-A third run failed only `idle_lanes`, which counted 23 reads and allows 22. We suspect that a restarted relayer shares a read only among the lanes whose cursors it learns together.
+A third run failed only `idle_lanes`, which counted 23 reads and allows 22. A restarted relayer shared a read only among the lanes whose cursors it learnt together, so its first reads now wait up to 2 s for the rest. `a_relayer_reads_each_source_at_once_although_its_destinations_answer_one_by_one` forces that order, and counts the same 23 reads without the wait.
 
 ## At `a27270a3`
 

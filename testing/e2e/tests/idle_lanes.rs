@@ -30,13 +30,17 @@ fn carry(mut from: impl Read, mut to: TcpStream, total: &AtomicU64) {
     _ = to.shutdown(Shutdown::Both);
 }
 
-/// Serves one HTTP `CONNECT` request, and counts its bytes.
-fn tunnel(near: TcpStream) -> Option<()> {
+/// Serves one HTTP `CONNECT` request, and counts its bytes. Any but one to `source` waits for `delay`.
+fn tunnel(near: TcpStream, source: &str, delay: Duration) -> Option<()> {
     let (mut reader, mut request) = (BufReader::new(near.try_clone().ok()?), String::new());
     while !request.ends_with("\r\n\r\n") {
         reader.read_line(&mut request).ok().filter(|count| *count > 0)?;
     }
-    let far = TcpStream::connect(request.split(' ').nth(1)?).ok()?;
+    let address = request.split(' ').nth(1)?;
+    if address != source {
+        thread::sleep(delay);
+    }
+    let far = TcpStream::connect(address).ok()?;
     (&near).write_all(b"HTTP/1.1 200 OK\r\n\r\n").ok()?;
     let replies = far.try_clone().ok()?;
     thread::spawn(|| carry(replies, near, &RECEIVED));
@@ -46,6 +50,16 @@ fn tunnel(near: TcpStream) -> Option<()> {
 
 #[test]
 fn a_relayer_reads_each_source_at_once_and_then_spends_nothing_on_idle_lanes() {
+    play(Duration::ZERO);
+}
+
+#[test]
+fn a_relayer_reads_each_source_at_once_although_its_destinations_answer_one_by_one() {
+    play(Duration::from_millis(50));
+}
+
+/// Each of the relayer's connections opens `spacing` after the one before.
+fn play(spacing: Duration) {
     let (workspace, proxy) = (Workspace::new(), TcpListener::bind("127.0.0.1:0").unwrap());
     let _up = workspace.up(&format!(
         "--ledgers {LEDGERS} --replicas 1 --validators 4 --relayers 1 --accounts 2400"
@@ -63,8 +77,12 @@ fn a_relayer_reads_each_source_at_once_and_then_spends_nothing_on_idle_lanes() {
 
     let replicas = Vec::from_iter((0..LEDGERS).map(|it| NodeName::Replica(LedgerId(it), 0)));
     workspace.host().route(NodeName::Relayer(0), proxy.local_addr().unwrap(), &replicas).unwrap();
+    let source = workspace.network_dir().network().replica_contacts(LedgerId(0)).remove(0).address;
     thread::spawn(move || {
-        proxy.incoming().flatten().for_each(|it| _ = thread::spawn(|| tunnel(it)))
+        for (near, turn) in proxy.incoming().flatten().zip((0..LEDGERS.into()).cycle()) {
+            let source = source.to_string();
+            thread::spawn(move || tunnel(near, &source, spacing * turn));
+        }
     });
     workspace.run("nodes start relayer/0");
     for to in 1..LEDGERS {
