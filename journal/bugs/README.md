@@ -251,6 +251,13 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [A ledger made no block while its round trip was over two seconds (stall-43)](bug-stall-43.md)
 - [A peer that served nothing delayed a state sync by eight seconds (stall-44)](bug-stall-44.md)
 - [stall-50 and stall-60: a restarted leaver that no ledger served kept its key past the deadline](bug-stall-50.md)
+- [store-1, ops-3: a kill during a start cost a mirrored replica its good copy](bug-store-1.md)
+- [store-2: a mirror's damage was copied onto the intact store](bug-store-2.md)
+- [store-5: a slow mirror was called corrupt](bug-store-5.md)
+- [store-8: new disks were ready without the kept messages](bug-store-8.md)
+- [ops-1: `restore` replaced the newest store by an older backup](bug-ops-1.md)
+- [lead-2: an unmounted mirror was made again on the store's own disk](bug-lead-2.md)
+- [lead-7, lead-13, use-9: `backup` judged a ledger by its local data folders alone](bug-lead-7.md)
 - [An unused rotation record passed for a later copy that could not be read](bug-unused-rotation-record.md)
 - [`up --load` ended on a slow machine](bug-up-load.md)
 - [A stranger could abort a node, or pin gigabytes in a replica or a gateway (users-1, users-3, clients-11)](bug-users-1.md)
