@@ -7,7 +7,6 @@ mod contents;
 mod copy_on_write;
 mod directory;
 mod memory;
-mod mirrored;
 mod read_only;
 
 use std::io;
@@ -17,7 +16,6 @@ use std::time::Duration;
 pub(crate) use copy_on_write::CopyOnWrite;
 pub use directory::Directory;
 pub use memory::{Fault, MemoryDisk};
-pub use mirrored::Mirrored;
 pub(crate) use read_only::ReadOnly;
 
 /// A directory that one store uses exclusively.

@@ -9,9 +9,8 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 
-use super::{Disk, File};
 use crate::log::TEMP_SUFFIX;
-use crate::volume;
+use crate::{Disk, File, volume};
 
 const COMPARED_AT_ONCE: u64 = 1 << 20;
 
