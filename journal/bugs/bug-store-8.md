@@ -6,6 +6,6 @@
 
 **Fix.** Whatever one peer offers is fetched, since each range is proved. The count only decides whether a failure leaves the backfill unfinished.
 
-**Test.** `kept_messages_are_fetched_from_the_only_peer_that_has_them`.
+**Test.** `kept_messages_are_fetched_from_the_only_peer_that_has_them`. `testing/regressions/store/store_8_new_disks_skip_kept_messages.py` is run by hand.
 
 **Cost.** A false offer costs the backfill a few requests. If the only holder falls silent, it is still not awaited: nothing tells it from a faulty peer.
