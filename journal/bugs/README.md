@@ -267,3 +267,4 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [A faster relayer stopped every outcome (the first half of safety-5)](faster-relayer.md)
 - [What we know of the open bugs that the first fixes left or caused](open-bugs.md)
 - [refused-1: Byzantine readers of an agent's store stopped a backlog](bug-refused-1.md)
+- [upgrade-1: a network of `5a7d5a61` did not start after its upgrade](bug-upgrade-1.md)

@@ -13,13 +13,17 @@
 # test: a_network_of_5a7d5a61_with_a_join_and_a_restore_survives_a_killed_upgrade
 #   arguments: eventful earlier_network_5a7d5a61_eventful.tar.xz
 #   bug: upgrade-1
-"""Upgrades the data that 3dea7f5b, 488b43de or 5a7d5a61 left: `earlier_network.py busy|quiet|unprepared|eventful [ARCHIVE]`. `make_earlier_network.py` describes it.
+# test: a_network_of_5a7d5a61_with_a_mirror_and_a_full_lane_is_upgraded_and_its_backup_restores
+#   arguments: loaded earlier_network_5a7d5a61_loaded.tar.xz
+#   bug: upgrade-1
+"""Upgrades the data that 3dea7f5b, 488b43de or 5a7d5a61 left: `earlier_network.py busy|quiet|unprepared|loaded|eventful [ARCHIVE]`. `make_earlier_network.py` describes it.
 
 busy: every node and `upgrade` refuse, and change nothing. quiet: the network goes on, with its balances, its proof and its laggard.
 unprepared: blocks and steps that sent the old bodies are replayed, and the bodies in the lanes keep their outcomes.
+loaded: the same with a mirror, and with more calls in a lane than this release would admit. The earlier release's backup is then restored.
 eventful: the same after a join, a restore and evidence, and the upgrade is killed again and again.
-The last three then switch to rules 2, with payments in both lanes."""
-import hashlib, itertools, os, re, signal, subprocess, sys, tomllib
+The last four then switch to rules 2, with payments in both lanes."""
+import hashlib, itertools, os, re, shutil, signal, subprocess, sys, tomllib
 from decimal import Decimal
 from pathlib import Path
 from ops import BIN, main, need, until
@@ -44,7 +48,7 @@ def unpack(net, server):
     server.tool("psql", "-qv", "ON_ERROR_STOP=1", "-f", net.dir / "dump.sql", url("postgres"))
     (net.host / "keys/ledger-1-0.url").write_text(url("ledger_agent"))
     config = net.host / "ledger-1-0.toml"
-    config.write_text("single_copy = true\n" + config.read_text())
+    config.write_text("single_copy = true\n" + config.read_text().replace("single_copy = true\n", ""))
     return url("postgres")
 
 
@@ -107,6 +111,14 @@ def unprepared(net, url, expect):
     done = net.show("replica", "--config", net.host / "ledger-0-0.toml", timeout=60)
     expect(done.returncode != 0 and "`tidewater upgrade`" in done.stderr, "a replica does not say what to do")
     resume(net, url, expect)
+
+
+def loaded(net, url, expect):
+    unprepared(net, url, expect)
+    net.down()
+    for folder in (net.host / "mirror", *net.host.glob("data/ledger-0-?")):
+        shutil.rmtree(folder)
+    expect(net.show("restore", net.dir / "backup").returncode == 0, "the earlier release's backup is refused")
 
 
 def resume(net, url, expect):
@@ -177,7 +189,7 @@ def play(net):
     net.servers, bugs = [], []
     server = Server(net, "postgres")
     try:
-        {"busy": busy, "quiet": quiet, "unprepared": unprepared, "eventful": eventful}[MOMENT](net, unpack(net, server), lambda holds, words: holds or bugs.append(words))
+        {"busy": busy, "quiet": quiet, "unprepared": unprepared, "loaded": loaded, "eventful": eventful}[MOMENT](net, unpack(net, server), lambda holds, words: holds or bugs.append(words))
     finally:
         server.crash()
     return bugs

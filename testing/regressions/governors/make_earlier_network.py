@@ -7,9 +7,11 @@ quiet: the changelog's steps were followed. ledger/0/3 has a store from before t
 
 With --unprepared, for 488b43de, it has one moment: both ledgers have paid, been refused and refunded since london's snapshot, and each has a payment in its lane.
 With --eventful, for 488b43de or 5a7d5a61, a validator has also equivocated, madrid has joined, and london has been restored from a backup.
+With --loaded, for 5a7d5a61, london has a mirror, a snapshot and a backup. Its lane has as many calls as that release let wait.
 With --eventful --first, for 3dea7f5b, frankfurt has been restored too, more proofs are kept, and the steps of upgrade.md were followed.
 That release has no reconciliation, so london's lost payment stays undebited. $TIDEWATER_BIN must lie beside the earlier harness."""
 import re, shutil, subprocess, sys, time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from ops import main, need, until
 from upgrade import OLD, await_snapshot, contest_a_change, idle_agent, pay, pay_from_frankfurt, use
@@ -60,6 +62,14 @@ def unprepared(net):
     use(OLD)
     need(net.up("--kinds", "reference,postgres", "--ledgers", 2, "--validators", 4, "--relayers", 1, "--accounts", 200, "--checkpoint-ms", 100), "up")
     net.run("limits", "hold", "london/frankfurt", "--from", 0, *net.governors(1))
+    pay_after_a_snapshot(net)
+    net.run("limits", "hold", "frankfurt/london", "--from", 0, *net.governors(0))
+    leave_payments_waiting(net)
+    save(net, "unprepared")
+    return archive(net, "unprepared")
+
+
+def pay_after_a_snapshot(net):
     # Late notices are work for london, and fill no lane.
     await_snapshot(net, 0, "london", "frankfurt/1", "--deadline", "@1")
     pay_from_frankfurt(net, "paid", "2", 1), pay_from_frankfurt(net, "refused", "nobody", 5)
@@ -67,12 +77,33 @@ def unprepared(net):
     need(until(lambda: net.json("status", refused, check=False).get("stage") == "refunded", 120), "the refund")
     paid = net.json("send", "transfer", "--from", "london/1", "--to", "frankfurt/1", "--amount", 2, "--wait")["message"]
     net.run("proof", paid, "-o", "paid.proof")
-    net.run("limits", "hold", "frankfurt/london", "--from", 0, *net.governors(0))
+
+
+def leave_payments_waiting(net):
     net.run("nodes", "stop", "relayer/0")
     need(pay(net, "london/1", "frankfurt/1", 90) and pay(net, "london/1", "frankfurt/nobody", 4), "the payments that wait")
     pay_from_frankfurt(net, "waits", "3", 2), time.sleep(2)
-    save(net, "unprepared")
-    return archive(net, "unprepared")
+
+
+def loaded(net):
+    def fill_lane(account):
+        call = ["--from", f"london/{account}", "--to", "frankfurt/1", "--hex", "02", "--fuel", 1_000_000, "--timeout", 10]
+        while net.run("send", "call", *call, check=False).returncode == 0:
+            pass
+
+    use(OLD)
+    need(net.up("--kinds", "reference,postgres", "--ledgers", 2, "--validators", 4, "--relayers", 1, "--accounts", 200, "--checkpoint-ms", 100), "up")
+    net.down(), (net.host / "mirror").mkdir()
+    config = net.host / "ledger-0-0.toml"
+    config.write_text('mirror = "mirror"\n' + config.read_text())
+    need(net.up(), "the start with a mirror")
+    pay_after_a_snapshot(net)
+    net.run("nodes", "stop", "relayer/0")
+    list(ThreadPoolExecutor(8).map(fill_lane, range(10, 18)))
+    leave_payments_waiting(net)
+    net.run("backup", net.dir / "backup", "--ledger", "london")
+    save(net, "loaded")
+    return archive(net, "loaded")
 
 
 def eventful(net):
@@ -150,4 +181,4 @@ def archive(net, *moments):
     return []
 
 
-main(unprepared if "--unprepared" in sys.argv else eventful if "--eventful" in sys.argv else play)
+main(next((it for it in (unprepared, loaded, eventful) if f"--{it.__name__}" in sys.argv), play))

@@ -19,8 +19,8 @@ use tokio::runtime::Handle;
 
 use crate::AgentError;
 
-/// Up to version 2, a step's input had no seed.
-const VERSION: u8 = 3;
+/// Up to version 2, a step's input had no seed, and up to version 3 no windows.
+const VERSION: u8 = 4;
 /// The version of a release whose steps had other effects on the connector.
 const EARLIER_VERSION: u8 = 1;
 const TAG_BYTES: usize = 32;

@@ -47,15 +47,21 @@ pub struct StepInput {
     pub checkpoint_requested: bool,
     pub submissions: Vec<Submission>,
     pub takes: Takes,
-    /// Random bytes that salt the step's messages. An earlier release's step has none.
+    /// Random bytes that salt the step's messages. The first releases' steps have none.
     pub seed: Option<Digest>,
+    /// Whether the last release with seeds and without windows made the step.
+    pub predates_windows: bool,
 }
+
+/// The byte that follows the seed of a step that has windows.
+const HAS_WINDOWS: u8 = 1;
 
 impl Encode for StepInput {
     fn encode(&self, out: &mut Vec<u8>) {
         (self.parent, self.time_ms, self.is_first, self.checkpoint_requested).encode(out);
         (&self.submissions, &self.takes).encode(out);
         self.seed.inspect(|seed| seed.encode(out));
+        out.extend((!self.is_of_earlier_release()).then_some(HAS_WINDOWS));
     }
 }
 
@@ -65,11 +71,25 @@ impl Decode for StepInput {
         let (parent, time_ms, is_first, checkpoint_requested, submissions, takes) =
             reader.read()?;
         let seed = (reader.remaining() > 0).then(|| reader.read()).transpose()?;
-        Ok(Self { parent, time_ms, is_first, checkpoint_requested, submissions, takes, seed })
+        let predates_windows = seed.is_some() && !reader.skip_prefix(&[HAS_WINDOWS]);
+        Ok(Self {
+            parent,
+            time_ms,
+            is_first,
+            checkpoint_requested,
+            submissions,
+            takes,
+            seed,
+            predates_windows,
+        })
     }
 }
 
 impl StepInput {
+    fn is_of_earlier_release(&self) -> bool {
+        self.seed.is_none() || self.predates_windows
+    }
+
     /// The number of messages that the step delivers.
     pub fn delivered(&self) -> usize {
         let messages = |submission: &Submission| match submission {
@@ -231,7 +251,7 @@ impl State {
                     headers.push_back(state.replay(unexecuted, previous, records, verifier).await?);
                 }
                 if input.parent != state.host.header().digest() {
-                    return Err(match input.seed.is_none() {
+                    return Err(match input.is_of_earlier_release() {
                         true => AgentError::EarlierStep(step),
                         false => Log::Steps.error(step, "belongs to another history"),
                     });
@@ -277,7 +297,10 @@ impl State {
     /// cannot see them there. An earlier release reported them.
     fn requeue_doubts_if_restored(&mut self, input: &StepInput) {
         let abandons = |it: &Submission| matches!(it, Submission::Recovery { lost: Some(_), .. });
-        if input.is_first && input.seed.is_some() && input.submissions.iter().any(abandons) {
+        if input.is_first
+            && !input.is_of_earlier_release()
+            && input.submissions.iter().any(abandons)
+        {
             self.queues.requeue(std::mem::take(&mut self.doubted), &mut self.next);
         }
     }
@@ -447,9 +470,14 @@ impl State {
         self.recall.on_taken(host, names, &input.takes.destinations, &result.sends, &mut self.next);
         self.queues.enqueue(host, names, result.sends, &mut self.next);
         let register = self.host.register().clone();
-        let mut block = self.host.begin_block(input.time_ms, input.seed);
+        let mut block =
+            self.host.begin_stored_block(input.time_ms, input.seed, input.predates_windows);
         effects::execute(&mut block, &input.submissions, planned, &result.refusals, verifier);
-        block.take_lost_sends().into_iter().for_each(|lost| self.recall.begin(lost));
+        for mut lost in block.take_lost_sends() {
+            // Earlier releases matched the waiting sends even with a list that lacks its beginning.
+            lost.incomplete_from.take_if(|_| input.is_of_earlier_release());
+            self.recall.begin(lost);
+        }
         self.doubted = self.queues.send(&mut block, &register, &mut self.recall, &mut self.next);
         self.returns.extend(std::mem::take(&mut self.next.returned));
         if input.is_first {
@@ -458,7 +486,7 @@ impl State {
         let output = block.finish(digest, input.checkpoint_requested);
 
         // A step of an earlier release used the register's names.
-        if input.seed.is_some() {
+        if !input.is_of_earlier_release() {
             self.asset_names.on_block(register.assets(), &self.host);
         }
         self.next.records.extend(self.stored.add(&self.host, &output, input.kept_bytes(), records));

@@ -99,3 +99,16 @@ impl Bases {
         Ok((deltas.into_iter().map(rebuild).collect::<Result<_, _>>()?, stamp))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_earlier_releases_record_is_read_with_or_without_its_stamp() {
+        let (signed, stamp): (Vec<Checkpoint>, Stamp) = (Vec::new(), (1, 2));
+        let read = |payload| Bases::default().replay(Record::decode(payload)?);
+        assert_eq!(read(signed.to_bytes()), Ok((vec![], None)));
+        assert_eq!(read((signed, stamp).to_bytes()), Ok((vec![], Some(stamp))));
+    }
+}

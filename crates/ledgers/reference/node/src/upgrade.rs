@@ -48,7 +48,8 @@ pub struct CheckedReplica {
     pub snapshot: Option<Height>,
     /// The changes of committee that the ledger has accepted.
     pub changes: Vec<CommitteeChange>,
-    store: Option<EarlierStore>,
+    /// The store and the mirror, of which either may be upgraded already.
+    stores: Vec<EarlierStore>,
     votes: Option<(PathBuf, Directory, Vec<u8>)>,
 }
 
@@ -57,26 +58,34 @@ impl Config {
     pub fn check_upgrade(&self) -> Result<CheckedReplica, UpgradeError> {
         let open = |path: &PathBuf| path.exists().then(|| Directory::open(path)).transpose();
         let mut checked =
-            CheckedReplica { snapshot: None, changes: Vec::new(), store: None, votes: None };
+            CheckedReplica { snapshot: None, changes: Vec::new(), stores: Vec::new(), votes: None };
         let folder = self.votes_folder();
         if let Some(disk) = open(&folder)? {
             let log = ConsensusWal::converted(&disk);
             let log = log.map_err(|error| FatalError::File(folder.clone(), error))?;
             checked.votes = log.map(|log| (folder, disk, log));
         }
-        if let Some(disk) = open(&self.store_folder())? {
-            checked.store = EarlierStore::find(Arc::new(disk))?;
+        for folder in self.store_folders() {
+            if let Some(disk) = open(&folder)? {
+                checked.stores.extend(EarlierStore::find(Arc::new(disk))?);
+            }
         }
-        let Some(earlier) = &checked.store else { return Ok(checked) };
+        if checked.stores.is_empty() {
+            return Ok(checked);
+        }
         let network = Network::load(&self.network).map_err(FatalError::from)?;
         if network.has_joined(self.ledger) && !self.admission_file().exists() {
             return Err(UpgradeError::NoAdmission(self.admission_file()));
         }
         let network = self.await_admission()?;
         let config = self.ledger_config(&network)?;
-        let store = earlier.read(self.store_options(&network, &config))?;
-        checked.snapshot = Some(store.snapshot_height().unwrap_or_default());
-        checked.changes = replay(config, &store)?;
+        // A start may take either the store or its mirror, so both must pass.
+        for earlier in &checked.stores {
+            let store = earlier.read(self.store_options(&network, &config))?;
+            checked.snapshot =
+                checked.snapshot.max(Some(store.snapshot_height().unwrap_or_default()));
+            checked.changes.extend(replay(config.clone(), &store)?);
+        }
         Ok(checked)
     }
 }
@@ -84,12 +93,12 @@ impl Config {
 impl CheckedReplica {
     /// Whether any of the data is an earlier release's.
     pub fn is_earlier(&self) -> bool {
-        self.store.is_some() || self.votes.is_some()
+        !self.stores.is_empty() || self.votes.is_some()
     }
 
     /// Converts the data, which the earlier release then refuses. It can be repeated after a crash.
     pub fn upgrade(self) -> Result<(), FatalError> {
-        self.store.map(EarlierStore::upgrade).transpose()?;
+        self.stores.into_iter().try_for_each(EarlierStore::upgrade)?;
         let Some((folder, disk, log)) = self.votes else { return Ok(()) };
         ConsensusWal::replace(&disk, &log).map_err(|error| FatalError::File(folder, error))
     }

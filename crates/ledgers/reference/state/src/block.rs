@@ -77,6 +77,9 @@ pub struct Block {
     /// The leader's random bytes, which salt the messages that no transaction sends. Only an earlier
     /// release's block has none, and no replica votes for such a block.
     pub seed: Option<Digest>,
+    /// Whether the last release with seeds and without windows made it. It is executed under that
+    /// release's rules, and no replica votes for it.
+    pub predates_windows: bool,
     /// Random nonces from replicas that have just started. A replica that finds its own knows that
     /// the block is recent.
     pub recovery_nonces: Vec<u64>,
@@ -89,6 +92,8 @@ const CHECKPOINT_REQUESTED: u8 = 1;
 const HAS_SEED: u8 = 2;
 /// This one belongs to the encoding alone, and the digest does not cover it.
 const HAS_VOTE_TABLE: u8 = 4;
+/// Only a block with a seed has this one.
+const HAS_WINDOWS: u8 = 8;
 
 impl Encode for Block {
     fn encode(&self, out: &mut Vec<u8>) {
@@ -114,7 +119,8 @@ impl Encode for Block {
 impl Decode for Block {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         let (parent, height, view, time_ms, flags): (_, _, _, _, u8) = reader.read()?;
-        if flags > CHECKPOINT_REQUESTED | HAS_SEED | HAS_VOTE_TABLE {
+        let release = flags & (HAS_SEED | HAS_WINDOWS);
+        if flags > CHECKPOINT_REQUESTED | HAS_VOTE_TABLE | release || release == HAS_WINDOWS {
             return Err(DecodeError::UnknownTag(flags));
         }
         Ok(Self {
@@ -124,6 +130,7 @@ impl Decode for Block {
             time_ms,
             checkpoint_requested: flags & CHECKPOINT_REQUESTED != 0,
             seed: (flags & HAS_SEED != 0).then(|| reader.read()).transpose()?,
+            predates_windows: release == HAS_SEED,
             recovery_nonces: reader.list(MAX_MEMBERS)?,
             items: if flags & HAS_VOTE_TABLE != 0 {
                 read_table_and_items(reader)?
@@ -173,6 +180,11 @@ impl Decode for FirstReleaseItem {
 }
 
 impl Block {
+    /// Whether an earlier release made it.
+    pub fn is_of_earlier_release(&self) -> bool {
+        self.seed.is_none() || self.predates_windows
+    }
+
     /// Whether an item, if it is valid, takes the ledger to rules that this program lacks.
     pub fn leads_to_unsupported_rules(&self) -> bool {
         self.items
@@ -193,6 +205,7 @@ impl Block {
     fn encode_head(&self, more_flags: u8, out: &mut Vec<u8>) {
         let flags = u8::from(self.checkpoint_requested) * CHECKPOINT_REQUESTED
             + u8::from(self.seed.is_some()) * HAS_SEED
+            + u8::from(!self.is_of_earlier_release()) * HAS_WINDOWS
             + more_flags;
         (self.parent, self.height, self.view, self.time_ms, flags).encode(out);
         self.seed.inspect(|seed| seed.encode(out));

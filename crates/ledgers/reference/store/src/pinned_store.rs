@@ -15,7 +15,7 @@ use crate::identity::Identity;
 use crate::log::TEMP_SUFFIX;
 use crate::store::Quarantined;
 use crate::volume::{self, Volume};
-use crate::{Disk, Error, File, Options, Result, Store, ages, quarantine};
+use crate::{Disk, EarlierStore, Error, File, Options, Result, Store, ages, quarantine};
 
 /// How often the files are opened before the folder counts as changing too fast.
 const ATTEMPTS: usize = 1000;
@@ -72,6 +72,14 @@ impl PinnedStore {
         let root = Volume::new(Arc::new(ReadOnly { disk, prefix: String::new() }));
         let identity = Identity::salvage(&root, &options)?;
         quarantine::salvage(root, identity, options)
+    }
+
+    /// Like [`Self::read`], but the store may be an earlier release's.
+    pub fn read_of_any_release(&self, options: Options) -> Result<Store> {
+        match EarlierStore::find(Arc::new(self.clone()))? {
+            Some(earlier) => earlier.read(options),
+            None => self.read(options),
+        }
     }
 
     /// Like [`Self::read`], for each quarantined store that can be read.

@@ -56,6 +56,14 @@ impl Backlog {
         fuel.saturating_sub(bytes) > most.max(burst(budget.fuel_per_s, Cost::LARGEST.fuel))
     }
 
+    /// [`Self::is_full_of_calls`] as earlier releases decided it. Only the replay of their blocks needs this.
+    pub(crate) fn was_full_of_calls(&self, budget: Budget) -> bool {
+        let (default_per_s, raised_s) = (8_000_000, 320);
+        let usual = budget.fuel_per_s.min(default_per_s);
+        let most = usual * CALLS_S + (budget.fuel_per_s - usual) * raised_s;
+        self.total().fuel > most.max(burst(budget.fuel_per_s, Cost::LARGEST.fuel))
+    }
+
     pub(crate) fn total(&self) -> Cost {
         self.chunks.iter().fold(Cost::default(), |total, (_, cost)| total + *cost)
     }

@@ -44,7 +44,7 @@ impl<T: Encode> BlockExecution<'_, T> {
         // Rule 1.1: the header and the events have the form of the header's committee.
         header.set_rules(host.relay_state.committee().rules());
         // A recovery's register applies to the header that begins its era.
-        host.grow(seed.is_none(), unannounced.is_some());
+        host.grow(unannounced.is_some());
         // Rule 6.4: so do its revisions.
         host.relay_state.take_revisions(&endorsed, &mut events);
         host.sync_ring();
@@ -93,7 +93,7 @@ impl<T: Encode> BlockExecution<'_, T> {
         acknowledged[header.ledger.index()] = header.outbound[header.ledger.index()].size;
         host.header = header.clone();
         // A handover's register applies from the next block on.
-        host.grow(seed.is_none(), unannounced.is_some());
+        host.grow(unannounced.is_some());
         BlockOutput { header, events, sent, acknowledged }
     }
 }

@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use tidewater_ledger_state::{LedgerConfig, UncachedVerifier};
-use tidewater_ledger_store::{Directory, Disk, Error, Options, PinnedStore, Scrubber, Store};
+use tidewater_ledger_store::{
+    Directory, Disk, EarlierStore, Error, Options, PinnedStore, Scrubber, Store,
+};
 use tidewater_net::{Network, durable_file};
 use tidewater_protocol::{Era, Header, Height, LedgerId};
 
@@ -137,6 +139,19 @@ impl LedgerCopies {
 
     /// Reads the store in `folder`, unless there is none, or it is another ledger's.
     pub(super) fn read(&self, folder: &Path) -> Result<Option<StoreCopy>, CopyError> {
+        self.read_with(folder, PinnedStore::read)
+    }
+
+    /// Like [`Self::read`], but the store may be an earlier release's. [`Self::write`] upgrades its copy.
+    pub(super) fn read_backup(&self, folder: &Path) -> Result<Option<StoreCopy>, CopyError> {
+        self.read_with(folder, PinnedStore::read_of_any_release)
+    }
+
+    fn read_with(
+        &self,
+        folder: &Path,
+        read: fn(&PinnedStore, Options) -> Result<Store, Error>,
+    ) -> Result<Option<StoreCopy>, CopyError> {
         if !folder.try_exists().map_err(CopyError::file(folder))? {
             return Ok(None);
         }
@@ -144,7 +159,7 @@ impl LedgerCopies {
         if !PinnedStore::exists(folder) {
             return Ok(None);
         }
-        let store = match files.read(self.options) {
+        let store = match read(&files, self.options) {
             Err(Error::Foreign { network, .. }) if network == self.options.network => {
                 return Ok(None);
             }
@@ -169,11 +184,13 @@ impl LedgerCopies {
 
     /// Writes `source` to `target`, whose earlier contents are removed, and verifies the result.
     pub(super) fn write(&self, source: &StoreCopy, target: &Path) -> Result<Store, CopyError> {
-        let disk = Directory::open(target).map_err(FatalError::from)?;
+        let disk = Arc::new(Directory::open(target).map_err(FatalError::from)?);
         let clear = || disk.list()?.iter().try_for_each(|name| disk.remove(name));
         clear().map_err(CopyError::file(target))?;
-        let copied = source.files.copy_to(&disk).map_err(FatalError::from);
-        copied.and_then(|()| self.verify(Arc::new(disk))).map_err(|error| {
+        let copied = source.files.copy_to(&*disk).and_then(|()| EarlierStore::find(disk.clone()));
+        // The verification replays an earlier release's blocks, as `tidewater upgrade` does.
+        let upgraded = copied.and_then(|earlier| earlier.map_or(Ok(()), EarlierStore::upgrade));
+        upgraded.map_err(FatalError::from).and_then(|()| self.verify(disk)).map_err(|error| {
             _ = fs::remove_dir_all(target);
             match error {
                 FatalError::Store(Error::Disk { .. }) => CopyError::of_store(target, error),

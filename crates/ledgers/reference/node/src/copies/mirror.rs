@@ -22,7 +22,7 @@ use crate::store_seal;
 
 impl Config {
     /// The folder of the replica's store, and then that of its mirror if it has one.
-    pub(super) fn store_folders(&self) -> impl Iterator<Item = PathBuf> {
+    pub(crate) fn store_folders(&self) -> impl Iterator<Item = PathBuf> {
         [self.store_folder()].into_iter().chain(self.mirror.clone())
     }
 

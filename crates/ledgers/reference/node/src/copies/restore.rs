@@ -108,7 +108,7 @@ impl LedgerCopies {
     ) -> Result<Restored, CopyError> {
         let mut copies = Vec::new();
         for folder in others {
-            match self.read(folder) {
+            match self.read_backup(folder) {
                 Err(error @ CopyError::Damaged(..)) => tracing::warn!("{error}"),
                 copy => copies.extend(copy?),
             }

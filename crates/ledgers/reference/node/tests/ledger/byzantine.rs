@@ -119,6 +119,18 @@ fn a_leader_that_omits_recovery_nonces_cannot_keep_a_replica_from_rejoining() {
 }
 
 #[test]
+fn a_block_under_the_rules_without_windows_gets_no_vote() {
+    run_test(async |cluster| {
+        cluster.edit(BYZANTINE, |block, _| block.predates_windows = true);
+        cluster.pay_through(0).await;
+        let mut sealed = cluster.replica(0).sealed();
+        for _ in 0..8 {
+            assert!(!sealed.recv().await.unwrap().block.predates_windows);
+        }
+    });
+}
+
+#[test]
 fn a_block_without_a_seed_gets_no_vote() {
     run_test(async |cluster| {
         cluster.edit(BYZANTINE, |block, _| block.seed = None);

@@ -106,8 +106,8 @@ impl Application {
         let (account, nonce, time_ms) =
             (transaction.account(), transaction.nonce(), block.time_ms());
         let is_late = transaction.is_late(time_ms);
-        // Earlier releases validated and charged a late transaction like any other.
-        let has_late_rules = is_late && !block.is_of_earlier_release();
+        // The releases without seeds validated and charged a late transaction like any other.
+        let has_late_rules = is_late && block.has_seed();
         if self.validate(transaction, block.config()).is_err()
             || (has_late_rules && self.validate_late(transaction, block.relay_state()).is_err())
             || (!is_late && block.check_reconciled(transaction.requests()).is_err())
