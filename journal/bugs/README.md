@@ -235,6 +235,11 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [Holds and skips lost payments that they should have kept (safety-37, safety-38, safety-40, safety-41, safety-42)](bug-safety-37.md)
 - [A skipped finality proof hid all older blocks from `examine` (safety-43)](bug-safety-43.md)
 - [The simulation was too mild to find a halted ledger](bug-simulation-absences.md)
+- [The wrong sends were compared after a restore (sql-4, sql-11, sql-1)](bug-sql-4.md)
+- [Commands replaced what they had not made (sql-8)](bug-sql-8.md)
+- [A bad payment got a good one refused (sql-10)](bug-sql-10.md)
+- [After the restore of a dump, any application could pay from any account (sql-12, use-1)](bug-sql-12.md)
+- [Beside `prune`, a refused send became delivered (sql-13)](bug-sql-13.md)
 - [A validator never voted again after an empty or old disk (stall-1, stall-11)](bug-stall-1.md)
 - [A source whose clock was ahead was stopped, not delayed (stall-3)](bug-stall-3.md)
 - [Slow HTTP/2 frames from one peer held every lane (stall-4, stall-5, stall-7, stall-8)](bug-stall-4.md)

@@ -6,10 +6,10 @@
 
 **Cause.** The comparison took the committed sends from before a time, and a deferred lane took any send.
 
-**Fix.** While the gate is closed, a step records the last id of a send, and fails while a prepared transaction has one. A lane that awaits its comparison takes only sends up to that id.
+**Fix.** The first step of a restore's era records the last id of a send, and fails while a prepared transaction has one. A lane that awaits its comparison takes only sends up to that id.
 
 **Tests.** `sql_4_prepared_send_leaves_twice.py`, `sql_11_database_clock_pays_twice.py` and `sql_1_new_send_after_deferral.py`.
 
 **Cost and limits.** A recovery waits for the coordinator. New sends on a deferred lane cause a step at each checkpoint. Other connectors still go by the time, and sends are still matched by their contents.
 
-**What failed.** sql-1 is still open: its script fails as before, and is expected to. The gate closes again at the later reconciliation, which probably moves the recorded id past the new sends.
+**What failed.** Recording the id in every step while the gate is closed left sql-1 open. The gate closes again at a deferred lane's reconciliation, which moved the id past the new sends.

@@ -1,5 +1,4 @@
 # test: a_new_send_on_a_deferred_lane_is_not_taken_for_a_lost_one
-#   fails with: BUG: a payment made after the recovery never left
 #   bug: sql-4
 """Q91, Q96: a new payment, made after a restore's lane was deferred, is called `delivered` and
 never leaves.

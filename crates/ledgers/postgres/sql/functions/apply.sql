@@ -155,10 +155,15 @@ end $$;
 
 -- Judges each effect that fails after the accepted ones before it. An effect may depend on those, and the owner's
 -- function need not work twice in a transaction, so every probe repeats them. A galloping search finds each failure.
+--
+-- That would take quadratic time, so the step fails with SQLSTATE TW004 after `max_repeats` messages that fail behind
+-- accepted ones, and the agent leaves the rest to later steps.
 create or replace function tidewater_private.find_failures(effects tidewater_private.effect[], overdue jsonb)
 returns tidewater_private.refusal[]
 language plpgsql as $$
 declare
+    max_repeats constant integer := 32;
+    repeats integer := 0;
     accepted tidewater_private.effect[] := '{}';
     refusals tidewater_private.refusal[] := '{}';
     decided integer := 0;
@@ -179,7 +184,11 @@ begin
         elsif failing is distinct from probed then
             -- A prefix must fail twice, since the first call may have met a table that was being rewritten.
             failing := probed;
+        elsif repeats >= max_repeats and (effects[probed]).kind <> 'return' then
+            raise sqlstate 'TW004' using message = failure.message, hint = (effects[probed]).source,
+                                         column = coalesce((effects[probed]).sequence::text, '');
         else
+            repeats := repeats + least(cardinality(accepted), 1);
             refusals := refusals || case when cardinality(accepted) = 0 then tidewater_private.judge(effects[probed], failure, overdue)
                                          else tidewater_private.judge_after_others(effects[probed], failure, overdue) end;
             stride := 1;

@@ -149,6 +149,7 @@ begin
     last := tidewater_private.begin_step(held_lease, this_step, request, logs, positions, blobs);
     last.step := this_step;
     perform tidewater_private.set_gate(request @> '{"is_restoring": true}');
+    perform tidewater_private.mark_restored_sends(coalesce((request ->> 'numbered_era')::numeric, 0));
     perform tidewater_private.record_outcomes(this_step, request);
     if request -> 'recalled' <> '[]' or request -> 'lost' <> '[]' then
         perform tidewater_private.record_restore(this_step, request);

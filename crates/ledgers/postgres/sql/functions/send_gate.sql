@@ -19,34 +19,39 @@ begin
     return (pg_stat_file('PG_VERSION')).change;
 end $$;
 
--- Records which sends are from before a restore, while the gate is closed. It fails while a prepared transaction
--- has one, since no step could compare that send with the lost history.
-create or replace function tidewater_private.mark_restored_sends() returns void
+-- Records which sends are from before a restore, in the first step that reports the `era` which that restore began.
+-- The recovery's step has closed the gate by then. A deferred lane's reconciliation closes it again, and marks nothing.
+-- It fails while a prepared transaction has a send, since no step could compare that with the lost history.
+create or replace function tidewater_private.mark_restored_sends(era numeric) returns void
 language plpgsql as $$
 declare
-    last_send bigint := (select case when is_called then last_value else 0 end from tidewater_private.sends_id_seq);
-    undecided text := (
-        with locks as materialized (select * from pg_locks where pid is null)
-        select string_agg(distinct quote_literal(p.gid), ', ')
-        from pg_prepared_xacts p join locks own on own.transactionid = p.transaction join locks other using (virtualtransaction)
-        where p.database = current_database() and other.relation = 'tidewater_private.queue'::regclass);
+    gate tidewater_private.send_gate;
+    undecided text;
 begin
-    if undecided is not null then
-        raise object_not_in_prerequisite_state using message =
-            'the recovery waits for prepared transactions that have sends: commit or roll back ' || undecided;
+    select * into gate from tidewater_private.send_gate;
+    if era <= gate.restored_era then
+        return;
+    -- The first step after an installation or an upgrade cannot tell when its era began.
+    elsif gate.restored_era is not null then
+        with locks as materialized (select * from pg_locks where pid is null)
+        select string_agg(distinct quote_literal(p.gid), ', ') into undecided
+        from pg_prepared_xacts p join locks own on own.transactionid = p.transaction join locks other using (virtualtransaction)
+        where p.database = current_database() and other.relation = 'tidewater_private.queue'::regclass;
+        if undecided is not null then
+            raise object_not_in_prerequisite_state using message =
+                'the recovery waits for prepared transactions that have sends: commit or roll back ' || undecided;
+        end if;
+        gate.last_restored_send := (select case when is_called then last_value else 0 end from tidewater_private.sends_id_seq);
     end if;
     update tidewater_private.send_gate g
-    set last_restored_send = last_send, written_as = tidewater_private.written_as(g.tableoid, pg_current_xact_id()::xid)
-    where g.last_restored_send is distinct from last_send;
+    set restored_era = era, last_restored_send = gate.last_restored_send,
+        written_as = tidewater_private.written_as(g.tableoid, pg_current_xact_id()::xid);
 end $$;
 
 -- Records that a step is being made in this copy, and whether a restore is still under way.
 create or replace function tidewater_private.set_gate(restoring boolean) returns void
 language plpgsql as $$
 begin
-    if restoring and (select is_restoring from tidewater_private.send_gate) then
-        perform tidewater_private.mark_restored_sends();
-    end if;
     update tidewater_private.send_gate g
     set is_restoring = restoring, files_made_at = tidewater_private.files_made_at(),
         written_as = tidewater_private.written_as(g.tableoid, pg_current_xact_id()::xid)

@@ -55,5 +55,5 @@ drop function if exists tidewater_private.commit, tidewater_private.receive, tid
     tidewater_private.require_debit, tidewater_private.require_first_send, tidewater_private.require_open_gate,
     tidewater_private.bisect, tidewater_private.first_conflict;
 
--- The last id that a send from before the latest restore can have (send_gate.sql).
-alter table tidewater_private.send_gate add last_restored_send bigint;
+-- The era that the latest restore began, and the last id that a send from before it can have (send_gate.sql).
+alter table tidewater_private.send_gate add restored_era numeric, add last_restored_send bigint;
