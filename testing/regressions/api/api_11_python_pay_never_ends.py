@@ -1,5 +1,4 @@
 # test: python_pay_gives_up_beside_a_sender_that_wins_every_nonce
-#   fails with: BUG: `pay` outlasted its patience
 #   bug: api-11
 """Python's `pay` neither pays nor gives up while another client sends from the same account.
 

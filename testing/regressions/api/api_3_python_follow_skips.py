@@ -1,5 +1,4 @@
 # test: a_lying_gateway_cannot_make_follow_skip_payments
-#   fails with: BUG: `follow` went on into the new era
 #   bug: api-3
 """After a restore, a lying gateway makes Python's `follow` pass over delivered payments with no
 error.

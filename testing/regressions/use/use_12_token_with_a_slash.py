@@ -1,5 +1,4 @@
 # test: python_sends_a_token_with_a_slash
-#   fails with: BUG: the gateway took the token
 #   bug: use-12
 """The gateway's token is base64 with a slash, and goes into the Python client's URL as privacy.md
 says.

@@ -1,5 +1,4 @@
 # test: undecided_reaches_the_parent_of_a_process_pool
-#   fails with: BUG: the pool hangs
 #   bug: use-4
 """A payroll runs in a multiprocessing pool, and one payment ends in `Undecided`.
 

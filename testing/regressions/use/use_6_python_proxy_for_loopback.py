@@ -1,5 +1,4 @@
 # test: python_gives_a_proxy_no_token_of_a_local_gateway
-#   fails with: requests gave the proxy the gateway's token
 #   bug: use-6
 """The shell has `http_proxy`, as in most companies, and the Python client talks to a gateway on
 127.0.0.1.

@@ -7,6 +7,7 @@ current era, and a retry takes the nonce of the transaction that it names. Whate
 signature is an error that holds the signed bytes. So no lie can make it pay twice.
 """
 
+import os
 import re
 import threading
 import time
@@ -14,7 +15,7 @@ from collections.abc import Callable, Iterator
 from contextlib import closing
 from dataclasses import dataclass, replace
 from decimal import Decimal
-from typing import Any, Self, TypeVar
+from typing import Any, ClassVar, Self, TypeVar
 from urllib.parse import quote
 from weakref import WeakSet
 
@@ -42,6 +43,13 @@ T = TypeVar("T")
 NONCE_TTL_S = 2.0
 """After so long without signing, an account's next nonce is read again. Another signer may have
 used it, and once that record is pruned nothing can prove so."""
+
+RACES_BEFORE_SKIPPING = 3
+"""After losing so many nonces in a row, a signer skips ahead. Its rival soon fills the gap."""
+LONGEST_SKIP = 1 << 16
+
+ERA_TTL_MS = 5000
+"""How long a header counts as showing its ledger's current era. A recovery takes longer."""
 
 
 @dataclass(frozen=True)
@@ -83,6 +91,8 @@ def reported_genesis(url: str) -> Genesis:
 
 
 class Client:
+    _instances: ClassVar["WeakSet[Client]"] = WeakSet()
+
     def __init__(
         self, url: str, genesis: Genesis, patience_s: float = 120, deadline_s: float | None = 120
     ) -> None:
@@ -101,6 +111,17 @@ class Client:
         self._last_signed_s: dict[tuple[int, int], float] = {}
         self._called_invalid: dict[str, Transaction] = {}
         self._never_sent: WeakSet[Transaction] = WeakSet()
+        self._newest_seen: dict[int, Header] = {}
+        Client._instances.add(self)
+
+    @staticmethod
+    def _after_fork(*, is_child: bool) -> None:
+        for client in Client._instances:
+            # The other process can now send these.
+            client._never_sent = WeakSet()
+            if is_child:
+                # A thread that held the lock does not exist in this process.
+                client._nonce_lock = threading.Lock()
 
     def __enter__(self) -> Self:
         return self
@@ -223,6 +244,7 @@ class Client:
     ) -> Verdict:
         """Signs and submits, and again under a later nonce if another signer took that one.
 
+        After `patience_s` of that it raises `NonceTaken`, and nothing has taken effect.
         A replacement never moves to another nonce: what took it may be what it replaces.
         """
         return self._execute(account, action, replaces)[2].verdict
@@ -231,16 +253,19 @@ class Client:
         self, account: Account, action: Action, replaces: Transaction | None
     ) -> tuple[Transaction, Receipt, Executed]:
         key = account.ledger, account.number
+        deadline, losses = time.monotonic() + self._patience_s, 0
         while True:
             try:
                 signed = self.sign(account, action, self._deadline_ms(), replaces)
                 return signed, *self._settle(signed)
             except NonceTaken:
-                if replaces:
+                if replaces or time.monotonic() > deadline:
                     raise
-            reported = self._reported_nonce(*key)
+            reported, losses = self._reported_nonce(*key), losses + 1
             with self._nonce_lock:
-                self._next_nonce[key] = max(self._next_nonce.get(key, 0), reported)
+                ours = self._next_nonce.get(key, 0)
+                lead = max(0, reported - ours) * max(0, losses + 1 - RACES_BEFORE_SKIPPING)
+                self._next_nonce[key] = max(ours, reported) + min(lead, LONGEST_SKIP)
 
     def pay(
         self,
@@ -317,6 +342,10 @@ class Client:
         # A receipt from before the adoption of the id's era is of a message that a restore lost.
         adopted = receipt.signed_header.header.row(name.source).adopted
         require(adopted >= name.era, "OtherEra", f"a receipt from before era {name.era}")
+        header = receipt.signed_header.header
+        current = self._header_since(header, int(time.time() * 1000) - ERA_TTL_MS)
+        doubt = "a receipt from before its ledger's recovery, which may have lost it"
+        require(current.era <= header.era, "OtherEra", doubt)
         return applied, replace(outcome, message=applied.id)
 
     def follow(
@@ -335,7 +364,8 @@ class Client:
         while True:
             query = {"from": start, "era": header.era, "adopted": adopted}
             for answer in self._gateway.events(path, **query):
-                for outcome in self._outcomes(answer, MessageId(source, destination, start)):
+                first = MessageId(source, destination, start)
+                for outcome in self._outcomes(answer, first, (header.era, adopted)):
                     start += 1
                     yield outcome
 
@@ -423,14 +453,8 @@ class Client:
         A receipt from before a restore still verifies, though the ledger may have lost its block.
         So the header must be of its era, or else have the messages that its transaction sent.
         """
-        header = newest = receipt.signed_header.header
-        deadline = time.monotonic() + self._patience_s
-        while newest.time_ms < since_ms:
-            if newest is not header:
-                if time.monotonic() > deadline:
-                    raise TimeoutError("the ledger shows no block as new as this machine's clock")
-                time.sleep(PAUSE_S / 10)
-            newest = self._newest(header.ledger)[0]
+        header = receipt.signed_header.header
+        newest = self._header_since(header, since_ms)
         if newest.era <= header.era:
             return
         if not isinstance(entry.verdict, Accepted):
@@ -441,10 +465,23 @@ class Client:
         later, answer = self._newest(
             header.ledger, extending=f"{destination:04x}{encode(old).hex()}"
         )
-        is_shown = later.era >= newest.era and "consistency" in answer
+        is_shown = later.era >= newest.era and answer.get("consistency") is not None
         require(is_shown, "OtherEra", "a receipt from before a recovery, which may have lost it")
         proof = decode(Consistency, hexadecimal(answer, "consistency"))
         verify_consistency(old, later.row(destination).outbound, proof)
+
+    def _header_since(self, known: Header, since_ms: int) -> Header:
+        """A header of the same ledger that is no older than `since_ms`."""
+        seen = self._newest_seen.get(known.ledger, known)
+        newest = max(known, seen, key=lambda it: (it.era, it.time_ms))
+        deadline, pause_s = time.monotonic() + self._patience_s, 0.0
+        while newest.time_ms < since_ms:
+            if time.monotonic() > deadline:
+                raise TimeoutError("the ledger shows no block as new as this machine's clock")
+            time.sleep(pause_s)
+            newest, pause_s = self._newest(known.ledger)[0], PAUSE_S / 10
+        self._newest_seen[known.ledger] = newest
+        return newest
 
     def _newest(self, ledger: int, **query: str) -> tuple[Header, dict[str, Any]]:
         """A verified header, which the gateway says is the newest, and its whole answer."""
@@ -454,8 +491,13 @@ class Client:
         require(signed.header.ledger == ledger, "WrongLedger", signed.header.ledger)
         return signed.header, answer
 
-    def _outcomes(self, answer: dict[str, Any], first: MessageId) -> Iterator[Outcome]:
-        """Of `first`, which the receipt must cover, and of those after it in the receipt."""
+    def _outcomes(
+        self, answer: dict[str, Any], first: MessageId, eras: tuple[int, int] | None = None
+    ) -> Iterator[Outcome]:
+        """Of `first`, which the receipt must cover, and of those after it in the receipt.
+
+        `eras` are the latest of the destination and of the source that the receipt may show.
+        """
         receipt = decode(Receipt, hexadecimal(answer, "receipt"))
         entry, header = (
             self._under_current_keys(lambda it: receipt.verify(it, first.destination)),
@@ -470,6 +512,9 @@ class Client:
         replies = {it.call: replace(it.sent, era=header.era) for it in entry.replies}
         burned = {it.call: it.fuel for it in entry.burned}
         adopted = header.row(first.source).adopted
+        if eras and (header.era > eras[0] or adopted > eras[1]):
+            detail = "a recovery may have reused this lane's numbers"
+            raise Problem({"type": "/problems/recovered", "detail": detail})
         for sequence in range(first.sequence, entry.sequences.end):
             refused = refund = None
             if refusal := refusals.get(sequence):
@@ -479,3 +524,10 @@ class Client:
             message = replace(first, sequence=sequence, era=adopted)
             reply, fuel = replies.get(sequence), burned.get(sequence)
             yield Outcome(message, header.height, header.time_ms, refused, refund, reply, fuel)
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(
+        after_in_parent=lambda: Client._after_fork(is_child=False),
+        after_in_child=lambda: Client._after_fork(is_child=True),
+    )

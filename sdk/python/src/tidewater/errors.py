@@ -2,11 +2,12 @@
 
 from .delivery import MessageId
 from .gateway import TooOld
+from .pickling import PicklableError
 from .receipt import Verdict
 from .transaction import Transaction
 
 
-class Undecided(Exception):
+class Undecided(PicklableError):
     """Nothing proves what became of `transaction`. Submit it again: a new one may pay twice."""
 
     def __init__(self, transaction: Transaction, cause: Exception) -> None:
@@ -24,7 +25,7 @@ class TooOldToSettle(Undecided, TooOld):
     kind = "pruned"
 
 
-class Invalid(Exception):
+class Invalid(PicklableError):
     """The gateway says that no block will take `transaction`, so submitting it again is useless.
 
     That has no proof. Name it in the retry's `replaces`, which takes its nonce: then at most one
@@ -36,14 +37,14 @@ class Invalid(Exception):
         self.transaction = transaction
 
 
-class Unreplaced(Exception):
+class Unreplaced(PicklableError):
     """Nothing was signed, because this might be a retry that does not name what it replaces."""
 
     def __init__(self, invalid: str) -> None:
         super().__init__(f"transaction {invalid} was called invalid: replace or abandon it first")
 
 
-class NonceTaken(Exception):
+class NonceTaken(PicklableError):
     """The transaction with id `by` has provably used the nonce.
 
     It is safe to sign again, unless `by` is a transaction that this one was to replace.
@@ -54,7 +55,7 @@ class NonceTaken(Exception):
         self.by = by
 
 
-class NotSent(Exception):
+class NotSent(PicklableError):
     """The ledger rejected the transaction, provably and for good."""
 
     def __init__(self, verdict: Verdict) -> None:
@@ -62,7 +63,7 @@ class NotSent(Exception):
         self.verdict = verdict
 
 
-class Displaced(Exception):
+class Displaced(PicklableError):
     """The destination has provably applied other bytes under the message's number."""
 
     def __init__(self, message: MessageId) -> None:

@@ -4,6 +4,7 @@ Assumes that every request is safe to repeat. Verifies nothing, and nothing here
 """
 
 import json
+import os
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, wait
@@ -14,6 +15,8 @@ from typing import Any
 
 import httpx
 
+from .connections import connection_pool
+from .pickling import PicklableError
 from .verify_error import VerifyError, require
 
 LONGEST_ANSWER = 64 << 20
@@ -22,7 +25,7 @@ SILENCE_S = 40.0
 """Longer than a gateway holds any request."""
 
 
-class Problem(Exception):
+class Problem(PicklableError):
     """An error in the gateway's words. `kind` is the end of its type, such as `not-found`."""
 
     def __init__(self, answer: dict[str, Any]) -> None:
@@ -124,12 +127,14 @@ def _before(deadline: float, request: Callable[[], dict[str, Any]]) -> dict[str,
 
 class Gateway:
     def __init__(self, url: str, patience_s: float) -> None:
-        self._patience_s = patience_s
-        # A compressed answer could grow past any bound before we saw it.
-        headers = {"Accept-Encoding": "identity"}
-        # Threads that wait for one ledger must not hold the connections that others need.
-        limits = httpx.Limits(max_connections=None, max_keepalive_connections=20)
-        self._http = httpx.Client(base_url=url, headers=headers, limits=limits)
+        self._url, self._patience_s = url, patience_s
+        self._pools = {os.getpid(): connection_pool(url)}
+
+    @property
+    def _http(self) -> httpx.Client:
+        """This process's connections. On inherited ones it would read its siblings' answers."""
+        pid = os.getpid()
+        return self._pools.get(pid) or self._pools.setdefault(pid, connection_pool(self._url))
 
     def close(self) -> None:
         self._http.close()

@@ -1,7 +1,9 @@
 """The error for invalid input, with the name that docs/reference/protocol.md gives it."""
 
+from .pickling import PicklableError
 
-class VerifyError(Exception):
+
+class VerifyError(PicklableError):
     """Some bytes do not prove what they claim. `reason` is a name such as `WrongRoot`."""
 
     def __init__(self, reason: str, detail: object) -> None:
