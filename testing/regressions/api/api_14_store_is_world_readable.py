@@ -1,5 +1,4 @@
 # test: other_users_cannot_read_a_private_ledgers_blocks
-#   fails with: files with the payment in clear are readable by all users
 #   bug: api-14
 """Under `up` and the usual umask, every user of a host may read a private ledger's blocks, although
 a backup of the same store is only its owner's.

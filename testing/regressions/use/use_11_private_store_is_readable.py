@@ -1,5 +1,4 @@
 # test: a_private_network_leaves_no_payment_in_a_file_that_all_can_read
-#   fails with: BUG: any local user can read the payment
 #   bug: use-11
 """A private network is made by `init` and run by `up --host`, under the usual umask of 022.
 

@@ -20,6 +20,8 @@ pub(crate) struct TlsOptions {
 
 /// Parses a URL, or a list of `name=value`.
 pub(crate) fn parse(text: &str) -> Result<(Config, TlsOptions), Error> {
+    // Some editors begin a file with a byte order mark.
+    let text = text.trim_start_matches('\u{feff}').trim_start();
     let is_url = text.starts_with("postgresql://") || text.starts_with("postgres://");
     let (mut kept, mut tls) = (Vec::new(), TlsOptions::default());
     let mut add = |written: &str, name: &str, value: &str| {
@@ -46,9 +48,30 @@ pub(crate) fn parse(text: &str) -> Result<(Config, TlsOptions), Error> {
     };
     let config = translated.parse().map_err(|error: tokio_postgres::Error| {
         let remedy = "correct or remove it (docs/building/postgres.md lists the options)";
-        Error::Misconfigured(format!("{}: {remedy}", Error::from(error)))
+        Error::Misconfigured(format!("{}: {remedy}", redact(&Error::from(error).to_string())))
     })?;
     Ok((config, tls))
+}
+
+/// The options of libpq that may reach `tokio-postgres`, which does not know them.
+const UNSUPPORTED: &str = "keepalives_count max_protocol_version min_protocol_version \
+    oauth_client_id oauth_client_secret oauth_issuer oauth_scope replication require_auth \
+    requirepeer requiressl scram_client_key scram_server_key ssl ssl_max_protocol_version \
+    ssl_min_protocol_version sslcertmode sslcrl sslcrldir sslkeylogfile sslsni";
+
+/// Takes out of the library's complaint whatever it quotes from the string, unless that is the name of
+/// an option of libpq. In a string that was misread, any other word may be part of the password.
+fn redact(complaint: &str) -> &str {
+    let is_known = |name| UNSUPPORTED.split(' ').any(|it| it == name);
+    match Vec::from_iter(complaint.split('`'))[..] {
+        [_] => complaint,
+        [start, name, ""] if start.ends_with("invalid value for option ") || is_known(name) => {
+            complaint
+        }
+        _ => {
+            "the connection string has an unknown option, or is neither a postgresql:// URL nor a list of name=value"
+        }
+    }
 }
 
 /// Reads `name = value` or `name = 'value'`, with backslash escapes, and also returns what follows.
@@ -146,6 +169,21 @@ mod tests {
                 tls,
                 TlsOptions { root_certificates, certificate, key, accepts_any_name: true }
             );
+        }
+    }
+
+    #[test]
+    fn a_misread_string_is_not_quoted() {
+        let url = "postgres://relay:Secret@db/bank?sslmode=disable";
+        assert!(parse(&format!("\u{feff}{url}")).is_ok());
+        for text in [
+            &format!("\"{url}\""),
+            &format!("jdbc:{url}"),
+            "password=my Secret host=db",
+            "postgres://relay:a/b?Secret=c@db/bank",
+        ] {
+            let error = parse(text).err().map(|it| it.to_string()).unwrap_or_default();
+            assert!(!error.contains("Secret"), "{error}");
         }
     }
 

@@ -62,6 +62,11 @@ impl Dialer {
         Self { identity: Some(identity.clone().into()), credentials, ..self }
     }
 
+    /// The same dialer as an unauthenticated client.
+    pub fn without_identity(self) -> Self {
+        Self { identity: None, credentials: None, ..self }
+    }
+
     /// Makes each channel to a replica expect the key that the [latest](Network::latest) `network` gives
     /// it. A revision then ends the connection to the retired key.
     pub fn following(self, network: &Network) -> Self {

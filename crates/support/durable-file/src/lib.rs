@@ -67,6 +67,25 @@ pub fn create_private_folder(path: &Path) -> io::Result<()> {
     sync_folder(path)
 }
 
+/// Leaves a file or a folder to its owner alone, if it is open to every user. Access that only its group
+/// has is the operator's choice, and stays. So does the mode of a shared folder such as `/tmp`, and one that
+/// this process may not change.
+pub fn make_private(path: &Path) -> io::Result<()> {
+    const OTHERS: u32 = 0o007;
+    const GROUP: u32 = 0o070;
+    const STICKY: u32 = 0o1000;
+    let mode = fs::metadata(path)?.mode();
+    if mode & OTHERS == 0 || mode & STICKY != 0 {
+        return Ok(());
+    }
+    fs::set_permissions(path, Permissions::from_mode(mode & !(GROUP | OTHERS))).or_else(|error| {
+        match error.kind() {
+            ErrorKind::PermissionDenied | ErrorKind::Unsupported => Ok(()),
+            _ => Err(error),
+        }
+    })
+}
+
 /// Renames a file or a folder within its folder.
 pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
     fs::rename(from, to)?;

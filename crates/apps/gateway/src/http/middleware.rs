@@ -70,7 +70,10 @@ impl Class {
 
 pub struct Connections {
     network: Network,
+    /// Calls with the operator's key, for [`Class::Monitoring`], whose answers are public.
     dialer: Dialer,
+    /// Calls for every other class.
+    for_callers: Dialer,
     faucet: Option<Faucet>,
     downloads: Handle,
     monitoring: Handle,
@@ -83,12 +86,22 @@ impl Connections {
     pub fn new(
         network: Network,
         dialer: Dialer,
+        for_callers: Dialer,
         faucet: Option<Faucet>,
         downloads: Handle,
         monitoring: Handle,
     ) -> Arc<Self> {
         let (gateways, was_used) = Default::default();
-        Arc::new(Self { network, dialer, faucet, downloads, monitoring, gateways, was_used })
+        Arc::new(Self {
+            network,
+            dialer,
+            for_callers,
+            faucet,
+            downloads,
+            monitoring,
+            gateways,
+            was_used,
+        })
     }
 
     fn gateway(self: &Arc<Self>, class: Class) -> Arc<Gateway> {
@@ -96,8 +109,12 @@ impl Connections {
         let mut current = self.gateways[class as usize].lock();
         // After the register has grown, new requests get a new state, and open ones keep theirs.
         current.upgrade().filter(|it| it.observer.network.is_latest()).unwrap_or_else(|| {
+            let dialer = match class {
+                Class::Monitoring => &self.dialer,
+                Class::Transactions | Class::Downloads | Class::Lookups => &self.for_callers,
+            };
             let gateway =
-                Arc::new(Gateway::new(&self.network.latest(), &self.dialer, self.faucet.clone()));
+                Arc::new(Gateway::new(&self.network.latest(), dialer, self.faucet.clone()));
             *current = Arc::downgrade(&gateway);
             tokio::spawn(self.clone().keep(class, gateway.clone()));
             gateway

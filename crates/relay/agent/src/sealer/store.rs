@@ -31,6 +31,7 @@ impl Store {
         let create = || -> Result<_, redb::Error> {
             path.parent().map_or(Ok(()), std::fs::create_dir_all)?;
             let database = Database::builder().set_cache_size(CACHE_BYTES).create(path)?;
+            tidewater_net::durable_file::make_private(path)?;
             let store = Self { path: path.into(), database };
             store.write(Durability::None, |_| Ok(())).map(|()| store)
         };
