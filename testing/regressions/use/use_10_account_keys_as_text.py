@@ -1,5 +1,4 @@
 # test: init_makes_no_ownerless_accounts_from_keys_as_text
-#   fails with: BUG: 32 keys made a genesis with
 #   bug: use-10
 """A topology's `account_keys` names the list of 32 public keys in hexadecimal, and not its binary
 form.

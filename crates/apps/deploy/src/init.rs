@@ -14,6 +14,7 @@ use tidewater_net::{
 };
 use tidewater_protocol::{Digest, LedgerId, MAX_LEDGERS, VerifyingKey};
 
+use crate::account_keys;
 use crate::error::{At, Error, Result};
 use crate::faucet::Faucet;
 use crate::files;
@@ -174,11 +175,8 @@ fn create_ledger(
     let has_keys = plan.kind.has_replicas();
     let keys = match &plan.account_keys {
         _ if !has_keys => Vec::new(),
-        Some(file) => fs::read(file).at(file)?,
+        Some(file) => account_keys::read(file, plan.kind)?,
         None => faucet.public_keys(plan.kind, id, share),
-    };
-    let (accounts, []) = keys.as_chunks::<{ size_of::<VerifyingKey>() }>() else {
-        return Err(Error::Invalid(format!("ledger {id}'s account keys are not 32 bytes each")));
     };
     files::write(&Network::keys_path(&folder.join(NETWORK_FILE), id), &keys)?;
     plan.chain.iter().try_for_each(|chain| chain.save(&ChainFile::path(folder, id)))?;
@@ -203,7 +201,7 @@ fn create_ledger(
         kind: plan.kind.registered(),
         max_clock_skew_ms: plan.max_clock_skew_ms,
         limits: plan.limits.or(plan.kind.limits()),
-        accounts: if has_keys { accounts.len() as u64 } else { share },
+        accounts: if has_keys { (keys.len() / size_of::<VerifyingKey>()) as u64 } else { share },
         keys_digest: Digest::of(&keys),
         addresses,
         max_payload: plan.max_payload.unwrap_or(plan.kind.max_payload()),

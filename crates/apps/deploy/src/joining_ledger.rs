@@ -3,13 +3,13 @@
 //! The network file is not changed. The replicas may be started at once, and wait until the
 //! committee has admitted the returned entry.
 
-use std::fs;
 use std::net::Ipv4Addr;
 
 use tidewater_net::{LedgerEntry, Network, NodeName, keyfile};
 use tidewater_protocol::{Digest, LedgerId, VerifyingKey};
 
-use crate::error::{At, Error, Result};
+use crate::account_keys;
+use crate::error::{Error, Result};
 use crate::faucet::Faucet;
 use crate::files;
 use crate::layout::{NETWORK_FILE, governor_key};
@@ -122,16 +122,12 @@ impl JoiningLedger {
     }
 
     fn account_keys(&self, dir: &NetworkDir) -> Result<Vec<u8>> {
-        let keys = match &self.plan.account_keys {
-            Some(file) => fs::read(file).at(file)?,
+        Ok(match &self.plan.account_keys {
+            Some(file) => account_keys::read(file, self.plan.kind)?,
             None => {
                 faucet(dir, "its accounts")?.public_keys(self.plan.kind, self.id, self.accounts)
             }
-        };
-        match keys.len() % size_of::<VerifyingKey>() {
-            0 => Ok(keys),
-            _ => Err(Error::Invalid("the account keys are not 32 bytes each".into())),
-        }
+        })
     }
 
     fn governors(&self, dir: &NetworkDir) -> Result<Vec<VerifyingKey>> {

@@ -5,6 +5,7 @@
 //! secrets. A [`Supervisor`] starts and signals processes, and a [`HostRunner`] restarts those of
 //! one host. Nothing here connects to another machine.
 
+mod account_keys;
 mod chain;
 mod database;
 mod error;

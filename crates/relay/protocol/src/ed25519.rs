@@ -63,6 +63,11 @@ canonical!(struct VerifyingKey(_));
 hexadecimal!(VerifyingKey, "an Ed25519 key of 64 hexadecimal digits");
 
 impl VerifyingKey {
+    /// Whether these bytes are a point of the curve, as every real key is.
+    pub fn is_on_curve(&self) -> bool {
+        zebra::VerificationKey::try_from(self.0).is_ok()
+    }
+
     /// Checks a signature from [`SigningKey::sign`].
     pub fn verify(
         &self,
