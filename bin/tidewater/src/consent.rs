@@ -10,7 +10,10 @@ use tidewater_cli::Output;
 pub fn ask_to_sign(contents: &str, out: Output) -> Result<()> {
     let is_attended = stdin().is_terminal() && stderr().is_terminal();
     if !out.json {
-        out.result(&(), contents)?;
+        ensure!(
+            out.item(&(), contents)?,
+            "standard output is closed, so this was not shown or signed"
+        );
     } else if is_attended {
         eprintln!("{}", contents.trim_end());
     }

@@ -27,14 +27,26 @@ pub fn has_signed() -> bool {
 pub fn set(advice: String, is_final: bool) -> std::io::Result<()> {
     let mut current = WORDS.lock().unwrap_or_else(PoisonError::into_inner);
     if current.replace((advice, is_final)).is_none() {
-        let interrupted = shutdown_signal([SignalKind::interrupt(), SignalKind::terminate()])?;
-        tokio::spawn(async move {
-            interrupted.await;
-            _ = writeln!(stderr(), "error: {}", words().unwrap_or_default().0);
-            std::process::exit(Undecided::EXIT_CODE.into());
-        });
+        // Under `nohup` the command must outlive its terminal.
+        let from_terminal = [SignalKind::hangup(), SignalKind::quit()];
+        let fatal = from_terminal.into_iter().filter(|it| is_ignored(*it) != Some(true));
+        for kind in fatal.chain([SignalKind::interrupt(), SignalKind::terminate()]) {
+            let interrupted = shutdown_signal([kind])?;
+            tokio::spawn(async move {
+                interrupted.await;
+                _ = writeln!(stderr(), "error: {}", words().unwrap_or_default().0);
+                std::process::exit(Undecided::EXIT_CODE.into());
+            });
+        }
     }
     Ok(())
+}
+
+/// Whether this process ignores a signal. Only Linux tells that to safe code.
+fn is_ignored(kind: SignalKind) -> Option<bool> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let mask = status.lines().find_map(|it| it.strip_prefix("SigIgn:"))?;
+    Some(u128::from_str_radix(mask.trim(), 16).ok()? >> (kind.as_raw_value() - 1) & 1 == 1)
 }
 
 /// Adds the advice to an error that came after the transaction was final.

@@ -1,5 +1,4 @@
 # test: reconcile_signs_no_list_that_nobody_can_see
-#   fails with: BUG: it signed a list that nobody saw
 #   bug: use-13
 """The governors pipe `recovery reconcile` into a program that has died, such as a mistyped `tee`.
 

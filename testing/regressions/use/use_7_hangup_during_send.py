@@ -1,5 +1,4 @@
 # test: send_says_not_to_pay_again_when_its_terminal_closes
-#   fails with: BUG: london/0 is debited, and send ended
 #   bug: use-7
 """The terminal closes (SIGHUP) while `send`, with its output in a file, waits for its receipt.
 

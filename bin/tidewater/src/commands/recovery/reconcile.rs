@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -17,6 +17,7 @@ use tidewater_governance::{
 };
 use tidewater_ledger_client::Client;
 use tidewater_ledger_state::{Body, Loss};
+use tidewater_net::durable_file;
 use tidewater_protocol::{
     Bytes, Decimal, Digest, Encode, Era, Lane, LedgerId, LedgerKind, MessageId, Reconciliation,
     ReconciliationPage, RecoveryProof, Sequence, Submission,
@@ -170,6 +171,7 @@ pub async fn run(
         }
         question += &owed::describe(&owed);
         ask_to_sign(&question, out)?;
+        report.keep(&signing.plan, lane.source, loss.new_era)?;
         plan.set_reconciliation(&order, &pages);
         order.approvals = plan.sign(&governor, order.digest(governance.genesis.network));
         let mut claims = owed.claims(summary.next_order);
@@ -293,6 +295,14 @@ async fn read(
 }
 
 impl Report {
+    /// Saves the report beside `plan`. Once its order is executed, no command can list it again.
+    fn keep(&self, plan: &Path, peer: LedgerId, era: Era) -> Result<()> {
+        let file =
+            plan.with_added_extension(format!("lost-{}-era-{era}.json", names::ledger(peer)));
+        durable_file::create_private(&file, &serde_json::to_vec(self)?)
+            .with_context(|| format!("cannot write {}, so this was not signed", file.display()))
+    }
+
     fn of(
         order: &Reconciliation,
         pages: &[ReconciliationPage],
