@@ -1,5 +1,4 @@
 # test: positions_says_nothing_of_lanes_that_it_may_not_read
-#   fails with: and `positions` says only
 #   bug: api-13
 """Three small breaches in plain use of a private network.
 

@@ -1,3 +1,5 @@
+# test: a_load_starts_on_a_network_with_64_assets
+#   bug: lead-14
 """With 64 assets and 4,096 accounts on a ledger, a page of `Balances` is too long for the client,
 so `up --load` fails after two minutes.
 

@@ -1,3 +1,5 @@
+# test: health_from_afar_counts_no_validator_that_is_cut_off
+#   bug: lead-6
 """From far away, `health` counts a validator that is cut off from the ledgers as keeping up.
 
 One of four validators can dial nobody for a minute of light traffic, but still answers. `health` is

@@ -1,5 +1,4 @@
 # test: committee_commands_do_not_assume_the_committee_of_genesis
-#   fails with: BUG: `approve` of a good proposal
 #   bug: record-7
 """While the network cannot be reached, the `committee` commands take the committee of genesis for
 the sitting one, and do not say so.

@@ -5,6 +5,7 @@
 //! it under a certificate. Each ledger is read twice. What was credited comes from the first reading
 //! and what was sent from the second, so traffic between the two can only add to what is in flight.
 
+use std::collections::BTreeSet;
 use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
@@ -101,6 +102,14 @@ struct Reading {
     first: Vec<LaneSummary>,
     second: Vec<LaneSummary>,
     after: Header,
+}
+
+impl Reading {
+    /// Whether the ledger has a lane from `other` that this key may not read.
+    fn withholds(&self, other: &Self) -> bool {
+        let peer = other.after.ledger;
+        peer.index() < self.before.outbound.len() && self.second.iter().all(|it| it.source != peer)
+    }
 }
 
 /// One direction between two ledgers, in one asset.
@@ -220,11 +229,14 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
             read(client, &Vec::from_iter(register.ledger_ids())).await;
         ensure!(!readings.is_empty() || refusals.is_empty(), "{}", refusals.join("\n"));
         ensure!(!readings.is_empty(), "no ledger answers. {NETWORK_DOWN_HINT}");
-        let mut positions = Vec::new();
+        let (mut positions, mut withheld) = (Vec::new(), BTreeSet::new());
         for (index, a) in readings.iter().enumerate() {
             let is_wanted =
                 |b: &&Reading| only.is_none_or(|it| [a.after.ledger, b.after.ledger].contains(&it));
             for b in readings[index + 1..].iter().filter(is_wanted) {
+                if a.withholds(b) || b.withholds(a) {
+                    withheld.extend([a.after.ledger, b.after.ledger]);
+                }
                 positions
                     .extend(register.asset_ids().filter_map(|it| position(register, a, b, it)));
             }
@@ -251,23 +263,42 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         if lanes.any(|lane| lane.assets.len() > register.assets().len()) {
             warnings.push("An asset whose admission could not be read is left out.".into());
         }
+        // A key that reads only its own ledger's lanes has had all that it can ask for.
+        let is_complete = warnings.is_empty();
+        let withheld = Vec::from_iter(withheld.into_iter().map(|it| register.ledger_name(it)));
+        if !withheld.is_empty() {
+            warnings.push(format!(
+                "Positions among {} are left out where this key may not read them.",
+                comma_separated(&withheld)
+            ));
+        }
         let text = if args.csv {
             warnings.iter().for_each(|warning| eprintln!("{warning}"));
             // Names and amounts hold no comma or quote, so no cell needs quoting.
             let rows = positions.iter().map(|it| it.cells(|it| it.to_string()).join(","));
             Vec::from_iter([COLUMNS.join(",")].into_iter().chain(rows)).join("\n")
         } else {
-            format!("{}\n{}", table(&positions, only.is_some()), warnings.join("\n"))
+            format!(
+                "{}\n{}",
+                table(&positions, only.is_some(), !withheld.is_empty()),
+                warnings.join("\n")
+            )
         };
-        out.result(&json!({ "positions": positions, "silent": silent }), text)?;
-        Ok(if warnings.is_empty() { ExitCode::SUCCESS } else { ExitCode::from(INCOMPLETE) })
+        out.result(
+            &json!({ "positions": positions, "silent": silent, "withheld": withheld }),
+            text,
+        )?;
+        Ok(if is_complete { ExitCode::SUCCESS } else { ExitCode::from(INCOMPLETE) })
     })
 }
 
-fn table(positions: &[Position], is_of_one_ledger: bool) -> String {
+fn table(positions: &[Position], is_of_one_ledger: bool, is_partial: bool) -> String {
     let mut table = Table::new(COLUMNS.map(|column| column.replace('_', " ")));
     let (mut open, mut note) =
         (Vec::from_iter(positions.iter().filter(|it| !it.is_empty())), String::new());
+    if open.is_empty() && is_partial {
+        return "No position that this key may read is open.\n".into();
+    }
     if open.is_empty() {
         return "Among the ledgers that answered, nothing is owed or in flight.\n".into();
     }

@@ -79,6 +79,14 @@ def one_box_finds_accounts_transactions_and_messages(page):
     sees(page, "Nothing on record")
 
 
+def an_accounts_later_notices_are_a_link_away(page):
+    for number in range(21):
+        tidewater("send", "notice", "--to", "frankfurt/8", "--text", f"margin call {number}", "--wait")
+    search(page, "frankfurt/8")
+    page.get_by_role("link", name="Later notices").click()
+    sees(page, "margin call 20")
+
+
 def a_stuck_message_says_why_and_moves_on_by_itself(page):
     tidewater("nodes", "stop", "validator/0..1")
     send(page, to="1/99999999")
@@ -166,6 +174,7 @@ with sync_playwright() as playwright:
     claims = [
         a_hostile_reference_stays_text_and_its_proof_verifies,
         one_box_finds_accounts_transactions_and_messages,
+        an_accounts_later_notices_are_a_link_away,
         a_stuck_message_says_why_and_moves_on_by_itself,
         a_transaction_that_no_block_holds_says_why,
         a_refund_over_the_cap_is_shown_in_suspense_until_it_is_paid_out,

@@ -15,7 +15,7 @@ const PAGES = [
   [/^$/, overview],
   [/^message\/([\w-]+)\/([\w-]+)\/(\d+(?:@\d+)?)$/, message],
   [/^lane\/([\w-]+)\/([\w-]+)$/, lane],
-  [/^account\/([\w-]+)\/([^/]+)(?:\/([\d-]+))?$/, account],
+  [/^account\/([\w-]+)\/([^/]+)(?:\/([^/]+))?$/, account],
   [/^transaction\/([\w-]+\/[\da-f]{64})$/i, transaction],
   [/^evidence(?:\/([\da-f]+))?$/, evidence],
   [/^ledger\/([\w-]+)$/, ledger],

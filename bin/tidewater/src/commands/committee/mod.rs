@@ -18,7 +18,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use indicatif::HumanDuration;
 use serde_json::json;
-use tidewater_aggregator::{CommitteeChain, ask_for_change, largest_proposal};
+use tidewater_aggregator::{CommitteeChain, Successor, ask_for_change, largest_proposal};
 use tidewater_cli::Output;
 use tidewater_net::keyfile;
 use tidewater_protocol::{ApprovedProposal, Committee, Genesis};
@@ -26,7 +26,7 @@ use tidewater_validator::{ProposalFile, ProposalInbox};
 use tokio::time::{Instant, sleep};
 
 use crate::committee_change::{ChangeArgs, CommitteeDiff};
-use crate::connection::{seconds, with_client};
+use crate::connection::{NETWORK_DOWN_HINT, seconds, with_client};
 use crate::consent::ask_to_sign;
 use crate::governance::GovernanceClient;
 use crate::network_dir::NetworkDirArg;
@@ -93,8 +93,13 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
         let governance = &GovernanceClient::of(dir);
         let genesis = &governance.genesis;
         let chain = async {
-            governance.histories().await;
-            governance.chain().await
+            let has_ledger_answered = governance.histories().await.iter().any(Option::is_some);
+            let (chain, successor) = governance.chain_and_successor().await?;
+            ensure!(
+                has_ledger_answered || successor != Successor::Unknown,
+                "cannot tell which committee sits: no ledger answers, and too few validators. {NETWORK_DOWN_HINT}"
+            );
+            Ok(chain)
         };
         match subcommand {
             Subcommand::Candidate(args) => {

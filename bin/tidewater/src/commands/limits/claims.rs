@@ -9,7 +9,7 @@ use tidewater_ledger_client::{Client, Error};
 use tidewater_ledger_state::AccountId;
 use tidewater_ledger_state::limits::{Cause, Claim, ClaimsPage};
 use tidewater_net::Network;
-use tidewater_protocol::{AssetId, Lane, LedgerId, MessageId, Sequence};
+use tidewater_protocol::{AssetId, Era, Lane, LedgerId, MessageId, Sequence, TreeHead};
 
 use crate::connection::{retry, with_client};
 use crate::names;
@@ -41,26 +41,70 @@ pub fn list(lane: &str, dir_arg: &NetworkDirArg, out: Output) -> Result<()> {
         }
         let (mut table, mut rows) =
             (Table::new(["claim", "account", "amount", "transfer"]), vec![]);
+        let [mut inbound, mut outbound] = [const { None }; 2];
         let mut advices = BTreeSet::new();
         for (number, Claim { account, asset, amount, cause }) in claims {
-            let (transfer, cause, advice) = explain(cause, lane, decided);
+            let is_lost = matches!(cause, Cause::LostRefund(_));
+            let (place, cause, advice) = explain(cause, lane, decided);
+            let (mut transfer, mut is_era_known) = (None, true);
+            if let Some(id) = place {
+                let cached = if id.lane == lane { &mut inbound } else { &mut outbound };
+                let starts = match cached {
+                    Some(starts) => starts,
+                    None => cached.insert(era_starts(client, id.lane, lane.destination).await),
+                };
+                let era = starts.as_ref().ok().and_then(|it| era_of(id.sequence, is_lost, it));
+                (transfer, is_era_known) =
+                    (Some(id.in_era(era.unwrap_or_default())), era.is_some());
+            }
             advices.extend(advice);
             table.row([
                 number.to_string(),
                 account.to_string(),
                 register.money(asset, amount),
                 transfer.map(names::message).unwrap_or_default()
+                    + if is_era_known { "" } else { "@?" }
                     + &advice.map(|_| format!(" ({cause})")).unwrap_or_default(),
             ]);
             rows.push(json!({
                 "claim": number, "account": account.to_string(), "asset": register.asset_name(asset),
                 "amount": register.decimal(asset, amount), "transfer": transfer, "cause": cause,
+                "is_era_known": is_era_known,
             }));
         }
         let mut text = if rows.is_empty() { "No claim is open.".into() } else { table.to_string() };
         text.extend(advices.iter().map(|it| format!("\n{it}")));
         out.result(&json!({ "lane": lane, "claims": rows }), text)
     })
+}
+
+/// The head of `lane` at the start of each era of its source but the first. The source is asked only
+/// if `own`, one of the lane's ends, knows of such an era.
+async fn era_starts(
+    client: &Client,
+    lane: Lane,
+    own: LedgerId,
+) -> Result<Vec<(Era, TreeHead)>, Error> {
+    let read = async || {
+        let tip = client.newest(own).await?;
+        let adopted = tip.header().adopted.get(lane.source.index()).copied().unwrap_or_default();
+        let era = if lane.source == own { tip.header().era } else { adopted };
+        if era == Era(0) {
+            return Ok(Vec::new());
+        }
+        Ok(client.lost_transfers(lane.source, lane.destination, u64::MAX).await?.era_starts)
+    };
+    retry(PAGE_TIMEOUT, is_transient, read).await
+}
+
+/// The era of a claim's transfer, of which the ledger records only the number. Of a transfer that
+/// its source has lost, that is known only if there has been a single restore.
+fn era_of(sequence: Sequence, is_lost: bool, starts: &[(Era, TreeHead)]) -> Option<Era> {
+    if is_lost {
+        return starts.iter().all(|(era, _)| *era <= Era(1)).then_some(Era(0));
+    }
+    let begun = starts.iter().take_while(|(_, head)| head.size <= sequence.0);
+    Some(begun.last().map_or(Era(0), |(era, _)| *era))
 }
 
 /// The transfer that a claim on `lane` concerns, a word for its cause, and what resolves it. The

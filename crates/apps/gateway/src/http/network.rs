@@ -102,7 +102,6 @@ pub struct NewestHeader {
     /// The `SignedHeader`, in hex.
     header: String,
     /// If it was asked for, the consistency proof from the given head of a lane to the header's, in hex.
-    #[serde(skip_serializing_if = "Option::is_none")]
     consistency: Option<String>,
 }
 

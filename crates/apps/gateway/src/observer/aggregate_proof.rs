@@ -15,7 +15,7 @@ impl Observer {
     pub async fn prove_with_aggregate(&self, name: MessageName) -> Result<OutcomeProof, Error> {
         let id = name.id;
         let (genesis, to) = (self.network.genesis(), id.lane.destination);
-        let tip = self.client.unless_lost(name, self.client.tip_including(id).await).await?;
+        let tip = self.client.unless_lost(name, self.client.tip_for_proof(id).await).await?;
         // Fails at once if the message has been pruned.
         self.client.sent(id, tip.header().lane_head(to)).await?;
 

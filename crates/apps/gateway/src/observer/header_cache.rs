@@ -119,6 +119,18 @@ impl HeaderCache {
         Some(self.search(tip, holds).await?.0)
     }
 
+    /// Bounds an unfinished [`first`](Self::first): returns the newest cached header that fails
+    /// `holds`, or else the oldest in the cache.
+    pub fn cached_before_first(
+        &self,
+        tip: &Header,
+        holds: impl Fn(&Header) -> bool,
+    ) -> Option<Arc<Header>> {
+        let headers = self.headers.lock();
+        let earlier = || headers.range(..tip.height).map(|(_, header)| header);
+        earlier().rfind(|it| !holds(it)).or_else(|| earlier().next()).cloned()
+    }
+
     /// Like [`first`](Self::first), and says whether every header on the way could be read.
     async fn search(
         &self,

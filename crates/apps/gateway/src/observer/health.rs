@@ -233,30 +233,38 @@ impl Observer {
 
     /// Returns how far each validator is behind one ledger, by that ledger's clock.
     async fn lags(&self, tip: &Arc<Header>, answers: &[Option<ValidatorReply>]) -> Vec<u64> {
-        let (chain, mut lags) = (&self.ledgers[tip.ledger.index()].chain, Vec::new());
+        let chain = &self.ledgers[tip.ledger.index()].chain;
         let deadline = Instant::now() + HEALTH_SEARCH_TIMEOUT;
-        for answer in answers {
+        let lag_of = async |answer: &Option<ValidatorReply>| {
             let signed = answer.as_ref().map_or(tip.height, |it| it.signed(tip.ledger));
-            let found = timeout_at(deadline, lag(chain, tip, signed)).await;
-            lags.push(found.ok().flatten().unwrap_or_default());
-        }
-        lags
+            lag(chain, tip, signed, deadline).await.unwrap_or_default()
+        };
+        join_all(answers.iter().map(lag_of)).await
     }
 }
 
 /// Returns the age of the oldest block above `signed` that needs a vote. A block that changes no
-/// lane needs none, so an idle ledger causes no lag.
-async fn lag(chain: &HeaderCache, tip: &Arc<Header>, signed: Height) -> Option<u64> {
+/// lane needs none, so an idle ledger causes no lag. If the search is unfinished at `deadline`, it
+/// returns the greatest age that it has not ruled out.
+async fn lag(
+    chain: &HeaderCache,
+    tip: &Arc<Header>,
+    signed: Height,
+    deadline: Instant,
+) -> Option<u64> {
     let last = match signed {
         _ if signed >= tip.height => return None,
         Height(0) => None,
-        _ => chain.at_or_after(signed).await,
+        // A ledger that shows no header in time is left out, like one that is silent.
+        _ => timeout_at(deadline, chain.at_or_after(signed)).await.ok()?,
     };
     let has_moved = |it: &Header| match &last {
         Some(last) => it.outbound != last.outbound || it.applied != last.applied,
         None => it.outbound.iter().any(|head| head.size > 0),
     };
-    let oldest = chain.first(tip, |it| it.height > signed && has_moved(it)).await?;
+    let needs_vote = |it: &Header| it.height > signed && has_moved(it);
+    let found = timeout_at(deadline, chain.first(tip, needs_vote)).await;
+    let oldest = found.unwrap_or_else(|_| chain.cached_before_first(tip, needs_vote))?;
     Some(tip.time_ms.saturating_sub(oldest.time_ms))
 }
 

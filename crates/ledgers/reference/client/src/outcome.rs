@@ -210,6 +210,19 @@ impl Client {
         Ok(Some(newest).filter(includes).ok_or(LedgerError::NotYet)?)
     }
 
+    /// Like [`tip_including`](Self::tip_including), but a key that may not read the lane is refused
+    /// for a message that does not exist, as it will be for one that does.
+    pub async fn tip_for_proof(&self, id: MessageId) -> Result<VerifiedHeader, Error> {
+        let tip = self.tip_including(id).await;
+        if matches!(tip, Err(Error::Ledger(LedgerError::NotYet)))
+            && let Err(error) = self.sent(id, TreeHead::default()).await
+            && error.is_refusal()
+        {
+            return Err(error);
+        }
+        tip
+    }
+
     /// Returns a message from its source, with its verified inclusion proof under `head`.
     pub async fn sent(&self, id: MessageId, head: TreeHead) -> Result<BatchWithProof, Error> {
         let source = GrpcLedger::new(self.ledger(id.lane.source)?.clone());
@@ -235,7 +248,7 @@ impl Client {
     async fn strongest_proof(&self, name: MessageName) -> Result<OutcomeProof, Error> {
         let id = name.id;
         self.ledger(id.lane.destination)?;
-        let tip = self.tip_including(id).await?;
+        let tip = self.tip_for_proof(id).await?;
         let head = tip.header().lane_head(id.lane.destination);
         let (sent, mut settled) =
             futures::join!(self.sent(id, head), self.certified_receipt(id, None));

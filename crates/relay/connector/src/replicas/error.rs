@@ -28,7 +28,10 @@ impl ReplicaError {
 impl From<Status> for ReplicaError {
     fn from(status: Status) -> Self {
         match status.code() {
-            Code::OutOfRange => Self::NotYet,
+            // tonic gives the same code to a reply that exceeds our own limit.
+            Code::OutOfRange if !status.message().contains("message length too large") => {
+                Self::NotYet
+            }
             Code::NotFound => Self::Pruned,
             Code::PermissionDenied => Self::Refused(status.message().to_owned()),
             _ => Self::Failed(status.message().to_owned()),

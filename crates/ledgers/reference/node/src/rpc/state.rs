@@ -11,6 +11,8 @@ use super::context::{RpcResult, RpcState};
 
 /// The accounts in one page of balances. Pages are short, because reading one blocks execution.
 const ACCOUNTS_PER_PAGE: usize = 4096;
+/// A page also ends once it has this many balances, which take 1 MiB, so that it fits a reply.
+const BALANCES_PER_PAGE: usize = 1 << 16;
 
 impl RpcState {
     pub(super) async fn account(
@@ -50,6 +52,9 @@ impl RpcState {
             for account in accounts {
                 balances.extend(account.balances);
                 next_nonces.push(account.next_nonce);
+                if balances.len() >= BALANCES_PER_PAGE {
+                    break;
+                }
             }
             (pb::pack_balances(balances), next_nonces)
         });
