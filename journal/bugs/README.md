@@ -15,6 +15,24 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [Leavers erased the keys that a pending recovery needed (agreement-3)](bug-agreement-3.md)
 - [After a pause, a validator polled nobody for twice as long (agreement-4)](bug-agreement-4.md)
 - [256 expired proposals ended an epoch's agreement (agreement-6)](bug-agreement-6.md)
+- [api-9: an exposed gateway showed a private ledger to anybody](bug-api-9.md)
+- [use-3: forked Python workers got each other's answers](bug-use-3.md)
+- [use-4: `Undecided` hung a process pool](bug-use-4.md)
+- [use-5: a misread connection string put its password in a log](bug-use-5.md)
+- [use-6: Python gave a local gateway's token to a proxy, and could not send a slash (use-12)](bug-use-6.md)
+- [api-14: every local user could read a private ledger's blocks (use-11)](bug-api-14.md)
+- [use-10: `init` made ownerless accounts from keys in hexadecimal](bug-use-10.md)
+- [use-7: a closed terminal ended `send` in silence](bug-use-7.md)
+- [use-13: `reconcile` signed a list that nobody saw](bug-use-13.md)
+- [api-13: three small false answers on a private network](bug-api-13.md)
+- [api-3: a lying gateway made `follow` skip outcomes](bug-api-3.md)
+- [api-18: a lying gateway made `wait` call a refunded payment applied](bug-api-18.md)
+- [api-11: Python's `pay` neither paid nor gave up](bug-api-11.md)
+- [api-8: the explorer's link to later notices found nothing](bug-api-8.md)
+- [record-7: `committee` commands assumed the committee of genesis](bug-record-7.md)
+- [lead-14: with 64 assets, `up --load` failed](bug-lead-14.md)
+- [lead-6: from afar, `health` counted a validator that was cut off](bug-lead-6.md)
+- [claims-era: `limits claims` listed `6@1` as `6`](bug-claims-era.md)
 - [Tests that gave up on a true "cannot tell" (three of the four failures of checks-2)](bug-checks-2.md)
 - [Checks that could not fail (part of checks-3)](bug-checks-3.md)
 - [One test's network took another's port (checks-5)](bug-checks-5.md)
