@@ -12,4 +12,4 @@
 
 **Cost and limits.** A recovery waits for the coordinator. New sends on a deferred lane cause a step at each checkpoint. Other connectors still go by the time, and sends are still matched by their contents.
 
-**What failed.** Recording the id in every step while the gate is closed left sql-1 open. The gate closes again at a deferred lane's reconciliation, which moved the id past the new sends.
+**What failed.** Recording the id in every step while the gate is closed left sql-1 open. The gate closes again at a deferred lane's reconciliation, which moved the id past the new sends. The restriction of takes also applied only to a lane that was closing.

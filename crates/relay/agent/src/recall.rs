@@ -107,7 +107,7 @@ impl Recall {
         let Some(start) = host.relay_state().recoveries().last() else { return };
         let name = |id: &LedgerId| &host.register().ledgers()[id.index()].name;
         let relay = host.relay_state();
-        let waits = |id| relay.loss(id).is_some() && !relay.is_open(id) && !relay.is_closed(id);
+        let waits = |id| relay.loss(id).is_some() && !relay.is_closed(id);
         let compared =
             host.register().ledger_ids().filter(|it| self.lanes.contains_key(it) || waits(*it));
         let compared = Vec::from_iter(compared);
