@@ -20,6 +20,13 @@ def frankfurt(net, login, query, *values):
         return db.execute(query, values).fetchall()
 
 
+def prove_delivery(net, source, to):
+    command = ["proof", f"{source}/{to}/0", "-o", f"{source}.proof"]
+    need(
+        until(lambda: net.json(*command, check=False).get("outcome") == "delivered", 60), "a proof"
+    )
+
+
 def play(net):
     def insist(*args):
         return until(lambda: net.run(*args, check=False).returncode == 0, 90) or net.run(*args)
@@ -56,19 +63,7 @@ def play(net):
         config = net.host / f"ledger-0-{index}.toml"
         config.write_text(f'mirror = "mirror-{index}"\n' + config.read_text())
     need(net.up("--load", 300), "the start under load")
-    for source, to in (("london", "frankfurt"), ("new-york", "london")):
-        need(
-            until(
-                lambda: (
-                    net.run(
-                        "proof", f"{source}/{to}/0", "-o", f"{source}.proof", check=False
-                    ).returncode
-                    == 0
-                ),
-                60,
-            ),
-            "a proof",
-        )
+    prove_delivery(net, "london", "frankfurt"), prove_delivery(net, "new-york", "london")
     net.run("limits", "pause", "frankfurt/new-york", *net.governors(2))
     for number in range(NOTICES):
         frankfurt(
