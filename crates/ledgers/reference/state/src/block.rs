@@ -10,7 +10,7 @@ use tidewater_protocol::{
 };
 
 use crate::Transaction;
-use crate::application::restore::era_needed_for;
+use crate::nonces::era_needed_for;
 
 /// One item of a block.
 #[derive(Clone, Debug, PartialEq, Eq)]

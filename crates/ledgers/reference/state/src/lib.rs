@@ -30,12 +30,12 @@ mod verifier;
 
 pub use account_names::AccountNames;
 pub use accounts::{Totals, is_funded};
-pub use application::restore::restored_era_of;
 pub use block::{Block, Item};
 pub use config::{LedgerConfig, SnapshotInterval};
 pub use contracts::{Contract, InvalidContract, MAX_CODE, assemble, deploy_fuel};
 pub use error::{ExecutionError, InvalidTransaction};
 pub use event::{LedgerEvent, LedgerEvents, TransactionEvent, TransactionResult};
+pub use nonces::restored_era_of;
 pub use nonces::{GAP_LIFETIME_MS, MAX_GAPS};
 pub use outcome_proof::{
     Attester, BoundReceipt, OutcomeError, OutcomeProof, ProvenOutcome, VerifiedOutcome,

@@ -6,6 +6,8 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
+use tidewater_protocol::Era;
+
 /// The nonces of the restored eras begin here: above any time in microseconds, and far enough below
 /// 2^53 that JavaScript can hold those of 4,095 eras.
 pub(crate) const FIRST_NONCE: u64 = 1 << 52;
@@ -16,6 +18,20 @@ pub(crate) const LAST_ERA: u64 = 1 << 21;
 /// The nonces that belong to restored eras.
 pub(crate) const RESERVED_NONCES: Range<u64> =
     FIRST_NONCE + NONCES_PER_ERA..FIRST_NONCE + (LAST_ERA + 1) * NONCES_PER_ERA;
+
+/// The era that a restore must have begun before `nonce` is taken, or 0 if it needs none.
+pub(crate) fn era_needed_for(nonce: u64) -> Era {
+    match RESERVED_NONCES.contains(&nonce) {
+        true => restored_era_of(nonce, Era(LAST_ERA)),
+        false => Era(0),
+    }
+}
+
+/// The era of the last restore before a block of `block_era` that used `nonce`, or 0 if there was none.
+pub fn restored_era_of(nonce: u64, block_era: Era) -> Era {
+    let era = Era(nonce.saturating_sub(FIRST_NONCE) / NONCES_PER_ERA);
+    if era <= block_era { era } else { Era(0) }
+}
 
 /// The most ranges of unused nonces that an account may have below its greatest used nonce.
 pub const MAX_GAPS: usize = 16_384;

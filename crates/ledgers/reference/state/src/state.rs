@@ -12,8 +12,8 @@ use tidewater_protocol::{
 };
 
 use crate::accounts::NUMBERS_PER_ERA;
-use crate::application::restore::era_needed_for;
 use crate::limits::{LaneSummary, Limits};
+use crate::nonces::era_needed_for;
 use crate::{
     AccountId, Block, Contract, InvalidTransaction, Item, LedgerConfig, LedgerEvents, RateLimiter,
     RelayState, Totals, Transaction, TransactionVerifier,

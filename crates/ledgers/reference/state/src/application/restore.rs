@@ -9,22 +9,8 @@ use tidewater_host::{Host, LostSends};
 use tidewater_protocol::{Era, LimitChange, LimitOrder, VerifyError, canonical};
 
 use super::Application;
-use crate::nonces::{FIRST_NONCE, LAST_ERA, NONCES_PER_ERA, RESERVED_NONCES};
+use crate::nonces::{FIRST_NONCE, LAST_ERA, NONCES_PER_ERA};
 use crate::{AccountId, AssetId};
-
-/// The era that a restore must have begun before `nonce` is taken, or 0 if it needs none.
-pub(crate) fn era_needed_for(nonce: u64) -> Era {
-    match RESERVED_NONCES.contains(&nonce) {
-        true => restored_era_of(nonce, Era(LAST_ERA)),
-        false => Era(0),
-    }
-}
-
-/// The era of the last restore before a block of `block_era` that used `nonce`, or 0 if there was none.
-pub fn restored_era_of(nonce: u64, block_era: Era) -> Era {
-    let era = Era(nonce.saturating_sub(FIRST_NONCE) / NONCES_PER_ERA);
-    if era <= block_era { era } else { Era(0) }
-}
 
 /// What the last restore has left.
 #[derive(Clone)]
