@@ -6,6 +6,9 @@
 #   arguments: silent
 # test: a_served_receipt_verifies_after_a_revision
 #   arguments: receipt
+# test: python_takes_a_receipt_of_rules_1_that_new_keys_have_signed
+#   arguments: switched
+#   fails with: the Python client refuses a true receipt: BadSignature
 # test: heavy::a_forked_ledger_is_revised_and_recovered_and_its_evidence_still_verifies
 #   arguments: frozen
 """Revises london's keys beside another event: `revision_and_recovery.py CASE`."""
@@ -233,9 +236,29 @@ def receipt(net):
         yield "`verify` refuses a true receipt in a folder that has not seen the revision"
 
     net.down()
-    for words in ("submit", "endorsed.toml", "--timeout", 0), ("list", "london"):
+    for words in (
+        ("submit", "endorsed.toml", "--timeout", 0),
+        ("list", "london"),
+        ("propose", "rival.toml", "--ledger", "london", "--remove-governor", 0),
+        ("sign", "endorsed.toml", *net.governors(LONDON)),
+    ):
         if "cannot tell" not in net.show("keys", *words).stderr:
             yield f"`keys {words[0]}` takes silence to mean that no revision is endorsed"
+
+
+def switched(net):
+    """New keys sign a header of rules 1 again, whose form cannot name their revision."""
+    net.start("--rules", 1)
+    need(net.pays("frankfurt", "london", 120), "a payment")
+    net.change("--rules", 2, name="switch.toml")
+    need(net.settled(), "the switch")
+    revise(net, replicas=range(3))
+    need(net.settled(), "the handovers")
+    with Client(net.url, reported_genesis(net.url)) as client:
+        try:
+            client.wait("frankfurt/london/0")
+        except VerifyError as error:
+            yield f"the Python client refuses a true receipt: {error}"
 
 
 def submit_fork(net):
@@ -367,4 +390,5 @@ def moved(net):
 
 
 CASES = [unheard, overtaken, silent, disaster, lone, receipt, frozen, drain, private, anchor, moved]
+CASES += [switched]
 main(lambda net: list({it.__name__: it for it in CASES}[sys.argv[1]](net)))

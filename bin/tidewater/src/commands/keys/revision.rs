@@ -88,8 +88,8 @@ pub fn run(command: RevisionCommand, dir_arg: &NetworkDirArg, out: Output) -> Re
     })
 }
 
-/// The chain of committees, from the validators, who know of an endorsement before any ledger does. A
-/// `command` that would say that there is none needs a quorum of them.
+/// The chain of committees, from the validators, who know of an endorsement before any ledger does. Only a
+/// quorum of them can tell that there is no later one, which a `command` needs unless it submits a known one.
 async fn newest_chain(
     governance: &GovernanceClient,
     command: &RevisionCommand,
@@ -97,11 +97,10 @@ async fn newest_chain(
     let (GovernanceClient { genesis, dialer, .. }, mut chain) =
         (governance, governance.chain().await?);
     let (wanted, patience) = match command {
-        RevisionCommand::List { .. } => (None, 2 * DEADLINE),
         RevisionCommand::Submit { file, wait } => {
             (Some(revision_file::load(file, genesis.network)?.terms), wait.timeout)
         }
-        _ => return Ok(chain),
+        _ => (None, 2 * DEADLINE),
     };
     let deadline = Instant::now() + patience;
     while wanted.as_ref().is_none_or(|it| chain.ring().number(it.ledger) < it.number) {
