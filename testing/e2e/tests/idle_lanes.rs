@@ -1,5 +1,7 @@
 //! What a relayer exchanges with the ledgers of a wide network, counted by a proxy between them.
 
+#![allow(clippy::unwrap_used, dead_code)]
+
 mod driver;
 
 use std::io::{BufRead, BufReader, Read, Write};
