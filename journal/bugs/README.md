@@ -38,6 +38,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [record-7: `committee` commands assumed the committee of genesis](bug-record-7.md)
 - [lead-14: with 64 assets, `up --load` failed](bug-lead-14.md)
 - [lead-6: from afar, `health` counted a validator that was cut off](bug-lead-6.md)
+- [evm-send: `send` from a chain called a payment refused that was made](bug-evm-send.md)
 - [claims-era: `limits claims` listed `6@1` as `6`](bug-claims-era.md)
 - [Tests that gave up on a true "cannot tell" (three of the four failures of checks-2)](bug-checks-2.md)
 - [Checks that could not fail (part of checks-3)](bug-checks-3.md)

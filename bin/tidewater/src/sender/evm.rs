@@ -6,9 +6,9 @@
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use tidewater_deploy::NetworkDir;
 use tidewater_evm::abi::Gateway;
-use tidewater_evm::{AccountKey, B256, Error, Node, Receipt, Signed, SolEvent, calls};
+use tidewater_evm::{AccountKey, Address, Transaction, B256, Error, Node, Receipt, Signed, SolEvent, calls};
 use tidewater_ledger_client::Salt;
-use tidewater_ledger_state::SendRequest;
+use tidewater_ledger_state::{Body, SendRequest};
 use tidewater_protocol::{Height, Lane, Message, MessageId, Sequence};
 use tokio::time::{sleep, timeout};
 
@@ -54,42 +54,48 @@ impl Sender {
 
         let was_used =
             node.mined_nonces(from.address).await.map_err(|it| unsent(it.into()))? > nonce;
-        let (transaction, salt) =
+        let (transaction, salt_flag) =
             (signed.hash, salt.map(|it| format!(" --salt {it}")).unwrap_or_default());
         let undecided = |cause: &str| {
             anyhow!(Undecided(format!(
                 "{cause} whether transaction {transaction} is final, or will be. To learn how it ends, look it \
-                 up on the chain, or repeat the command with --nonce {nonce}{salt}: that never pays twice"
+                 up on the chain, or repeat the command with --nonce {nonce}{salt_flag}: that never pays twice"
             )))
         };
         last_words::set(undecided("interrupted: cannot tell").to_string(), false)?;
-        match node.broadcast(from.address, &signed).await {
-            // With --nonce, a refusal may be due to the transaction of an earlier run.
-            Err(error @ (Error::Refused { .. } | Error::NoGas(_))) if self.nonce.is_none() => {
-                bail!(error)
-            }
-            Err(error) => tracing::debug!("{error}"),
-            Ok(()) => {}
-        }
+        let complaint = match node.broadcast(from.address, &signed).await {
+            // With --nonce, the transaction of an earlier run may have spent the gas.
+            Err(error @ Error::NoGas(_)) if self.nonce.is_none() => bail!(error),
+            // A node that answers with an error, such as a timeout, may have taken the transaction.
+            Err(error) => format!("{error}, and so "),
+            Ok(()) => String::new(),
+        };
         drop(lock);
+        // An earlier run's transaction has another hash if its fees or its expiry differ.
+        let mut earlier = None;
         let settled = timeout(self.timeout, async {
             loop {
-                match final_receipt(&node, transaction).await {
+                if self.nonce.is_some() {
+                    earlier = node.user_of_nonce(from.address, nonce).await.ok().flatten();
+                }
+                match final_receipt(&node, earlier.as_ref().map_or(transaction, |it| it.0)).await {
+                    Ok(Some(receipt)) => return Some(receipt),
                     // A node may show that a nonce has just been used before it serves the receipt.
-                    Ok(receipt) if receipt.is_some() || was_used => return receipt,
+                    Ok(None) if was_used && earlier.is_none() => return None,
                     _ => sleep(POLL_INTERVAL).await,
                 }
             }
         });
         let settled = settled
             .await
-            .map_err(|_| undecided(&format!("cannot tell after {:?}", self.timeout)))?;
+            .map_err(|_| undecided(&format!("{complaint}cannot tell after {:?}", self.timeout)))?;
         let receipt = settled.ok_or_else(|| {
             Undecided(format!(
-                "nonce {nonce} of {from} is used, and the node has no receipt of this run's transaction \
-                 {transaction}. An earlier run with other fees may have used it: look it up on the chain"
+                "nonce {nonce} of {from} is used, and the node does not show by which transaction. It may \
+                 be that of an earlier run: look it up on the chain"
             ))
         })?;
+        let transaction = receipt.transaction_hash;
         ensure!(
             receipt.is_success(),
             "transaction {transaction} reverted, and had no effect but for its gas"
@@ -97,6 +103,18 @@ impl Sender {
 
         let logs = receipt.logs.iter().filter(|log| log.address == contracts.gateway);
         let sent = logs.filter_map(|log| Gateway::Sent::decode_log_data(log).ok()).next();
+        if let Some((_, input)) = earlier {
+            let expiry = sent.as_ref().and_then(|it| Body::parse(&it.body)?.expires_ms);
+            let as_then = SendRequest { expires_ms: request.expires_ms.and(expiry), ..request.clone() };
+            let is_ours = |it| salted_call(contracts.gateway, it, salt).input == input;
+            ensure!(
+                is_ours(request) || is_ours(&as_then),
+                Undecided(format!(
+                    "nonce {nonce} of {from} is used by transaction {transaction}, which has other \
+                     contents or another salt: look it up on the chain"
+                ))
+            );
+        }
         let sent = sent.context("the gateway sent no message")?;
         let lane = Lane { source: from.ledger, destination: request.destination };
         let message = Message {
@@ -142,9 +160,7 @@ impl Sender {
         request: &SendRequest,
         salt: Option<Salt>,
     ) -> Result<(u64, Signed)> {
-        let mut call = calls::send(node.file().deployed()?.gateway, request);
-        let salt = salt.map(|it| it.to_string()).unwrap_or_default();
-        call.input = [&call.input[..], salt.as_bytes()].concat().into();
+        let call = salted_call(node.file().deployed()?.gateway, request, salt);
         let next = node.next_nonce(key.address()).await?;
         let nonce = self.nonce.unwrap_or(next);
         ensure!(nonce <= next, "nothing was sent, because the account's next nonce is {next}");
@@ -154,6 +170,13 @@ impl Sender {
         }
         Ok((nonce, call.sign(key, node.file().chain_id, nonce, node.fees().await?)))
     }
+}
+
+fn salted_call(gateway: Address, request: &SendRequest, salt: Option<Salt>) -> Transaction {
+    let mut call = calls::send(gateway, request);
+    let salt = salt.map(|it| it.to_string()).unwrap_or_default();
+    call.input = [&call.input[..], salt.as_bytes()].concat().into();
+    call
 }
 
 /// Returns `None` if the transaction is not mined, and otherwise waits until its block is final.

@@ -308,6 +308,38 @@ impl Node {
         self.transaction_count(account, json!("pending")).await
     }
 
+    /// The hash and the input of the mined transaction that used an account's `nonce`. It fails if
+    /// the node has pruned the state of the blocks since.
+    pub async fn user_of_nonce(&self, account: Address, nonce: u64) -> Result<Option<(B256, Bytes)>> {
+        #[derive(Deserialize)]
+        struct Mined {
+            hash: B256,
+            from: Address,
+            nonce: U64,
+            input: Bytes,
+        }
+        #[derive(Deserialize)]
+        struct FullBlock {
+            transactions: Vec<Mined>,
+        }
+        let is_used_at = async |block: u64| {
+            self.transaction_count(account, json!(U64::from(block))).await.map(|it| it > nonce)
+        };
+        let (mut unused, mut used, mut step) = (0, self.latest_block().await?.number, 1);
+        if !is_used_at(used).await? {
+            return Ok(None);
+        }
+        // An exponential search back from the newest block, since a node keeps only recent state.
+        while unused + 1 < used {
+            let probe = used.saturating_sub(step).max(used.midpoint(unused));
+            *(if is_used_at(probe).await? { &mut used } else { &mut unused }) = probe;
+            step = step.saturating_mul(2);
+        }
+        let block: FullBlock = self.request("eth_getBlockByNumber", json!([U64::from(used), true])).await?;
+        let mut mined = block.transactions.into_iter();
+        Ok(mined.find(|it| (it.from, it.nonce) == (account, U64::from(nonce))).map(|it| (it.hash, it.input)))
+    }
+
     async fn transaction_count(&self, account: Address, block: Value) -> Result<u64> {
         Ok(self.request::<U64>("eth_getTransactionCount", json!([account, block])).await?.to())
     }
@@ -328,7 +360,8 @@ impl Node {
         if balance >= cost { Ok(()) } else { Err(Error::NoGas(account)) }
     }
 
-    /// Hands a transaction of `from` to the node. After [`Error::Unreachable`], the node may have it.
+    /// Hands a transaction of `from` to the node. After any error but [`Error::NoGas`], the node may
+    /// have it.
     pub async fn broadcast(&self, from: Address, signed: &Signed) -> Result<()> {
         let sent = self.request::<B256>("eth_sendRawTransaction", json!([signed.bytes])).await;
         let Err(Error::Refused { message, .. }) = &sent else { return sent.map(drop) };
