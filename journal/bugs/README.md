@@ -38,6 +38,13 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [record-7: `committee` commands assumed the committee of genesis](bug-record-7.md)
 - [lead-14: with 64 assets, `up --load` failed](bug-lead-14.md)
 - [lead-6: from afar, `health` counted a validator that was cut off](bug-lead-6.md)
+- [ops-2: `reconcile` listed a lost payment under another's id (record-4)](bug-ops-2.md)
+- [ops-9: `reconcile` dropped a statement's lines in silence](bug-ops-9.md)
+- [lead-9: `proof N@1` lost its fallback to the source](bug-lead-9.md)
+- [lead-10: `reconcile` hung when its peer stopped](bug-lead-10.md)
+- [api-2: a lane's pages missed payments after a restore (record-5)](bug-api-2.md)
+- [api-6: a new stream skipped payments after a restore (record-3)](bug-api-6.md)
+- [api-12: the repeat of a delivered `send` exited with 1](bug-api-12.md)
 - [evm-send: `send` from a chain called a payment refused that was made](bug-evm-send.md)
 - [claims-era: `limits claims` listed `6@1` as `6`](bug-claims-era.md)
 - [Tests that gave up on a true "cannot tell" (three of the four failures of checks-2)](bug-checks-2.md)

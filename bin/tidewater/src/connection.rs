@@ -121,3 +121,27 @@ pub async fn retry<T, E>(
         }
     }
 }
+
+/// Runs `read`, which streams the blocks of `ledger` and would reconnect for ever, until that ledger
+/// has not answered for `timeout`.
+pub async fn while_answering<T>(
+    client: &Client,
+    ledger: LedgerId,
+    timeout: Duration,
+    read: impl Future<Output = Result<T, Error>>,
+) -> Result<T, Error> {
+    const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+    let silence = async {
+        loop {
+            sleep(PROBE_INTERVAL).await;
+            if let Err(error) = retry(timeout, |_| true, async || client.newest(ledger).await).await
+            {
+                return error;
+            }
+        }
+    };
+    tokio::select! {
+        result = read => result,
+        error = silence => Err(error),
+    }
+}

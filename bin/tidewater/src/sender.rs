@@ -111,6 +111,17 @@ impl Sender {
         };
         let wallet = async || client.wallet(ledger, account, key.clone()).await;
         let wallet = retry(self.timeout, is_transient, wallet).await;
+        if let (Some(nonce), Err(denial @ (Error::UnknownAccount(..) | Error::WrongKey(..)))) =
+            (self.nonce, &wallet)
+        {
+            let tip = retry(self.timeout, is_transient, async || client.newest(ledger).await).await;
+            if tip.map_err(|error| self.unsent(error))?.header().era.0 > 0 {
+                bail!(Undecided(format!(
+                    "cannot tell whether nonce {nonce} was used: {}, but a restore may have lost the account and its payments",
+                    denial.explain(&names::register())
+                )));
+            }
+        }
         let mut wallet = wallet.map_err(|error| self.unsent(error))?;
         let salt = self.salt.or(self.nonce.is_none().then(Salt::random));
         let mut losses = 0;

@@ -1,3 +1,5 @@
+# test: a_repeated_send_from_a_lost_account_cannot_tell
+#   bug: api-12
 """The repeat of an undecided `send` exits with 1, like a payment that was never made, although it
 was delivered.
 

@@ -1,5 +1,4 @@
 # test: a_lanes_pages_miss_no_payment_after_a_restore
-#   fails with: BUG: following `next` leaves out delivered payments
 #   bug: api-2
 """A reader who follows `next` through a lane's messages misses payments after the source's restore,
 with no error.

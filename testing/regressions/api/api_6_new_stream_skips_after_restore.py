@@ -1,5 +1,4 @@
 # test: a_new_stream_has_every_receipt_after_a_restore
-#   fails with: BUG: a new stream has no `problem`, and no receipt
 #   bug: api-6
 """A stream that is opened AFTER a finished restore, on an honest gateway, leaves out the receipts
 of new payments, and gives their numbers the outcomes of lost ones.

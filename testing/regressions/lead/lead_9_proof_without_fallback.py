@@ -1,5 +1,4 @@
 # test: a_restored_source_proves_an_outcome_while_its_destination_is_down
-#   fails with: BUG: the source can prove that
 #   bug: lead-9
 """After its source's restore, `proof` and /proof no longer show an outcome while the destination is
 down.

@@ -1,5 +1,4 @@
 # test: reconcile_lists_a_lost_payment_with_its_era
-#   fails with: is listed as `london/frankfurt/
 #   bug: ops-2
 """`recovery reconcile` lists a lost payment without its era, and so calls another payment
 delivered.

@@ -1,5 +1,4 @@
 # test: heavy::reconcile_drops_no_line_of_a_statement_in_silence
-#   fails with: BUG: a statement of 140 EUR was reported as in effect
 #   bug: ops-9
 """`recovery reconcile --statement` ends with success and debits nobody for a line whose lane is
 reconciled already.

@@ -1,5 +1,4 @@
 # test: reconcile_lists_no_payment_under_anothers_id
-#   fails with: was made, and is not in the list
 #   bug: record-4
 """After a second restore, `recovery reconcile` lists lost payments without their era, and so under
 other payments' ids.

@@ -6,7 +6,9 @@
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use tidewater_deploy::NetworkDir;
 use tidewater_evm::abi::Gateway;
-use tidewater_evm::{AccountKey, Address, Transaction, B256, Error, Node, Receipt, Signed, SolEvent, calls};
+use tidewater_evm::{
+    AccountKey, Address, B256, Error, Node, Receipt, Signed, SolEvent, Transaction, calls,
+};
 use tidewater_ledger_client::Salt;
 use tidewater_ledger_state::{Body, SendRequest};
 use tidewater_protocol::{Height, Lane, Message, MessageId, Sequence};
@@ -105,7 +107,8 @@ impl Sender {
         let sent = logs.filter_map(|log| Gateway::Sent::decode_log_data(log).ok()).next();
         if let Some((_, input)) = earlier {
             let expiry = sent.as_ref().and_then(|it| Body::parse(&it.body)?.expires_ms);
-            let as_then = SendRequest { expires_ms: request.expires_ms.and(expiry), ..request.clone() };
+            let as_then =
+                SendRequest { expires_ms: request.expires_ms.and(expiry), ..request.clone() };
             let is_ours = |it| salted_call(contracts.gateway, it, salt).input == input;
             ensure!(
                 is_ours(request) || is_ours(&as_then),

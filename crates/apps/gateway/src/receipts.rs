@@ -91,6 +91,14 @@ pub struct BurnedFuel {
 }
 
 impl MessageReceipt {
+    /// Leaves out the numbers from `end` on.
+    pub(crate) fn truncate(&mut self, end: u64) {
+        self.end = self.end.min(end);
+        self.refusals.retain(|it| it.sequence < end);
+        self.replies.retain(|it| it.sequence < end);
+        self.burned.retain(|it| it.sequence < end);
+    }
+
     /// Converts a receipt. Returns `None` if it proves another kind of event.
     pub fn of(receipt: &Receipt) -> Option<Self> {
         let (LedgerEvent::Applied(applied), header) =

@@ -310,7 +310,11 @@ impl Node {
 
     /// The hash and the input of the mined transaction that used an account's `nonce`. It fails if
     /// the node has pruned the state of the blocks since.
-    pub async fn user_of_nonce(&self, account: Address, nonce: u64) -> Result<Option<(B256, Bytes)>> {
+    pub async fn user_of_nonce(
+        &self,
+        account: Address,
+        nonce: u64,
+    ) -> Result<Option<(B256, Bytes)>> {
         #[derive(Deserialize)]
         struct Mined {
             hash: B256,
@@ -335,9 +339,12 @@ impl Node {
             *(if is_used_at(probe).await? { &mut used } else { &mut unused }) = probe;
             step = step.saturating_mul(2);
         }
-        let block: FullBlock = self.request("eth_getBlockByNumber", json!([U64::from(used), true])).await?;
+        let block: FullBlock =
+            self.request("eth_getBlockByNumber", json!([U64::from(used), true])).await?;
         let mut mined = block.transactions.into_iter();
-        Ok(mined.find(|it| (it.from, it.nonce) == (account, U64::from(nonce))).map(|it| (it.hash, it.input)))
+        Ok(mined
+            .find(|it| (it.from, it.nonce) == (account, U64::from(nonce)))
+            .map(|it| (it.hash, it.input)))
     }
 
     async fn transaction_count(&self, account: Address, block: Value) -> Result<u64> {

@@ -368,6 +368,9 @@ class Client:
                 for outcome in self._outcomes(answer, first, (header.era, adopted)):
                     start += 1
                     yield outcome
+                    # The rest of this receipt is of messages that a restore has lost.
+                    if start == answer.get("end"):
+                        break
 
     def proof(self, message: Message | MessageId | str) -> OutcomeProof:
         """Verified, with the outcome so far.

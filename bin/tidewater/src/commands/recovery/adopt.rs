@@ -23,6 +23,7 @@ use super::plan::Plan;
 use super::report::Report;
 use super::survey::{self, SILENCE_TIMEOUT};
 use super::{REPEAT_ADVICE, SigningArgs, abandoned};
+use crate::connection::while_answering;
 use crate::consent::ask_to_sign;
 use crate::governance::GovernanceClient;
 use crate::names;
@@ -98,8 +99,12 @@ pub async fn run(
         contents = plan.describe(Some(&survey.sitting(Some(destination))), &governance.genesis)?
             + &overridden;
     }
-    let examinations =
-        if open.is_empty() { Vec::new() } else { client.diff_lanes(destination, &sources).await? };
+    let examinations = if open.is_empty() {
+        Vec::new()
+    } else {
+        let diffs = client.diff_lanes(destination, &sources);
+        while_answering(client, destination, signing.wait.timeout, diffs).await?
+    };
     for ((mut adoption, _), examination) in open.into_iter().zip(examinations) {
         match abandoned::check(examination.lane, signing, client).await {
             Ok(warning) => contents += &warning,

@@ -17,7 +17,7 @@ use tidewater_protocol::{Era, Lane, LostSend, LostTransfer};
 use super::owed::debited_from;
 use super::past_committees::known_committees;
 use super::statement;
-use crate::connection::retry;
+use crate::connection::{retry, while_answering};
 use crate::governance::{GovernanceClient, TimeoutArg};
 use crate::names;
 use crate::sender::is_transient;
@@ -44,7 +44,10 @@ pub async fn run(
     let [source, destination] = [lane.source, lane.destination].map(names::ledger);
     let (loss, is_reconciled) = last_loss(lane, client, timeout).await?;
     let committees = known_committees(governance).await?;
-    let read = async || client.lost_history(lane.reverse(), loss, &committees).await;
+    let read = async || {
+        let history = client.lost_history(lane.reverse(), loss, &committees);
+        while_answering(client, lane.destination, timeout, history).await
+    };
     let history = retry(timeout, is_transient, read).await?;
     // A reconciliation that is still to come lists the proved ones by itself.
     let sends = history.pages.iter().flat_map(|it| &it.sends).filter(|_| is_reconciled);

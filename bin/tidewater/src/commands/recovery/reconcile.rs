@@ -1,10 +1,11 @@
 //! `tidewater recovery reconcile`: signs, as one governor of a restored ledger, what each other ledger
 //! has recorded of its lost history (protocol.md, section 6, "After a restore").
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
@@ -19,14 +20,14 @@ use tidewater_ledger_client::Client;
 use tidewater_ledger_state::{Body, Loss};
 use tidewater_net::durable_file;
 use tidewater_protocol::{
-    Bytes, Decimal, Digest, Encode, Era, Lane, LedgerId, LedgerKind, MessageId, Reconciliation,
-    ReconciliationPage, RecoveryProof, Sequence, Submission,
+    Bytes, Decimal, Digest, Encode, Era, Lane, LedgerId, LedgerKind, MessageId, MessageName,
+    Reconciliation, ReconciliationPage, RecoveryProof, Sequence, Submission,
 };
 
 use super::past_committees::known_committees;
 use super::plan::Plan;
 use super::{REPEAT_ADVICE, SigningArgs, abandoned, export, owed, statement};
-use crate::connection::retry;
+use crate::connection::{retry, while_answering};
 use crate::consent::ask_to_sign;
 use crate::governance::GovernanceClient;
 use crate::message_text::describe_message;
@@ -56,7 +57,7 @@ struct Report {
 
 #[derive(Serialize)]
 struct Row {
-    message: MessageId,
+    message: MessageName,
     sender: String,
     is_delivered: bool,
     /// Absent if the other ledger has pruned it since the first governor signed.
@@ -99,6 +100,14 @@ pub async fn run(
         let (lane, other) =
             (Lane { source: summary.source, destination: ledger }, names::ledger(summary.source));
         let Some(loss) = summary.loss else {
+            if let Some(line) = undebited_line(&statement, lane.reverse(), client, timeout).await? {
+                let why = format!(
+                    "its lanes are reconciled already, without the payment in line {line} of the statement. Give such lines to `tidewater limits debit`"
+                );
+                writeln!(text, "Nothing was signed about ledger {other}: {why}")?;
+                stages.push((lane, Stage::Unanswered { why }));
+                continue;
+            }
             writeln!(
                 text,
                 "The lanes to and from ledger {other} do not wait for a reconciliation."
@@ -161,7 +170,11 @@ pub async fn run(
                     .await?,
             ),
         };
-        let report = Report { unchecked, claimed, ..Report::of(&order, &pages, &bodies, cursor) };
+        let report = Report {
+            unchecked,
+            claimed,
+            ..Report::of(&order, &pages, &bodies, cursor, loss.backup_era)
+        };
         let mut question = report.describe(lane, governance, dir_arg)? + &warning;
         if is_completeness_unchecked {
             question += "That the list is complete is from the plan, and could NOT be checked. If it is not, a refund of a payment that it lacks is dropped.\n";
@@ -215,7 +228,8 @@ pub async fn run(
     }
     let in_effect = stages.iter().all(|(_, it)| matches!(it, Stage::Reconciled { .. }));
     let is_unanswered = stages.iter().any(|(_, it)| matches!(it, Stage::Unanswered { .. }));
-    if is_unanswered {
+    let waits = |lane: &Lane| lanes.iter().any(|it| it.source == lane.source && it.loss.is_some());
+    if stages.iter().any(|(lane, it)| matches!(it, Stage::Unanswered { .. }) && waits(lane)) {
         text += match governance.genesis.ledger(ledger)?.kind == LedgerKind::Reference {
             true => {
                 "No transfer leaves for any ledger until all are reconciled, unless your governors add --without and name the rest.\n"
@@ -228,6 +242,24 @@ pub async fn run(
     let lanes = Vec::from_iter(stages.into_iter().map(|(lane, stage)| Outcome { lane, stage }));
     out.result(&json!({ "lanes": lanes, "in_effect": in_effect, "unadopted": unadopted }), text)?;
     Ok(ExitCode::from(u8::from(is_unanswered)))
+}
+
+/// The first line of `statement` with a payment on `lane` that its source has not debited again.
+async fn undebited_line(
+    statement: &Statement,
+    lane: Lane,
+    client: &Client,
+    timeout: Duration,
+) -> Result<Option<u64>> {
+    let mut stated = statement.payments().iter().filter(|it| it.message.lane == lane).peekable();
+    if stated.peek().is_none() {
+        return Ok(None);
+    }
+    let read = async || client.lost_transfers(lane.source, lane.destination, u64::MAX).await;
+    let sent = retry(timeout, is_transient, read).await?.sent;
+    let debited = owed::debited_from(sent, lane, client, timeout).await?.transfers;
+    let debited = BTreeSet::from_iter(debited.iter().map(|it| it.sequence));
+    Ok(stated.find(|it| !debited.contains(&it.message.sequence)).map(|it| it.line))
 }
 
 /// What a governor can do about the `error` of one lane. A bad statement ends the whole command.
@@ -285,7 +317,8 @@ async fn read(
     let read = async || {
         let header = client.newest(lane.destination).await?.header().clone();
         let adopted = header.adopted.get(lane.source.index()).copied().unwrap_or_default();
-        let history = client.lost_history(lane, loss, &committees).await?;
+        let history = client.lost_history(lane, loss, &committees);
+        let history = while_answering(client, lane.source, timeout, history).await?;
         Ok((history, adopted, Sequence(header.cursor(lane.source))))
     };
     let (history, adopted, cursor) =
@@ -308,6 +341,7 @@ impl Report {
         pages: &[ReconciliationPage],
         bodies: &[Bytes],
         cursor: Sequence,
+        backup_era: Era,
     ) -> Self {
         let (register, mut worth) = (names::register(), BTreeMap::<_, u128>::new());
         let digest = |bytes: &[u8]| Some(Digest::of(&Body::parse(bytes)?.to_bytes()));
@@ -333,6 +367,7 @@ impl Report {
                     .map(|it| format!(": {}", describe_message(message, it.body.as_ref()))),
             );
             let (sender, is_delivered) = (send.from.to_string(), send.refusal.is_none());
+            let message = contents.as_ref().map_or(message.in_era(backup_era), |it| it.message);
             Row { message, sender, is_delivered, contents, words }
         });
         let worth = worth.into_iter();

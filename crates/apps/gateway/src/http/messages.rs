@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use tidewater_connector::LedgerError;
 use tidewater_ledger_client::{Error, MessageStatus, SourceCheck};
 use tidewater_ledger_state::OutcomeProof;
-use tidewater_protocol::{Encode, Lane, MessageId, MessageName, WithAdmission};
+use tidewater_ledger_state::Receipt;
+use tidewater_protocol::{Encode, Era, Lane, MessageId, MessageName, Sequence, WithAdmission};
 use tokio::time::{Instant, sleep};
 use utoipa::{IntoParams, ToSchema};
 
@@ -117,9 +118,40 @@ impl Gateway {
             MessageStatus::Pending => Err(Error::NotApplied(id.into())),
             MessageStatus::Pruned => Err(LedgerError::Pruned.into()),
             MessageStatus::Applied(receipts) => {
-                receipts.iter().map(|it| MessageReceipt::of(it).ok_or_else(stray_receipt)).collect()
+                let era = adopted_era(receipts.first().ok_or_else(stray_receipt)?, id.lane);
+                let of_era = receipts.iter().take_while(|it| adopted_era(it, id.lane) == era);
+                let shown: Option<Vec<_>> = of_era.map(MessageReceipt::of).collect();
+                let mut shown = shown.ok_or_else(stray_receipt)?;
+                let end = shown.last().map_or(0, |it| it.end);
+                let end = self.first_reopened(id, end, era).await?;
+                shown.retain(|it| it.start < end);
+                shown.iter_mut().for_each(|it| it.truncate(end));
+                Ok(shown)
             }
         }
+    }
+
+    /// Of the numbers from `id` to `end`, which were applied in the source's `era`, the first that
+    /// an adoption has reopened. `end` if there is none.
+    async fn first_reopened(&self, id: MessageId, mut end: u64, era: Era) -> Result<u64, Error> {
+        let tip = self.observer.tip(id.lane.destination).await?;
+        if tip.adopted.get(id.lane.source.index()).is_none_or(|it| *it <= era) {
+            return Ok(end);
+        }
+        // A binary search that tries the last number first, since usually none is reopened.
+        let (mut kept, mut probe) = (id.sequence.0, end.saturating_sub(1));
+        while kept + 1 < end {
+            let probed = MessageId { sequence: Sequence(probe), ..id };
+            let is_kept = match self.observer.client.lane_receipts(probed).await? {
+                MessageStatus::Applied(found) => {
+                    found.first().is_some_and(|it| adopted_era(it, id.lane) == era)
+                }
+                MessageStatus::Pending | MessageStatus::Pruned => false,
+            };
+            *(if is_kept { &mut kept } else { &mut end }) = probe;
+            probe = kept.midpoint(end);
+        }
+        Ok(end)
     }
 
     /// Calls `look` until it gives a final answer, through any outage, for `wait` or without limit.
@@ -151,6 +183,11 @@ impl Gateway {
             sleep(POLL).await;
         }
     }
+}
+
+/// The era of the source of `lane` that the destination had adopted when it made `receipt`.
+fn adopted_era(receipt: &Receipt, lane: Lane) -> Era {
+    receipt.signed_header.header.adopted.get(lane.source.index()).copied().unwrap_or_default()
 }
 
 fn stray_receipt() -> Error {

@@ -283,7 +283,7 @@ impl Client {
                 }
                 Ok(proof)
             }
-            _ => match self.source_receipt(id).await {
+            _ => match self.source_receipt(name).await {
                 Ok((receipt, _)) => Ok(OutcomeProof::FromSource(receipt)),
                 Err(_) => {
                     Ok(OutcomeProof::Sent { signed_header: tip.proof().clone(), batch: sent? })
