@@ -11,7 +11,7 @@ use tidewater_deploy::NetworkDir;
 use tidewater_gateway::Observer;
 use tidewater_ledger_client::{Client, Error};
 use tidewater_net::Network;
-use tidewater_protocol::TextError;
+use tidewater_protocol::{LedgerId, TextError};
 use tokio::time::{Instant, sleep};
 
 use crate::network_dir::NetworkDirArg;

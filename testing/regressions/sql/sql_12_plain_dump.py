@@ -39,7 +39,9 @@ with Bank() as net:
     sql(admin, "create database ledger owner ledger_owner")
     has_roles = CONTROL or REVOKED
     has_roles and sql(admin, ROLES)
-    subprocess.run([program("psql"), "-q", london.root], input=dump, capture_output=True, check=True)
+    subprocess.run(
+        [program("psql"), "-q", london.root], input=dump, capture_output=True, check=True
+    )
     has_roles or sql(admin, ROLES)
     if not (REVOKED and CONTROL):
         net.run("postgres", "install", "--database", london.root, "--confine-apps")
