@@ -18,13 +18,15 @@ sys.path.append(str(Path(__file__).resolve().parents[1] / "governors"))
 from ops import main, need, until
 
 
-def time_out_broadcasts(net, chain):
+def time_out_a_broadcast(net, chain):
+    once = threading.Lock()
+
     class Proxy(BaseHTTPRequestHandler):
         def do_POST(self):
             body = self.rfile.read(int(self.headers["Content-Length"]))
             kind = {"Content-Type": "application/json"}
             reply = DIRECT.open(urllib.request.Request(chain.shown["rpc"], body, kind)).read()
-            if b"eth_sendRawTransaction" in body:
+            if b"eth_sendRawTransaction" in body and once.acquire(blocking=False):
                 error = {"code": -32002, "message": "request timed out"}
                 answer = {"jsonrpc": "2.0", "id": json.loads(body)["id"], "error": error}
                 reply = json.dumps(answer).encode()
@@ -47,6 +49,11 @@ def play(net):
     net.start("--kinds", "evm,reference")
     chain, paid = Chain(net, 0), net.money("london/0") - 100
     pay = ["send", "transfer", "--to", "frankfurt/1", "--amount", "100", "--from"]
+    time_out_a_broadcast(net, chain)
+    if net.show(*pay, "london/5").returncode == 1:
+        yield "`send` calls a payment refused that the node has taken"
+    need(until(lambda: net.money("london/5") == paid, 30), "the payment")
+
     for payer, expiry, fee in [("london/0", ["--expires-in", 600], "0x0"), ("london/1", [], "0x1")]:
         chain.ask("evm_setIntervalMining", 0)
         first = net.show(*pay, payer, *expiry, "--timeout", 2)
@@ -64,11 +71,6 @@ def play(net):
             yield "a payment with another salt is taken for the first run's"
         if not until(lambda payer=payer: net.money(payer) == paid, 30):
             yield f"{payer} has not paid exactly once"
-
-    time_out_broadcasts(net, chain)
-    if net.show(*pay, "london/5").returncode == 1:
-        yield "`send` calls a payment refused that the node has taken"
-    need(until(lambda: net.money("london/5") == paid, 30), "the payment")
 
 
 main(lambda net: list(play(net)))
