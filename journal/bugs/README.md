@@ -2,6 +2,12 @@
 
 Each entry says how one bug showed, who found it, its cause, its fix, its test and its cost. The [known issues](../../README.md#known-issues) list those that are open.
 
+- [`recovery adopt` failed with "too old to know", or passed over pruned payments](bug-adopt-too-old.md)
+- [api-10: a nonce of a later era paid before a restore, and again after it](bug-api-10.md)
+- [After a restore, a payment that a forger had copied was credited twice](bug-copied-payment.md)
+- [A stranger read a private ledger's claims and used nonces from its refusals (core-1, api-5, api-4)](bug-core-1.md)
+- [A transfer of 0 in a new asset stopped a lane (core-6)](bug-core-6.md)
+- [evm-era-end: a chain took a restored peer's lost payments without their debits](bug-evm-era-end.md)
 - [A flood of handshakes evicted a listed key's new connection](bug-unread-hint.md)
 - [agent-1: an agent and its standby fenced each other for ever](bug-agent-1.md)
 - [agent-2: reads of the agent's store were charged to nobody](bug-agent-2.md)
@@ -15,6 +21,24 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [Leavers erased the keys that a pending recovery needed (agreement-3)](bug-agreement-3.md)
 - [After a pause, a validator polled nobody for twice as long (agreement-4)](bug-agreement-4.md)
 - [256 expired proposals ended an epoch's agreement (agreement-6)](bug-agreement-6.md)
+- [api-9: an exposed gateway showed a private ledger to anybody](bug-api-9.md)
+- [use-3: forked Python workers got each other's answers](bug-use-3.md)
+- [use-4: `Undecided` hung a process pool](bug-use-4.md)
+- [use-5: a misread connection string put its password in a log](bug-use-5.md)
+- [use-6: Python gave a local gateway's token to a proxy, and could not send a slash (use-12)](bug-use-6.md)
+- [api-14: every local user could read a private ledger's blocks (use-11)](bug-api-14.md)
+- [use-10: `init` made ownerless accounts from keys in hexadecimal](bug-use-10.md)
+- [use-7: a closed terminal ended `send` in silence](bug-use-7.md)
+- [use-13: `reconcile` signed a list that nobody saw](bug-use-13.md)
+- [api-13: three small false answers on a private network](bug-api-13.md)
+- [api-3: a lying gateway made `follow` skip outcomes](bug-api-3.md)
+- [api-18: a lying gateway made `wait` call a refunded payment applied](bug-api-18.md)
+- [api-11: Python's `pay` neither paid nor gave up](bug-api-11.md)
+- [api-8: the explorer's link to later notices found nothing](bug-api-8.md)
+- [record-7: `committee` commands assumed the committee of genesis](bug-record-7.md)
+- [lead-14: with 64 assets, `up --load` failed](bug-lead-14.md)
+- [lead-6: from afar, `health` counted a validator that was cut off](bug-lead-6.md)
+- [claims-era: `limits claims` listed `6@1` as `6`](bug-claims-era.md)
 - [Tests that gave up on a true "cannot tell" (three of the four failures of checks-2)](bug-checks-2.md)
 - [Checks that could not fail (part of checks-3)](bug-checks-3.md)
 - [One test's network took another's port (checks-5)](bug-checks-5.md)
@@ -235,6 +259,11 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [Holds and skips lost payments that they should have kept (safety-37, safety-38, safety-40, safety-41, safety-42)](bug-safety-37.md)
 - [A skipped finality proof hid all older blocks from `examine` (safety-43)](bug-safety-43.md)
 - [The simulation was too mild to find a halted ledger](bug-simulation-absences.md)
+- [The wrong sends were compared after a restore (sql-4, sql-11, sql-1)](bug-sql-4.md)
+- [Commands replaced what they had not made (sql-8)](bug-sql-8.md)
+- [A bad payment got a good one refused (sql-10)](bug-sql-10.md)
+- [After the restore of a dump, any application could pay from any account (sql-12, use-1)](bug-sql-12.md)
+- [Beside `prune`, a refused send became delivered (sql-13)](bug-sql-13.md)
 - [A validator never voted again after an empty or old disk (stall-1, stall-11)](bug-stall-1.md)
 - [A source whose clock was ahead was stopped, not delayed (stall-3)](bug-stall-3.md)
 - [Slow HTTP/2 frames from one peer held every lane (stall-4, stall-5, stall-7, stall-8)](bug-stall-4.md)
@@ -251,6 +280,13 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [A ledger made no block while its round trip was over two seconds (stall-43)](bug-stall-43.md)
 - [A peer that served nothing delayed a state sync by eight seconds (stall-44)](bug-stall-44.md)
 - [stall-50 and stall-60: a restarted leaver that no ledger served kept its key past the deadline](bug-stall-50.md)
+- [store-1, ops-3: a kill during a start cost a mirrored replica its good copy](bug-store-1.md)
+- [store-2: a mirror's damage was copied onto the intact store](bug-store-2.md)
+- [store-5: a slow mirror was called corrupt](bug-store-5.md)
+- [store-8: new disks were ready without the kept messages](bug-store-8.md)
+- [ops-1: `restore` replaced the newest store by an older backup](bug-ops-1.md)
+- [lead-2: an unmounted mirror was made again on the store's own disk](bug-lead-2.md)
+- [lead-7, lead-13, use-9: `backup` judged a ledger by its local data folders alone](bug-lead-7.md)
 - [An unused rotation record passed for a later copy that could not be read](bug-unused-rotation-record.md)
 - [`up --load` ended on a slow machine](bug-up-load.md)
 - [A stranger could abort a node, or pin gigabytes in a replica or a gateway (users-1, users-3, clients-11)](bug-users-1.md)
