@@ -10,4 +10,4 @@
 
 **Tests.** `a_transfer_of_nothing_in_an_asset_that_its_destination_lacks_holds_up_no_payment`, and on real processes `core_6_zero_transfer_stops_a_lane.py`.
 
-**Cost.** Such a transfer is refused where it would have been delivered late. No honest node of `5a7d5a61` proposed a delivery that had to wait, since its intake made the same check, so their blocks replay as before. If a Byzantine leader of an earlier release put one with only such transfers in a block, that block replays differently.
+**Cost.** Such a transfer is refused where it would have been delivered late. In an earlier release's stored blocks it still waits.

@@ -1,6 +1,6 @@
 # upgrade-1: a network of `5a7d5a61` did not start after its upgrade
 
-**How it showed.** An outside check of the operator's tools upgraded such a network. `upgrade` passed, and no validator started. A review of the stored formats found the rest.
+**How it showed.** An outside check of the operator's tools upgraded such a network. `upgrade` passed, and no validator started. With that mended, it found that no replica started if a lane had been full (tops-6, tops-8), and that a replica which had missed a snapshot differed from its peers for good (tops-7). A review of the stored formats found the rest.
 
 **Cause.** Formats and rules had changed under the version numbers of `5a7d5a61`, as if it had never been released.
 
