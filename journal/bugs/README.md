@@ -10,6 +10,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [A relayer of some lanes did not freeze an accepted forgery (core-7)](bug-core-7.md)
 - [evm-era-end: a chain took a restored peer's lost payments without their debits](bug-evm-era-end.md)
 - [With no answer, `keys` took the keys of genesis for current](bug-keys-of-genesis.md)
+- [Python called a receipt of rules 1 badly signed after a revision](bug-old-receipt-new-keys.md)
 - [A slow source made a relayer's reads ever smaller](bug-shrinking-reads.md)
 - [A flood of handshakes evicted a listed key's new connection](bug-unread-hint.md)
 - [agent-1: an agent and its standby fenced each other for ever](bug-agent-1.md)

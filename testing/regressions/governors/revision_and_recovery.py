@@ -8,7 +8,7 @@
 #   arguments: receipt
 # test: python_takes_a_receipt_of_rules_1_that_new_keys_have_signed
 #   arguments: switched
-#   fails with: the Python client refuses a true receipt: BadSignature
+#   bug: old-receipt-new-keys
 # test: heavy::a_forked_ledger_is_revised_and_recovered_and_its_evidence_still_verifies
 #   arguments: frozen
 """Revises london's keys beside another event: `revision_and_recovery.py CASE`."""

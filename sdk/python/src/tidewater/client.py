@@ -144,7 +144,8 @@ class Client:
         try:
             return verify(self.genesis)
         except VerifyError as error:
-            if error.reason != "RevisionAhead":
+            # New keys also sign headers of rules 1, which cannot name their revision.
+            if error.reason not in ("RevisionAhead", "BadSignature"):
                 raise
         self.discover()
         return verify(self.genesis)
