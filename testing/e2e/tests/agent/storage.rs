@@ -40,6 +40,8 @@ fn pruning_drops_no_unacknowledged_message_and_no_proof_that_a_validator_needs()
     network.supervisor.kill(away);
     (0..2000).for_each(|_| _ = network.send(0, transfer(1, 1)));
     network.audit();
+    // Nothing is released before ledger 1 has confirmed it, which can be two seconds after its outcome.
+    eventually(|| network.workspace.run("health --lane 0/1")["released"].as_u64() >= Some(700));
     network.supervisor.kill(agent(1));
     (0..5000).for_each(|_| _ = network.send(0, transfer(1, 1)));
     await_snapshots(&network);
