@@ -24,7 +24,7 @@ pub struct Store {
     lease: u64,
     pub last: StepResult,
     pub records: BTreeMap<(u32, u64), Bytes>,
-    released: BTreeMap<u32, u64>,
+    pub released: BTreeMap<u32, u64>,
     /// The sends, by id.
     pub sends: Vec<(Outgoing, Stage)>,
     made_ms: Vec<u64>,

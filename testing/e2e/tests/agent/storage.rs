@@ -9,6 +9,9 @@ use crate::driver::eventually;
 use crate::memory_connector::Stage::{Delivered, Numbered};
 use crate::network::{Network, agent, notice, transfer};
 
+/// The number of the agent's log of that lane's messages.
+const MESSAGES_TO_LEDGER_1: u32 = 18;
+
 /// Whether ledger 0 gives a valid proof of its message `sequence` to ledger 1.
 fn prove(network: &Network, sequence: u64) -> Result<(), LedgerError> {
     network.runtime.block_on(async {
@@ -41,7 +44,10 @@ fn pruning_drops_no_unacknowledged_message_and_no_proof_that_a_validator_needs()
     (0..2000).for_each(|_| _ = network.send(0, transfer(1, 1)));
     network.audit();
     // Nothing is released before ledger 1 has confirmed it, which can be two seconds after its outcome.
-    eventually(|| network.workspace.run("health --lane 0/1")["released"].as_u64() >= Some(700));
+    eventually(|| {
+        assert_eq!(network.outcome(0, notice(2, 1)), Delivered);
+        network.store(0).released.get(&MESSAGES_TO_LEDGER_1) >= Some(&700)
+    });
     network.supervisor.kill(agent(1));
     (0..5000).for_each(|_| _ = network.send(0, transfer(1, 1)));
     await_snapshots(&network);
