@@ -284,7 +284,9 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [store-2: a mirror's damage was copied onto the intact store](bug-store-2.md)
 - [store-5: a slow mirror was called corrupt](bug-store-5.md)
 - [store-8: new disks were ready without the kept messages](bug-store-8.md)
+- [tops-5: `restore` no longer helped a ledger's only, damaged store](bug-tops-5.md)
 - [ops-1: `restore` replaced the newest store by an older backup](bug-ops-1.md)
+- [tops-3, tops-4: `backup` still vouched for copies that were behind](bug-tops-3.md)
 - [lead-2: an unmounted mirror was made again on the store's own disk](bug-lead-2.md)
 - [lead-7, lead-13, use-9: `backup` judged a ledger by its local data folders alone](bug-lead-7.md)
 - [An unused rotation record passed for a later copy that could not be read](bug-unused-rotation-record.md)

@@ -9,7 +9,9 @@ use tidewater_cli::block_on;
 use tidewater_deploy::{Host, Kind};
 use tidewater_ledger_node::Config;
 use tidewater_ledger_node::copies::RunningReplica;
-use tidewater_ledger_rpc::pb::{ConditionRequest, diagnostics_client::DiagnosticsClient};
+use tidewater_ledger_rpc::pb::{
+    ConditionReply, ConditionRequest, diagnostics_client::DiagnosticsClient,
+};
 use tidewater_net::{Network, NodeName, keyfile};
 use tidewater_protocol::{Height, LedgerId};
 
@@ -87,11 +89,19 @@ impl HostLedgersArg {
 }
 
 /// What the running replicas of `config`'s ledger, on any host, say of their stores.
-pub fn running_replicas(
+pub fn running_replicas(config: &Config, network: &Network) -> Result<Vec<RunningReplica>> {
+    let running = conditions(config, network, |_| true)?.into_iter().map(|(index, it)| {
+        RunningReplica { index, height: Height(it.height), is_current: it.has_current_store }
+    });
+    Ok(running.collect())
+}
+
+/// The condition of each replica of `config`'s ledger that is asked, and answers.
+pub fn conditions(
     config: &Config,
     network: &Network,
     is_asked: impl Fn(u16) -> bool,
-) -> Result<Vec<RunningReplica>> {
+) -> Result<Vec<(u16, ConditionReply)>> {
     let contacts = (0..).zip(network.replica_contacts(config.ledger));
     let asked = contacts.filter(|(index, _)| is_asked(*index));
     let key = keyfile::read_node_keys(&config.key)?.remove(0);
@@ -102,9 +112,7 @@ pub fn running_replicas(
     let ask = async |(index, contact)| {
         let mut client = DiagnosticsClient::new(dialer.channel(&contact));
         let reply = tokio::time::timeout(ANSWER_TIMEOUT, client.condition(ConditionRequest {}));
-        let reply = reply.await.ok()?.ok()?.into_inner();
-        let (height, is_current) = (Height(reply.height), reply.has_current_store);
-        Some(RunningReplica { index, height, is_current })
+        Some((index, reply.await.ok()?.ok()?.into_inner()))
     };
     block_on(async { Ok(join_all(asked.map(ask)).await.into_iter().flatten().collect()) })
 }

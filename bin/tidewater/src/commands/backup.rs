@@ -10,11 +10,11 @@ use serde::Serialize;
 use serde_json::json;
 use tidewater_cli::Output;
 use tidewater_ledger_node::Config;
-use tidewater_ledger_node::copies::{Backup, CopyError, LedgerCopies, PARTIAL};
+use tidewater_ledger_node::copies::{Backup, CopyError, LedgerCopies, PARTIAL, Position};
 use tidewater_net::{Network, durable_file};
-use tidewater_protocol::{Height, LedgerId, quorum};
+use tidewater_protocol::{Era, Height, LedgerId, quorum};
 
-use crate::host_ledgers::{HostLedger, HostLedgersArg, running_replicas};
+use crate::host_ledgers::{HostLedger, HostLedgersArg, conditions};
 use crate::names;
 
 const FOR_A_DATABASE: &str = "it is a PostgreSQL database. Back it up with `pg_basebackup \
@@ -38,7 +38,8 @@ struct Copied {
     ledger: LedgerId,
     #[serde(flatten)]
     backup: Backup,
-    /// How many blocks it lacks that other hosts had before it began, unless none answered.
+    /// How many blocks it lacks that other stores had before it began, if that is known. Heights fall
+    /// back in a new era, so across eras it is a lower bound.
     blocks_behind: Option<u64>,
 }
 
@@ -52,7 +53,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
                     Err(CopyError::NoAdmission) if !has_run => "it has not been admitted yet",
                     copies => {
                         let copies = copies.with_context(|| cannot_back_up(id))?;
-                        let reached = height_elsewhere(&replicas, copies.network(), id);
+                        let reached = position_elsewhere(&replicas, copies.network(), id);
                         if reached.is_none() {
                             let name = names::ledger(id);
                             notes.push(format!("Cannot tell whether ledger {name} has later blocks: no other host answered."));
@@ -73,11 +74,15 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
 
     let target = PathBuf::from_iter(std::path::absolute(&args.target)?.components());
     let copied = write_folder(&target, |folder| {
-        let copy = |(ledger, copies, reached): (LedgerId, LedgerCopies, Option<Height>)| {
+        let copy = |(ledger, copies, reached): (LedgerId, LedgerCopies, Option<Position>)| {
             let target = folder.join(format!("ledger-{}", ledger.0));
             let backup = copies.back_up(&target, reached.unwrap_or_default());
             let backup = backup.with_context(|| cannot_back_up(ledger))?;
-            let blocks_behind = reached.map(|it| it.0.saturating_sub(backup.newest.height.0));
+            let Backup { newest, wanted, .. } = backup;
+            let blocks_behind = match newest < wanted {
+                true => Some(wanted.height.0.saturating_sub(newest.height.0).max(1)),
+                false => reached.map(|_| 0),
+            };
             Ok(Copied { ledger, backup, blocks_behind })
         };
         sources.into_iter().map(copy).collect::<Result<Vec<_>>>()
@@ -86,9 +91,10 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let verified = copied.iter().map(|Copied { ledger, backup, blocks_behind }| {
         let (name, newest) = (names::ledger(*ledger), backup.newest);
         match blocks_behind {
-            Some(count @ 1..) => format!(
-                "Ledger {name} is copied only up to {newest}: this host is {count} blocks behind the \
-                 others. Start its replica, or back up another host."
+            Some(1..) => format!(
+                "Ledger {name} is copied only up to {newest}, and has reached {}. Let this host's \
+                 replica catch up, or back up another host.",
+                backup.wanted
             ),
             _ => format!("Ledger {name} is copied and verified, up to {newest}."),
         }
@@ -101,24 +107,27 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     Ok(if is_behind { ExitCode::FAILURE } else { ExitCode::SUCCESS })
 }
 
-/// A height that the ledger has reached on other hosts, which is 0 if it has none, and `None` if none
+/// A block that the ledger has reached on other hosts, which is 0 if it has none, and `None` if none
 /// answers. Of f + 1 answers or more, f false ones cannot raise it.
-fn height_elsewhere(
+fn position_elsewhere(
     replicas: &[(u16, Config)],
     network: &Network,
     ledger: LedgerId,
-) -> Option<Height> {
+) -> Option<Position> {
     let local = Vec::from_iter(replicas.iter().filter(|(_, it)| it.has_run() || it.key.exists()));
     let count = network.replica_contacts(ledger).len();
     if local.len() == count {
-        return Some(Height(0));
+        return Some(Position::default());
     }
     let is_remote = |index| local.iter().all(|(it, _)| *it != index);
-    let running = running_replicas(&local.first()?.1, network, is_remote);
+    let running = conditions(&local.first()?.1, network, is_remote);
     let running = running.inspect_err(|error| tracing::warn!("{error:#}")).ok()?;
-    let mut heights = Vec::from_iter(running.iter().filter(|it| it.is_current).map(|it| it.height));
-    heights.sort_unstable();
-    heights.get(heights.len().saturating_sub(count - quorum(count) + 1)).copied()
+    let current = running.iter().filter(|(_, it)| it.has_current_store);
+    let mut reached = Vec::from_iter(
+        current.map(|(_, it)| Position { era: Era(it.era), height: Height(it.height) }),
+    );
+    reached.sort_unstable();
+    reached.get(reached.len().saturating_sub(count - quorum(count) + 1)).copied()
 }
 
 fn cannot_back_up(ledger: LedgerId) -> String {

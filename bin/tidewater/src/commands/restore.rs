@@ -97,7 +97,8 @@ fn restore(
 ) -> Result<Restored> {
     let (_, config) = replicas.first().cloned().ok_or(CopyError::NoStore)?;
     let copies = LedgerCopies::new(replicas, stores)?;
-    let running = running_replicas(&config, copies.network(), |_| true)?;
+    let running = running_replicas(&config, copies.network())?;
+    copies.lend_to_repairs(stores)?;
     copies.restore(stores, &running).map_err(|error| match error {
         CopyError::Running(indexes) => {
             let names = listed(indexes.into_iter().map(|it| NodeName::Replica(ledger, it)));
@@ -134,7 +135,8 @@ fn describe(ledger: LedgerId, restored: &Restored) -> Vec<String> {
         let what = match change {
             Change::Kept => format!("keeps its store, at {newest}"),
             Change::KeptDamaged => format!(
-                "keeps its damaged store, which reaches {newest}. The replica will use what is intact"
+                "keeps its damaged store, which reaches {newest}. The replica will use what is intact. \
+                 If no copy has a damaged block, move that store away and repeat this, to go on without its blocks"
             ),
             Change::Restored { source, earlier } => {
                 let kept = earlier.iter().map(|it| format!(". Its old store is {}", it.display()));

@@ -210,6 +210,7 @@ impl ReplicaDiagnostics {
             awaits_validators,
             awaits_operator,
             height,
+            era: _,
             clock_error_ms,
             repairing,
             backfilling,

@@ -50,7 +50,7 @@ impl Mirrored {
         // A log that is extended backwards must have no gap at any moment.
         let mut borrowed = Vec::from_iter(borrowed);
         borrowed.sort_by_cached_key(|name| (stage(name), Reverse(numbers(name))));
-        borrowed.into_iter().try_for_each(|name| copy(to, from, name))?;
+        borrowed.into_iter().try_for_each(|name| copy(to, from, name, name))?;
         unmark(from)?;
 
         let list = |disk: &dyn Disk| {
@@ -71,7 +71,7 @@ impl Mirrored {
             to.create(Self::INCOMPLETE).and_then(|_| to.sync())?;
         }
         equal.iter().try_for_each(|file| file.sync())?;
-        differing.into_iter().try_for_each(|name| copy(from, to, name))?;
+        differing.into_iter().try_for_each(|name| copy(from, to, name, name))?;
         present.difference(&wanted).try_for_each(|name| to.remove(name))?;
         to.sync().and_then(|()| unmark(to))?;
         Ok(Self { disks, naming: RwLock::default() })
@@ -110,7 +110,7 @@ fn pieces(file: &dyn File) -> io::Result<impl Iterator<Item = io::Result<(u64, V
 }
 
 /// Whether `copy` can be read, and has the original's bytes.
-fn is_equal(original: &dyn File, copy: &dyn File) -> io::Result<bool> {
+pub fn is_equal(original: &dyn File, copy: &dyn File) -> io::Result<bool> {
     for piece in pieces(original)? {
         let (offset, wanted) = piece?;
         let mut found = vec![0; wanted.len()];
@@ -122,13 +122,13 @@ fn is_equal(original: &dyn File, copy: &dyn File) -> io::Result<bool> {
 }
 
 /// Copies a file atomically and durably.
-fn copy(from: &dyn Disk, to: &dyn Disk, name: &str) -> io::Result<()> {
+pub fn copy(from: &dyn Disk, to: &dyn Disk, name: &str, new_name: &str) -> io::Result<()> {
     let (original, draft) = (from.open(name)?, to.create(Mirrored::DRAFT)?);
     for piece in pieces(&*original)? {
         piece.and_then(|(offset, bytes)| draft.write(offset, &bytes))?;
     }
     draft.sync()?;
-    to.rename(Mirrored::DRAFT, name).and_then(|()| to.sync())
+    to.rename(Mirrored::DRAFT, new_name).and_then(|()| to.sync())
 }
 
 impl Disk for Mirrored {

@@ -16,6 +16,7 @@ use crate::disk::ReadOnly;
 use crate::generation::Generation;
 use crate::identity::Identity;
 use crate::inbox_archive::InboxArchive;
+use crate::mirrored::{copy, is_equal};
 use crate::outbox::LaneLog;
 use crate::store::Quarantined;
 use crate::volume::{self, PERMANENT, Volume};
@@ -123,6 +124,23 @@ impl Store {
         live.into_iter().try_for_each(|name| {
             disk.rename(name, &(prefix(number) + name)).and_then(|()| disk.sync()).map_err(failed)
         })
+    }
+
+    /// Adds the store on `from` to the quarantined ones of `disk`, as a further source for its repair,
+    /// unless the last of those is that store already. No store may be open on the disk.
+    pub fn quarantine_copy(from: &dyn Disk, disk: &dyn Disk) -> Result<()> {
+        let add = || {
+            let last = numbers(&disk.list()?).last().copied().unwrap_or(0);
+            let mut names = from.list()?;
+            names.retain(|name| volume::parse(name).is_some());
+            let is_there =
+                |name: &String| is_equal(&*from.open(name)?, &*disk.open(&(prefix(last) + name))?);
+            if names.iter().all(|name| is_there(name).unwrap_or(false)) {
+                return Ok(());
+            }
+            names.iter().try_for_each(|name| copy(from, disk, name, &(prefix(last + 1) + name)))
+        };
+        add().map_err(|cause| Error::disk("the folder", cause))
     }
 
     /// What the quarantined stores can supply, or `None` if no repair is under way.

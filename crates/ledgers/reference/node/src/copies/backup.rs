@@ -27,6 +27,9 @@ pub struct Backup {
     /// The copy's newest block.
     #[serde(flatten)]
     pub newest: Position,
+    /// The newest block that is known to have existed when the copy began, on this host or another.
+    #[serde(skip)]
+    pub wanted: Position,
 }
 
 impl Config {
@@ -41,7 +44,7 @@ impl Config {
 impl LedgerCopies {
     /// Copies the newest intact store to the folder `target`. Any replica can be restored from it.
     /// A running replica may be a moment behind its peers, so it has some time to reach `wanted`.
-    pub fn back_up(&self, target: &Path, wanted: Height) -> Result<Backup, CopyError> {
+    pub fn back_up(&self, target: &Path, mut wanted: Position) -> Result<Backup, CopyError> {
         let (mut sources, mut failure) = (Vec::<StoreCopy>::new(), CopyError::NoStore);
         let mut pass_over = |error| {
             tracing::warn!("{error}");
@@ -51,9 +54,12 @@ impl LedgerCopies {
         loop {
             let is_last_try = Instant::now() >= deadline;
             for folder in self.replicas.iter().flat_map(|(_, config)| config.store_folders()) {
+                // A store that is being rebuilt once had more.
+                wanted = wanted.max(self.newest_quarantined(&folder).unwrap_or_default());
                 sources.extend(self.read(&folder).map_err(&mut pass_over).ok().flatten());
             }
-            let reached = sources.iter().map(|it| it.newest.height).max();
+            let reached = sources.iter().map(|it| it.newest).max();
+            wanted = wanted.max(reached.unwrap_or_default());
             if is_last_try || reached.is_none_or(|it| it >= wanted) {
                 break;
             }
@@ -70,7 +76,11 @@ impl LedgerCopies {
                         (target.join(MANIFEST), (self.id(), (newest.era, newest.height)));
                     durable_file::create(&file, &(MANIFEST_VERSION, listed).to_bytes())
                         .map_err(CopyError::file(&file))?;
-                    return Ok(Backup { source: source.folder, newest });
+                    return Ok(Backup { source: source.folder, newest, wanted });
+                }
+                // The target has failed, and an older source is no remedy for that.
+                Err(CopyError::Unusable(at, why)) if at.starts_with(target) => {
+                    return Err(CopyError::Unusable(at, why));
                 }
                 Err(error) => pass_over(error),
             }

@@ -5,6 +5,7 @@
 mod backup;
 mod error;
 mod ledger_copies;
+mod lend;
 mod mirror;
 mod mirror_volume;
 mod restore;

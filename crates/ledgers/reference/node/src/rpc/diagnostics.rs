@@ -36,6 +36,7 @@ impl Diagnostics for Replica {
             awaits_ledgers: silent.iter().map(|it| it.0.into()).collect(),
             waiting_at: waiting_at(self, silent),
             height: self.store().committed().0,
+            era: self.progress.position().0.0,
             clock_error_ms: self.clock_error_ms(),
             repairing: self.store().salvageable().is_some(),
             backfilling: self.tip().borrow().is_some() && backfill == Backfill::Unfinished,

@@ -1,0 +1,65 @@
+# test: heavy::the_backup_of_an_abandoned_era_does_not_succeed
+#   bug: tops-3
+"""Replica 3 is away while london is restored from an old backup and begins era 1. Its store is of
+era 0, at a greater height. The nightly `backup` on its host compares only heights: "copied and
+verified", blocks_behind 0, exit 0, for an abandoned branch that lacks every payment of era 1.
+
+--control: its store is moved away and it catches up first.
+"""
+
+import json
+import shutil
+import time
+
+from common import CONTROL, main, need, until
+
+
+def play(net):
+    (net.root / "topology.toml").write_text("""accounts = 40
+[parameters]
+checkpoint_ms = 100
+[[host]]
+name = "local"
+address = "127.0.0.1"
+first_port = 7100
+nodes = ["ledger/0/0..2", "ledger/1/0..3", "validator/0..3", "relayer/0"]
+[[host]]
+name = "north"
+address = "127.0.0.1"
+first_port = 7300
+nodes = ["ledger/0/3"]
+""")
+    net.run("init", "topology.toml")
+    here, north = ["--host", "local"], ["--dir", net.dir / "hosts/north"]
+    data = net.dir / "hosts/north/data/ledger-0-3"
+    net.spawn("up", "--host", "north", "--http", "127.0.0.1:0", *north, name="north")
+    net.spawn("up", *here, "--http", "127.0.0.1:0")
+    need(net.all_ready(), "up")
+    net.pay("london/1", "frankfurt/1", 5, "--wait")
+    net.run("backup", "monday", *north)
+    for _ in range(60):
+        net.pay("london/1", "frankfurt/1", 1, "--wait")
+    net.run("nodes", "stop", "ledger/0/3", *north)
+    net.run("nodes", "stop", "ledger/0/0..2", *here)
+    data.rename(net.root / "unmounted")  # north's volume is away for now
+    for it in range(3):
+        shutil.rmtree(net.data(0, it))
+    net.run("restore", "monday", "--ledger", "london", *here)
+    net.run("nodes", "start", "ledger/0/0..2", *here)
+    net.run("nodes", "start", "ledger/0/3", *north)
+    need(until(lambda: "restored from an old" in net.run("health", check=False).text, 60), "health")
+    time.sleep(3)
+    net.recover(0, "plan.toml", [1])
+    paid = net.pay("london/2", "frankfurt/2", 500, "--wait")
+    if not CONTROL:
+        net.run("nodes", "stop", "ledger/0/3", *north)
+        shutil.rmtree(data), (net.root / "unmounted").rename(data)  # it is mounted again
+        net.run("nodes", "start", "ledger/0/3", *north, check=False)
+    time.sleep(5)
+    net.show("backup", "thursday", *north)
+    done = net.show("backup", "friday", "--json", *north)
+    copied = json.loads(done.stdout)["ledgers"][0]
+    return [f"after {paid}, exit 0 with {copied}"] * (done.returncode == 0 and copied["era"] == 0)
+
+
+main(play)
