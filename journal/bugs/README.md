@@ -283,6 +283,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [store-1, ops-3: a kill during a start cost a mirrored replica its good copy](bug-store-1.md)
 - [store-2: a mirror's damage was copied onto the intact store](bug-store-2.md)
 - [store-5: a slow mirror was called corrupt](bug-store-5.md)
+- [store-7: the scrubber and `backup` passed a zeroed sector](bug-store-7.md)
 - [store-8: new disks were ready without the kept messages](bug-store-8.md)
 - [tops-5: `restore` no longer helped a ledger's only, damaged store](bug-tops-5.md)
 - [ops-1: `restore` replaced the newest store by an older backup](bug-ops-1.md)

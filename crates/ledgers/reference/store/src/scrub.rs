@@ -6,11 +6,15 @@
 //! Reading takes no lock. Files only grow, and a file's size covers only bytes that were written, so a
 //! frame that ends within that size must be valid.
 
+use std::ops::RangeInclusive;
+
 use bytes::Buf;
-use tidewater_protocol::Height;
+use tidewater_protocol::{Height, LedgerId};
 
 use crate::frame::{FrameFile, OVERHEAD};
+use crate::generation::Generation;
 use crate::log::TEMP_SUFFIX;
+use crate::outbox::{PAGE_MESSAGES, Reader};
 use crate::volume::{self, PERMANENT, Volume};
 use crate::{Error, Result, Store};
 
@@ -70,7 +74,12 @@ impl Scrubber {
                 Some(numbers) if names.contains(&format!("pages{numbers}{TEMP_SUFFIX}")) => {
                     continue;
                 }
-                Some(numbers) => offsets(&volume, &file, numbers, start, budget)?,
+                Some(numbers) => {
+                    let (end, is_done) = offsets(&volume, &file, numbers, start, budget)?;
+                    // The page after the last offset shows a file that was cut short.
+                    find_pages(&current, name, start / 8..=end / 8)?;
+                    (end, is_done)
+                }
                 None => frames(&file, is_complete(name, &names), start, budget)?,
             };
             if !is_done {
@@ -125,6 +134,18 @@ fn frames(file: &FrameFile, is_complete: bool, start: u64, budget: u64) -> Resul
         file.evict_from_cache();
     }
     Ok((at, true))
+}
+
+/// Looks up the kept pages of these `entries` of an offset file, as a reader would. A wrong offset
+/// may lead to a valid frame: a zeroed one always does.
+fn find_pages(current: &Generation, name: &str, entries: RangeInclusive<u64>) -> Result<()> {
+    let numbers = volume::parse(name).map(|(.., numbers)| numbers).unwrap_or_default();
+    let &[destination, first] = &numbers[..] else { return Ok(()) };
+    let Some(lane) = current.lane(LedgerId(destination as u16)) else { return Ok(()) };
+    let (reader, kept) =
+        (Reader::new(&lane), lane.oldest() / PAGE_MESSAGES..lane.size() / PAGE_MESSAGES);
+    let mut pages = entries.map(|it| first + it).filter(|it| kept.contains(it));
+    pages.try_for_each(|page| reader.check_offset(page))
 }
 
 /// Like [`frames`], for a lane's offset file. It has no checksums, so each offset must lead to a

@@ -174,6 +174,11 @@ impl<'a> Reader<'a> {
         Ok(ArchiveChunk { before, subtrees: Vec::new(), pruned_ms: u64::MAX })
     }
 
+    /// Fails unless a full page's offset leads to its header.
+    pub fn check_offset(&self, number: u64) -> Result<()> {
+        self.page_header(number).map(drop)
+    }
+
     /// The offset at which a full page ends in its file.
     pub fn end_of(&self, number: u64) -> Result<u64> {
         let page_header = self.page_header(number)?;

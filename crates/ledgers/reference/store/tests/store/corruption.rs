@@ -133,6 +133,24 @@ fn the_scrubber_finds_every_flipped_bit_and_nothing_in_a_sound_store() {
 }
 
 #[test]
+fn the_scrubber_finds_offsets_that_are_zeroed_or_cut_short() {
+    let (disk, _) = played(34);
+    let mut names = disk.list().unwrap();
+    names.retain(|it| it.starts_with("offsets") && disk.contents(it).unwrap().len() > 8);
+    assert!(!names.is_empty());
+    let faults: [fn(&mut Vec<u8>); 2] = [|it| it.fill(0), |it| it.truncate(8)];
+    for name in names {
+        for fault in faults {
+            let damaged = disk.copy();
+            let store = start(&damaged).unwrap();
+            damaged.damage(&name, fault);
+            let pass = Scrubber::default().step(&store, 1 << 30);
+            assert!(pass.is_err_and(|it| it.is_corruption()), "{name}");
+        }
+    }
+}
+
+#[test]
 fn a_damaged_certificate_of_a_snapshot_is_written_again_and_condemns_nothing() {
     let (disk, store) = played(34);
     let (manifest, _) = store.manifests().pop().unwrap();
