@@ -281,6 +281,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [A peer that served nothing delayed a state sync by eight seconds (stall-44)](bug-stall-44.md)
 - [stall-50 and stall-60: a restarted leaver that no ledger served kept its key past the deadline](bug-stall-50.md)
 - [store-1, ops-3: a kill during a start cost a mirrored replica its good copy](bug-store-1.md)
+- [store-3: a short outage deleted all that a replica kept](bug-store-3.md)
 - [store-2: a mirror's damage was copied onto the intact store](bug-store-2.md)
 - [store-5: a slow mirror was called corrupt](bug-store-5.md)
 - [store-7: the scrubber and `backup` passed a zeroed sector](bug-store-7.md)

@@ -1,3 +1,5 @@
+# test: heavy::a_replica_that_keeps_more_than_its_peers_catches_up_without_losing_that
+#   bug: store-3
 """A replica that was only down for a few minutes deletes all that its `keep_bytes` had kept.
 
 london/3 has the large disk, and keeps 2 GB. The other three keep 1 MB beyond the retention. A

@@ -6,6 +6,18 @@ use crate::volume::SegmentFiles;
 use crate::{Result, Store};
 
 impl Store {
+    /// See [`crate::Options::keep_bytes`].
+    pub fn keep_bytes(&self) -> u64 {
+        self.options.keep_bytes
+    }
+
+    /// Whether it keeps blocks or messages that a store with these `keep_bytes` would prune.
+    pub fn keeps_more_than(&self, keep_bytes: u64) -> Result<bool> {
+        let usage = self.usage()?;
+        let kept = |bytes| (usage.first_kept_block(bytes), usage.first_kept_messages(bytes));
+        Ok(keep_bytes < self.keep_bytes() && kept(keep_bytes) != kept(self.keep_bytes()))
+    }
+
     /// What the current generation stores.
     pub(crate) fn usage(&self) -> Result<StorageUsage> {
         self.root.read(|| self.measure())

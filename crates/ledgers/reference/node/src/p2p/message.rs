@@ -91,6 +91,8 @@ pub struct Status {
     pub sealed: Height,
     /// The height of its newest snapshot.
     pub snapshot: Height,
+    /// How many bytes of blocks and messages it keeps beyond the retention.
+    pub keep_bytes: u64,
     /// The height after which this release's rules apply: see `LedgerState::upgraded_at`.
     pub upgraded_at: Height,
     /// Its clock in Unix milliseconds, corrected by the validators' clocks.
@@ -122,7 +124,8 @@ pub struct Status {
 canonical!(enum Channel { 0 => Votes, 1 => Certificates, 2 => Repairs });
 canonical!(struct Status {
     sealed, snapshot, upgraded_at, clock_ms, is_running, is_new, logged_view, decision, your_vote,
-    voting_era, era_starts <= MAX_ERA_STARTS, opening, signed_snapshots, settled_revision
+    voting_era, era_starts <= MAX_ERA_STARTS, opening, signed_snapshots, settled_revision,
+    keep_bytes
 });
 canonical!(enum PeerRequest {
     0 => Status(nonce), 1 => StateSync(request), 2 => Signatures(heights, source)

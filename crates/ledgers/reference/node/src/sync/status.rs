@@ -150,6 +150,7 @@ impl StatusResponder {
         Status {
             sealed: progress.sealed_height().max(sealed).max(stored),
             snapshot: store.snapshot_height().unwrap_or_default().max(snapshot),
+            keep_bytes: store.keep_bytes(),
             upgraded_at: store.upgraded_at(),
             clock_ms: self.clock.clock_ms(),
             is_running: progress.is_voting()
