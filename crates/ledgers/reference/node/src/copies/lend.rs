@@ -6,7 +6,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use tidewater_ledger_store::{Directory, Error, PinnedStore, Store};
+use tidewater_ledger_store::{Directory, Error, Options, PinnedStore, Store};
 use tidewater_protocol::Height;
 
 use super::error::CopyError;
@@ -47,16 +47,22 @@ impl LedgerCopies {
         }
         let files = PinnedStore::open(mirror).map_err(FatalError::from)?;
         if self.verify_unchanged(&files).is_err_and(|it| it.is_damage()) {
+            let options = self.store_options()?;
             let begun =
-                Store::quarantine(&disk).and_then(|()| Store::open(Arc::new(disk), self.options));
+                Store::quarantine(&disk).and_then(|()| Store::open(Arc::new(disk), options));
             begun.map_err(FatalError::from)?;
         }
         Ok(())
     }
 
+    fn store_options(&self) -> Result<Options, FatalError> {
+        let (_, config) = &self.replicas[0];
+        Ok(config.store_options(self.network(), &config.ledger_config(self.network())?))
+    }
+
     fn lend(&self, copies: &[StoreCopy], folder: &Path) -> Result<(), FatalError> {
         let Some(disk) = lock_if_stopped(folder)? else { return Ok(()) };
-        let damaged = PinnedStore::open(folder)?.read_quarantined(self.options)?;
+        let damaged = PinnedStore::open(folder)?.read_quarantined(self.store_options()?)?;
         // The damage may be in the copy's last header, so the one before counts too.
         let is_of_its_past = |copy: &&StoreCopy| {
             let heights = [copy.newest.height, Height(copy.newest.height.0.saturating_sub(1))];
