@@ -293,10 +293,14 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [A peer that served nothing delayed a state sync by eight seconds (stall-44)](bug-stall-44.md)
 - [stall-50 and stall-60: a restarted leaver that no ledger served kept its key past the deadline](bug-stall-50.md)
 - [store-1, ops-3: a kill during a start cost a mirrored replica its good copy](bug-store-1.md)
+- [store-3: a short outage deleted all that a replica kept](bug-store-3.md)
 - [store-2: a mirror's damage was copied onto the intact store](bug-store-2.md)
 - [store-5: a slow mirror was called corrupt](bug-store-5.md)
+- [store-7: the scrubber and `backup` passed a zeroed sector](bug-store-7.md)
 - [store-8: new disks were ready without the kept messages](bug-store-8.md)
+- [tops-5: `restore` no longer helped a ledger's only, damaged store](bug-tops-5.md)
 - [ops-1: `restore` replaced the newest store by an older backup](bug-ops-1.md)
+- [tops-3, tops-4: `backup` still vouched for copies that were behind](bug-tops-3.md)
 - [lead-2: an unmounted mirror was made again on the store's own disk](bug-lead-2.md)
 - [lead-7, lead-13, use-9: `backup` judged a ledger by its local data folders alone](bug-lead-7.md)
 - [An unused rotation record passed for a later copy that could not be read](bug-unused-rotation-record.md)
