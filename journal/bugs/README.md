@@ -36,7 +36,9 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [use-13: `reconcile` signed a list that nobody saw](bug-use-13.md)
 - [api-13: three small false answers on a private network](bug-api-13.md)
 - [api-3: a lying gateway made `follow` skip outcomes](bug-api-3.md)
-- [api-18: a lying gateway made `wait` call a refunded payment applied](bug-api-18.md)
+- [api-18: a lying gateway makes `wait` call a refunded payment applied (open)](bug-api-18.md)
+- [After a restore, Python's `wait` failed for every earlier payment](bug-python-wait-kept.md)
+- [Python's `wait` timed out for a payment that a slow chain had applied](bug-python-wait-chain.md)
 - [api-11: Python's `pay` neither paid nor gave up](bug-api-11.md)
 - [api-8: the explorer's link to later notices found nothing](bug-api-8.md)
 - [record-7: `committee` commands assumed the committee of genesis](bug-record-7.md)

@@ -1,11 +1,17 @@
-# api-18: a lying gateway made `wait` call a refunded payment applied
+# api-18: a lying gateway makes `wait` call a refunded payment applied (open)
 
 **How it showed.** A check of clients and privacy found it. After the destination's restore, a proxy replayed the receipt of a lost block.
 
-**Cause.** `wait` never asked for the destination's current era.
+**Cause.** A lost block's receipt still verifies, and no route proves that a restore kept a block.
 
-**Fix.** It needs a header of the receipt's era that is at most 5 s old, and otherwise raises `OtherEra`. We first tried to accept an older receipt if the source's own receipt agrees, but a source withdraws those when it adopts the recovery. No route proves that a restore kept a block.
+**Attempts.** None is in the code.
 
-**Tests.** In `testing/regressions`, `api/api_18_python_wait_takes_lost_receipt.py`.
+- Accept an older era's receipt if the source's own receipt agrees. A source withdraws those when it adopts the recovery.
+- Demand a header of the receipt's era that is at most 5 s old. That stopped the lie, and also [every kept receipt](bug-python-wait-kept.md) and [those of slow chains](bug-python-wait-chain.md), so we undid it.
+- Accept it if the new era's applied head extends the receipt's. We rejected this by reading: that tree holds the messages and not their outcomes. In this very case the new era applies the same bytes again, and refuses them as expired.
+- Accept it if the new era's outbound head extends the receipt's, as `submit` does. Also rejected by reading: a lost block that sent nothing passes.
+- Compare its height with the backup's. The governors' order names no height, and a verifier takes any header of the new era with it.
 
-**Cost.** `wait` cannot tell the outcome of a message that was applied before its destination's recovery, even if it was kept, nor while the destination makes no blocks. `follow` and `proof` still take a lost block's receipt.
+A fix needs the ledger to sign where each era began, and the gateway to serve that.
+
+**Test.** In `testing/regressions`, `api/api_18_python_wait_takes_lost_receipt.py` is expected to fail.

@@ -48,9 +48,6 @@ RACES_BEFORE_SKIPPING = 3
 """After losing so many nonces in a row, a signer skips ahead. Its rival soon fills the gap."""
 LONGEST_SKIP = 1 << 16
 
-ERA_TTL_MS = 5000
-"""How long a header counts as showing its ledger's current era. A recovery takes longer."""
-
 
 @dataclass(frozen=True)
 class Outcome:
@@ -111,7 +108,6 @@ class Client:
         self._last_signed_s: dict[tuple[int, int], float] = {}
         self._called_invalid: dict[str, Transaction] = {}
         self._never_sent: WeakSet[Transaction] = WeakSet()
-        self._newest_seen: dict[int, Header] = {}
         Client._instances.add(self)
 
     @staticmethod
@@ -343,10 +339,6 @@ class Client:
         # A receipt from before the adoption of the id's era is of a message that a restore lost.
         adopted = receipt.signed_header.header.row(name.source).adopted
         require(adopted >= name.era, "OtherEra", f"a receipt from before era {name.era}")
-        header = receipt.signed_header.header
-        current = self._header_since(header, int(time.time() * 1000) - ERA_TTL_MS)
-        doubt = "a receipt from before its ledger's recovery, which may have lost it"
-        require(current.era <= header.era, "OtherEra", doubt)
         return applied, replace(outcome, message=applied.id)
 
     def follow(
@@ -457,8 +449,14 @@ class Client:
         A receipt from before a restore still verifies, though the ledger may have lost its block.
         So the header must be of its era, or else have the messages that its transaction sent.
         """
-        header = receipt.signed_header.header
-        newest = self._header_since(header, since_ms)
+        header = newest = receipt.signed_header.header
+        deadline = time.monotonic() + self._patience_s
+        while newest.time_ms < since_ms:
+            if newest is not header:
+                if time.monotonic() > deadline:
+                    raise TimeoutError("the ledger shows no block as new as this machine's clock")
+                time.sleep(PAUSE_S / 10)
+            newest = self._newest(header.ledger)[0]
         if newest.era <= header.era:
             return
         if not isinstance(entry.verdict, Accepted):
@@ -473,19 +471,6 @@ class Client:
         require(is_shown, "OtherEra", "a receipt from before a recovery, which may have lost it")
         proof = decode(Consistency, hexadecimal(answer, "consistency"))
         verify_consistency(old, later.row(destination).outbound, proof)
-
-    def _header_since(self, known: Header, since_ms: int) -> Header:
-        """A header of the same ledger that is no older than `since_ms`."""
-        seen = self._newest_seen.get(known.ledger, known)
-        newest = max(known, seen, key=lambda it: (it.era, it.time_ms))
-        deadline, pause_s = time.monotonic() + self._patience_s, 0.0
-        while newest.time_ms < since_ms:
-            if time.monotonic() > deadline:
-                raise TimeoutError("the ledger shows no block as new as this machine's clock")
-            time.sleep(pause_s)
-            newest, pause_s = self._newest(known.ledger)[0], PAUSE_S / 10
-        self._newest_seen[known.ledger] = newest
-        return newest
 
     def _newest(self, ledger: int, **query: str) -> tuple[Header, dict[str, Any]]:
         """A verified header, which the gateway says is the newest, and its whole answer."""

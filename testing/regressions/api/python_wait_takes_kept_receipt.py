@@ -1,0 +1,28 @@
+# test: python_wait_takes_a_receipt_that_a_restore_kept
+#   bug: python-wait-kept
+"""After its destination's restore, Python's `wait` raises for a payment that the backup has.
+
+The gateway is honest. `--control` leaves out the restore.
+"""
+
+from common import CONTROL, Net, time, verdict
+from tidewater import Client, Key, VerifyError, reported_genesis
+
+with Net() as net:
+    net.open(2)
+    client = Client(net.url, reported_genesis(net.url))
+    message = client.pay(client.faucet("london", Key.generate()), "frankfurt/7", "1.00", "EUR")
+    before = client.wait(message)
+    net.pay("london/1", "frankfurt/1")
+    net.run("backup", "backup")
+    net.pay("frankfurt/1", "london/1")
+    # A client may take a receipt of the last few seconds without a look at its era.
+    time.sleep(6)
+    if not CONTROL:
+        net.restore("backup", 1, "frankfurt", others=(0,))
+    net.pay("london/1", "frankfurt/1")
+    try:
+        after = Client(net.url, client.genesis).wait(message)
+    except VerifyError as error:
+        after = error
+    verdict(after == before, f"`wait` gave {before!r}, and after the restore {after!r}")
