@@ -264,6 +264,11 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [A bad payment got a good one refused (sql-10)](bug-sql-10.md)
 - [After the restore of a dump, any application could pay from any account (sql-12, use-1)](bug-sql-12.md)
 - [Beside `prune`, a refused send became delivered (sql-13)](bug-sql-13.md)
+- [A database signed steps that no standby had (use-2, sql-3, sql-9, lead-4, lead-3)](bug-use-2.md)
+- [A connector's lost second copy was ignored (sql-2)](bug-sql-2.md)
+- [A passing error inside `RAISE LOG` refused a good payment (sql-15)](bug-sql-15.md)
+- [A send that waited in a backup was debited twice (lead-1)](bug-lead-1.md)
+- [Three faults of `pay_many` and of the upgrade that brings it](bug-sets-and-upgrade.md)
 - [A validator never voted again after an empty or old disk (stall-1, stall-11)](bug-stall-1.md)
 - [A source whose clock was ahead was stopped, not delayed (stall-3)](bug-stall-3.md)
 - [Slow HTTP/2 frames from one peer held every lane (stall-4, stall-5, stall-7, stall-8)](bug-stall-4.md)

@@ -1,3 +1,5 @@
+# test: a_waiting_send_that_a_statement_names_is_debited_once
+#   bug: lead-1
 """A send that waited in a database's backup is debited twice if a statement names it.
 
 The backup has the payment's debit. Frankfurt credits the payment, and prunes that block. After the
@@ -91,10 +93,13 @@ def play(net):
         "and lost_payments has",
         server.sql("select * from tidewater_private.lost_payments") or "nothing",
     )
+    # The first two may refuse, and ask for the number under which the send was credited.
+    resolve = "select tidewater_private.resolve({}) from tidewater.sends where status = 'in_doubt'"
+    server.sql("select ledger.debit_lost_payments()", check=False)
+    server.sql(resolve.format("id, true"), check=False)
+    server.sql(resolve.format("id, true, 1"))
     server.sql("select ledger.debit_lost_payments()")
-    server.sql(
-        "select tidewater_private.resolve(id, true) from tidewater.sends where status = 'in_doubt'"
-    )
+    need(server.status("rent") == "delivered", "the doubt remains")
     time.sleep(2)
     net.show("positions")
     paid, got = had[0] - alice(), net.money("frankfurt/1", "USD") - had[1]

@@ -1,17 +1,22 @@
-"""postgres.md says to promote "a standby that was synchronous". Of two such standbys, one may lack
-signed payments.
+# test: the_standby_that_the_guide_promotes_has_every_signed_payment
+#   bug: use-2
+"""Of two synchronous standbys one may lack signed payments, so postgres.md must choose the other.
 
 Both are listed as `ANY 1 (a, b)`. `a` stalls for the last seconds, while pg_stat_replication still
-shows it as `streaming` and `quorum`, just like `b`. The primary is lost, and `a` is promoted. Needs
-`pg_config` or TIDEWATER_POSTGRES_BIN.
+shows it as `streaming` and `quorum`, just like `b`. The primary is lost, and the guide decides.
+Needs `pg_config` or TIDEWATER_POSTGRES_BIN.
 
 --control: `b`, which has the greater WAL position, is promoted.
 """
 
 import os
+import re
 import signal
+from pathlib import Path
 
 from common import CONTROL, Server, database_ledger, main, need, say, until
+
+GUIDE = Path(__file__).resolve().parents[3] / "docs/building/postgres.md"
 
 
 def play(net):
@@ -36,8 +41,10 @@ def play(net):
     finally:
         os.kill(receiver, signal.SIGKILL)
 
-    chosen = b if CONTROL else a
-    need(until(lambda: chosen.sql("select 1", check=False), 60), "the standby")
+    need(until(lambda: all(it.sql("select 1", check=False) for it in (a, b)), 60), "the standbys")
+    # A guide without a query allows either.
+    query = re.search(r"^select .* as wal_bytes;$", GUIDE.read_text(), re.MULTILINE) or ["select 0"]
+    chosen = b if CONTROL else max(a, b, key=lambda it: int(it.sql(query[0])))
     chosen.tool("pg_ctl", "promote", "-D", chosen.data)
     Server(net, "c", standby_of=chosen)
     chosen.name_standbys("c")

@@ -1,3 +1,5 @@
+# test: reset_all_in_a_trigger_does_not_waive_the_second_copy
+#   bug: use-2
 """After `RESET ALL` in the owner's trigger, the agent goes on signing without a second copy.
 
 postgres.md: "No setting in your function or triggers changes that." The owner's trigger changes a

@@ -1,3 +1,5 @@
+# test: a_passing_error_in_the_arguments_of_a_raise_refuses_nothing
+#   bug: sql-15
 """A passing error refuses a good payment at once, if it occurs in the arguments of a `RAISE LOG`.
 
 An owner's trigger logs each credit with its customer's name. The table of names is missing for

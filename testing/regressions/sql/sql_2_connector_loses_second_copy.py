@@ -1,5 +1,4 @@
 # test: an_agent_stops_when_its_connector_loses_its_second_copy
-#   fails with: BUG: the agent acknowledged a payment
 #   bug: sql-2
 """The agent goes on signing although each Poll says that its connector has no second copy any more.
 

@@ -1,3 +1,5 @@
+# test: a_step_that_an_emptied_list_of_standbys_releases_is_not_signed
+#   bug: use-2
 """A step that waits for a dead standby is signed when `synchronous_standby_names` is emptied.
 
 The standby dies while a confirmed send waits, and the step that takes that send waits for it. The

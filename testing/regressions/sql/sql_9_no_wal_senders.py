@@ -1,3 +1,5 @@
+# test: a_server_without_wal_senders_has_no_second_copy
+#   bug: use-2
 """With `max_wal_senders = 0` no commit waits for the named standby, and the agent runs on one copy.
 
 `single_copy` is removed from the agent's configuration, and no standby exists. The control leaves

@@ -51,12 +51,6 @@ pub enum AgentError {
          earlier release for ten minutes without sends or relayers, and then `tidewater upgrade`"
     )]
     EarlierStep(u64),
-    #[error(
-        "the connector declares no synchronous second copy of its store, so a lost disk would lose \
-         signed payments. Give it one and set `has_second_copy` in its replies to Poll, or write \
-         `single_copy = true` in the agent's configuration"
-    )]
-    SingleCopy,
     /// A failure to listen, or to start a thread.
     #[error(transparent)]
     System(#[from] io::Error),

@@ -38,6 +38,7 @@ mod retention;
 mod returns;
 pub mod sealer;
 mod seals;
+mod second_copy;
 mod selection;
 mod sends;
 mod sequencer;

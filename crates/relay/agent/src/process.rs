@@ -30,6 +30,7 @@ use crate::ledger::{Agent, AgentLedger};
 use crate::node::{Node, Threads, last_signed_file};
 use crate::records::{Log, Records, with_timeout};
 use crate::restore::RestoreGate;
+use crate::second_copy::WithSecondCopy;
 use crate::sequencer::Sequencer;
 use crate::slow_lanes::SlowLanes;
 use crate::state::State;
@@ -62,6 +63,8 @@ async fn run_with_current_keys(
     config: &Config,
     connector: Arc<dyn Connector>,
 ) -> Result<Infallible, AgentError> {
+    let connector =
+        if config.single_copy { connector } else { Arc::new(WithSecondCopy(connector)) };
     let mut process = Process::new(config, connector).await?;
     let _metrics_thread = process.node.serve_metrics()?;
     let (mut was_fenced, mut last_error) = (false, String::new());
@@ -268,9 +271,7 @@ impl<'a> Process<'a> {
         let loaded = State::load(host_config.clone(), records, last, &mut &*certificates).await;
         // The records seem broken if another agent has taken the lease and changed them meanwhile.
         let poll = records.connector.poll(PollRequest { lease, is_restoring: false });
-        if !with_timeout(poll).await?.has_second_copy && !self.config.single_copy {
-            return Err(AgentError::SingleCopy);
-        }
+        with_timeout(poll).await?;
         let (state, headers) = loaded?;
         self.is_own_store = true;
         let keep_bytes = self.node.keep_bytes()?;

@@ -75,7 +75,7 @@ impl Recall {
     /// Begins to compare one lane's sends.
     pub fn begin(&mut self, lost: LostSends) {
         let LostSends { destination, mut sends, is_reconciliation, incomplete_from } = lost;
-        // A stated payment without a digest is known to be none of the waiting sends.
+        // A stated payment without a digest is matched with none of the waiting sends.
         let may_wait = |it: &LostSend| it.body != Digest::default();
         let is_listed = |first| sends.iter().any(|it| it.sequence == first && may_wait(it));
         if !incomplete_from.is_none_or(is_listed) {
@@ -151,7 +151,10 @@ impl Recall {
                 sender: Bytes::copy_from_slice(&send.from),
                 asset: asset_names.name(register, asset),
                 amount: amount.to_string(),
-                may_be_in_doubt: send.body == MAY_BE_IN_DOUBT,
+                // No send in doubt was compared with a payment that has no digest. Nor was one that the
+                // closing of its lane put in doubt before the reconciliation.
+                may_be_in_doubt: [MAY_BE_IN_DOUBT, Digest::default()].contains(&send.body)
+                    || host.relay_state().is_closed(id),
             })
         }));
     }

@@ -16,10 +16,13 @@ declare
 begin
     if changed is not null then
         raise sqlstate 'TW002' using message = format('you have changed %s, which this upgrade must replace: '
-            'rename yours, and afterwards make your changes again in the new one', changed);
+            'rename yours, and afterwards make your changes again in the new one. The new ledger.pay_many does not '
+            'call ledger.pay, so it needs them too', changed);
     end if;
 end $$;
 
+-- roles.sql reads this.
+select set_config('tidewater.had_example_pay', (to_regproc('ledger.pay') is not null)::text, true);
 drop function if exists ledger.notify(text, text, text, text, text),
     ledger.pay(text, text, text, text, text, numeric, text, timestamptz);
 

@@ -7,7 +7,12 @@ begin
     return (select system_identifier from pg_control_system()) || '/' || 'ledger_private.entries'::regclass::oid;
 end $$;
 
+create or replace function ledger_private.too_little(payer text, currency text, balance numeric, due numeric) returns text
+language sql stable
+return format('%L has %s %s, and cannot pay %s', payer, balance, currency, due);
+
 -- Adds to an account's debits, under the lock of its row, and fails if they would exceed its credits.
+-- The error's detail is the balance.
 create or replace function ledger_private.debit(payer text, currency text, due numeric) returns void
 language plpgsql as $$
 declare
@@ -32,7 +37,7 @@ begin
         returning credited - debited into balance;
     end if;
     if balance < 0 then
-        raise check_violation using message = format('%L has %s %s, and cannot pay %s', payer, balance + due, currency, due);
+        raise check_violation using message = ledger_private.too_little(payer, currency, balance + due, due), detail = balance + due;
     end if;
 end $$;
 
@@ -55,6 +60,9 @@ language plpgsql as $$
 declare
     p tidewater_private.payment := payments[1];
     due record;
+    balance text;
+    spent numeric;
+    refusals text[] := '{}';
 begin
     -- The usual single payment has no rate limit, and the credits that were summed earlier cover it.
     if cardinality(payments) = 1 and p.asset is not null then
@@ -79,7 +87,7 @@ begin
     for due in
         select * from (
             -- A message takes 384 bytes of its lane's budget, besides its data.
-            select sender collate "C", asset collate "C", sum(trim_scale(amount)) as amount,
+            select sender collate "C", asset collate "C", sum(trim_scale(amount)) as amount, count(*)::integer as count,
                    sum(384 + octet_length(reference)) as bytes, min(384 + octet_length(reference)) as least_bytes
             from unnest(payments) group by 1, 2) sums
         left join lateral (select closed, bytes_per_s from ledger_private.accounts where address = sender limit 1) a on true
@@ -92,14 +100,30 @@ begin
             perform ledger_private.limit_rate(due.sender, bytes * interval '1 s' / due.bytes_per_s)
             from unnest(array[due.bytes - due.least_bytes, due.least_bytes]) bytes where bytes > 0;
         end if;
-        if due.asset is not null then
+        -- Only a large group is worth a subtransaction. `pay_many` soon finds the refusals in a small one.
+        if due.asset is not null and due.count < 64 then
             perform ledger_private.debit(due.sender, due.asset, due.amount);
+        elsif due.asset is not null then
+            begin
+                perform ledger_private.debit(due.sender, due.asset, due.amount);
+            exception when check_violation then
+                get stacked diagnostics balance = pg_exception_detail;
+                spent := 0;
+                for p in select * from unnest(payments) where sender = due.sender and asset = due.asset loop
+                    if spent + p.amount <= balance::numeric then
+                        spent := spent + trim_scale(p.amount);
+                    else
+                        refusals[p.index] := ledger_private.too_little(p.sender, p.asset, balance::numeric - spent, trim_scale(p.amount));
+                    end if;
+                end loop;
+                perform ledger_private.debit(due.sender, due.asset, spent);
+            end;
         end if;
     end loop;
     insert into ledger_private.entries (send, debit, credit, asset, amount, step, is_summarized)
     select send, sender, 'clearing:' || destination, asset, trim_scale(amount), null, true
-    from unnest(payments) where asset is not null;
-    return query select given.index, sender, null from unnest(payments) given;
+    from unnest(payments) given where asset is not null and refusals[given.index] is null;
+    return query select given.index, sender, refusals[given.index] from unnest(payments) given;
 end $$;
 
 -- Debits the sender and sends the payment, both or neither, and returns the send's id.

@@ -51,11 +51,13 @@ declare
                from pg_class c where c.oid = relation) is not true;
     -- A call stack whose first frame is PL/pgSQL's, and has the word RAISE outside every quoted name. The
     -- other words depend on the server's language.
-    raised constant text := E'^(?=[^"\n]*PL/pgSQL)([^"\n]|"[^"]*")*RAISE[^"\n]*(\n|$)';
+    raised constant text := E'^(?=[^"\n]*PL/pgSQL)(?:[^"\n]|"[^"]*")*RAISE[^"\n]*(?:\n|$)';
     relations oid[];
     definitions text[];
     changed regclass;
     context text;
+    raise_frame text;
+    is_explicit boolean;
     table_name text;
     constraint_name text;
 begin
@@ -89,13 +91,24 @@ when others or assert_failure then
         raise;
     end if;
     get stacked diagnostics context = pg_exception_context, table_name = table_name, constraint_name = constraint_name;
+    -- A lost connection, exhausted resources, an I/O error and corruption are never a decision.
+    raise_frame := case when left(sqlstate, 2) not in ('08', '53', '58', 'XX') and tidewater_private.is_utf8(context)
+                        then substring(context from raised) end;
+    is_explicit := sqlstate = 'P0001';
+    -- The error may have come from the arguments of the RAISE. Only a client is told which, so an error that
+    -- is new to this session goes to the connector, which repeats the step with its answer (raises.rs).
+    if raise_frame is not null and not is_explicit then
+        select r.is_explicit into is_explicit
+        from jsonb_to_recordset(nullif(current_setting('tidewater.raises', true), '')::jsonb) r (code text, stack text, is_explicit boolean)
+        where r.code = sqlstate and starts_with(r.stack, raise_frame);
+        if not found then
+            raise;
+        end if;
+    end if;
     refusals := null;
     failure := (sqlstate,
                 case when tidewater_private.is_utf8(sqlerrm) then left(sqlerrm, 1000) else 'SQLSTATE ' || sqlstate end,
-                concat_ws(' ', sqlstate, table_name, constraint_name),
-                -- A lost connection, exhausted resources, an I/O error and corruption are never a decision.
-                left(sqlstate, 2) not in ('08', '53', '58', 'XX') and (sqlstate = 'P0001' or
-                    tidewater_private.is_utf8(context) and context ~ raised));
+                concat_ws(' ', sqlstate, table_name, constraint_name), is_explicit);
 end $$;
 
 -- Returns the refusal of an effect on which the owner's function fails, or else holds the effect's lane.

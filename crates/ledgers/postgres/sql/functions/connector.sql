@@ -144,8 +144,12 @@ declare
     received record;
 begin
     perform tidewater_private.require_durability();
+    if request @> '{"needs_second_copy": true}' then
+        perform tidewater_private.require_standby();
+    end if;
     -- The owner's tables can record this, so that its own views can follow the watermark too.
     perform set_config('tidewater.step', this_step::text, true);
+    perform set_config('tidewater.raises', request ->> 'raises', true);
     last := tidewater_private.begin_step(held_lease, this_step, request, logs, positions, blobs);
     last.step := this_step;
     perform tidewater_private.set_gate(request @> '{"is_restoring": true}');

@@ -49,20 +49,33 @@ end $$;
 -- A call that does not debit all of its payments is undone, and each half is tried in turn. So the owner's
 -- function may refuse or fail as a whole, and a refused payment leaves nothing in the books. The payments
 -- must be sorted by sender and asset, so that the halves take their locks in the order of the whole.
+--
+-- Each half that passes leaves a version of its account's row, so many failures take quadratic time. A refusal
+-- is therefore final if the call has debited another payment of that sender and asset, and the rest are tried together.
 create or replace function tidewater_private.debit_each(payments tidewater_private.payment[]) returns tidewater.result[]
 language plpgsql as $$
 declare
     half integer := cardinality(payments) / 2;
+    indexes integer[];
+    accounts text[] collate "C";
+    refusals text[];
+    refused tidewater.result[];
 begin
     if (select xmin = tidewater_private.open_gate_version() from tidewater_private.send_gate) is not true then
         perform tidewater_private.require_open_gate(array(select distinct sender collate "C" from unnest(payments)));
     end if;
-    if half = 0 then
+    if payments = '{}' then
+        return '{}';
+    elsif half = 0 then
         perform tidewater_private.require_debit(payments[1]);
-    elsif array(select (d.index::integer, d.account::text collate "C", d.refusal::text)
-                from tidewater_private.debit(payments) d (index, account, refusal) order by d.index)
-          <> array(select (index, sender collate "C", null::text) from unnest(payments) order by index) then
-        raise check_violation;
+    else
+        select array_agg(index), array_agg(account), array_agg(refusal) into indexes, accounts, refusals
+        from (select d.index::integer, d.account::text, d.refusal::text
+              from tidewater_private.debit(payments) d (index, account, refusal) order by d.index) answers;
+        if array(select (index, account collate "C", refusal) from unnest(indexes, accounts, refusals) d (index, account, refusal))
+           <> array(select (index, sender collate "C", null::text) from unnest(payments) order by index) then
+            raise check_violation;
+        end if;
     end if;
     return '{}';
 exception when others or assert_failure then
@@ -72,6 +85,15 @@ exception when others or assert_failure then
         raise;
     elsif half = 0 then
         return array[((payments[1]).index, null, sqlstate, sqlerrm)::tidewater.result];
+    end if;
+    refused := array(
+        select distinct on (index) (index, null, '23514', refusal)::tidewater.result
+        from (select index, refusal, bool_or(account collate "C" = sender and refusal is null) over (partition by sender, asset) as is_final
+              from unnest(payments) full join unnest(indexes, accounts, refusals) d (index, account, refusal) using (index)) answers
+        where is_final and refusal is not null);
+    if refused <> '{}' then
+        return refused || tidewater_private.debit_each(
+            array(select p from unnest(payments) p where index not in (select index from unnest(refused))));
     end if;
     return tidewater_private.debit_each(payments[:half]) || tidewater_private.debit_each(payments[half + 1:]);
 end $$;

@@ -1,5 +1,21 @@
 -- From version 20 to 21: sets of sends, packed keys, runs and batches.
 
+-- `tidewater.pay` loses its argument `batch`, and PostgreSQL records no dependency of a body that is text.
+do $$
+declare
+    callers text := (
+        select string_agg(oid::regproc::text, ', ' order by oid::regproc::text) from pg_proc
+        where prosrc ~* '\mpay"?\s*\([^;]*\mbatch"?\s*(=>|:=)' and pronamespace::regnamespace::text !~ '^(tidewater|pg_temp)'
+          and (pronamespace::regnamespace::text, proname) <> ('ledger', 'pay')
+          and has_function_privilege(proowner, to_regproc('tidewater.pay'), 'execute'));
+begin
+    if callers is not null then
+        raise sqlstate 'TW002' using message = format(
+            'tidewater.pay loses its argument batch in this upgrade, which would break %s: remove the argument first, '
+            'and afterwards give the sends of one statement to tidewater.pay_many', callers);
+    end if;
+end $$;
+
 -- This fences an agent of an earlier release, which then finds the new version.
 update tidewater_private.lease set lease = 0;
 

@@ -161,3 +161,20 @@ async fn concurrent_sets_in_any_order_neither_deadlock_nor_pay_twice() {
         assert_eq!(ledger.balance(&account.to_string()).await, "640.00");
     }
 }
+
+#[tokio::test]
+async fn the_rows_that_an_account_cannot_pay_are_found_in_a_few_debits() {
+    let ledger = Ledger::start().await;
+    let counting = "create sequence public.writes;
+        create function hook() returns trigger language plpgsql as $$
+            begin perform nextval('public.writes'); return null; end $$;
+        create trigger hook before insert or update on ledger_private.totals execute function hook()";
+    run(&ledger.owner, counting).await;
+    let set = "select count(id), max(index) filter (where id is not null), min(error_code), max(error_code)
+        from ledger.pay_many(array(
+            select tidewater.request(n::text, 'alice', 'paris', 'c', 'EUR', case n % 10 when 0 then 5000 else 1 end)
+            from generate_series(1, 2000) n))";
+    assert_eq!(run(&ledger.app, set).await, "1000|1111|23514|23514");
+    assert_eq!(ledger.balance("alice").await, "0.00");
+    assert_eq!(run(&ledger.owner, "select last_value < 30 from public.writes").await, "t");
+}

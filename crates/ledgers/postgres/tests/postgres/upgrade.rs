@@ -348,3 +348,20 @@ async fn an_upgrade_from_20_keeps_keys_balances_waiting_sends_and_privileges() {
                    where oid = 'tidewater.pay'::regproc order by grantee::regrole::text";
     assert_eq!(run(&owner, senders).await, "bank_sender\nledger_owner");
 }
+
+#[tokio::test]
+async fn an_upgrade_from_20_neither_breaks_nor_bypasses_the_owners_own_pay() {
+    let ledger = Ledger::start().await;
+    let owner = install_released(&ledger, VERSION_20).await;
+    let database = bank(&ledger, Login::Owner);
+    run(&owner, "alter function ledger.pay rename to checked_pay").await;
+    let error = install(&database, InstallOptions::default()).await.unwrap_err();
+    assert!(error.to_string().contains("would break ledger.checked_pay:"), "{error}");
+
+    let own = run(&owner, "select pg_get_functiondef('ledger.checked_pay'::regproc)").await;
+    run(&owner, &own.replace(", batch => true", "")).await;
+    install(&database, InstallOptions::default()).await.unwrap();
+    let app = bank(&ledger, Login::App).connect().await.unwrap();
+    run(&app, &pay("rent", "alice", "5").replace(".pay", ".checked_pay")).await;
+    assert_fails(&app, "select ledger.pay_many('{}')", "permission denied").await;
+}
