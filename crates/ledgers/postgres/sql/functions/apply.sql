@@ -166,17 +166,73 @@ begin
     raise sqlstate 'TW004' using message = failure.message, hint = effect.source, column = coalesce(effect.sequence::text, '');
 end $$;
 
+-- Applies the effects in order by bisection, keeps each part that passes, and returns the others with their errors.
+create or replace function tidewater_private.apply_in_parts(effects tidewater_private.effect[], out failed tidewater_private.effect[],
+                                                            out failures tidewater_private.failure[])
+language plpgsql as $$
+declare
+    failure tidewater_private.failure := (tidewater_private.call_owner(effects, false)).failure;
+    half integer := cardinality(effects) / 2;
+    earlier record;
+    later record;
+begin
+    if failure is null then
+        return;
+    elsif half = 0 then
+        failed := effects;
+        failures := array[failure];
+    else
+        earlier := tidewater_private.apply_in_parts(effects[:half]);
+        later := tidewater_private.apply_in_parts(effects[half + 1:]);
+        failed := earlier.failed || later.failed;
+        failures := earlier.failures || later.failures;
+    end if;
+end $$;
+
+-- Judges many failures in one pass, which is undone. That pass calls the owner's function many times, so it counts
+-- only if each effect that failed in it also fails alone in the same way. Otherwise this returns null.
+create or replace function tidewater_private.judge_in_one_pass(effects tidewater_private.effect[], overdue jsonb)
+returns tidewater_private.refusal[]
+language plpgsql as $$
+declare
+    pass record;
+    count integer;
+    refusals tidewater_private.refusal[];
+begin
+    begin
+        -- Most functions that work only once in a transaction fail here, which spares them the pass.
+        perform tidewater_private.call_owner('{}', false);
+        if (tidewater_private.probe('{}', '{}')).state is null then
+            pass := tidewater_private.apply_in_parts(effects);
+            count := cardinality(pass.failed);
+        end if;
+        raise sqlstate 'TW000';
+    exception when sqlstate 'TW000' then
+    -- A second call may be unable to drop a table that the first has used.
+    when object_in_use then
+        return null;
+    end;
+    for place in 1 .. coalesce(count, 0) loop
+        if tidewater_private.probe('{}', pass.failed[place : place]) is distinct from pass.failures[place] then
+            return null;
+        end if;
+        refusals := refusals || tidewater_private.judge(pass.failed[place], pass.failures[place], overdue);
+    end loop;
+    return refusals;
+end $$;
+
 -- Judges each effect that fails after the accepted ones before it. An effect may depend on those, and the owner's
 -- function need not work twice in a transaction, so every probe repeats them. A galloping search finds each failure.
 --
--- That would take quadratic time, so the step fails with SQLSTATE TW004 after `max_repeats` messages that fail behind
--- accepted ones, and the agent leaves the rest to later steps.
+-- That would take quadratic time, so one pass is tried after the second effect that fails behind accepted ones. If that
+-- does not count, the step fails with SQLSTATE TW004 after `max_repeats` of them, and the agent leaves the rest to later steps.
 create or replace function tidewater_private.find_failures(effects tidewater_private.effect[], overdue jsonb)
 returns tidewater_private.refusal[]
 language plpgsql as $$
 declare
     max_repeats constant integer := 32;
     repeats integer := 0;
+    rest tidewater_private.refusal[];
     accepted tidewater_private.effect[] := '{}';
     refusals tidewater_private.refusal[] := '{}';
     decided integer := 0;
@@ -204,6 +260,13 @@ begin
             repeats := repeats + least(cardinality(accepted), 1);
             refusals := refusals || case when cardinality(accepted) = 0 then tidewater_private.judge(effects[probed], failure, overdue)
                                          else tidewater_private.judge_after_others(effects[probed], failure, overdue) end;
+            if repeats = 2 and probed < cardinality(effects) and (effects[probed]).kind <> 'return' then
+                rest := tidewater_private.judge_in_one_pass(
+                    accepted || array(select e from unnest(effects[probed + 1:]) e where e.kind <> 'return'), overdue);
+                if rest is not null then
+                    return refusals || rest;
+                end if;
+            end if;
             stride := 1;
             decided := probed;
             failing := null;
