@@ -233,6 +233,7 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [A second verifier, from the documents alone](decisions/python.md) | current |
 | [Processes, ports and faults, without root](decisions/processes-and-faults.md) | current |
 | [A ten-minute outage, and 56 random scenarios](measurements/fault-campaign.md) | current |
+| [The main job and the databases, against `5a7d5a61`](measurements/cost-of-the-first-fixes.md) | current |
 | [Judging the latency of random scenarios](decisions/random-latency.md) | current |
 | [Checks that can fail](decisions/checks-that-can-fail.md) | current |
 | [Mutation testing](measurements/mutation-testing.md) | current |

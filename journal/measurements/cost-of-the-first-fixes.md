@@ -1,0 +1,16 @@
+# The main job and the databases, against `5a7d5a61`
+
+`tidewater bench` played each scenario three times with release builds of `5a7d5a61` and `cad92025`, alternately, on an otherwise idle 32-core AMD EPYC. All twelve audits were clean.
+
+| | `5a7d5a61` | `cad92025` | limit |
+| --- | --- | --- | --- |
+| `main-job.toml`, p99 from send to receipt, ms | 176, 127, 128 | 81, 81, 82 | 50 |
+| its cores | 20.2, 18.1, 18.7 | 16.8, 16.9, 17.4 | 14 |
+| `postgres.toml`, applied a second | 16,665, 16,228, 17,246 | over 19,800, 19,612, 19,190 | at least 19,800 |
+| its p99 from send to receipt, s | 32.2, 26.8, 32.8 | 0.63, 3.0, 5.2 | 0.1 |
+| its recovery from a killed database, s | 14.0, 7.4, 9.1 | 7.2, 6.3, 3.7 | 10 |
+
+Every run missed its limit of latency. The host was busy during the first run of `5a7d5a61`. Only the rates that missed their limit were kept exactly.
+
+`cad92025` has the speed work of `a81831cd` as well as the fixes after it, so the table does not show what a fix costs by itself. That work alone had measured 79 to 80 ms in 16.3 cores, and 18,900 to 20,100 a second, on another day.
+The check of a standby's position after every commit came after `cad92025`.
