@@ -1,4 +1,7 @@
 # test: an_old_plan_abandons_no_later_loss
+#   bug: ops-13
+# test: an_old_plan_with_an_edited_time_abandons_no_later_loss
+#   arguments: --edited
 #   fails with: BUG: one governor has abandoned blocks
 #   bug: ops-13
 """A plan and a signature from before a loss abandon that loss's blocks, so one governor decides it
@@ -9,7 +12,10 @@ recovery.md: "A plan abandons a ledger's lost blocks only if it was written afte
 heals. After a second loss, another governor signs the old plan.
 
 --control: the plan was written and signed without any loss.
+--edited: the second governor changes the time in the plan.
 """
+
+import sys
 
 from common import CONTROL, main, need
 
@@ -31,6 +37,9 @@ def play(net):
     need(net.pays("london", "frankfurt", 60), "a payment after the first signature")
 
     net.lose_and_restore(0, "monday")
+    if "--edited" in sys.argv:
+        plan = net.root / "plan.toml"
+        plan.write_text(plan.read_text().replace("until_ms = ", "until_ms = 1"))
     done = net.show("recovery", "order", "plan.toml", "--key", net.key(0, 1))
     return [
         "one governor has abandoned blocks that did not exist when the plan was written and the "

@@ -24,6 +24,8 @@ pub struct Holding {
     pub ledger: LedgerId,
     /// Its era.
     pub era: Era,
+    /// The time of the header, in Unix milliseconds.
+    pub time_ms: u64,
     /// How it has shown the header.
     pub standing: Standing,
     /// The epoch of its next block.
@@ -123,6 +125,13 @@ impl Holding {
             Some(next) => (newest.epoch.next(), next),
             None => (newest.epoch, newest.committee),
         };
-        Self { ledger: newest.source, era: newest.era, standing, epoch, committee }
+        Self {
+            ledger: newest.source,
+            era: newest.era,
+            time_ms: newest.time_ms,
+            standing,
+            epoch,
+            committee,
+        }
     }
 }

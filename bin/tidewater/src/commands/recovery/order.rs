@@ -1,7 +1,7 @@
 //! `tidewater recovery order`: signs, as one governor, the order that starts a new era on its
 //! ledger (protocol.md, section 6).
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tidewater_cli::Output;
 use tidewater_gateway::Observer;
@@ -48,6 +48,11 @@ pub async fn run(
     let (mut text, lost_height) = (String::new(), state.lost.as_ref().map(|it| it.lost_height()));
     if state.needs_signing(&recovery, plan.abandons.contains(&source), &name)? {
         let lost = state.lost;
+        // recovery.md: the plan's signatures consent to no loss of blocks that were made after it.
+        ensure!(
+            lost.as_ref().map(|it| it.checkpoint().time_ms) <= plan.abandons_until_ms,
+            "ledger {name} has lost blocks that were made after this plan, so nothing was signed. Start a replica that still has them. If none has, propose a new plan"
+        );
         let survey = survey::take(governance, client, SILENCE_TIMEOUT).await?;
         let mut objections = survey.objections(epoch, &recovery.committee, &names::register());
         objections.extend(jumped::objection(&recovery.jumped, &survey, governance).await);

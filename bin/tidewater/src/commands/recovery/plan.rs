@@ -50,6 +50,9 @@ pub struct Plan {
     /// The ledgers that had lost blocks when the plan was written. Only theirs may it abandon.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub abandons: Vec<LedgerId>,
+    /// When the plan was written, if it abandons blocks, in Unix milliseconds. It abandons no later one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub abandons_until_ms: Option<u64>,
     /// The era that each ledger's governors are signing for.
     #[serde(default)]
     eras: Vec<(LedgerId, Era)>,
@@ -126,6 +129,7 @@ impl Plan {
             jumped: None,
             earlier_eras,
             abandons,
+            abandons_until_ms: None,
             eras,
             signatures,
             reconciliations,
