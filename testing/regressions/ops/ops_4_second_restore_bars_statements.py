@@ -1,5 +1,4 @@
 # test: heavy::a_second_restore_does_not_bar_the_first_ones_statements
-#   fails with: BUG: the payee of 500 has got
 #   bug: ops-4
 """After a second restore, `limits credit` and `limits debit` refuse every payment that the first
 restore lost.

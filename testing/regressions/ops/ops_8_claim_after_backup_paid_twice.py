@@ -1,5 +1,4 @@
 # test: a_claim_from_after_the_backup_is_paid_once
-#   fails with: BUG: the claim was paid twice
 #   bug: ops-8
 """A claim that was made after the backup, and paid to an account that was opened after it, is paid
 twice.

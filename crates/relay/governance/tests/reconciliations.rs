@@ -142,8 +142,8 @@ fn a_payment_that_only_the_draft_has_is_debited_only_if_the_governor_overrides()
 #[test]
 fn a_restored_destination_claims_what_its_backup_lacks_and_learns_again_that_its_era_ended() {
     let page = |debited: Vec<_>| {
-        let (applied, sent, forgotten, era_starts) = Default::default();
-        LostTransfersPage { applied, sent, forgotten, debited, next: 3, era_starts }
+        let (applied, sent, forgotten, era_starts, earlier) = Default::default();
+        LostTransfersPage { applied, sent, forgotten, debited, next: 3, era_starts, earlier }
     };
     let mut owed = DebitedAgain::since((Era(0), Sequence(5)), LANE);
     assert_eq!([0, 1].map(|it| owed.forgotten_era(Era(it))), [None, Some(Era(1))]);

@@ -59,7 +59,9 @@ pub use relay_state::{
     BackupSummary, EpochChange, EraStart, History, LeafRun, RelayState, ScheduledRecovery,
     settlement_position,
 };
-pub use restore::{EraLog, KEPT_REFUSALS, Loss, LostSends, LostTransfersPage, OutcomeLog};
+pub use restore::{
+    EarlierLoss, EraLog, KEPT_REFUSALS, Loss, LostSends, LostTransfersPage, OutcomeLog,
+};
 pub use send_request::{Costs, MAX_HOPS, Payload, SendRequest, send_costs};
 pub use size_retention::{Extent, StorageUsage};
 pub use snapshot::HostSnapshot;

@@ -112,7 +112,7 @@ impl<T> BlockExecution<'_, T> {
             return Ok(false);
         };
         let peer = page.messages.lane().destination;
-        claims.into_iter().for_each(|claim| self.host.limits.inbound_mut(peer).suspend(claim));
+        claims.into_iter().for_each(|claim| self.suspend(peer, claim));
         self.host.relay_state.close_from(peer, sequences.end);
         self.events.push(Event::Listed { peer, sequences });
         Ok(true)

@@ -40,7 +40,7 @@ impl<T> BlockExecution<'_, T> {
                     let account = AccountAddress::new(body.to).or(Err(MessageError::Malformed))?;
                     let asset = *self.host.relay_state.successors().get(&asset).unwrap_or(&asset);
                     let claim = Claim { account, asset, amount, cause: Cause::Refund(of) };
-                    self.host.limits.inbound_mut(source).suspend(claim);
+                    self.suspend(source, claim);
                     return Err(MessageError::Suspended);
                 }
             }

@@ -90,12 +90,22 @@ impl<T> BlockExecution<'_, T> {
         }
     }
 
+    /// Makes a claim on the lane from `source`.
+    pub(super) fn suspend(&mut self, source: LedgerId, claim: Claim) {
+        let cause = claim.cause;
+        self.host.limits.inbound_mut(source).suspend(claim);
+        if self.restored_era() > Era(0) && !self.is_of_earlier_release() {
+            let count = self.host.limits.claim_counts()[source.index()];
+            self.host.relay_state.on_claim(source, count, cause);
+        }
+    }
+
     /// Executes a checked `ClaimLost` about the lane from `source`.
     pub(super) fn claim_lost(&mut self, source: LedgerId, transfers: &[LostTransfer]) {
         for transfer @ &LostTransfer { sequence, to: account, asset, amount, .. } in transfers {
             if self.host.relay_state.restores_mut().lost_transfers(source).claim(transfer) {
                 let claim = Claim { account, asset, amount, cause: Cause::LostCredit(sequence) };
-                self.host.limits.inbound_mut(source).suspend(claim);
+                self.suspend(source, claim);
                 self.host.limits.asset_mut(source, asset).record_transfer(amount);
             }
         }
@@ -192,7 +202,7 @@ impl<T> BlockExecution<'_, T> {
         (asset.index() < self.host.register().asset_count() && amount <= MAX_AMOUNT)
             .then_some(())?;
         let (source, account) = (id.lane.source, AccountAddress::new(body.to).ok()?);
-        self.host.limits.inbound_mut(source).suspend(Claim { account, asset, amount, cause });
+        self.suspend(source, Claim { account, asset, amount, cause });
         if !body.content.is_answer() {
             self.host.limits.asset_mut(source, asset).record_transfer(amount);
         }

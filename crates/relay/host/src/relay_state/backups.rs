@@ -10,6 +10,8 @@ use tidewater_protocol::{
 };
 
 use super::RelayState;
+use crate::limits::Cause;
+use crate::restore::{EarlierLoss, LostTransfersPage};
 
 /// What may be pruned and what was lost between this ledger and another, as a ledger reports it to clients.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,9 +41,11 @@ pub(super) struct Backups {
     resolved_refunds: BTreeMap<LedgerId, Arc<BTreeSet<Sequence>>>,
     /// The retired assets whose balances a recovery has moved, each with its successor.
     successors: BTreeMap<AssetId, AssetId>,
+    /// What each restore before the last one lost. Only this ledger's governors can add one.
+    earlier_losses: BTreeMap<LedgerId, Vec<EarlierLoss>>,
 }
 
-canonical!(struct Backups { skipped, earlier_holds, claims, resolved_refunds, successors });
+canonical!(struct Backups { skipped, earlier_holds, claims, resolved_refunds, successors, earlier_losses });
 
 impl Backups {
     /// Reads the layout of the releases that had holds.
@@ -85,7 +89,44 @@ impl RelayState {
         self.backups.claims = counts;
     }
 
-    /// Whether the last restore's backup had this claim, which the lost history may then have paid out.
+    /// Notes that the lane from `source` has made its claim number `count - 1`, for this `cause`. If the
+    /// lost history may have made it too, it counts as restored, and so does every earlier one.
+    pub(crate) fn on_claim(&mut self, source: LedgerId, count: u64, cause: Cause) {
+        let LostTransfersPage { applied, sent, .. } =
+            self.restores().lost_transfers_page(source, u64::MAX, Vec::new());
+        let may_be_repeated = match cause {
+            Cause::Refund(of) | Cause::Closed(of) => of < sent.1,
+            Cause::LostCredit(sequence) => sequence < applied.1,
+            // Only a history that had been restored itself made such a claim.
+            Cause::Delivered(_) | Cause::InDoubt(_) => !self.earlier_losses(source).is_empty(),
+            Cause::LostRefund(_) | Cause::Earlier => true,
+        };
+        let restored = self.backups.claims.get_mut(source.index()).filter(|_| may_be_repeated);
+        restored.into_iter().for_each(|it| *it = count);
+    }
+
+    /// What the last restore has lost on each pair of reconciled lanes.
+    pub(crate) fn last_losses(&self) -> Vec<(LedgerId, EarlierLoss)> {
+        let loss = |other| self.restores().last_loss(other, &self.backup_summary(other).skipped);
+        self.genesis().ledger_ids().filter_map(|other| Some((other, loss(other)?))).collect()
+    }
+
+    /// Keeps the [`Self::last_losses`] that a new restore has just replaced.
+    pub(crate) fn keep_losses(&mut self, losses: Vec<(LedgerId, EarlierLoss)>) {
+        for (other, loss) in losses {
+            // A closed lane is not restored, and keeps its record.
+            if self.loss(other).is_some() {
+                self.backups.earlier_losses.entry(other).or_default().push(loss);
+            }
+        }
+    }
+
+    /// What the restores before the last one lost between this ledger and `other`.
+    pub(crate) fn earlier_losses(&self, other: LedgerId) -> &[EarlierLoss] {
+        self.backups.earlier_losses.get(&other).map_or(&[], Vec::as_slice)
+    }
+
+    /// Whether the last restore's lost history may have had this claim, and paid it out.
     /// After a restore under an earlier release, that can be any claim.
     pub fn is_restored_claim(&self, source: LedgerId, claim: u64) -> bool {
         self.backups.may_have_had_claim(source, claim)

@@ -38,7 +38,8 @@ impl RelayState {
     /// The record of the lost transfers between this ledger and `other`, from the `first` debited one on.
     pub fn lost_transfers_page(&self, other: LedgerId, first: u64) -> LostTransfersPage {
         let starts = self.recoveries().iter().map(|it| (it.header.era, it.header.lane_head(other)));
-        self.restores().lost_transfers_page(other, first, starts.collect())
+        let page = self.restores().lost_transfers_page(other, first, starts.collect());
+        LostTransfersPage { earlier: self.earlier_losses(other).to_vec(), ..page }
     }
 
     /// A ledger whose reconciliation may still debit any account, and that has not been deferred.

@@ -5,6 +5,7 @@
 //! until the cursor has passed every message that they concern.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use tidewater_protocol::{
@@ -13,7 +14,7 @@ use tidewater_protocol::{
     canonical,
 };
 
-use super::lost_transfers::{LostTransfers, LostTransfersPage};
+use super::lost_transfers::{EarlierLoss, LostTransfers, LostTransfersPage};
 use super::{EraLog, Loss, OutcomeLog};
 use crate::{Event, MessageError};
 
@@ -227,12 +228,21 @@ impl Restores {
         self.transfers.entry(other).or_default()
     }
 
+    /// What the last restore took out of the lanes with `other`, once they are reconciled.
+    pub fn last_loss(&self, other: LedgerId, skipped: &[Range<Sequence>]) -> Option<EarlierLoss> {
+        self.transfers
+            .get(&other)
+            .filter(|_| self.loss(other).is_none())?
+            .to_loss(self.era, skipped)
+    }
+
     /// Checks an order about the lane from `source`, if it names lost transfers.
     pub fn check_lost(
         &self,
         source: LedgerId,
         change: &LimitChange,
         asset_count: usize,
+        earlier: &[EarlierLoss],
     ) -> Result<(), VerifyError> {
         let record = self.transfers.get(&source);
         let (transfers, first) = match change {
@@ -251,7 +261,14 @@ impl Restores {
             if asset.index() >= asset_count {
                 return Err(VerifyError::UnknownAsset { asset });
             }
-            // limits.md, "Lost transfers": the backup has the effect of every earlier one.
+            // limits.md, "Lost transfers": what an earlier restore lost stays lost.
+            if earlier.iter().any(|it| match change {
+                LimitChange::DebitLost(_) => first.is_some() && it.has_outbound((era, sequence)),
+                _ => it.has_inbound((era, sequence)),
+            }) {
+                continue;
+            }
+            // limits.md, "Lost transfers": the backup has the effect of every other earlier one.
             first.filter(|it| *it <= (era, sequence)).ok_or(VerifyError::NotLost)?;
             // limits.md, "Lost transfers": what was sent since the restore has its debit.
             if matches!(change, LimitChange::DebitLost(_)) && era >= self.era {

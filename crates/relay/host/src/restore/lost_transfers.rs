@@ -5,6 +5,7 @@
 //! too, this list is the only record of who is owed it.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use tidewater_protocol::{Era, LostTransfer, Sequence, TreeHead, canonical};
@@ -27,6 +28,33 @@ pub(crate) struct LostTransfers {
 
 canonical!(struct LostTransfers { applied, sent, debited, dropped, claimed });
 
+/// What a restore before the last one took out of the two lanes. A later backup may lack the orders that
+/// mended it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EarlierLoss {
+    /// Where the inbound lane stood in its backup.
+    pub applied: (Era, Sequence),
+    /// The inbound messages that were skipped after it.
+    pub skipped: Vec<Range<Sequence>>,
+    /// Where the outbound lane ended in its backup.
+    pub sent: (Era, Sequence),
+    /// The era that it began.
+    pub new_era: Era,
+}
+
+canonical!(struct EarlierLoss { applied, skipped, sent, new_era });
+
+impl EarlierLoss {
+    pub(super) fn has_outbound(&self, (era, sequence): Position) -> bool {
+        (self.sent.0..self.new_era).contains(&era) && sequence >= self.sent.1
+    }
+
+    /// A skip records no era, so only the era that the backup had adopted counts.
+    pub(super) fn has_inbound(&self, (era, sequence): Position) -> bool {
+        era == self.applied.0 && self.skipped.iter().any(|it| it.contains(&sequence))
+    }
+}
+
 /// A part of a ledger's record of the lost transfers between it and another, as it reports it to clients.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LostTransfersPage {
@@ -42,10 +70,12 @@ pub struct LostTransfersPage {
     pub next: u64,
     /// The head of the lane to the other at the start of each era of this ledger's present history.
     pub era_starts: Vec<(Era, TreeHead)>,
+    /// What the restores before the last one lost.
+    pub earlier: Vec<EarlierLoss>,
 }
 
 canonical!(struct LostTransfersPage {
-    applied, sent, forgotten, debited <= LostTransfer::PER_ORDER, next, era_starts
+    applied, sent, forgotten, debited <= LostTransfer::PER_ORDER, next, era_starts, earlier
 });
 
 impl LostTransfers {
@@ -61,7 +91,15 @@ impl LostTransfers {
             debited,
             next,
             era_starts,
+            earlier: Vec::new(),
         }
+    }
+
+    /// What the restore that began `new_era` has lost, unless some of its debits are forgotten.
+    pub fn to_loss(&self, new_era: Era, skipped: &[Range<Sequence>]) -> Option<EarlierLoss> {
+        let Self { applied, sent, dropped, .. } = *self;
+        let skipped = skipped.iter().filter(|it| it.start >= applied.1).cloned().collect();
+        (dropped.1 < Some(sent)).then_some(EarlierLoss { applied, skipped, sent, new_era })
     }
 
     /// Records transfers whose senders are being debited again.

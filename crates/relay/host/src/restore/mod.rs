@@ -19,5 +19,5 @@ pub use era_log::EraLog;
 pub use loss::Loss;
 pub use lost_history::LostSends;
 pub(crate) use lost_history::{LostOutcome, Restores};
-pub use lost_transfers::LostTransfersPage;
+pub use lost_transfers::{EarlierLoss, LostTransfersPage};
 pub use outcome_log::{KEPT_REFUSALS, OutcomeLog};
