@@ -286,9 +286,9 @@ async fn propose(
     let eras = survey.holdings.iter().map(|it| (it.ledger, it.era));
     (plan.epoch, plan.earlier_eras) = (epoch, eras.filter(|(_, era)| *era > Era(0)).collect());
     let lost = survey.holdings.iter().filter(|it| it.standing == Standing::Lost);
+    let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
     // A ledger's clock may be ahead of this one.
-    plan.abandons_until_ms =
-        lost.clone().map(|it| it.time_ms.max(super::committee::now_ms())).max();
+    plan.abandons_until_ms = lost.clone().map(|it| it.time_ms.max(now_ms)).max();
     plan.abandons = lost.map(|it| it.ledger).collect();
     plan.set_jumped(&jumped::newest(&governance.network, chain, &committee));
     plan.save(file)?;
