@@ -571,10 +571,10 @@ class Reader:
     def block(self):
         """Its submissions, and an outline of the whole. Transactions are too many to keep, but for their ids."""
         parent, height, _view, time_ms, flags = self.hash(), self.u64(), self.u64(), self.u64(), self.u8()
-        if flags & ~5 != 2:
-            raise ValueError("a block without a seed")
+        if flags & ~5 != 10:
+            raise ValueError("a block without a seed or windows")
         cut, seed = flags & 1, self.hash()
-        greetings, fields = self.many(self.u64), self.data[:56] + bytes([flags & 3]) + self.data[57 : self.at]
+        greetings, fields = self.many(self.u64), self.data[:56] + bytes([flags & 11]) + self.data[57 : self.at]
         self.table = self.many(self.approvals) if flags & 4 else None
         ids, submissions, transaction_bytes = [], [], 0
         for _ in range(self.number(4)):
