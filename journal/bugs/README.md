@@ -7,7 +7,11 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [After a restore, a payment that a forger had copied was credited twice](bug-copied-payment.md)
 - [A stranger read a private ledger's claims and used nonces from its refusals (core-1, api-5, api-4)](bug-core-1.md)
 - [A transfer of 0 in a new asset stopped a lane (core-6)](bug-core-6.md)
+- [A relayer of some lanes did not freeze an accepted forgery (core-7)](bug-core-7.md)
 - [evm-era-end: a chain took a restored peer's lost payments without their debits](bug-evm-era-end.md)
+- [With no answer, `keys` took the keys of genesis for current](bug-keys-of-genesis.md)
+- [Python called a receipt of rules 1 badly signed after a revision](bug-old-receipt-new-keys.md)
+- [A slow source made a relayer's reads ever smaller](bug-shrinking-reads.md)
 - [A flood of handshakes evicted a listed key's new connection](bug-unread-hint.md)
 - [agent-1: an agent and its standby fenced each other for ever](bug-agent-1.md)
 - [agent-2: reads of the agent's store were charged to nobody](bug-agent-2.md)
@@ -38,6 +42,14 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [record-7: `committee` commands assumed the committee of genesis](bug-record-7.md)
 - [lead-14: with 64 assets, `up --load` failed](bug-lead-14.md)
 - [lead-6: from afar, `health` counted a validator that was cut off](bug-lead-6.md)
+- [ops-2: `reconcile` listed a lost payment under another's id (record-4)](bug-ops-2.md)
+- [ops-9: `reconcile` dropped a statement's lines in silence](bug-ops-9.md)
+- [lead-9: `proof N@1` lost its fallback to the source](bug-lead-9.md)
+- [lead-10: `reconcile` hung when its peer stopped](bug-lead-10.md)
+- [api-2: a lane's pages missed payments after a restore (record-5)](bug-api-2.md)
+- [api-6: a new stream skipped payments after a restore (record-3)](bug-api-6.md)
+- [api-12: the repeat of a delivered `send` exited with 1](bug-api-12.md)
+- [evm-send: `send` from a chain called a payment refused that was made](bug-evm-send.md)
 - [claims-era: `limits claims` listed `6@1` as `6`](bug-claims-era.md)
 - [Tests that gave up on a true "cannot tell" (three of the four failures of checks-2)](bug-checks-2.md)
 - [Checks that could not fail (part of checks-3)](bug-checks-3.md)
@@ -281,10 +293,14 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [A peer that served nothing delayed a state sync by eight seconds (stall-44)](bug-stall-44.md)
 - [stall-50 and stall-60: a restarted leaver that no ledger served kept its key past the deadline](bug-stall-50.md)
 - [store-1, ops-3: a kill during a start cost a mirrored replica its good copy](bug-store-1.md)
+- [store-3: a short outage deleted all that a replica kept](bug-store-3.md)
 - [store-2: a mirror's damage was copied onto the intact store](bug-store-2.md)
 - [store-5: a slow mirror was called corrupt](bug-store-5.md)
+- [store-7: the scrubber and `backup` passed a zeroed sector](bug-store-7.md)
 - [store-8: new disks were ready without the kept messages](bug-store-8.md)
+- [tops-5: `restore` no longer helped a ledger's only, damaged store](bug-tops-5.md)
 - [ops-1: `restore` replaced the newest store by an older backup](bug-ops-1.md)
+- [tops-3, tops-4: `backup` still vouched for copies that were behind](bug-tops-3.md)
 - [lead-2: an unmounted mirror was made again on the store's own disk](bug-lead-2.md)
 - [lead-7, lead-13, use-9: `backup` judged a ledger by its local data folders alone](bug-lead-7.md)
 - [An unused rotation record passed for a later copy that could not be read](bug-unused-rotation-record.md)

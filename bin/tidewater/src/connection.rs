@@ -11,7 +11,7 @@ use tidewater_deploy::NetworkDir;
 use tidewater_gateway::Observer;
 use tidewater_ledger_client::{Client, Error};
 use tidewater_net::Network;
-use tidewater_protocol::TextError;
+use tidewater_protocol::{LedgerId, TextError};
 use tokio::time::{Instant, sleep};
 
 use crate::network_dir::NetworkDirArg;
@@ -119,5 +119,29 @@ pub async fn retry<T, E>(
             }
             outcome => return outcome,
         }
+    }
+}
+
+/// Runs `read`, which streams the blocks of `ledger` and would reconnect for ever, until that ledger
+/// has not answered for `timeout`.
+pub async fn while_answering<T>(
+    client: &Client,
+    ledger: LedgerId,
+    timeout: Duration,
+    read: impl Future<Output = Result<T, Error>>,
+) -> Result<T, Error> {
+    const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+    let silence = async {
+        loop {
+            sleep(PROBE_INTERVAL).await;
+            if let Err(error) = retry(timeout, |_| true, async || client.newest(ledger).await).await
+            {
+                return error;
+            }
+        }
+    };
+    tokio::select! {
+        result = read => result,
+        error = silence => Err(error),
     }
 }

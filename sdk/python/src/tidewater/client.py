@@ -144,7 +144,8 @@ class Client:
         try:
             return verify(self.genesis)
         except VerifyError as error:
-            if error.reason != "RevisionAhead":
+            # New keys also sign headers of rules 1, which cannot name their revision.
+            if error.reason not in ("RevisionAhead", "BadSignature"):
                 raise
         self.discover()
         return verify(self.genesis)
@@ -368,6 +369,9 @@ class Client:
                 for outcome in self._outcomes(answer, first, (header.era, adopted)):
                     start += 1
                     yield outcome
+                    # The rest of this receipt is of messages that a restore has lost.
+                    if start == answer.get("end"):
+                        break
 
     def proof(self, message: Message | MessageId | str) -> OutcomeProof:
         """Verified, with the outcome so far.
