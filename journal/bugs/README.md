@@ -278,6 +278,11 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [A bad payment got a good one refused (sql-10)](bug-sql-10.md)
 - [After the restore of a dump, any application could pay from any account (sql-12, use-1)](bug-sql-12.md)
 - [Beside `prune`, a refused send became delivered (sql-13)](bug-sql-13.md)
+- [A database signed steps that no standby had (use-2, sql-3, sql-9, lead-4, lead-3)](bug-use-2.md)
+- [A connector's lost second copy was ignored (sql-2)](bug-sql-2.md)
+- [A passing error inside `RAISE LOG` refused a good payment (sql-15)](bug-sql-15.md)
+- [A send that waited in a backup was debited twice (lead-1)](bug-lead-1.md)
+- [Three faults of `pay_many` and of the upgrade that brings it](bug-sets-and-upgrade.md)
 - [A validator never voted again after an empty or old disk (stall-1, stall-11)](bug-stall-1.md)
 - [A source whose clock was ahead was stopped, not delayed (stall-3)](bug-stall-3.md)
 - [Slow HTTP/2 frames from one peer held every lane (stall-4, stall-5, stall-7, stall-8)](bug-stall-4.md)
@@ -316,9 +321,13 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [Queued calls delayed a drain, and calls and certificates delayed a restart (users-9, users-10, load-3)](bug-users-9.md)
 - [A relayer on a narrow link never delivered large notices (users-20)](bug-users-20.md)
 - [Five failures when keys, leaving and the EVM first met the whole suite](bug-checks-after-keys.md)
+- [Tests that failed when the fixes for mirrors, upgrades and clients met](bug-checks-after-merging.md)
 - [A session without receipts, a stream that stays behind, and a measure that blamed a validator](bug-sessions-and-streams.md)
 - [Bugs that were found, and how](bugs.md)
 - [A faster relayer stopped every outcome (the first half of safety-5)](faster-relayer.md)
 - [What we know of the open bugs that the first fixes left or caused](open-bugs.md)
 - [refused-1: Byzantine readers of an agent's store stopped a backlog](bug-refused-1.md)
 - [upgrade-1: a network of `5a7d5a61` did not start after its upgrade](bug-upgrade-1.md)
+- [ops-4: a second restore barred the statements about the first](bug-ops-4.md)
+- [ops-8: a claim from after the backup was paid twice](bug-ops-8.md)
+- [ops-13: an old plan abandoned a later loss](bug-ops-13.md)
