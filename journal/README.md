@@ -70,6 +70,7 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [Windows that follow the destination, and queues that the disk bounds](decisions/windows.md) | current |
 | [What the work on many ledgers and on drains gained](measurements/wide-and-drains.md) | current |
 | [Review: sets, windows and drains](reviews/review-sets-windows-and-drains.md) | current |
+| [A recorded check of keys, leaving and restores](reviews/runbook-check.md) | current |
 | [Checking rules 2 from outside](reviews/rules-2-from-outside.md) | current |
 
 ## EVM chains, keys, leaving and the target

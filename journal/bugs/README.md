@@ -317,6 +317,13 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [A session without receipts, a stream that stays behind, and a measure that blamed a validator](bug-sessions-and-streams.md)
 - [Bugs that were found, and how](bugs.md)
 - [A faster relayer stopped every outcome (the first half of safety-5)](faster-relayer.md)
+- [tcore-5: closing a lane forgets refused payments (open)](bug-tcore-5.md)
+- [tcore-7: a starting ledger waits for one that is gone (open)](bug-tcore-7.md)
+- [tcore-8: a gone ledger cannot start again after changes of committee (open)](bug-tcore-8.md)
+- [tops-12: two damaged copies do not always repair each other (open)](bug-tops-12.md)
+- [Python and the faucet pay an address whose checksum is wrong (open)](bug-evm-checksum.md)
+- [Within one set, a failed row's key cannot be used again (open)](bug-key-of-a-failed-row.md)
+- [A lane stood after a recovery and a revision of its source (open, seen once)](bug-lane-stood-once.md)
 - [What we know of the open bugs that the first fixes left or caused](open-bugs.md)
 - [refused-1: Byzantine readers of an agent's store stopped a backlog](bug-refused-1.md)
 - [upgrade-1: a network of `5a7d5a61` did not start after its upgrade](bug-upgrade-1.md)

@@ -86,3 +86,7 @@ The runs showed five of the 36. The other 31 are those that an open known issue 
 - The three plays ran side by side, and took the load average to 207 on 32 cores. It was 120 to 440 in the other runs. **All data was kept in memory,** so no run met a real disk's syncs.
 - Not played: added delay, full disks, a long outage or a backlog of 12 million, narrow links between replicas, a standby agent beside pruning, a hostile connector, the sponsors' quotas, floods from many addresses, an upgrade, and the other known issues.
   The three plays drew empty disks, but no old or damaged ones. The scripts of the bugs that were fixed since `37c323b8` were left to CI.
+
+## At `4847576a` and `cad92025`
+
+Two of seven recorded plays passed. [That check](runbook-check.md) has each verdict.
