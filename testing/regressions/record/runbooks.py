@@ -2,7 +2,6 @@
 
 import itertools
 import json
-import shutil
 from decimal import Decimal
 
 from lib import NAMES, need, until
