@@ -330,6 +330,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [Python and the faucet pay an address whose checksum is wrong (open)](bug-evm-checksum.md)
 - [Within one set, a failed row's key cannot be used again (open)](bug-key-of-a-failed-row.md)
 - [A lane stood after a recovery and a revision of its source (open, seen once)](bug-lane-stood-once.md)
+- [`backup --ledger` does not know a joined ledger's name (open)](bug-backup-by-name.md)
 - [What we know of the open bugs that the first fixes left or caused](open-bugs.md)
 - [refused-1: Byzantine readers of an agent's store stopped a backlog](bug-refused-1.md)
 - [upgrade-1: a network of `5a7d5a61` did not start after its upgrade](bug-upgrade-1.md)
