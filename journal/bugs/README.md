@@ -295,6 +295,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [store-1, ops-3: a kill during a start cost a mirrored replica its good copy](bug-store-1.md)
 - [store-3: a short outage deleted all that a replica kept](bug-store-3.md)
 - [store-2: a mirror's damage was copied onto the intact store](bug-store-2.md)
+- [tops-11: damage to the inbox archive's last record was copied onto the mirror](bug-tops-11.md)
 - [store-5: a slow mirror was called corrupt](bug-store-5.md)
 - [store-7: the scrubber and `backup` passed a zeroed sector](bug-store-7.md)
 - [store-8: new disks were ready without the kept messages](bug-store-8.md)

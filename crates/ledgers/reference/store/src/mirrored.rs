@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 
-use crate::log::TEMP_SUFFIX;
+use crate::identity::Identity;
+use crate::log::{Log, TEMP_SUFFIX};
+use crate::volume::{PERMANENT, Volume};
 use crate::{Disk, File, volume};
 
 const COMPARED_AT_ONCE: u64 = 1 << 20;
@@ -51,6 +53,7 @@ impl Mirrored {
         let mut borrowed = Vec::from_iter(borrowed);
         borrowed.sort_by_cached_key(|name| (stage(name), Reverse(numbers(name))));
         borrowed.into_iter().try_for_each(|name| copy(to, from, name, name))?;
+        mend_inbox_tails(&disks[1 - source], &disks[source])?;
         unmark(from)?;
 
         let list = |disk: &dyn Disk| {
@@ -83,6 +86,32 @@ impl Mirrored {
     ) -> io::Result<Arc<dyn File>> {
         Ok(Arc::new(MirroredFile([open(&*self.disks[0])?, open(&*self.disks[1])?])))
     }
+}
+
+/// Gives `to` each file of the inbox archive whose end is damaged there, and intact on `from`. Opening
+/// a store takes that damage for a torn write, and no replay brings back a pruned block's record.
+fn mend_inbox_tails(from: &Arc<dyn Disk>, to: &Arc<dyn Disk>) -> io::Result<()> {
+    let Ok((_, identity)) = Identity::read(&Volume::new(to.clone())) else { return Ok(()) };
+    let intact_frames = |disk: &Arc<dyn Disk>, name: &str| {
+        let file = Volume::new(disk.clone()).with(PERMANENT, identity.salt).open(name);
+        let mut frames = Vec::new();
+        let replayed = file.and_then(|file| {
+            Log::replay(&file, |_, frame| {
+                frames.push(frame);
+                Ok(())
+            })
+        });
+        (frames, replayed.is_ok())
+    };
+    for name in to.list()?.iter().filter(|it| matches!(volume::parse(it), Some(("inbox", ..)))) {
+        if let (ours, false) = intact_frames(to, name) {
+            let (theirs, _) = intact_frames(from, name);
+            if theirs.len() > ours.len() && theirs.starts_with(&ours) {
+                copy(&**from, &**to, name, name)?;
+            }
+        }
+    }
+    Ok(())
 }
 
 fn stage(name: &str) -> Option<usize> {
