@@ -1,6 +1,6 @@
 # Tests that failed when the fixes for mirrors, upgrades and clients met
 
-**Found by** two runs of CI.
+**Found by** CI.
 
 | failure | cause | fix |
 | --- | --- | --- |
@@ -15,3 +15,5 @@ Four more failed only in the first run, which shared its 32 cores with builds an
 - `the_runbook_restores_a_reference_ledger_from_before_the_retention_a_change_and_a_join`: too few replicas answered `recovery adopt`.
 - `ten_thousand_long_polls_leave_room_for_everything_else_and_are_all_answered`: 503, for too many requests about one lane.
 - `a_listed_key_connects_from_a_new_address_while_a_crowd_floods_the_handshakes` and `a_waiting_delivery_does_not_keep_its_whole_request_in_memory`: a connection fell silent.
+
+In a later run, `each_stage_has_the_time_at_which_it_was_reached_and_not_that_of_asking` was told that its transaction had arrived 873 ms before it was sent. A node's clock is the wall clock at its start plus monotonic time, so a forward step of the host's clock would explain it. That has not been forced or fixed.
