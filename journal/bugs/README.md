@@ -320,6 +320,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [What we know of the open bugs that the first fixes left or caused](open-bugs.md)
 - [refused-1: Byzantine readers of an agent's store stopped a backlog](bug-refused-1.md)
 - [upgrade-1: a network of `5a7d5a61` did not start after its upgrade](bug-upgrade-1.md)
+- [tops-13: a dismissed refund was called refunded after an upgrade](bug-tops-13.md)
 - [ops-4: a second restore barred the statements about the first](bug-ops-4.md)
 - [ops-8: a claim from after the backup was paid twice](bug-ops-8.md)
 - [ops-13: an old plan abandoned a later loss](bug-ops-13.md)

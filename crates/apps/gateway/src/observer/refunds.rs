@@ -58,13 +58,7 @@ impl Observer {
 
     /// Adds the refund that a lost history of the destination has sent, and whose receipt nothing names
     /// any more. The `refusal` that repeats it arrives later, and shows whether the source has it.
-    /// Unless the payment `is_stamped`, an earlier release sent it, which did not list its closed claims.
-    pub(super) async fn follow_repeated_refusal(
-        &self,
-        status: &mut Status,
-        name: MessageName,
-        is_stamped: bool,
-    ) {
+    pub(super) async fn follow_repeated_refusal(&self, status: &mut Status, name: MessageName) {
         let (source, of, refusal) =
             (status.message.id.lane.source, status.message.id.sequence, name.id);
         let arrival = timeout(SEARCH, async {
@@ -74,11 +68,13 @@ impl Observer {
             // The open claims are read first, so that one that is closed meanwhile is not missed.
             let refund = if self.is_claim_open(refusal, Some(of)).await? {
                 Some(Stage::Suspended)
-            } else if self.client.was_refund_resolved(refusal.lane, of).await? {
-                Some(Stage::Resolved)
+            } else if let Some(is_resolved) =
+                self.client.was_refund_resolved(refusal.lane, of).await?
+            {
+                Some(if is_resolved { Stage::Resolved } else { Stage::Refunded })
             } else {
                 let page = self.client.claims(refusal.lane, 0).await?;
-                (is_stamped || page.next == page.claims.len() as u64).then_some(Stage::Refunded)
+                (page.next == page.claims.len() as u64).then_some(Stage::Refunded)
             };
             Ok::<_, Error>(Some((bound, refund)))
         });

@@ -11,9 +11,7 @@ use futures::future::{join, join3, ready};
 use serde::Serialize;
 use tidewater_connector::LedgerError;
 use tidewater_ledger_client::{Error, Resolution};
-use tidewater_ledger_state::{
-    Body, BoundReceipt, LedgerEvent, MessageError, Outcome, OutcomeProof,
-};
+use tidewater_ledger_state::{BoundReceipt, LedgerEvent, MessageError, Outcome, OutcomeProof};
 use tidewater_protocol::{Encode, Era, Header, MessageBatch, MessageId, MessageName, Register};
 use tokio::time::timeout;
 use utoipa::ToSchema;
@@ -254,9 +252,8 @@ impl Observer {
         let is_unadopted = tip.as_ref().zip(adopted).is_some_and(|(tip, era)| tip.era > *era);
         let repeated = match &found {
             Ok(Resolution::Applied(bound)) => {
-                let is_stamped = bound.batch.messages.iter().all(|it| Body::stamp(it.1).is_some());
                 let era = bound.receipt.signed_header.header.era;
-                bound.repeated_refusal().map(|it| (it.in_era(era), is_stamped))
+                bound.repeated_refusal().map(|it| it.in_era(era))
             }
             _ => None,
         };
@@ -344,8 +341,8 @@ impl Observer {
             },
         }
         self.follow_back(&mut status, tip.as_ref()).await;
-        if let Some((refusal, is_stamped)) = repeated {
-            self.follow_repeated_refusal(&mut status, refusal, is_stamped).await;
+        if let Some(refusal) = repeated {
+            self.follow_repeated_refusal(&mut status, refusal).await;
         }
         if !is_known
             && matches!(

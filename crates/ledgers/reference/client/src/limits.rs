@@ -86,14 +86,19 @@ impl Client {
     }
 
     /// Returns whether the refund of message `of`, which came back on `lane`, was a claim that the
-    /// governors have paid or dismissed.
-    pub async fn was_refund_resolved(&self, lane: Lane, of: Sequence) -> Result<bool, Error> {
+    /// governors have paid or dismissed. It is `None` if they may have done so under an earlier release.
+    pub async fn was_refund_resolved(
+        &self,
+        lane: Lane,
+        of: Sequence,
+    ) -> Result<Option<bool>, Error> {
         let (claims_of_source, resolved_refund_of) = (Some(lane.source.0.into()), Some(of.0));
         let request_fn = |stub: Stub| async move {
             let request =
                 pb::LimitsRequest { claims_of_source, resolved_refund_of, ..Default::default() };
             let reply = stub.relay().limits(request).await?.into_inner();
-            Ok((Height(reply.height), bool::from_bytes(reply.answer)?))
+            let answer = (!reply.answer.is_empty()).then(|| bool::from_bytes(reply.answer));
+            Ok((Height(reply.height), answer.transpose()?))
         };
         Ok(self.ledger(lane.destination)?.agree(request_fn).await?)
     }

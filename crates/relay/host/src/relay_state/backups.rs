@@ -43,9 +43,13 @@ pub(super) struct Backups {
     successors: BTreeMap<AssetId, AssetId>,
     /// What each restore before the last one lost. Only this ledger's governors can add one.
     earlier_losses: BTreeMap<LedgerId, Vec<EarlierLoss>>,
+    /// The size of each outbound lane before the first block that recorded its resolved refunds.
+    unrecorded: Option<Vec<u64>>,
 }
 
-canonical!(struct Backups { skipped, earlier_holds, claims, resolved_refunds, successors, earlier_losses });
+canonical!(struct Backups {
+    skipped, earlier_holds, claims, resolved_refunds, successors, earlier_losses, unrecorded
+});
 
 impl Backups {
     /// Reads the layout of the releases that had holds.
@@ -138,8 +142,17 @@ impl RelayState {
     }
 
     /// Whether the refund of message `of` to `source` was a claim that has been paid or dismissed.
-    pub fn was_refund_resolved(&self, source: LedgerId, of: Sequence) -> bool {
-        self.backups.resolved_refunds.get(&source).is_some_and(|it| it.contains(&of))
+    /// It is `None` if that may have happened under an earlier release, which kept no record.
+    pub fn was_refund_resolved(&self, source: LedgerId, of: Sequence) -> Option<bool> {
+        let Backups { resolved_refunds, unrecorded, .. } = &self.backups;
+        let is_resolved = resolved_refunds.get(&source).is_some_and(|it| it.contains(&of));
+        let is_recorded = unrecorded.as_ref()?.get(source.index()).is_none_or(|it| of.0 >= *it);
+        (is_resolved || is_recorded).then_some(is_resolved)
+    }
+
+    /// Notes that a block begins which records its resolved refunds.
+    pub(crate) fn begin_recording_refunds(&mut self) {
+        self.backups.unrecorded.get_or_insert_with(|| self.sent.clone());
     }
 
     /// Records that `new` succeeds the retired asset `old`. Returns false if that has a successor already.

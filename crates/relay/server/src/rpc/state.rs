@@ -61,7 +61,8 @@ impl<L: FinalChain> Frontend<L> {
         let lost = ledger(request.lost_transfers_of)?;
         let read = self.query_host(connection, move |host| {
             Some(Ok(if let Some((source, of)) = claims.zip(request.resolved_refund_of) {
-                host.relay_state().was_refund_resolved(source, Sequence(of)).to_bytes()
+                let is_resolved = host.relay_state().was_refund_resolved(source, Sequence(of));
+                is_resolved.map(|it| it.to_bytes()).unwrap_or_default()
             } else if let Some(source) = claims {
                 host.limits().inbound(source)?.claims().page(request.first_claim).to_bytes()
             } else if let Some(source) = leaves {
