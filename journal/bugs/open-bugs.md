@@ -7,7 +7,6 @@ The entries that [the index](README.md) marks as open have pages of their own.
 | --- | --- | --- | --- |
 | governors-110, governors-111 (under rules 1) | A tester of the fix of [governors-96](bug-governors-96.md), which does not reach them | A validator asks its peers for changes only while it is deciding one. A relayer's chain begins at genesis at each start, and it asks only the deciding committee for a change that no ledger has. The second was seen once. | Let a validator also ask its own chain's members while a source is off that chain. Ask the newest known members for old changes too. |
 | tf-1 | An outside check of the fix of tops-5 | `copies/lend.rs` lends only to a store that is already quarantined, and passes over a locked one. It has no test yet. | Quarantine a stopped, damaged store as a mirror is, and fail for a locked one. |
-| tops-13 | An outside check of the upgrade | The gateway takes a message's stamp as a sign that its refund's dismissal was recorded, which `5a7d5a61` did not do. It has no test yet. | Record from which message on a ledger knows its refunds' fates. |
 | promises-29 (what remains) | The check of the promises | By reading, the agent makes a binary search in its store for each old receipt, and a gateway's lookups then all pass their deadline together. | Refuse the lookups that cannot end in time, or keep an index of deliveries. |
 | known-18 (what remains) | The project's own guide | A step's record holds its refused messages too. Deleting it kept a restore of their source from being adopted ([database-49](bug-database-49.md)). | Delete only records without an accepted transfer, and let a lane's comparison treat a missing delivery as pruned. |
 | governors-93 (what remains) | A tester of the clients | A ledger keeps no record of a transaction that it has lost. [Details](bug-clients-80.md). | None is known. |

@@ -1,7 +1,7 @@
 //! The command and the API name the cause of a message's delay, in the same words. Frozen lanes are
 //! tested in `accountability`, which has the Byzantine validators to freeze one.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use serde_json::{Value, json};
 use tidewater_ledger_state::{AccountId, Action, Payload, SendRequest, Transaction};
@@ -12,6 +12,13 @@ use crate::driver::{LONG_TIMEOUT, SMALL, Up, Workspace, eventually};
 
 fn now_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().expect("a clock").as_millis() as u64
+}
+
+/// The present, returned once a ledger whose time lags by the allowed skew has passed it too.
+fn moment_past_on_every_clock() -> u64 {
+    let moment = now_ms();
+    std::thread::sleep(Duration::from_secs(2));
+    moment
 }
 
 /// One field of each step.
@@ -138,9 +145,9 @@ fn each_stage_has_the_time_at_which_it_was_reached_and_not_that_of_asking() {
     workspace.run("nodes stop validator/0..1 relayer/0 ledger/0/0..1");
 
     // Each stage is held back until a moment that we know, and seen before the next is let go.
-    let mut moments = vec![now_ms()];
+    let mut moments = vec![moment_past_on_every_clock()];
     let mut release = |nodes: &str| {
-        moments.push(now_ms());
+        moments.push(moment_past_on_every_clock());
         workspace.run(&format!("nodes start {nodes}"));
     };
     std::thread::scope(|scope| {
