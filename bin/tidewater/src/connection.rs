@@ -48,10 +48,14 @@ pub fn with_client<T>(
         }
         let client = Client::new(&discover(dir.network(), dir.dialer()).await, dir.dialer());
         // The file only spares later commands a search, and the folder may be read-only.
-        _ = dir.network().save_ring(&ring);
+        let save_ring = || _ = dir.network().save_ring(&ring);
+        save_ring();
         let dir = dir.latest();
         names::set_register(dir.network().register());
-        match work(&dir, &client).await {
+        let outcome = work(&dir, &client).await;
+        // A search for revisions can outlast `discover`.
+        save_ring();
+        match outcome {
             Err(error) => Err(add_hint(confirm_denial(error, &dir).await)),
             done => done,
         }
