@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use tidewater_deploy::NetworkDir;
-use tidewater_evm::{Address, Node};
+use tidewater_evm::{Address, Node, verify_checksum};
 use tidewater_net::Network;
 use tidewater_protocol::{AccountAddress, LedgerId, LedgerKind};
 
@@ -25,11 +25,7 @@ pub fn parse_address(text: &str) -> Result<Address> {
     let address = address.with_context(|| {
         format!("`{text}` is not the address of an account on an EVM chain, which is 0x and 40 hexadecimal digits")
     })?;
-    let is_mixed = digits.contains(char::is_uppercase) && digits.contains(char::is_lowercase);
-    ensure!(
-        !is_mixed || address.to_checksum(None) == text,
-        "{text} is mistyped: its checksum is wrong"
-    );
+    verify_checksum(text)?;
     Ok(address)
 }
 

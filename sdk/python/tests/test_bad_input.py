@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from tidewater import Account, Call, Client, Key, MessageId, Notice, Order, Transfer, encode
+from tidewater.eip55 import verify_checksum
 from tidewater.transaction import Action, Deploy, Send
 
 
@@ -19,6 +20,23 @@ def test_text_that_countries_read_differently_is_no_amount(client: Client) -> No
         with pytest.raises(ValueError, match="an amount is a string"):
             client.units.transfer(text, "EUR")
     assert client.units.transfer(Decimal("250.000"), "EUR").amount == 25_000
+
+
+@pytest.mark.parametrize(
+    "digits",
+    [
+        "5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAed",
+        "fB6916095ca1df60bB79Ce92cE3Ea74c37c5d359",
+        "dbF03B407c01E7cD3CBea99509d93f8DDDC8C6FB",
+        "D1220A0cf47c7B9Be7A2E6BA89F429762e7b9aDb",
+    ],
+)
+def test_an_address_in_mixed_case_needs_its_checksum(digits: str) -> None:
+    for right in digits, digits.lower(), digits.upper():
+        verify_checksum(f"0x{right}")
+    for wrong in digits.swapcase(), digits[:-1] + "0":
+        with pytest.raises(ValueError, match="mistyped"):
+            verify_checksum(f"0x{wrong}")
 
 
 def test_an_amount_is_taken_back_as_it_is_shown(client: Client) -> None:

@@ -1,5 +1,4 @@
 # test: heavy::python_and_the_faucet_refuse_a_wrong_checksum
-#   fails with: BUG: a mistyped address was paid
 #   bug: evm-checksum
 """Python's `pay` and the faucet must refuse an address whose EIP-55 checksum is wrong.
 

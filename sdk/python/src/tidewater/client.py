@@ -34,7 +34,7 @@ from .receipt import REASONS, Accepted, Applied, Executed, Receipt, Verdict
 from .status import Status
 from .transaction import Account, Action, Call, Notice, Order, Send, Transaction, Transfer
 from .tree import Consistency, verify_consistency
-from .units import Units, address
+from .units import Units
 from .validity import check_unsigned
 from .verify_error import VerifyError, require
 
@@ -289,7 +289,7 @@ class Client:
     ) -> Message:
         """Returns once the message is final on its source. Raises `NotSent`, or as `submit`."""
         destination = self.units.ledger(destination)
-        order = Order(destination, address(to), expires_ms, payload)
+        order = Order(destination, self.units.recipient(destination, to), expires_ms, payload)
         signed, receipt, entry = self._execute(account, Send((order,)), replaces)
         if not isinstance(entry.verdict, Accepted):
             raise NotSent(entry.verdict)

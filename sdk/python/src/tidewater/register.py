@@ -30,6 +30,10 @@ class LedgerInfo:
     def __post_init__(self) -> None:
         require(self.kind < self.KINDS, "Malformed", f"a ledger of kind {self.kind}")
 
+    @property
+    def is_evm(self) -> bool:
+        return self.kind == 2
+
     def has_sound_limits(self) -> bool:
         return 2**16 <= self.max_payload <= 2**20
 

@@ -11,6 +11,7 @@ from decimal import Decimal
 
 from . import body
 from .delivery import Message, MessageId
+from .eip55 import verify_checksum
 from .encoding import decode
 from .genesis import Genesis
 from .register import AssetInfo, LedgerInfo
@@ -67,6 +68,14 @@ class Units:
     def ledger_name(self, ledger: int) -> str:
         ledgers = self.genesis.ledgers
         return ledgers[ledger].name if ledger < len(ledgers) else str(ledger)
+
+    def recipient(self, ledger: int, account: int | str | bytes) -> bytes:
+        """An address on `ledger`. One that has joined unnoticed may be an EVM chain too."""
+        ledgers = self.genesis.ledgers
+        may_be_evm = ledger not in range(len(ledgers)) or ledgers[ledger].is_evm
+        if isinstance(account, str) and may_be_evm:
+            verify_checksum(account)
+        return address(account)
 
     def message_name(self, message: MessageId) -> str:
         ends = map(self.ledger_name, (message.source, message.destination))

@@ -12,10 +12,11 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use tidewater_deploy::Faucet;
+use tidewater_evm::verify_checksum;
 use tidewater_ledger_client::{Error, SourceCheck, TransactionId, Wallet};
 use tidewater_ledger_state::{AccountId, Action, AssetId, Payload, SendRequest, Transaction};
 use tidewater_protocol::{
-    AccountAddress, Era, Lane, LedgerId, MessageId, Sequence, TextError, VerifyingKey,
+    AccountAddress, Era, Lane, LedgerId, LedgerKind, MessageId, Sequence, TextError, VerifyingKey,
 };
 use tokio::{sync::Mutex, time::timeout_at};
 use utoipa::ToSchema;
@@ -203,7 +204,11 @@ pub async fn transfer(
     let (_, from) = find_account(network, &source, &from.text())?;
     let asset = asset.map_or("0".into(), NameOrNumber::text);
     let (asset, amount) = network.register().parse_payment(&asset, &amount)?;
-    let to = to.text().parse().map_err(TextError::Address)?;
+    let to = to.text();
+    if network.ledger(lane.destination).is_some_and(|it| it.kind == LedgerKind::Evm) {
+        verify_checksum(&to).map_err(|why| ProblemKind::Invalid.because(why))?;
+    }
+    let to = to.parse().map_err(TextError::Address)?;
     let action =
         payment(lane, to, Payload::Transfer { asset, amount, reference: reference.into() });
     gateway.spend(&headers, deadline, (lane.source, from.0), action).await.map(Json)
