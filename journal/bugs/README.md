@@ -37,6 +37,9 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [api-13: three small false answers on a private network](bug-api-13.md)
 - [api-3: a lying gateway made `follow` skip outcomes](bug-api-3.md)
 - [api-18: a lying gateway makes `wait` call a refunded payment applied (open)](bug-api-18.md)
+- [api-7, record-6, lead-5: a delivered payment that a restore lost was called displaced](bug-api-7.md)
+- [record-1: a delivered and debited payment was called invalid](bug-record-1.md)
+- [record-2, api-15: the nonce of a lost payment was "not yet" for ever](bug-record-2.md)
 - [After a restore, Python's `wait` failed for every earlier payment](bug-python-wait-kept.md)
 - [Python's `wait` timed out for a payment that a slow chain had applied](bug-python-wait-chain.md)
 - [api-11: Python's `pay` neither paid nor gave up](bug-api-11.md)

@@ -4,6 +4,7 @@ import json
 from collections.abc import Callable
 from functools import partial
 from hashlib import sha256
+from itertools import product
 from pathlib import Path
 from typing import Any
 
@@ -29,6 +30,7 @@ from tidewater.committee import Committee1
 from tidewater.committee_change import ApprovedProposal, CommitteeChange, read_anchors
 from tidewater.delivery import Delivery
 from tidewater.encoding import U8, U16, Reader
+from tidewater.fate import fate
 from tidewater.governance import LimitOrder, Reconciliation
 from tidewater.handover import Handover
 from tidewater.light_client import Adoption
@@ -278,3 +280,10 @@ def test_a_file_of_trust_anchors_is_read_whole_or_not_at_all() -> None:
     assert read_anchors(file, GENESIS) == [(7, GENESIS.committee), (5, GENESIS.committee)]
     with pytest.raises(VerifyError):
         read_anchors(file[:-1], GENESIS)
+
+
+@each_case_of("fates")
+def test_fates(case: Any) -> None:
+    for source, destination in product(case["source"], case["destination"]):
+        for may_reopen in case["may_reopen"]:
+            assert fate(source, destination, may_reopen=may_reopen) == case["fate"]

@@ -1,6 +1,5 @@
 # test: a_lost_payments_nonce_is_never_called_not_yet
-#   fails with: BUG: a delivered and debited payment's nonce gets 404
-#   bug: api-15
+#   bug: record-2
 """After a restore, the lookup by account and nonce says "not yet" of a payment that was final,
 delivered and debited.
 

@@ -1,5 +1,4 @@
 # test: a_delivered_lost_payment_is_not_displaced_before_the_adoption
-#   fails with: BUG: a payment that is delivered and debited gets 409
 #   bug: api-7
 """A delivered payment that its source's restore lost is called displaced.
 

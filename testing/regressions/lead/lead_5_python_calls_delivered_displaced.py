@@ -1,6 +1,5 @@
 # test: python_never_calls_a_delivered_payment_displaced
-#   fails with: and `wait` raises Displaced
-#   bug: lead-5
+#   bug: api-7
 """Python's `wait` raises `Displaced` for a payment that was delivered and debited, once a restore
 has reused its number.
 

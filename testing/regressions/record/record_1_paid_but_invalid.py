@@ -1,3 +1,5 @@
+# test: heavy::a_lost_payment_that_is_posted_again_is_never_invalid
+#   bug: record-1
 """A payment that was delivered and debited is answered with 422 `invalid`.
 
 Senders repeat their POSTs, as those do that have missed the first answer. Just then london fails,
@@ -34,10 +36,13 @@ def play(net):
     )
 
     def repeat(n):
-        for _ in range(200):
-            answers[n] = net.ask("/v1/transactions", posts[n])
-            if answers[n][0] != 503 or stop.wait(1):
-                break
+        """Keeps the first answer that is not 503, or else one asked for after the recovery."""
+        while n not in answers:
+            is_last = stop.is_set()
+            answer = net.ask("/v1/transactions", posts[n])
+            if answer[0] != 503 or is_last:
+                answers[n] = answer
+            stop.wait(1)
 
     def repeats():
         for n in range(20):
@@ -71,9 +76,8 @@ def play(net):
     )
     net.lose_and_restore(0, "backup")
     said = net.recover(0)
-    until(lambda: len(answers) == 20, 35)
-    time.sleep(3)
     stop.set()
+    need(until(lambda: len(answers) == 20, 120), "some senders got no answer")
     say(
         "`reconcile` lists",
         sum(it["is_delivered"] for it in said["lanes"][0]["report"]["lost"]),

@@ -1,5 +1,4 @@
 # test: a_payment_that_had_a_receipt_is_never_called_not_yet
-#   fails with: BUG: a payment that had a receipt
 #   bug: record-2
 """After a restore, the look-up by account and nonce says "not yet", for ever, of a payment that was
 made.

@@ -25,6 +25,7 @@ from .delivery import Message, MessageId
 from .encoding import decode, encode
 from .errors import Displaced, Invalid, NonceTaken, NotSent, TooOldToSettle, Undecided, Unreplaced
 from .evidence import VerifiedEvidence, read_evidence_file
+from .fate import AtSource, fate
 from .gateway import PAUSE_S, Gateway, Problem, TooOld, hexadecimal
 from .genesis import Genesis
 from .header import Header, SignedHeader
@@ -301,6 +302,8 @@ class Client:
 
         Given only a name, the gateway's word is taken for which bytes the source sent under it.
         `Displaced` needs the source's answer. Without one, other bytes end in `TimeoutError`.
+        A message that a restore has lost ends in `TooOld`, or in a `Problem` of kind
+        `number-reused`. It may well have taken effect.
         """
         if not isinstance(message, Message):
             name = self._name(message)
@@ -311,19 +314,25 @@ class Client:
         if applied == message:
             return outcome
         # That receipt may be of a history that a recovery has replaced, or is about to.
+        is_ours = False
         try:
             applied, outcome = self._applied(message.id)
             if applied != message:
                 # Only the source can tell whether it has a recovery that reopens the number.
                 applied, outcome = self._applied(message.id, confirmed="true")
-                if _says_the_same(applied, message):
-                    return outcome
+            is_ours = applied == message or _says_the_same(applied, message)
         except Problem as problem:
-            if problem.kind not in ("displaced", "number-reused"):
+            if problem.kind != "displaced":
                 raise
-        if applied != message:
-            raise Displaced(message.id)
-        return outcome
+        # The proved bytes show a later restore, whatever the gateway calls it.
+        source: AtSource = "Reused" if applied.id.era > message.id.era else "Kept"
+        match fate(source, "Same" if is_ours else "Other", may_reopen=False):
+            case "Applied":
+                return outcome
+            case "Displaced":
+                raise Displaced(message.id)
+        detail = f"a restore has lost {message.id}, which does not mean that it had no effect"
+        raise Problem({"type": "/problems/number-reused", "detail": detail})
 
     def _applied(self, name: MessageId, **query: str) -> tuple[Message, Outcome]:
         path = f"/v1/messages/{name}/receipt"

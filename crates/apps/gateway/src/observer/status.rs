@@ -144,10 +144,10 @@ impl Observer {
         self.ends(lane)?;
         let (from, to) = (self.snapshot(lane.source), self.snapshot(lane.destination));
         let (from, to, found) = join3(from, to, self.resolution(name)).await;
-        if let Err(error @ (Error::NumberReused { .. } | Error::Ledger(LedgerError::Refused(_)))) =
-            found
+        if let Err(error) = &found
+            && (error.is_loss() || error.is_refusal())
         {
-            return Err(error);
+            return Err(error.clone());
         }
         // ledger.md, "Ids": what the source held in an earlier era may have been lost since.
         let is_behind = from.as_ref().is_some_and(|it| it.tip.era < name.era);

@@ -61,10 +61,10 @@ pub enum Error {
          backup. If it was sent, the restore has lost it, which does not mean that it had no effect"
     )]
     MayBeLost(MessageName),
-    /// The transaction's nonce is used, and the record of what used it has been pruned.
+    /// The transaction's nonce is used, and the record of what used it is pruned or lost.
     #[error(
         "too old to know: nonce {0} is used, perhaps by this very transaction, and its record has \
-         been pruned. Check the balance before paying again"
+         been pruned, or lost in a restore. Check the balance before paying again"
     )]
     TooOld(u64),
     /// The ledger does not have the answer yet, has pruned it, or cannot tell.
@@ -76,6 +76,19 @@ impl Error {
     /// The error for an answer from before the era of `name`, which may be a stale replica's.
     pub fn era_not_seen(name: MessageName) -> Self {
         LedgerError::Unavailable(format!("the source was not seen in era {}", name.era)).into()
+    }
+
+    /// The error for a failed read of a message that a header includes, of which "not yet" would be false.
+    pub(crate) fn of_sent_message(error: LedgerError) -> Self {
+        match error {
+            LedgerError::NotYet => LedgerError::Unavailable("they are behind".into()).into(),
+            error => error.into(),
+        }
+    }
+
+    /// Whether a restore of the message's source has lost it, if it was sent.
+    pub fn is_loss(&self) -> bool {
+        matches!(self, Self::MayBeLost(_) | Self::NumberReused { .. })
     }
 
     /// Whether the ledger does not let this client's key read what was asked for.

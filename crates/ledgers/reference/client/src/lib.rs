@@ -18,6 +18,7 @@ mod blocks;
 mod client;
 mod displacement;
 mod error;
+mod fate;
 mod inbox_archive;
 mod lane_blocks;
 mod lane_diff;

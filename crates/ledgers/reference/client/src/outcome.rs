@@ -1,29 +1,33 @@
 //! Reads and proves the outcome of a message. Every answer is about the message's bytes, because a
 //! forged or restored source can give one sequence number to two messages.
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use std::time::Duration;
+
+use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use tidewater_aggregator::anchored_genesis;
 use tidewater_connector::{
     Destination, GrpcLedger, LedgerError, Source, pb,
     replicas::{ReplicaError, Route, Stub},
 };
 use tidewater_ledger_state::{
-    Body, BoundReceipt, Outcome, OutcomeProof, Receipt, SourceReceipt, VerifiedSourceReceipt,
+    BoundReceipt, Outcome, OutcomeProof, Receipt, SourceReceipt, VerifiedSourceReceipt,
     settlement_position,
 };
 use tidewater_protocol::{
-    BatchWithProof, Certificate, Chain, Decode, Delivery, Encode, EpochState, Era, Handover,
-    Header, Lane, Message, MessageBatch, MessageId, MessageName, MessageProof, TreeHead,
-    VerifiedHeader,
+    BatchWithProof, Certificate, Chain, Decode, Delivery, EpochState, Era, Handover, Header, Lane,
+    Message, MessageBatch, MessageId, MessageName, MessageProof, TreeHead, VerifiedHeader,
 };
 
 use crate::{
     Client, Error, MessageStatus, Resolution,
     client::RETRY,
-    displacement::{agreed_status, current_status, resolve_message},
+    displacement::{agreed_status, check_kept, is_unstamped, judge, resolve_message},
     lookup::Lookups,
     naming::{adopted_era, predates},
 };
+
+/// How often a sender that waits for a receipt asks whether its source has lost the message.
+const LOSS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Client {
     /// Returns what the destination has applied under a sequence number. The caller must compare
@@ -41,7 +45,8 @@ impl Client {
     }
 
     /// Like [`status`](Self::status), for a caller that was shown other bytes than `is_ours`
-    /// accepts. If this shows them too, its message is displaced. It needs a quorum of both ledgers.
+    /// accepts. If this shows them too, its message is displaced, unless its source has
+    /// [lost](Self::check_not_lost) it. It needs a quorum of both ledgers.
     pub async fn current_status(
         &self,
         id: MessageId,
@@ -49,7 +54,12 @@ impl Client {
     ) -> Result<MessageStatus, Error> {
         let (source, destination) =
             (self.ledger(id.lane.source)?, self.ledger(id.lane.destination)?);
-        Ok(current_status(source, destination, id, is_ours).await?)
+        let shown = agreed_status(destination, id).await?;
+        Ok(match judge(source, destination, id, shown, is_ours, ready(Ok(()))).await? {
+            Resolution::Applied(it) | Resolution::Displaced(it) => MessageStatus::Applied(it),
+            Resolution::Pending => MessageStatus::Pending,
+            Resolution::Pruned => MessageStatus::Pruned,
+        })
     }
 
     /// Returns the receipt that covers a sequence number and some that follow, for reading a whole
@@ -62,15 +72,25 @@ impl Client {
     /// Waits until the destination has applied a message's sequence number, and returns the
     /// verified receipt for exactly these bytes. Fails with [`Error::Displaced`] if other bytes
     /// were applied, unless a recovery that will reopen the number waits for its adoption.
+    /// Fails with a [loss](Error::is_loss) if a restore has lost the message, which may have taken effect.
     pub async fn receipt(&self, message: &Message) -> Result<BoundReceipt, Error> {
         let id = message.id;
         let (source, destination) =
             (self.ledger(id.lane.source)?, self.ledger(id.lane.destination)?);
         let covers = |block: &VerifiedHeader| block.header().cursor(id.lane.source) > id.sequence.0;
-        GrpcLedger::new(destination.clone())
-            .checkpoints(false)
-            .any(async |next| covers(&next.finality))
-            .await;
+        let checkpoints = GrpcLedger::new(destination.clone()).checkpoints(false);
+        let lost = async {
+            loop {
+                tokio::time::sleep(LOSS_CHECK_INTERVAL).await;
+                if Box::pin(check_kept(source, message)).await.is_err_and(|it| it.is_loss()) {
+                    break;
+                }
+            }
+        };
+        tokio::select! {
+            _ = checkpoints.any(async |next| covers(&next.finality)) => {}
+            () = lost => {}
+        }
         loop {
             match resolve_message(source, destination, message).await {
                 Ok(Resolution::Applied(bound)) => return Ok(*bound),
@@ -79,8 +99,11 @@ impl Client {
                     return is_ours.then_some(*other).ok_or(Error::Displaced(id));
                 }
                 Ok(Resolution::Pruned) => return Err(LedgerError::Pruned.into()),
-                Err(refused @ LedgerError::Refused(_)) => return Err(refused.into()),
-                Ok(Resolution::Pending) | Err(_) => tokio::time::sleep(RETRY).await,
+                Ok(Resolution::Pending)
+                | Err(Error::Ledger(LedgerError::NotYet | LedgerError::Unavailable(_))) => {
+                    tokio::time::sleep(RETRY).await
+                }
+                Err(error) => return Err(error),
             }
         }
     }
@@ -92,8 +115,8 @@ impl Client {
         message: &Message,
         applied: &MessageBatch,
     ) -> Result<bool, Error> {
-        let (id, unstamped) = (message.id, Body::parse(&message.body).map(|it| it.to_bytes()));
-        if !unstamped.is_some_and(|body| applied.iter().eq([(id.sequence, &body[..])])) {
+        let id = message.id;
+        if !is_unstamped(applied, message) {
             return Ok(false);
         }
         let head = self.newest(id.lane.source).await?.header().lane_head(id.lane.destination);
@@ -226,13 +249,8 @@ impl Client {
     /// Returns a message from its source, with its verified inclusion proof under `head`.
     pub async fn sent(&self, id: MessageId, head: TreeHead) -> Result<BatchWithProof, Error> {
         let source = GrpcLedger::new(self.ledger(id.lane.source)?.clone());
-        match source.read(id.lane.destination, id.sequence..id.sequence.next(), head, 0).await {
-            // The head shows that the message was sent, so "not yet" would be false.
-            Err(LedgerError::NotYet) => {
-                Err(LedgerError::Unavailable("they are behind".into()).into())
-            }
-            read => Ok(read?),
-        }
+        let read = source.read(id.lane.destination, id.sequence..id.sequence.next(), head, 0);
+        read.await.map_err(Error::of_sent_message)
     }
 
     /// Returns a proof of the message that the source sent, and of as much of its outcome as can be

@@ -5,18 +5,20 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, ready};
 use tidewater_connector::LedgerError;
 use tidewater_ledger_state::BoundReceipt;
-use tidewater_protocol::{BatchWithProof, Header, Lane, LedgerId, MessageName};
+use tidewater_protocol::{BatchWithProof, Header, Lane, LedgerId, MessageBatch, MessageName};
 use tokio::time::{error::Elapsed, timeout};
 
-use crate::displacement::judge;
+use crate::displacement::{Answers, judge};
 use crate::naming::{adopted_era, predates};
 use crate::{Client, Error, MessageStatus, Resolution};
 
 /// How long the source may take to show its message.
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long "not applied" waits to hear of a recovery that the destination has not adopted.
+const ERA_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How the applied bytes are compared with those that the source sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,7 +79,10 @@ impl<'a> Resolver<'a> {
             Resolution::Displaced(_) => Err(Error::Displaced(name.id)),
             Resolution::Pruned => Err(LedgerError::Pruned.into()),
             Resolution::Pending => {
-                self.check_may_arrive(name).await.and(Err(Error::NotApplied(name)))
+                let (source, destination) =
+                    (self.check_may_arrive(name).await, MessageStatus::Pending);
+                let answers = Answers { source, destination, is_ours: None, may_reopen: false };
+                answers.resolve().and(Err(Error::NotApplied(name)))
             }
         }
     }
@@ -90,7 +95,9 @@ impl<'a> Resolver<'a> {
         check: SourceCheck,
     ) -> Result<Resolution, Error> {
         if check == SourceCheck::Skipped {
-            return Ok(self.applied_since(name).await?.into());
+            let destination = self.applied_since(name).await?;
+            return Answers { source: Ok(()), destination, is_ours: None, may_reopen: false }
+                .resolve();
         }
         match self.compare_with_source(name, check == SourceCheck::Required).await? {
             Resolution::Applied(it) if predates(&it, name) => Ok(Resolution::Pending),
@@ -114,11 +121,17 @@ impl<'a> Resolver<'a> {
         Ok(if is_earlier(&status) { MessageStatus::Pending } else { status })
     }
 
-    /// Fails if the message is unapplied only because its destination has adopted a restore that lost it.
+    /// Fails if a restore has lost the message. A source is asked about it only if either ledger shows
+    /// that it has had a recovery since the era of `name`.
     async fn check_may_arrive(&self, name: MessageName) -> Result<(), Error> {
         let Lane { source, destination } = name.id.lane;
-        if self.headers.recent(destination).await?.adopted.get(source.index()) <= Some(&name.era) {
-            return Ok(());
+        let tip = self.headers.recent(destination).await?;
+        let replicas = self.client.ledger(source)?;
+        if tip.adopted.get(source.index()) <= Some(&name.era) {
+            _ = timeout(ERA_TIMEOUT, replicas.era()).await;
+            if replicas.seen_era() <= name.era {
+                return Ok(());
+            }
         }
         timeout(SOURCE_TIMEOUT, self.client.check_not_lost(name)).await.unwrap_or_else(silent)
     }
@@ -134,34 +147,38 @@ impl<'a> Resolver<'a> {
             MessageStatus::Pending => return Ok(Resolution::Pending),
             MessageStatus::Pruned => return Ok(Resolution::Pruned),
         };
-        match timeout(SOURCE_TIMEOUT, self.as_sent(name, needs_source)).await.unwrap_or_else(silent)
-        {
-            // Other bytes may be a stale replica's, from a history that the source has lost.
-            Ok(sent) if sent.messages != applied.batch.messages && !needs_source => {
-                Box::pin(self.compare_with_source(name, true)).await
-            }
-            Ok(sent) => {
+        let sent =
+            async { self.client.unless_lost(name, self.as_sent(name, needs_source).await).await };
+        let sent = timeout(SOURCE_TIMEOUT, sent).await.unwrap_or_else(silent);
+        // Other bytes may be a stale replica's, from a history that the source has lost.
+        if !needs_source && sent.as_ref().is_ok_and(|it| it.messages != applied.batch.messages) {
+            return Box::pin(self.compare_with_source(name, true)).await;
+        }
+        let shown = MessageStatus::Applied(applied);
+        let (error, destination, may_reopen) = match sent {
+            Ok(_) | Err(Error::Ledger(LedgerError::NotYet)) => {
                 let (source, destination) =
                     (self.client.ledger(id.lane.source)?, self.client.ledger(id.lane.destination)?);
-                let shown = MessageStatus::Applied(applied);
-                Ok(judge(source, destination, id, shown, |it| *it == sent.messages).await?)
+                let is_ours =
+                    |it: &MessageBatch| sent.as_ref().is_ok_and(|sent| sent.messages == *it);
+                let at_source = ready(sent.as_ref().map(drop).map_err(Error::clone));
+                return judge(source, destination, id, shown, is_ours, at_source).await;
             }
-            Err(Error::Ledger(LedgerError::NotYet)) => Ok(Resolution::Displaced(applied)),
-            Err(error @ Error::NumberReused { .. }) => Err(error),
-            Err(error) if error.is_refusal() => Err(error),
+            Err(error) if error.is_refusal() => return Err(error),
+            Err(error) if error.is_loss() => (error, shown, true),
             Err(error) if needs_source => {
-                Err(LedgerError::Unavailable(format!("cannot ask the source: {error}")).into())
+                return Err(
+                    LedgerError::Unavailable(format!("cannot ask the source: {error}")).into()
+                );
             }
             Err(error) => {
                 let lanes = self.client.inbound(id.lane.destination).await?;
                 let is_frozen = lanes.iter().any(|it| it.source == id.lane.source && it.frozen);
-                if is_frozen {
-                    return Err(error);
-                }
                 // The first receipt may be a stale replica's, from before an adoption.
-                Ok(self.client.agreed_status(id).await?.into())
+                (error, self.client.agreed_status(id).await?, is_frozen)
             }
-        }
+        };
+        Answers { source: Err(error), destination, is_ours: None, may_reopen }.resolve()
     }
 
     /// Reads a message from its source. Fails with "not yet" only if the source has sent none under

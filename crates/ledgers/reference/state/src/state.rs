@@ -288,6 +288,11 @@ impl LedgerState {
         self.application.accounts.nonces(account).is_some_and(|nonces| nonces.is_used(nonce))
     }
 
+    /// Whether a block that a restore has lost may have used `nonce` (ledger.md, "After a restore").
+    pub fn may_have_lost(&self, nonce: u64) -> bool {
+        self.application.restore.as_ref().is_some_and(|it| !it.nonces().contains(&nonce))
+    }
+
     /// The contract with this number.
     pub fn contract(&self, account: AccountId) -> Option<&Contract> {
         self.application.contracts.get(account)

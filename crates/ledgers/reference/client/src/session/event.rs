@@ -91,7 +91,8 @@ pub enum Event {
     /// messages. The session stops waiting for it, though a governance recovery may still deliver
     /// it.
     Displaced(MessageId),
-    /// A message's sequence number was applied, but its receipt has been pruned.
+    /// A message's sequence number was applied, but its receipt has been pruned, or a restore has
+    /// lost the message.
     ReceiptTooOld(MessageId),
     /// The destination applied these messages of this session, with exactly the bytes that were
     /// sent. Each is reported once, after its acceptance.

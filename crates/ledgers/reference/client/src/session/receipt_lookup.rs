@@ -78,12 +78,13 @@ async fn compare(
     sent: &Message,
 ) -> Option<Finding> {
     let MessageId { sequence, .. } = sent.id;
-    match resolve_message(source, destination, sent).await.ok()? {
-        Resolution::Applied(bound) => {
+    match resolve_message(source, destination, sent).await {
+        Ok(Resolution::Applied(bound)) => {
             Some(Finding::Proven(bound.receipt, sequence..sequence.next()))
         }
-        Resolution::Displaced(_) => Some(Finding::Displaced(sent.id)),
-        Resolution::Pruned => Some(Finding::TooOld(sent.id)),
-        Resolution::Pending => None,
+        Ok(Resolution::Displaced(_)) => Some(Finding::Displaced(sent.id)),
+        Ok(Resolution::Pruned) => Some(Finding::TooOld(sent.id)),
+        Ok(Resolution::Pending) => None,
+        Err(error) => error.is_loss().then_some(Finding::TooOld(sent.id)),
     }
 }

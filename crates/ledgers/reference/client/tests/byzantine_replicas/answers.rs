@@ -1,6 +1,8 @@
 //! Tests that a receipt is for the sender's own bytes, and that too few replicas can never answer
 //! "no".
 
+use std::time::Duration;
+
 use tidewater_connector::LedgerError;
 use tidewater_ledger_client::{
     Client, Error, Event, MessageStatus, Session, SessionOptions, SourceCheck, TransactionId,
@@ -33,6 +35,22 @@ async fn the_receipt_of_other_bytes_with_the_same_number_is_not_ours() {
         assert_eq!(receipt, Err(Error::Displaced(first_message())));
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_message_that_its_source_has_lost_is_neither_displaced_nor_awaited() {
+    for is_number_applied in [false, true] {
+        let network = TestNetwork::start(Behaviour::Honest);
+        let client = client(&network);
+        let accepted = client.send(network.transfer(0, 0, 0, 500)).await.unwrap();
+        network.chains[0].restore(1);
+        if is_number_applied {
+            network.deliver_from(&network.other_history(vec![network.transfer(0, 0, 0, 1)]));
+        }
+        let receipt = client.receipt(&accepted.messages[0]);
+        let receipt = tokio::time::timeout(Duration::from_secs(60), receipt).await;
+        assert_eq!(receipt, Ok(Err(Error::MayBeLost(first_message().into()))));
+    }
 }
 
 #[tokio::test]

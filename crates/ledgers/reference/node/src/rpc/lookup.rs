@@ -206,16 +206,18 @@ impl RpcState {
         subject: Subject,
         request: pb::LookupRequest,
     ) -> RpcResult<pb::LookupReply> {
-        let has_happened = match subject {
+        let (has_happened, may_be_lost) = match subject {
             Subject::Nonce(account, nonce) => {
-                self.read_sealed_state(connection, move |state| state.has_used(account, nonce))
-                    .await?
-                    .1
+                self.read_sealed_state(connection, move |state| {
+                    (state.has_used(account, nonce), state.may_have_lost(nonce))
+                })
+                .await?
+                .1
             }
             Subject::Message(source, sequence) => {
-                sequence.0 < self.frontend.tip()?.finality.header().cursor(source)
+                (sequence.0 < self.frontend.tip()?.finality.header().cursor(source), false)
             }
-            _ => true,
+            _ => (true, false),
         };
         // This is read before the search, so that a transaction which leaves the mempool meanwhile
         // is not missed.
@@ -237,6 +239,8 @@ impl RpcState {
                 LedgerError::Pruned => self.absent(pb::Held::Pruned, arrived_ms),
                 error => Err(to_status(error)),
             },
+            // ledger.md, "After a restore": the record of a lost block is gone, like a pruned one.
+            Lookup::NotYet if may_be_lost => self.absent(pb::Held::Pruned, arrived_ms),
             Lookup::NotYet => self.absent(pb::Held::NotYet, arrived_ms),
         }
     }
