@@ -122,6 +122,14 @@ def set_restoring(db: sqlite3.Connection, is_restoring: bool) -> None:
     db.execute("INSERT OR IGNORE INTO restoring VALUES (1)" if is_restoring else "DELETE FROM restoring")
 
 
+def skip_lost_ids(db: sqlite3.Connection, era: int) -> None:
+    """Numbers new sends above any that a history from before this era's restore has used."""
+    query = "SELECT 1 FROM sqlite_sequence WHERE name = 'sends' AND seq >= ?"
+    if era and not db.execute(query, [first := era * 10**12]).fetchone():
+        db.execute("DELETE FROM sqlite_sequence WHERE name = 'sends'")
+        db.execute("INSERT INTO sqlite_sequence VALUES ('sends', ?)", [first])
+
+
 class Connector(connector_pb2_grpc.ConnectorServicer):
     """The four calls. Any exception rolls back and fails the call, after which the agent calls Open."""
 
@@ -182,6 +190,7 @@ class Connector(connector_pb2_grpc.ConnectorServicer):
                 db.execute("UPDATE sends SET state = ? WHERE id = ?", [state, item.send])
             for item in request.lost:
                 add_to_balance(db, item.sender, item.asset, -int(item.amount))
+            skip_lost_ids(db, request.numbered_era)
             set_restoring(db, request.is_restoring)
             db.execute("UPDATE agent SET last_result = ?", [result.SerializeToString()])
             return result

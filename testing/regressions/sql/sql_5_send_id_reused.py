@@ -1,5 +1,4 @@
 # test: a_lost_sends_id_gets_no_other_payments_outcome
-#   fails with: BUG: a confirmed send that never arrived
 #   bug: sql-5
 """After a restore, the id of a lost send gets another payment's outcome.
 

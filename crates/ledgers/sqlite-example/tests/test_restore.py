@@ -38,3 +38,12 @@ class RestoreTest(unittest.TestCase):
         self.assert_refused("100", "too small a balance")
         ledger.send("alice", "frankfurt", "7", "EUR", "40")
         self.assertEqual(ledger.balance("alice", "EUR"), 0)
+
+    def test_a_new_send_never_gets_a_lost_ones_id(self):
+        connector = ledger.Connector()
+        connector.Open(pb.OpenRequest(version=1, lease=7), None)
+        ids = []
+        for step, era in enumerate([1, 1, 2], start=1):
+            connector.Commit(pb.CommitRequest(lease=7, step=step, numbered_era=era), None)
+            ids.append(ledger.send("alice", "frankfurt", "7", "", "", "a notice"))
+        self.assertEqual(ids, [10**12 + 1, 10**12 + 2, 2 * 10**12 + 1])

@@ -142,31 +142,37 @@ language plpgsql security definer set search_path = pg_catalog, pg_temp set jit 
 declare
     last tidewater_private.last_step;
     received record;
+    shown_step bigint;
 begin
     perform tidewater_private.require_durability();
     if request @> '{"needs_second_copy": true}' then
         perform tidewater_private.require_standby();
     end if;
-    -- The owner's tables can record this, so that its own views can follow the watermark too.
-    perform set_config('tidewater.step', this_step::text, true);
     perform set_config('tidewater.raises', request ->> 'raises', true);
     last := tidewater_private.begin_step(held_lease, this_step, request, logs, positions, blobs);
     last.step := this_step;
     perform tidewater_private.set_gate(request @> '{"is_restoring": true}');
     perform tidewater_private.mark_restored_sends(coalesce((request ->> 'numbered_era')::numeric, 0));
-    perform tidewater_private.record_outcomes(this_step, request);
+    shown_step := this_step + tidewater_private.era_offset();
+    if shown_step <> this_step then
+        effects := array(select (shown_step, index, kind, source, sequence, sender, recipient, asset, amount,
+                                 reference, send)::tidewater_private.effect from unnest(effects));
+    end if;
+    -- The owner's tables can record this, so that its own views can follow the watermark too.
+    perform set_config('tidewater.step', shown_step::text, true);
+    perform tidewater_private.record_outcomes(shown_step, request);
     if request -> 'recalled' <> '[]' or request -> 'lost' <> '[]' then
-        perform tidewater_private.record_restore(this_step, request);
+        perform tidewater_private.record_restore(shown_step, request);
     end if;
     last.refused := '{}';
     last.reasons := '{}';
     if effects <> '{}' or request -> 'returned' <> '[]'
        or (select min(retry_at) from tidewater_private.pending_returns) <= now() then
-        received := tidewater_private.receive(this_step, request, effects);
+        received := tidewater_private.receive(shown_step, request, effects);
         if received.refused is not null then
             last.refused := received.refused;
             last.reasons := received.reasons;
-            perform tidewater_private.limit_refusals(this_step, last.released);
+            perform tidewater_private.limit_refusals(shown_step, last.released);
         end if;
     end if;
     last.taken := tidewater_private.take_all(request -> 'takes');

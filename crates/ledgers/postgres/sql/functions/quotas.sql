@@ -10,6 +10,7 @@ language plpgsql set enable_seqscan = off set enable_bitmapscan = off set plan_c
 declare
     -- The agent's log of the steps that delivered messages (agent.md, "Records").
     deliveries constant integer := 3;
+    first_kept constant bigint := released ->> deliveries::text;
     lane record;
     newest tidewater_private.refused_steps;
     oldest tidewater_private.refused_steps;
@@ -26,7 +27,7 @@ begin
         for oldest in
             select * from tidewater_private.refused_steps
             where source = lane.source and step >= newest.deleted_before
-              and step < (released ->> deliveries::text)::bigint
+              and step < tidewater_private.era_offset() + first_kept and step % 1e12::bigint < first_kept
             order by step limit 8
         loop
             exit when newest.total - oldest.total < quota;

@@ -90,7 +90,8 @@ begin
         delete from tidewater_private.lost_payments where id = same;
         -- A reader may have seen every step so far, so the outcome belongs to the next.
         insert into tidewater_private.outcomes (send, step, status, detail)
-        select resolve.send, step + 1, 'delivered', 'the owner found that it was delivered before the restore'
+        select resolve.send, tidewater_private.era_offset() + step + 1, 'delivered',
+               'the owner found that it was delivered before the restore'
         from tidewater_private.last_step;
     else
         delete from tidewater_private.doubts d where d.send = resolve.send;
@@ -108,7 +109,8 @@ begin
         return false;
     end if;
     insert into tidewater_private.outcomes (send, step, status, reason, detail)
-    select return_doubt.send, step + 1, 'returned', 'restored', 'the owner returned it after a restore'
+    select return_doubt.send, tidewater_private.era_offset() + step + 1, 'returned', 'restored',
+           'the owner returned it after a restore'
     from tidewater_private.last_step;
     insert into tidewater_private.pending_returns (send, retry_at)
     select id, now() from tidewater_private.sends where id = return_doubt.send and asset is not null;

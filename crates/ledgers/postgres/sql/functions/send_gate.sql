@@ -19,6 +19,15 @@ begin
     return (pg_stat_file('PG_VERSION')).change;
 end $$;
 
+-- Where the send ids and the shown steps begin since the latest restore: above any that a lost history has used.
+-- The agent's number of a step, which `last_step` has, lacks this.
+create or replace function tidewater_private.era_offset() returns bigint
+language plpgsql stable as $$
+begin
+    return (select case when last_restored_send is null then 0 else least(restored_era, 1e6) * 1e12 end
+            from tidewater_private.send_gate);
+end $$;
+
 -- Records which sends are from before a restore, in the first step that reports the `era` which that restore began.
 -- The recovery's step has closed the gate by then. A deferred lane's reconciliation closes it again, and marks nothing.
 -- It fails while a prepared transaction has a send, since no step could compare that with the lost history.
@@ -46,6 +55,9 @@ begin
     update tidewater_private.send_gate g
     set restored_era = era, last_restored_send = gate.last_restored_send,
         written_as = tidewater_private.written_as(g.tableoid, pg_current_xact_id()::xid);
+    if gate.last_restored_send < tidewater_private.era_offset() then
+        perform setval('tidewater_private.sends_id_seq', tidewater_private.era_offset());
+    end if;
 end $$;
 
 -- Records that a step is being made in this copy, and whether a restore is still under way.

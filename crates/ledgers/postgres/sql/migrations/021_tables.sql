@@ -69,7 +69,7 @@ end $$;
 drop function if exists tidewater_private.commit, tidewater_private.receive, tidewater_private.batch,
     tidewater.pay(text, text, text, text, text, numeric, text, timestamptz, boolean), tidewater_private.is_pruned,
     tidewater_private.require_debit, tidewater_private.require_first_send, tidewater_private.require_open_gate,
-    tidewater_private.bisect, tidewater_private.first_conflict;
+    tidewater_private.bisect, tidewater_private.first_conflict, tidewater_private.confirm;
 
 -- The era that the latest restore began, and the last id that a send from before it can have (send_gate.sql).
 alter table tidewater_private.send_gate add restored_era numeric, add last_restored_send bigint;
