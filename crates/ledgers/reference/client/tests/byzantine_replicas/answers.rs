@@ -9,7 +9,7 @@ use tidewater_ledger_client::{
 };
 use tidewater_ledger_state::{AccountId, Action, Item, Transaction, TransactionResult};
 use tidewater_net::Dialer;
-use tidewater_protocol::{LedgerId, MessageId, Rules, Sequence, Versioned};
+use tidewater_protocol::{LedgerId, Message, MessageId, Rules, Sequence, Versioned};
 
 use crate::{
     network::{ACCOUNTS, TestNetwork, owner},
@@ -42,12 +42,15 @@ async fn a_message_that_its_source_has_lost_is_neither_displaced_nor_awaited() {
     for is_number_applied in [false, true] {
         let network = TestNetwork::start(Behaviour::Honest);
         let client = client(&network);
-        let accepted = client.send(network.transfer(0, 0, 0, 500)).await.unwrap();
-        network.chains[0].restore(1);
+        let source = &network.chains[0];
+        source.finalize(vec![Item::Transaction(network.transfer(0, 0, 0, 500))]);
+        let body = source.run(0, 1).iter().next().unwrap().1.to_vec().into();
+        let message = Message { id: first_message(), body };
+        source.restore(1);
         if is_number_applied {
             network.deliver_from(&network.other_history(vec![network.transfer(0, 0, 0, 1)]));
         }
-        let receipt = client.receipt(&accepted.messages[0]);
+        let receipt = client.receipt(&message);
         let receipt = tokio::time::timeout(Duration::from_secs(60), receipt).await;
         assert_eq!(receipt, Ok(Err(Error::MayBeLost(first_message().into()))));
     }
