@@ -37,6 +37,10 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [api-13: three small false answers on a private network](bug-api-13.md)
 - [api-3: a lying gateway made `follow` skip outcomes](bug-api-3.md)
 - [api-18: a lying gateway makes `wait` call a refunded payment applied (open)](bug-api-18.md)
+- [sql-5: a lost send's id got another payment's outcome](bug-sql-5.md)
+- [api-7, record-6, lead-5: a delivered payment that a restore lost was called displaced](bug-api-7.md)
+- [record-1: a delivered and debited payment was called invalid](bug-record-1.md)
+- [record-2, api-15: the nonce of a lost payment was "not yet" for ever](bug-record-2.md)
 - [After a restore, Python's `wait` failed for every earlier payment](bug-python-wait-kept.md)
 - [Python's `wait` timed out for a payment that a slow chain had applied](bug-python-wait-chain.md)
 - [api-11: Python's `pay` neither paid nor gave up](bug-api-11.md)
@@ -330,7 +334,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [tcore-7: a starting ledger waits for one that is gone (open)](bug-tcore-7.md)
 - [tcore-8: a gone ledger cannot start again after changes of committee (open)](bug-tcore-8.md)
 - [tops-12: two damaged copies do not always repair each other (open)](bug-tops-12.md)
-- [Python and the faucet pay an address whose checksum is wrong (open)](bug-evm-checksum.md)
+- [Python and the faucet paid an address whose checksum is wrong](bug-evm-checksum.md)
 - [Within one set, a failed row's key cannot be used again (open)](bug-key-of-a-failed-row.md)
 - [A lane stood after a recovery and a revision of its source (open, seen once)](bug-lane-stood-once.md)
 - [`backup --ledger` does not know a joined ledger's name (open)](bug-backup-by-name.md)
