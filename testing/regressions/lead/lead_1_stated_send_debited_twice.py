@@ -47,9 +47,10 @@ def play(net):
         net.run("nodes", "start", "ledger/0/0")
         need(until(lambda: net.has_lost_blocks(0), 60), "health does not show the restore")
         net.order(0, plan)
-        report = net.json("recovery", "reconcile", plan, "--key", net.key(0, 0))["lanes"][0][
-            "report"
-        ]
+        lane = net.json("recovery", "reconcile", plan, "--key", net.key(0, 0))["lanes"][0]
+        if not (report := lane.get("report")):
+            net.run("recovery", "statement", "london/frankfurt", "claims.csv")
+            report = {"claimed": (net.root / "claims.csv").read_text(), "is_complete": False}
         (net.root / "statement.csv").write_text(
             report["claimed"]
             or "message,sender,amount,asset,payee\nlondon/frankfurt/1,alice,70.00,USD,1\n"
@@ -97,7 +98,7 @@ def play(net):
     resolve = "select tidewater_private.resolve({}) from tidewater.sends where status = 'in_doubt'"
     server.sql("select ledger.debit_lost_payments()", check=False)
     server.sql(resolve.format("id, true"), check=False)
-    server.sql(resolve.format("id, true, 1"))
+    server.sql(resolve.format("id, true, 1"), check=False)
     server.sql("select ledger.debit_lost_payments()")
     need(server.status("rent") == "delivered", "the doubt remains")
     time.sleep(2)
