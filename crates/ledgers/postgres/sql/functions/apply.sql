@@ -52,6 +52,7 @@ declare
     -- A call stack whose first frame is PL/pgSQL's, and has the word RAISE outside every quoted name. The
     -- other words depend on the server's language.
     raised constant text := E'^(?=[^"\n]*PL/pgSQL)(?:[^"\n]|"[^"]*")*RAISE[^"\n]*(?:\n|$)';
+    raises constant text := nullif(current_setting('tidewater.raises', true), '');
     relations oid[];
     definitions text[];
     changed regclass;
@@ -72,6 +73,8 @@ begin
     if is_probe then
         raise sqlstate 'TW000';
     end if;
+    -- This call is kept, and with it any RESET ALL in the owner's code.
+    perform set_config('tidewater.raises', raises, true);
     fetch earlier into relations, definitions;
     close earlier;
     select relation into changed from unnest(relations, definitions) used (relation, definition)
@@ -99,7 +102,7 @@ when others or assert_failure then
     -- is new to this session goes to the connector, which repeats the step with its answer (raises.rs).
     if raise_frame is not null and not is_explicit then
         select r.is_explicit into is_explicit
-        from jsonb_to_recordset(nullif(current_setting('tidewater.raises', true), '')::jsonb) r (code text, stack text, is_explicit boolean)
+        from jsonb_to_recordset(raises::jsonb) r (code text, stack text, is_explicit boolean)
         where r.code = sqlstate and starts_with(r.stack, raise_frame);
         if not found then
             raise;
