@@ -281,6 +281,8 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [A database signed steps that no standby had (use-2, sql-3, sql-9, lead-4, lead-3)](bug-use-2.md)
 - [A connector's lost second copy was ignored (sql-2)](bug-sql-2.md)
 - [A passing error inside `RAISE LOG` refused a good payment (sql-15)](bug-sql-15.md)
+- [`RESET ALL` in a trigger that rejects payments stopped the agent (uclient-3)](bug-uclient-3.md)
+- [A null option of `RAISE LOG` refused a good payment (uclient-5)](bug-uclient-5.md)
 - [A send that waited in a backup was debited twice (lead-1)](bug-lead-1.md)
 - [Three faults of `pay_many` and of the upgrade that brings it](bug-sets-and-upgrade.md)
 - [A validator never voted again after an empty or old disk (stall-1, stall-11)](bug-stall-1.md)

@@ -8,6 +8,10 @@ use serde_json::{Value, json};
 /// The most kinds that one session learns. A further one fails its step, and so begins a new session.
 const MAX_KINDS: usize = 256;
 
+/// The SQLSTATEs with which the routine for `RAISE` fails by itself: for a null option, a repeated one, and
+/// a bare `RAISE` outside a handler. Their messages have that keyword in every language.
+const MALFORMED: [&str; 3] = ["22004", "42601", "0Z002"];
+
 /// The kinds of error at a `RAISE` statement that a session has seen.
 #[derive(Default)]
 pub(crate) struct Raises(Vec<Value>);
@@ -17,7 +21,8 @@ impl Raises {
     pub fn learn(&mut self, error: &tokio_postgres::Error) -> bool {
         let Some(error) = error.as_db_error() else { return false };
         let (code, stack) = (error.code().code(), error.where_().unwrap_or_default());
-        let is_explicit = error.routine() == Some("exec_stmt_raise");
+        let is_malformed = MALFORMED.contains(&code) && error.message().contains("RAISE");
+        let is_explicit = error.routine() == Some("exec_stmt_raise") && !is_malformed;
         let kind = json!({ "code": code, "stack": stack, "is_explicit": is_explicit });
         let is_new = stack.contains("RAISE")
             && !code.starts_with("TW")
