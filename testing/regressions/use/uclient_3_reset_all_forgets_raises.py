@@ -20,7 +20,9 @@ def check(folder):
     server.set_up_ledger()
     server.sql(f"""
         create function ledger_private.screen() returns trigger language plpgsql as $$ begin
-            if new.credit = 'bob' then raise insufficient_privilege using message = 'the account is frozen'; end if;
+            if new.credit = 'bob' then
+                raise insufficient_privilege using message = 'the account is frozen';
+            end if;
             set work_mem = '8MB';
             reset {"work_mem" if CONTROL else "all"};
             return new;
