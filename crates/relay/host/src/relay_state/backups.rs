@@ -98,11 +98,14 @@ impl RelayState {
     pub(crate) fn on_claim(&mut self, source: LedgerId, count: u64, cause: Cause) {
         let LostTransfersPage { applied, sent, .. } =
             self.restores().lost_transfers_page(source, u64::MAX, Vec::new());
+        // The backup shows an earlier restore, or the lost history began an era of its own.
+        let was_restored =
+            !self.earlier_losses(source).is_empty() || sent.0.next() < self.restored_era();
         let may_be_repeated = match cause {
             Cause::Refund(of) | Cause::Closed(of) => of < sent.1,
-            Cause::LostCredit(sequence) => sequence < applied.1,
+            Cause::LostCredit(sequence) => was_restored || sequence < applied.1,
             // Only a history that had been restored itself made such a claim.
-            Cause::Delivered(_) | Cause::InDoubt(_) => !self.earlier_losses(source).is_empty(),
+            Cause::Delivered(_) | Cause::InDoubt(_) => was_restored,
             Cause::LostRefund(_) | Cause::Earlier => true,
         };
         let restored = self.backups.claims.get_mut(source.index()).filter(|_| may_be_repeated);
