@@ -4,7 +4,7 @@
 
 **Cause.** Each restore overwrote the record of where the lanes stood in the backup.
 
-**Fix.** A restore keeps what the one before it lost and skipped, and an order may name that too. The lists of debited and claimed transfers already outlived a restore, so none is mended twice. The commands sign nothing if a statement fits two restores.
+**Fix.** A restore keeps what the one before it lost and skipped, and an order may name that too. The lists of debited and claimed transfers already outlived a restore, so none is mended twice. The commands sign nothing if a statement fits two restores, or since [uops-2](bug-uops-2.md) if any line does.
 
 **Test.** `a_second_restore_does_not_bar_the_first_ones_statements`.
 

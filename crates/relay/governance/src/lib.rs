@@ -30,7 +30,7 @@ pub use entries::{Entries, add_successors};
 pub use jumped::{plan_jumped, starting_committees};
 pub use lost_history::{LostHistory, LostHistoryScan};
 pub use lost_sends::{LostInBlock, LostLane};
-pub use lost_transfers::{add_statement, plan_credits, plan_debits, undebited};
+pub use lost_transfers::{add_statement, check_eras, plan_credits, plan_debits, undebited};
 pub use order::Order;
 pub use reconciliation::{
     PlannedReconciliation, ReconciliationError, ReconciliationInput, plan_reconciliation,

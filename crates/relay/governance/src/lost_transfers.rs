@@ -67,6 +67,30 @@ pub fn plan_credits(
     transfers.map(LimitChange::ClaimLost)
 }
 
+/// Checks that no line of `statement` about `lane` fits two of the `lost_eras`, in which any restore
+/// has lost its number. An era does not fit if another payment has been `debited` in that position.
+pub fn check_eras<Eras: Iterator<Item = Era>>(
+    statement: &Statement,
+    lane: Lane,
+    debited: &[LostTransfer],
+    lost_eras: impl Fn(Sequence) -> Eras,
+) -> Result<()> {
+    let debited = by_position(debited);
+    for payment in statement.payments().iter().filter(|it| it.message.lane == lane) {
+        let mut fitting = lost_eras(payment.message.sequence)
+            .filter_map(|era| payment.transfer(era..=era).ok())
+            .filter(|it| debited.get(&it.position()).is_none_or(|other| other.is_like(it)))
+            .map(|it| it.era);
+        let first = fitting.next();
+        ensure!(
+            fitting.all(|it| Some(it) == first),
+            "several restores may have lost the message in line {}. Name the era in which it was applied, in a column `era`",
+            payment.line
+        );
+    }
+    Ok(())
+}
+
 /// Puts the payments of `statement` that belong in the reconciliation `order` ahead of those that its
 /// `pages` prove. None may be in the backup, or be listed already.
 pub fn add_statement(

@@ -2,7 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 use anyhow::Result;
-use tidewater_governance::{Statement, add_statement, plan_credits, plan_debits};
+use tidewater_governance::{Statement, add_statement, check_eras, plan_credits, plan_debits};
 use tidewater_host::Loss;
 use tidewater_protocol::testing::Testnet;
 use tidewater_protocol::{
@@ -151,4 +151,17 @@ fn a_reconciliation_lists_one_number_once_in_each_lost_era() {
     let listed = Vec::from_iter(pages[0].sends.iter().filter_map(|it| it.transfer()));
     assert_eq!(positions(&listed), [(0, 5), (0, 6), (1, 5)]);
     assert_eq!(order.pages, [pages[0].digest()]);
+}
+
+#[test]
+fn a_line_that_fits_two_restores_needs_its_era() {
+    let check = |lines: &[&str], debited: &[LostTransfer]| {
+        let lost_eras = |it: Sequence| (0..=u64::from(it.0 >= 5)).map(Era);
+        check_eras(&statement(lines), LANE, debited, lost_eras).map_err(|it| it.to_string())
+    };
+    assert!(check(&["4,1,", "5,1,"], &[]).unwrap_err().contains("line 3"));
+    assert_eq!(check(&["4,1,", "5,1,0", "6@1,1,"], &[]), Ok(()));
+    let debited = debits(&["5,1,0"], &[], 1).unwrap();
+    assert!(check(&["5,1,"], &debited).is_err());
+    assert_eq!(check(&["5,2,"], &debited), Ok(()));
 }

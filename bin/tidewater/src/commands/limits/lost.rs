@@ -1,19 +1,21 @@
 //! `tidewater limits debit` and `credit`: the orders about transfers that a restore has lost, and of
 //! which only the other ledger's operators have a record (limits.md, "Lost transfers").
 
-use std::{path::Path, time::Duration};
+use std::{ops::Range, path::Path, time::Duration};
 
-use anyhow::{Context, Result, ensure};
-use tidewater_governance::{plan_credits, plan_debits};
+use anyhow::{Context, Result};
+use tidewater_governance::{check_eras, plan_credits, plan_debits};
 use tidewater_host::{EarlierLoss, LostTransfersPage};
 use tidewater_ledger_client::Client;
 use tidewater_net::Network;
 use tidewater_protocol::{Era, Lane, LimitChange};
 
 use crate::commands::recovery::owed::debited_from;
-use crate::commands::recovery::statement;
+use crate::commands::recovery::statement::{self, OutboundLosses};
 use crate::connection::retry;
 use crate::sender::is_transient;
+
+const UNSIGNED: &str = "nothing was signed";
 
 /// The order that debits the senders in the statement `file`, on the restored source of `lane`.
 pub async fn debit(
@@ -24,30 +26,17 @@ pub async fn debit(
     timeout: Duration,
 ) -> Result<LimitChange> {
     let stated = statement::load(file, lane.source, lane.source, network, client, timeout).await?;
-    let read = async || client.lost_transfers(lane.source, lane.destination, u64::MAX).await;
-    let LostTransfersPage { sent, earlier, .. } = retry(timeout, is_transient, read).await?;
     let newest = retry(timeout, is_transient, async || client.newest(lane.source).await).await?;
-    let first = earlier.first().map_or(sent, |it| it.sent);
-    let debited = debited_from(first, lane, client, timeout).await?.transfers;
-    let plan = |sent, new_era| plan_debits(&stated, lane, sent, new_era, &debited);
-    of_one_restore(
-        plan(sent, newest.header().era),
-        earlier.iter().map(|it| plan(it.sent, it.new_era)),
-    )
+    let losses = statement::outbound_losses(&stated, lane, newest.header().era, client, timeout);
+    let OutboundLosses { restores, debited } = losses.await.context(UNSIGNED)?;
+    let plan = |(sent, new_era)| plan_debits(&stated, lane, sent, new_era, &debited);
+    of_one_restore(restores.into_iter().map(plan))
 }
 
-/// The one order that a statement makes about the `last` restore or about an `earlier` one.
-fn of_one_restore(
-    last: Result<LimitChange>,
-    earlier: impl Iterator<Item = Result<LimitChange>>,
-) -> Result<LimitChange> {
-    let mut others = earlier.flatten();
-    let change = last.or_else(|error| others.next().ok_or(error)).context("nothing was signed")?;
-    ensure!(
-        others.all(|it| it == change),
-        "nothing was signed: several restores may have lost those messages. Name the era in which each was applied, in a column `era`"
-    );
-    Ok(change)
+/// The first order among the `plans` for each restore, or else the first one's error.
+fn of_one_restore(plans: impl Iterator<Item = Result<LimitChange>>) -> Result<LimitChange> {
+    let plan = plans.reduce(|first, other| first.or_else(|error| other.or(Err(error))));
+    plan.context(UNSIGNED)?.context(UNSIGNED)
 }
 
 /// The order that makes claims of the payments in the statement `file`, on the restored destination of `lane`.
@@ -75,9 +64,22 @@ pub async fn credit(
         true => eras.newest,
         false => applied.0,
     };
+    if !earlier.is_empty() {
+        let lost_eras = |sequence| {
+            let is_among =
+                move |skipped: &[Range<_>]| skipped.iter().any(|it| it.contains(&sequence));
+            let last = is_among(&skipped).then(|| applied.0.0..=last_era_with(sequence).0);
+            let last =
+                last.into_iter().flatten().map(Era).filter(move |it| (*it, sequence) >= applied);
+            last.chain(
+                earlier.iter().filter(move |it| is_among(&it.skipped)).map(|it| it.applied.0),
+            )
+        };
+        check_eras(&stated, lane, &debited, lost_eras).context(UNSIGNED)?;
+    }
     let last = plan_credits(&stated, lane, applied, &skipped, &debited, last_era_with);
     let plan = |it: &EarlierLoss| {
         plan_credits(&stated, lane, it.applied, &it.skipped, &debited, |_| it.applied.0)
     };
-    of_one_restore(last, earlier.iter().map(plan))
+    of_one_restore([last].into_iter().chain(earlier.iter().map(plan)))
 }

@@ -117,6 +117,16 @@ pub async fn run(
         };
         let checked = async {
             let warning = abandoned::check(lane.reverse(), signing, client).await?;
+            if statement.payments().iter().any(|it| it.message.lane == lane.reverse()) {
+                statement::outbound_losses(
+                    &statement,
+                    lane.reverse(),
+                    loss.new_era,
+                    client,
+                    timeout,
+                )
+                .await?;
+            }
             anyhow::Ok((warning, read(lane, loss, &plan, signing, governance, client).await?))
         };
         let (warning, (history, adopted, cursor, owed)) = match checked.await {

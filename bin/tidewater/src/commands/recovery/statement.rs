@@ -8,16 +8,48 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewater_governance::Statement;
+use tidewater_governance::{Statement, check_eras};
 use tidewater_ledger_client::{Client, Error};
 use tidewater_net::Network;
-use tidewater_protocol::{AccountAddress, LedgerId};
+use tidewater_protocol::{AccountAddress, Era, Lane, LedgerId, LostTransfer, Sequence};
 
+use super::owed::debited_from;
 use crate::address::Address;
 use crate::connection::retry;
 use crate::sender::is_transient;
 
 const CONCURRENT_READS: usize = 32;
+
+/// What the restores of a lane's source have lost of it.
+pub struct OutboundLosses {
+    /// For each restore, the last one first: where the lane ended in its backup, and the era that it began.
+    pub restores: Vec<((Era, Sequence), Era)>,
+    /// The transfers that have been debited again.
+    pub debited: Vec<LostTransfer>,
+}
+
+/// Reads the losses of `lane`, whose source is in `live_era`. Fails if a line of `statement` fits two.
+pub async fn outbound_losses(
+    statement: &Statement,
+    lane: Lane,
+    live_era: Era,
+    client: &Client,
+    timeout: Duration,
+) -> Result<OutboundLosses> {
+    let read = async || client.lost_transfers(lane.source, lane.destination, u64::MAX).await;
+    let page = retry(timeout, is_transient, read).await?;
+    let first = page.earlier.first().map_or(page.sent, |it| it.sent);
+    let debited = debited_from(first, lane, client, timeout).await?.transfers;
+    let mut restores = vec![(page.sent, live_era)];
+    restores.extend(page.earlier.iter().map(|it| (it.sent, it.new_era)));
+    if !page.earlier.is_empty() {
+        check_eras(statement, lane, &debited, |sequence| {
+            let losing = restores.iter().filter(move |((_, sent), _)| sequence >= *sent);
+            losing.flat_map(|((backup_era, _), new_era)| backup_era.0..new_era.0).map(Era)
+        })?;
+    }
+    Ok(OutboundLosses { restores, debited })
+}
 
 /// Reads the statement of payments from `source` in `file`, for an order of the `restored` ledger.
 pub async fn load(
