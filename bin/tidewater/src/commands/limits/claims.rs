@@ -1,6 +1,6 @@
 //! `tidewater limits claims`: who is owed the value in a lane's suspense accounts.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
@@ -9,8 +9,11 @@ use tidewater_ledger_client::{Client, Error};
 use tidewater_ledger_state::AccountId;
 use tidewater_ledger_state::limits::{Cause, Claim, ClaimsPage};
 use tidewater_net::Network;
-use tidewater_protocol::{AssetId, Era, Lane, LedgerId, MessageId, Sequence, TreeHead};
+use tidewater_protocol::{
+    AssetId, Era, Lane, LedgerId, LostTransfer, MessageId, Sequence, TreeHead,
+};
 
+use crate::commands::recovery::owed::debited_from;
 use crate::connection::{retry, with_client};
 use crate::names;
 use crate::network_dir::NetworkDirArg;
@@ -43,17 +46,17 @@ pub fn list(lane: &str, dir_arg: &NetworkDirArg, out: Output) -> Result<()> {
             (Table::new(["claim", "account", "amount", "transfer"]), vec![]);
         let [mut inbound, mut outbound] = [const { None }; 2];
         let mut advices = BTreeSet::new();
-        for (number, Claim { account, asset, amount, cause }) in claims {
-            let is_lost = matches!(cause, Cause::LostRefund(_));
+        for (number, claim) in claims {
+            let Claim { account, asset, amount, cause } = claim;
             let (place, cause, advice) = explain(cause, lane, decided);
             let (mut transfer, mut is_era_known) = (None, true);
             if let Some(id) = place {
                 let cached = if id.lane == lane { &mut inbound } else { &mut outbound };
-                let starts = match cached {
-                    Some(starts) => starts,
-                    None => cached.insert(era_starts(client, id.lane, lane.destination).await),
+                let eras = match cached {
+                    Some(eras) => eras,
+                    None => cached.insert(LaneEras::read(client, id.lane, lane.destination).await),
                 };
-                let era = starts.as_ref().ok().and_then(|it| era_of(id.sequence, is_lost, it));
+                let era = eras.as_ref().ok().and_then(|it| it.era_of(id.sequence, &claim));
                 (transfer, is_era_known) =
                     (Some(id.in_era(era.unwrap_or_default())), era.is_some());
             }
@@ -79,33 +82,61 @@ pub fn list(lane: &str, dir_arg: &NetworkDirArg, out: Output) -> Result<()> {
     })
 }
 
-/// The head of `lane` at the start of each era of its source but the first. The source is asked only
-/// if `own`, one of the lane's ends, knows of such an era.
-async fn era_starts(
-    client: &Client,
-    lane: Lane,
-    own: LedgerId,
-) -> Result<Vec<(Era, TreeHead)>, Error> {
-    let read = async || {
-        let tip = client.newest(own).await?;
-        let adopted = tip.header().adopted.get(lane.source.index()).copied().unwrap_or_default();
-        let era = if lane.source == own { tip.header().era } else { adopted };
-        if era == Era(0) {
-            return Ok(Vec::new());
-        }
-        Ok(client.lost_transfers(lane.source, lane.destination, u64::MAX).await?.era_starts)
-    };
-    retry(PAGE_TIMEOUT, is_transient, read).await
+/// What tells the era of a claim's transfer, of which the ledger records only the number.
+#[derive(Default)]
+struct LaneEras {
+    /// The head of the lane at the start of each era of its source but the first.
+    starts: Vec<(Era, TreeHead)>,
+    /// The transfers of an inbound lane that its source has lost, and debited again.
+    debited: Vec<LostTransfer>,
+    /// The numbers of an inbound lane that have been skipped.
+    skipped: Vec<Range<Sequence>>,
 }
 
-/// The era of a claim's transfer, of which the ledger records only the number. Of a transfer that
-/// its source has lost, that is known only if there has been a single restore.
-fn era_of(sequence: Sequence, is_lost: bool, starts: &[(Era, TreeHead)]) -> Option<Era> {
-    if is_lost {
-        return starts.iter().all(|(era, _)| *era <= Era(1)).then_some(Era(0));
+impl LaneEras {
+    /// The source of `lane` is asked only if `own`, one of its ends, knows of a later era than the first.
+    async fn read(client: &Client, lane: Lane, own: LedgerId) -> Result<Self> {
+        let newest = async || match lane.source == own {
+            true => client.newest(own).await.map(|it| it.header().era),
+            false => client.era_log(lane).await.map(|it| it.newest),
+        };
+        if retry(PAGE_TIMEOUT, is_transient, newest).await? == Era(0) {
+            return Ok(Self::default());
+        }
+        let read = async || client.lost_transfers(lane.source, lane.destination, u64::MAX).await;
+        let starts = retry(PAGE_TIMEOUT, is_transient, read).await?.era_starts;
+        if lane.source == own {
+            return Ok(Self { starts, ..Self::default() });
+        }
+        let mut debited =
+            debited_from(Default::default(), lane, client, PAGE_TIMEOUT).await?.transfers;
+        debited.sort_by_key(|it| it.sequence);
+        let read = async || client.backups(own, lane.source).await;
+        let skipped = retry(PAGE_TIMEOUT, is_transient, read).await?.skipped;
+        Ok(Self { starts, debited, skipped })
     }
-    let begun = starts.iter().take_while(|(_, head)| head.size <= sequence.0);
-    Some(begun.last().map_or(Era(0), |(era, _)| *era))
+
+    /// The era of the transfer with this number that `claim` concerns, if that is certain.
+    fn era_of(&self, sequence: Sequence, claim: &Claim) -> Option<Era> {
+        // No list has a refused transfer that its source has lost.
+        if matches!(claim.cause, Cause::LostRefund(_)) {
+            return self.starts.iter().all(|(era, _)| *era <= Era(1)).then_some(Era(0));
+        }
+        let from = self.debited.partition_point(|it| it.sequence < sequence);
+        let mut lost = (self.debited[from..].iter().take_while(|it| it.sequence == sequence))
+            .filter(|it| (it.to, it.amount) == (claim.account, claim.amount));
+        let Some(&LostTransfer { era, .. }) = lost.next() else {
+            let begun = self.starts.iter().take_while(|(_, head)| head.size <= sequence.0);
+            return Some(begun.last().map_or(Era(0), |(era, _)| *era));
+        };
+        // A transfer that was delivered or skipped may be an equal one that has reused the number.
+        let is_that_one = matches!(claim.cause, Cause::LostCredit(_))
+            && !self.skipped.iter().any(|it| it.contains(&sequence))
+            && lost.next().is_none();
+        // If the era that certified it has been lost too, an earlier one may have sent it.
+        let is_kept = era == Era(0) || self.starts.iter().any(|it| it.0 == era);
+        (is_that_one && is_kept).then_some(era)
+    }
 }
 
 /// The transfer that a claim on `lane` concerns, a word for its cause, and what resolves it. The
