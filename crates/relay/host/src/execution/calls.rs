@@ -18,7 +18,7 @@ pub(super) struct Called {
 
 impl<T> BlockExecution<'_, T> {
     /// Runs the contract that `body` is addressed to. If `is_answered`, a lost history has run this
-    /// call, and its source has applied whatever that sent back.
+    /// call, and has sent its outgoing message.
     pub(super) fn call(
         &mut self,
         id: MessageId,
@@ -35,10 +35,12 @@ impl<T> BlockExecution<'_, T> {
         self.burned.add(source, burned.into());
         let CallOutput { writes, outgoing } = output?;
 
-        // protocol.md, section 6, "After a restore": the source is not answered twice.
+        // protocol.md, section 6, "After a restore": nothing is sent twice. Earlier releases called a
+        // third ledger again.
+        let repeats_onward_calls = self.is_of_earlier_release();
         let is_sent = |it: &Outgoing| match it {
-            Outgoing::Reply(_) => is_answered,
-            Outgoing::Call { ledger, .. } => is_answered && *ledger == source,
+            Outgoing::Call { ledger, .. } if repeats_onward_calls && *ledger != source => false,
+            _ => is_answered,
         };
         let sent = outgoing.filter(|it| !is_sent(it)).map(|outgoing| {
             let (Outgoing::Reply(data) | Outgoing::Call { input: data, .. }) = &outgoing;
