@@ -346,6 +346,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [tops-13: a dismissed refund was called refunded after an upgrade](bug-tops-13.md)
 - [ops-4: a second restore barred the statements about the first](bug-ops-4.md)
 - [ops-8: a claim from after the backup was paid twice](bug-ops-8.md)
+- [uops-1: a refund that had been paid out was credited again (partly open)](bug-uops-1.md)
 - [ucore-1, ucore-2: a restore repeated a contract's call to a third ledger (partly open)](bug-ucore-1.md)
 - [uops-4: a lost credit was listed under another message's id](bug-uops-4.md)
 - [uops-2: a statement about two restores debited a payment twice](bug-uops-2.md)

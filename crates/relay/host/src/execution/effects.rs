@@ -36,7 +36,9 @@ impl<T> BlockExecution<'_, T> {
             (Content::Refusal { of, refund: Some((asset, amount)), .. }, Some(_))
                 if asset.index() < assets && amount <= MAX_AMOUNT =>
             {
-                if self.credit(id, body, asset, amount, ledger).is_err() {
+                if self.may_be_paid_out(id, asset, ledger)
+                    || self.credit(id, body, asset, amount, ledger).is_err()
+                {
                     let account = AccountAddress::new(body.to).or(Err(MessageError::Malformed))?;
                     let asset = *self.host.relay_state.successors().get(&asset).unwrap_or(&asset);
                     let claim = Claim { account, asset, amount, cause: Cause::Refund(of) };

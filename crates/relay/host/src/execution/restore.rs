@@ -2,8 +2,8 @@
 //! (protocol.md, section 6, "After a restore").
 
 use tidewater_protocol::{
-    Announcement, Era, LedgerId, LimitChange, LostTransfer, MAX_AMOUNT, MessageId, ProvenDelivery,
-    Reconciliation, ReconciliationPage, Sequence, VerifyError,
+    Announcement, AssetId, Era, LedgerId, LimitChange, LostTransfer, MAX_AMOUNT, MessageId,
+    ProvenDelivery, Reconciliation, ReconciliationPage, Sequence, VerifyError,
 };
 
 use super::{BlockExecution, inbox::root_through};
@@ -162,6 +162,21 @@ impl<T> BlockExecution<'_, T> {
         let may_owe = ledger.lost_account_owes(body.to, asset)?
             || self.host.relay_state.restores().has_unreconciled_lane();
         may_owe.then_some(LostOutcome::Delivered)
+    }
+
+    /// Section 6, "After a restore": whether the lost history may have made a claim of the refund `id`, and
+    /// paid that to a lost account which has spent it. A deferred lane's debts are not known yet.
+    pub(super) fn may_be_paid_out(
+        &self,
+        id: MessageId,
+        asset: AssetId,
+        ledger: &impl Ledger,
+    ) -> bool {
+        let restores = self.host.relay_state.restores();
+        restores.may_have_applied(id)
+            && !self.is_of_earlier_release()
+            && (ledger.any_lost_account_owes(asset))
+                .is_some_and(|owes| owes || restores.has_deferred_lane())
     }
 
     /// If `body` repeats a refusal whose refund this ledger has lost in a restore of its own, makes

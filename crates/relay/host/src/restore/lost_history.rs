@@ -283,6 +283,11 @@ impl Restores {
         self.waiting.iter().find(|(_, it)| !it.is_deferred).map(|(other, _)| *other)
     }
 
+    /// Whether the governors have gone on without the reconciliation of any lane.
+    pub fn has_deferred_lane(&self) -> bool {
+        self.waiting.values().any(|it| it.is_deferred)
+    }
+
     /// Whether any lane waits for its reconciliation, even one that has been deferred.
     pub fn has_unreconciled_lane(&self) -> bool {
         !self.waiting.is_empty()
@@ -311,6 +316,11 @@ impl Restores {
         records
             .find(|it| sequence < it.answers_end && of >= it.lost_from)
             .map(|it| it.has_all_sends || it.refused_sends.contains(&of))
+    }
+
+    /// Whether message `id` was sent before its source learnt that the lost history had ended.
+    pub fn may_have_applied(&self, id: MessageId) -> bool {
+        self.records(id.lane.source).any(|it| id.sequence < it.answers_end)
     }
 
     /// Notes that message `id` announces a limit.

@@ -100,6 +100,10 @@ impl Ledger for Application {
         self.accounts.may_be_lost(account).then(|| restore.debt(account, asset) > 0)
     }
 
+    fn any_lost_account_owes(&self, asset: AssetId) -> Option<bool> {
+        self.restore.is_some().then(|| self.lost_debts(asset).next().is_some())
+    }
+
     fn sponsor(&self, contract: &[u8]) -> AccountId {
         self.sponsors.of(self.number(contract))
     }

@@ -98,18 +98,14 @@ impl Application {
     pub fn check_restored_claim(&self, order: &LimitOrder, host: &Host) -> Result<(), VerifyError> {
         let (source, relay) = (order.lane.source, host.relay_state());
         let LimitChange::PayOut { claim, asset, to, .. } = order.change else { return Ok(()) };
-        let restore = self.restore.as_ref().filter(|_| relay.is_restored_claim(source, claim));
-        let Some(restore) = restore else { return Ok(()) };
+        if self.restore.is_none() || !relay.is_restored_claim(source, claim) {
+            return Ok(());
+        }
         // limits.md, "Lost transfers": the debts come with the reconciliations.
         if let Some(ledger) = relay.awaited_reconciliation() {
             return Err(VerifyError::ClaimUnreconciled { ledger });
         }
-        let debts = restore
-            .debts
-            .iter()
-            .filter(|((account, of), _)| *of == asset && self.accounts.may_be_lost(*account));
-        let mut uncovered =
-            BTreeMap::from_iter(debts.map(|((account, _), debt)| (*account, *debt)));
+        let mut uncovered = BTreeMap::from_iter(self.lost_debts(asset));
         for (lane, number, open) in host.limits().open_claims().filter(|it| it.2.asset == asset) {
             let Some(debt) = uncovered.get_mut(&self.number(&open.account)) else { continue };
             // The pay-out of a debtor's own claim takes its debt.
@@ -126,6 +122,14 @@ impl Application {
             }
             None => Ok(()),
         }
+    }
+
+    /// The accounts that a restore has lost and that owe `asset`, each with its debt.
+    pub(super) fn lost_debts(&self, asset: AssetId) -> impl Iterator<Item = (AccountId, u128)> {
+        let debts = self.restore.iter().flat_map(|it| it.debts.iter());
+        debts.filter_map(move |(&(account, of), &debt)| {
+            (of == asset && self.accounts.may_be_lost(account)).then_some((account, debt))
+        })
     }
 
     fn add_debt(&mut self, account: AccountId, asset: AssetId, amount: u128) {
