@@ -36,6 +36,7 @@ def play(net):
     net.run("backup", "monday", "--ledger", "frankfurt")
     if NO_OUTCOME:
         net.run("limits", "pause", "frankfurt/new-york", *net.keys(2))
+        net.pay("frankfurt/1", "new-york/1", 1)  # No later outcome counts before this is applied.
     onward = bytes([7, 0]) + last.to_bytes(8, "little") + b"\1"
     flags = "--from", "new-york/5", "--to", f"frankfurt/{middle}", "--hex", onward.hex(), "--wait"
     status = f"/v1/messages/{net.json('send', 'call', *flags)['message']}"
