@@ -16,4 +16,4 @@ Four more failed only in the first run, which shared its 32 cores with builds an
 - `ten_thousand_long_polls_leave_room_for_everything_else_and_are_all_answered`: 503, for too many requests about one lane.
 - `a_listed_key_connects_from_a_new_address_while_a_crowd_floods_the_handshakes` and `a_waiting_delivery_does_not_keep_its_whole_request_in_memory`: a connection fell silent.
 
-In a later run, `each_stage_has_the_time_at_which_it_was_reached_and_not_that_of_asking` was told that its transaction had arrived 873 ms before it was sent. Only its source's times were early. A ledger's time may lag the wall clock in three ways: after a step of that clock, by half the round trip of a reading, and until the validators have answered. Which it was is not known: 21 runs with earlier blocks and restarts without validators showed no lag. The test assumed that there is none. It now lets the allowed skew pass before it releases each stage, and asserts the same order.
+In a later run, `each_stage_has_the_time_at_which_it_was_reached_and_not_that_of_asking` was told that its transaction had arrived 873 ms before it was sent. Only its source's times were early. A ledger's time may lag the wall clock in three ways: after a step of that clock, by half the round trip of a reading, and until the validators have answered. Which it was is not known: 21 runs with earlier blocks and restarts without validators showed no lag. The test assumed that there is none. Its first moment is now the time of the source's last block before the send. A pause of the allowed skew before each stage was tried first, and a second reader found that weaker.

@@ -1,7 +1,7 @@
 //! The command and the API name the cause of a message's delay, in the same words. Frozen lanes are
 //! tested in `accountability`, which has the Byzantine validators to freeze one.
 
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use serde_json::{Value, json};
 use tidewater_ledger_state::{AccountId, Action, Payload, SendRequest, Transaction};
@@ -12,13 +12,6 @@ use crate::driver::{LONG_TIMEOUT, SMALL, Up, Workspace, eventually};
 
 fn now_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().expect("a clock").as_millis() as u64
-}
-
-/// The present, returned once a ledger whose time lags by the allowed skew has passed it too.
-fn moment_past_on_every_clock() -> u64 {
-    let moment = now_ms();
-    std::thread::sleep(Duration::from_secs(2));
-    moment
 }
 
 /// One field of each step.
@@ -142,12 +135,22 @@ fn each_stage_has_the_time_at_which_it_was_reached_and_not_that_of_asking() {
     let (gateway, transaction) = (&Gateway::of(&up), &notices(workspace, 1));
     let id = &format!("0/{}", transaction.id());
     gateway.get(&format!("/v1/transactions/{id}/status")).refused(404, "not-yet");
+    // The source's time may lag the wall clock, so its own last block gives the first moment.
+    workspace.run("send notice --from 1/3 --to 0/9 --text hello");
+    let mut began = None;
+    eventually(|| {
+        let status = workspace.attempt("status 1/0/0").1;
+        let mut steps = status["timeline"].as_array().into_iter().flatten();
+        let applied = steps.find(|it| it["stage"] == "applied" && it["clock"] == "block");
+        began = applied.and_then(|it| it["time_ms"].as_u64());
+        began.is_some()
+    });
     workspace.run("nodes stop validator/0..1 relayer/0 ledger/0/0..1");
 
     // Each stage is held back until a moment that we know, and seen before the next is let go.
-    let mut moments = vec![moment_past_on_every_clock()];
+    let mut moments = Vec::from_iter(began);
     let mut release = |nodes: &str| {
-        moments.push(moment_past_on_every_clock());
+        moments.push(now_ms());
         workspace.run(&format!("nodes start {nodes}"));
     };
     std::thread::scope(|scope| {
