@@ -347,3 +347,9 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [ops-4: a second restore barred the statements about the first](bug-ops-4.md)
 - [ops-8: a claim from after the backup was paid twice](bug-ops-8.md)
 - [ops-13: an old plan abandoned a later loss](bug-ops-13.md)
+- [ufix-1: send ids are used again after a restore that lost no step (open)](bug-ufix-1.md)
+- [ufix-2: a listener misses an outcome from between a restore and its era (open)](bug-ufix-2.md)
+- [ufix-3: `RESET ALL` hid a widened column](bug-ufix-3.md)
+- [ufix-4: `limits pay-out` paid an address with a wrong checksum](bug-ufix-4.md)
+- [ufix-5: an `integer` column for steps overflows after a restore (open)](bug-ufix-5.md)
+- [ufix-6: a lost message is "not yet" until its source's recovery is ordered (open)](bug-ufix-6.md)

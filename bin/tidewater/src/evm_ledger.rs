@@ -29,6 +29,12 @@ pub fn parse_address(text: &str) -> Result<Address> {
     Ok(address)
 }
 
+/// An address on any kind of ledger, unless it is an EVM address whose checksum is wrong.
+pub fn checked_address(text: &str) -> Result<AccountAddress> {
+    verify_checksum(text)?;
+    Ok(text.parse()?)
+}
+
 /// An account of an EVM ledger, written `LEDGER/0x...`, or `LEDGER/NUMBER` for one of genesis.
 #[derive(Clone, Copy)]
 pub struct EvmAccount {

@@ -137,7 +137,7 @@ enum Subcommand {
         claim: u64,
         /// The account to pay, on the lane's destination. One that a restore has lost is paid only its
         /// debt, and the rest becomes a new claim [default: the claim's own]
-        #[arg(long, value_name = "ADDRESS")]
+        #[arg(long, value_name = "ADDRESS", value_parser = crate::evm_ledger::checked_address)]
         to: Option<AccountAddress>,
         /// For the sum that an earlier release left: the part to pay. The rest becomes a new claim
         #[arg(long)]

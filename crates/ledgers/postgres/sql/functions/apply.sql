@@ -53,6 +53,7 @@ declare
     -- other words depend on the server's language.
     raised constant text := E'^(?=[^"\n]*PL/pgSQL)(?:[^"\n]|"[^"]*")*RAISE[^"\n]*(?:\n|$)';
     raises constant text := nullif(current_setting('tidewater.raises', true), '');
+    types constant text := current_setting('tidewater.column_types', true);
     relations oid[];
     definitions text[];
     changed regclass;
@@ -74,7 +75,7 @@ begin
         raise sqlstate 'TW000';
     end if;
     -- This call is kept, and with it any RESET ALL in the owner's code.
-    perform set_config('tidewater.raises', raises, true);
+    perform set_config('tidewater.raises', raises, true), set_config('tidewater.column_types', types, false);
     fetch earlier into relations, definitions;
     close earlier;
     select relation into changed from unnest(relations, definitions) used (relation, definition)
