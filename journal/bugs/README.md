@@ -36,7 +36,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [use-13: `reconcile` signed a list that nobody saw](bug-use-13.md)
 - [api-13: three small false answers on a private network](bug-api-13.md)
 - [api-3: a lying gateway made `follow` skip outcomes](bug-api-3.md)
-- [api-18: a lying gateway makes `wait` call a refunded payment applied (open)](bug-api-18.md)
+- [api-18: a lying gateway made `wait` call a refunded payment applied](bug-api-18.md)
 - [sql-5: a lost send's id got another payment's outcome](bug-sql-5.md)
 - [api-7, record-6, lead-5: a delivered payment that a restore lost was called displaced](bug-api-7.md)
 - [record-1: a delivered and debited payment was called invalid](bug-record-1.md)

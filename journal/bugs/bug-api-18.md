@@ -1,10 +1,10 @@
-# api-18: a lying gateway makes `wait` call a refunded payment applied (open)
+# api-18: a lying gateway made `wait` call a refunded payment applied
 
 **How it showed.** A check of clients and privacy found it. After the destination's restore, a proxy replayed the receipt of a lost block.
 
-**Cause.** A lost block's receipt still verifies, and no route proves that a restore kept a block.
+**Cause.** A lost block's receipt still verifies, and no route proved that a restore kept a block.
 
-**Attempts.** None is in the code.
+**Attempts that failed.**
 
 - Accept an older era's receipt if the source's own receipt agrees. A source withdraws those when it adopts the recovery.
 - Demand a header of the receipt's era that is at most 5 s old. That stopped the lie, and also [every kept receipt](bug-python-wait-kept.md) and [those of slow chains](bug-python-wait-chain.md), so we undid it.
@@ -12,6 +12,13 @@
 - Accept it if the new era's outbound head extends the receipt's, as `submit` does. Also rejected by reading: a lost block that sent nothing passes.
 - Compare its height with the backup's. The governors' order names no height, and a verifier takes any header of the new era with it.
 
-A fix needs the ledger to sign where each era began, and the gateway to serve that.
+**Fix.** A ledger already signs where each era began: the era's first header names its parent, which is of an earlier era. The gateway serves those two headers.
+Python takes the current era from a header that is at most 5 s old, and follows these pairs back to the receipt's era. The receipt's block is kept if it is no higher than that era's last.
+One pair would not do, since a later restore can abandon an era that had kept the block. A chain is exempt, because it is never restored. An agent now stores both headers, even if their blocks did nothing.
 
-**Test.** In `testing/regressions`, `api/api_18_python_wait_takes_lost_receipt.py` is expected to fail.
+**Test.** In `testing/regressions`, `api/api_18_python_wait_takes_lost_receipt.py` and `sql/python_wait_after_two_restores.py`. The tests of the second attempt's two regressions still pass.
+
+**Cost.** A receipt that is over 5 s old needs a newer header, which calls share. So `wait` times out while the destination makes no blocks, and is delayed if this machine's clock is over 5 s ahead.
+If the pair is pruned, or an earlier release's agent did not store it, a kept receipt is "too old to know".
+
+**What remains.** `proof` does not check the source's blocks in this way, and a forgery's receipt is in a block that was kept.

@@ -8,4 +8,4 @@
 
 **Test.** In `testing/regressions`, `evm/python_wait_on_slow_chain.py`.
 
-**Cost.** api-18 is open.
+**Cost.** api-18 was open again, until [its present fix](bug-api-18.md), which asks every ledger but a chain for a header.

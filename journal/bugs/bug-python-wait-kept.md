@@ -8,4 +8,4 @@
 
 **Test.** In `testing/regressions`, `api/python_wait_takes_kept_receipt.py`.
 
-**Cost.** api-18 is open.
+**Cost.** api-18 was open again, until [its present fix](bug-api-18.md), which tells the two apart.

@@ -1,5 +1,4 @@
 # test: python_wait_takes_no_receipt_that_a_restore_lost
-#   fails with: BUG: `wait` says applied of a refunded payment
 #   bug: api-18
 """Long after its destination's restore, a lying gateway makes Python's `wait` report a refunded
 payment as applied.

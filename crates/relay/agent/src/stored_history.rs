@@ -1,11 +1,11 @@
 //! A ledger's blocks and outbound lanes as records: those that each block adds, and those that its
 //! store may prune.
 
-use std::sync::Arc;
+use std::{mem::replace, sync::Arc};
 
 use tidewater_connector::api::{CommitRequest, Record};
-use tidewater_host::{BlockOutput, Host, StorageUsage};
-use tidewater_protocol::{Frontier, Lane};
+use tidewater_host::{BlockEvents, BlockOutput, Host, StorageUsage};
+use tidewater_protocol::{Frontier, Header, Lane};
 
 use crate::effects::NoEvent;
 use crate::inbox_archive::{Batch, InboxArchive, ReadDeliveries};
@@ -26,11 +26,14 @@ pub struct StoredHistory {
     pub inbox: Arc<InboxArchive>,
     /// The records that are being prepared for the inbox archive.
     inbox_batch: Option<Batch>,
+    /// The newest header, unless it is known to be stored.
+    unstored: Option<Header>,
 }
 
 impl StoredHistory {
     pub fn new(host: &Host, (outboxes, retention, usage, inbox): Parts) -> Self {
-        let mut history = Self { outboxes, retention, usage, inbox, inbox_batch: None };
+        let unstored = Some(host.header().clone()).filter(|it| it.entries.size == 0);
+        let mut history = Self { outboxes, retention, usage, inbox, inbox_batch: None, unstored };
         history.update_outboxes(host);
         history
     }
@@ -55,8 +58,17 @@ impl StoredHistory {
                 added.push(record);
             }
         }
-        // The headers of an idle ledger's heartbeats are not stored.
-        if !events.is_empty() || !sent.is_empty() {
+        // The headers of an idle ledger's heartbeats are not stored, except for the two between which
+        // an era begins. Those prove which blocks a restore has kept.
+        let newest_start = host.relay_state().recoveries().last();
+        let begins_era = newest_start.is_some_and(|it| it.header.height == header.height);
+        let is_stored = begins_era || !events.is_empty() || !sent.is_empty();
+        let parent = replace(&mut self.unstored, (!is_stored).then(|| header.clone()));
+        let no_events = BlockEvents::default();
+        let parent = parent.as_ref().filter(|_| begins_era).map(|it| (it, &no_events, 0));
+        for (header, events, kept_bytes) in
+            parent.into_iter().chain(is_stored.then_some((header, events, kept_bytes)))
+        {
             let record = records.encode(Log::Headers, header.height.0, &(header, events));
             let (bytes, released) =
                 (record.data.len() + kept_bytes, self.retention.released(Log::Headers));

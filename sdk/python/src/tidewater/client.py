@@ -30,7 +30,7 @@ from .gateway import PAUSE_S, Gateway, Problem, TooOld, hexadecimal
 from .genesis import Genesis
 from .header import Header, SignedHeader
 from .keys import Key
-from .outcome import BatchWithProof, BoundReceipt, OutcomeProof, read_proof_file
+from .outcome import BatchWithProof, BoundReceipt, OutcomeProof, Settled, read_proof_file
 from .receipt import REASONS, Accepted, Applied, Executed, Receipt, Verdict
 from .status import Status
 from .transaction import Account, Action, Call, Notice, Order, Send, Transaction, Transfer
@@ -48,6 +48,9 @@ used it, and once that record is pruned nothing can prove so."""
 RACES_BEFORE_SKIPPING = 3
 """After losing so many nonces in a row, a signer skips ahead. Its rival soon fills the gap."""
 LONGEST_SKIP = 1 << 16
+
+ERA_TTL_MS = 5000
+"""How long a header counts as showing its ledger's current era. A restore takes longer."""
 
 
 @dataclass(frozen=True)
@@ -67,6 +70,10 @@ class Outcome:
     def held(self) -> bool:
         """Whether the value became a claim of the recipient. Do not send it again."""
         return self.refused == "Suspended"
+
+
+def _now_ms() -> int:
+    return int(time.time() * 1000)
 
 
 def _says_the_same(sent: Message, meant: Message) -> bool:
@@ -109,6 +116,8 @@ class Client:
         self._last_signed_s: dict[tuple[int, int], float] = {}
         self._called_invalid: dict[str, Transaction] = {}
         self._never_sent: WeakSet[Transaction] = WeakSet()
+        self._newest_seen: dict[int, Header] = {}
+        self._last_before_era: dict[tuple[int, int], Header] = {}
         Client._instances.add(self)
 
     @staticmethod
@@ -212,7 +221,7 @@ class Client:
         return self._settle(transaction)[0]
 
     def _settle(self, transaction: Transaction) -> tuple[Receipt, Executed]:
-        asked_ms = int(time.time() * 1000)
+        asked_ms = _now_ms()
         with self._nonce_lock:
             is_first_try = transaction in self._never_sent
             self._never_sent.discard(transaction)
@@ -335,11 +344,11 @@ class Client:
         raise Problem({"type": "/problems/number-reused", "detail": detail})
 
     def _applied(self, name: MessageId, **query: str) -> tuple[Message, Outcome]:
-        path = f"/v1/messages/{name}/receipt"
+        path, since_ms = f"/v1/messages/{name}/receipt", _now_ms() - ERA_TTL_MS
         # At least one poll must end within the patience, so that its "not yet" is heard.
         wait_ms = min(10_000, int(self._patience_s * 1000 / 3))
         answer = self._gateway.ask(path, wait_ms=wait_ms, **query)
-        outcome = next(self._outcomes(answer, name))
+        outcome = next(self._outcomes(answer, name, since_ms))
         batch_with_proof = decode(BatchWithProof, hexadecimal(answer, "excerpt"))
         receipt = decode(Receipt, hexadecimal(answer, "receipt"))
         self._under_current_keys(BoundReceipt(batch_with_proof, receipt).verify)
@@ -360,6 +369,7 @@ class Client:
         """
         source, destination = self.units.ledger(source), self.units.ledger(destination)
         path = f"/v1/lanes/{source}/{destination}/receipts"
+        since_ms = _now_ms() - ERA_TTL_MS
         header = self._newest(destination)[0]
         # With these a new connection, too, hears of a recovery since this call.
         adopted = header.row(source).adopted if source < header.lane_counts[0] else 0
@@ -367,7 +377,7 @@ class Client:
             query = {"from": start, "era": header.era, "adopted": adopted}
             for answer in self._gateway.events(path, **query):
                 first = MessageId(source, destination, start)
-                for outcome in self._outcomes(answer, first, (header.era, adopted)):
+                for outcome in self._outcomes(answer, first, since_ms, (header.era, adopted)):
                     start += 1
                     yield outcome
                     # The rest of this receipt is of messages that a restore has lost.
@@ -379,6 +389,13 @@ class Client:
 
         Between ledgers of genesis, its `encode` is the file for `tidewater verify`.
         """
+        since_ms = _now_ms() - ERA_TTL_MS
+        proof = self._proof(message)
+        if isinstance(proof.shown, Settled):
+            self._require_block_kept(proof.shown.receipt.signed_header.header, since_ms)
+        return proof
+
+    def _proof(self, message: Message | MessageId | str) -> OutcomeProof:
         name = self._name(message)
         answer = self._gateway.ask(f"/v1/messages/{name}/proof")
         proof, genesis = read_proof_file(hexadecimal(answer, "proof"), self.genesis)
@@ -392,7 +409,7 @@ class Client:
 
     def read(self, message: Message | MessageId | str) -> Body:
         """What the message says, from its proof."""
-        return decode(Body, self.proof(message).shown.message().body)
+        return decode(Body, self._proof(message).shown.message().body)
 
     def convictions(self) -> Iterator[VerifiedEvidence]:
         """The recorded evidence. Ends in `TimeoutError` if a ledger's cannot be read in full."""
@@ -458,14 +475,8 @@ class Client:
         A receipt from before a restore still verifies, though the ledger may have lost its block.
         So the header must be of its era, or else have the messages that its transaction sent.
         """
-        header = newest = receipt.signed_header.header
-        deadline = time.monotonic() + self._patience_s
-        while newest.time_ms < since_ms:
-            if newest is not header:
-                if time.monotonic() > deadline:
-                    raise TimeoutError("the ledger shows no block as new as this machine's clock")
-                time.sleep(PAUSE_S / 10)
-            newest = self._newest(header.ledger)[0]
+        header = receipt.signed_header.header
+        newest = self._header_since(header, since_ms)
         if newest.era <= header.era:
             return
         if not isinstance(entry.verdict, Accepted):
@@ -481,16 +492,69 @@ class Client:
         proof = decode(Consistency, hexadecimal(answer, "consistency"))
         verify_consistency(old, later.row(destination).outbound, proof)
 
+    def _require_block_kept(self, header: Header, since_ms: int) -> None:
+        """Requires proof that no restore before `since_ms` has lost the block of `header`.
+
+        An era's first header names its parent, which is the last block that the era has kept.
+        """
+        if header.ledger >= len(self.genesis.ledgers):
+            self.discover()
+        # A chain is never restored, and its newest header is as old as its finality takes.
+        if any(it.is_evm for it in self.genesis.ledgers[header.ledger :][:1]):
+            return
+        last = self._header_since(header, since_ms)
+        if last.era <= header.era:
+            return
+        while last.era > header.era:
+            last = self._last_before(header.ledger, last.era)
+        is_kept = last.era == header.era and header.height <= last.height
+        require(is_kept, "OtherEra", "a receipt of a block that a restore has lost")
+
+    def _last_before(self, ledger: int, era: int) -> Header:
+        """The verified header from which `era` went on."""
+        if (ledger, era) not in self._last_before_era:
+            answer = self._gateway.ask(f"/v1/ledgers/{ledger}/header", start_of=era)
+            first = self._verified_header(ledger, answer, "first_of_era")
+            last = decode(SignedHeader, hexadecimal(answer, "last_before_era")).header
+            is_boundary = first.parent == last.digest() and last.era < first.era == era
+            require(is_boundary, "OtherEra", f"headers that do not begin era {era}")
+            self._last_before_era[ledger, era] = last
+        return self._last_before_era[ledger, era]
+
+    def _header_since(self, known: Header, since_ms: int) -> Header:
+        """A header of the ledger of `known` that is no older than `since_ms`."""
+        deadline, pause_s = time.monotonic() + self._patience_s, 0.0
+        self._note(known)
+        while (newest := self._newest_seen[known.ledger]).time_ms < since_ms:
+            if pause_s and time.monotonic() > deadline:
+                raise TimeoutError("the ledger shows no block as new as this machine's clock")
+            time.sleep(pause_s)
+            self._newest(known.ledger)
+            pause_s = PAUSE_S / 10
+        return newest
+
+    def _note(self, header: Header) -> None:
+        seen = self._newest_seen.get(header.ledger, header)
+        self._newest_seen[header.ledger] = max(seen, header, key=lambda it: (it.era, it.height))
+
     def _newest(self, ledger: int, **query: str) -> tuple[Header, dict[str, Any]]:
         """A verified header, which the gateway says is the newest, and its whole answer."""
         answer = self._gateway.ask(f"/v1/ledgers/{ledger}/header", **query)
-        signed = decode(SignedHeader, hexadecimal(answer, "header"))
+        return self._verified_header(ledger, answer, "header"), answer
+
+    def _verified_header(self, ledger: int, answer: dict[str, Any], field: str) -> Header:
+        signed = decode(SignedHeader, hexadecimal(answer, field))
         self._under_current_keys(signed.verify)
         require(signed.header.ledger == ledger, "WrongLedger", signed.header.ledger)
-        return signed.header, answer
+        self._note(signed.header)
+        return signed.header
 
     def _outcomes(
-        self, answer: dict[str, Any], first: MessageId, eras: tuple[int, int] | None = None
+        self,
+        answer: dict[str, Any],
+        first: MessageId,
+        since_ms: int,
+        eras: tuple[int, int] | None = None,
     ) -> Iterator[Outcome]:
         """Of `first`, which the receipt must cover, and of those after it in the receipt.
 
@@ -513,6 +577,7 @@ class Client:
         if eras and (header.era > eras[0] or adopted > eras[1]):
             detail = "a recovery may have reused this lane's numbers"
             raise Problem({"type": "/problems/recovered", "detail": detail})
+        self._require_block_kept(header, since_ms)
         for sequence in range(first.sequence, entry.sequences.end):
             refused = refund = None
             if refusal := refusals.get(sequence):

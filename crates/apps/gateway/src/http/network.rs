@@ -1,13 +1,13 @@
 //! Routes about the network as a whole.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, num::NonZeroU64};
 
 use axum::{Extension, Json};
 use serde::{Deserialize, Serialize};
 use tidewater_connector::LedgerError;
 use tidewater_net::LedgerEntry;
 use tidewater_protocol::{AccountAddress, AssetInfo, Digest, Encode, LedgerKind};
-use tidewater_protocol::{Decode, Lane, LedgerId, TreeHead};
+use tidewater_protocol::{Decode, Era, Lane, LedgerId, TreeHead};
 use utoipa::{IntoParams, ToSchema};
 
 use super::problem::ProblemKind;
@@ -103,6 +103,10 @@ pub struct NewestHeader {
     header: String,
     /// If it was asked for, the consistency proof from the given head of a lane to the header's, in hex.
     consistency: Option<String>,
+    /// If it was asked for, the given era's first `SignedHeader`, in hex.
+    first_of_era: Option<String>,
+    /// That header's parent, in hex.
+    last_before_era: Option<String>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -111,6 +115,9 @@ pub struct EarlierHead {
     /// A destination's number and an earlier `TreeHead` of the lane to it, in hex. A proof that the
     /// header extends that head shows that no restore has lost its messages.
     extending: Option<String>,
+    /// An era. The headers between which it began show which earlier blocks the ledger has kept.
+    #[param(value_type = Option<u64>, minimum = 1)]
+    start_of: Option<NonZeroU64>,
 }
 
 /// A ledger's newest header. Its era tells a current receipt from one of a history that was lost.
@@ -123,7 +130,7 @@ pub struct EarlierHead {
 pub async fn header(
     Extension(gateway): Shared,
     Path(path): Path<LedgerPath>,
-    Query(EarlierHead { extending }): Query<EarlierHead>,
+    Query(EarlierHead { extending, start_of }): Query<EarlierHead>,
 ) -> HttpResult<Json<NewestHeader>> {
     let ledger = gateway.observer.network.register().parse_ledger(&path.ledger)?;
     let newest = gateway.observer.client.newest(ledger).await?;
@@ -140,7 +147,15 @@ pub async fn header(
             proof => proof.ok().map(|it| hex::encode(it.to_bytes())),
         };
     }
-    Ok(Json(NewestHeader { header: hex::encode(newest.proof().to_bytes()), consistency }))
+    let mut boundary = [None, None];
+    if let Some(era) = start_of {
+        let chain = &gateway.observer.ledger(ledger)?.chain;
+        let headers = chain.era_boundary(newest.header(), Era(era.get())).await?;
+        boundary = headers.map(|it| Some(hex::encode(it.proof().to_bytes())));
+    }
+    let (header, [last_before_era, first_of_era]) =
+        (hex::encode(newest.proof().to_bytes()), boundary);
+    Ok(Json(NewestHeader { header, consistency, first_of_era, last_before_era }))
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -14,7 +14,7 @@ use std::{
 use parking_lot::Mutex;
 use tidewater_connector::{LedgerError, Source};
 use tidewater_ledger_client::Client;
-use tidewater_protocol::{Era, Header, Height};
+use tidewater_protocol::{Era, Header, Height, VerifiedHeader};
 use tokio::sync::OnceCell;
 
 /// The most headers of one ledger, and the least.
@@ -117,6 +117,26 @@ impl HeaderCache {
         holds: impl Fn(&Header) -> bool,
     ) -> Option<Arc<Header>> {
         Some(self.search(tip, holds).await?.0)
+    }
+
+    /// Returns the last header before `era` in the history of `tip`, and the header after it.
+    pub async fn era_boundary(
+        &self,
+        tip: &Header,
+        era: Era,
+    ) -> Result<[VerifiedHeader; 2], LedgerError> {
+        self.on_tip(tip);
+        let found = self.first(&Arc::new(tip.clone()), |it| it.era >= era).await;
+        let height = found.ok_or(LedgerError::NotYet)?.height;
+        let last = self.source.header_at(Height(height.0.saturating_sub(1))).await?;
+        let first = self.source.header_at(height).await?;
+        let is_boundary = last.header().era < era && era <= first.header().era;
+        if !is_boundary || first.header().parent != last.header().digest() {
+            // A stale replica may have given the search a header of a lost history.
+            self.headers.lock().clear();
+            return Err(LedgerError::Unavailable(format!("the start of era {era} was not found")));
+        }
+        Ok([last, first])
     }
 
     /// Bounds an unfinished [`first`](Self::first): returns the newest cached header that fails
