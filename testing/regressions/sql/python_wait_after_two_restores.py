@@ -102,4 +102,6 @@ with Bank("postgres,reference", checkpoint_ms=20) as net:
     told = [wait(kept), wait(lost)]
     lies[START_OF] = first_start
     told.append(wait(lost))
-    verdict(told == [None, "OtherEra", "OtherEra"], f"for a kept and a lost block, `wait` gave {told}")
+    verdict(
+        told == [None, "OtherEra", "OtherEra"], f"for a kept and a lost block, `wait` gave {told}"
+    )
