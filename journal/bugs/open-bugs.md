@@ -24,10 +24,9 @@ The README's [known issues](../../README.md#known-issues) say what each costs a 
 
 `git grep -e 'fails with:' -e should_panic` finds the tests that are expected to fail. The script of a find such as ops-8 is `testing/regressions/ops/ops_8_*.py`.
 
-These scripts declare no test yet, because they hang on a race, a quick machine or a mount namespace, repeat another, or have not run twice: api-1, api-8, api-12, api-16, api-17, api-18, core-3, core-5, core-7, lead-1, lead-3, lead-4, lead-6, lead-10, lead-12, lead-14, lead-18, ops-5, ops-6, ops-7, ops-14, record-1, record-3, record-5, record-6, record-8, sql-3, sql-9, sql-14, sql-15, store-4, store-6, store-9, store-10.
+These scripts declare no test yet, because they hang on a race, a quick machine or a mount namespace, repeat another, or have not run twice: api-1, api-8, api-12, api-16, api-17, api-18, core-3, core-5, core-7, lead-1, lead-3, lead-4, lead-6, lead-10, lead-12, lead-14, lead-18, ops-7, ops-14, record-1, record-3, record-5, record-6, record-8, sql-3, sql-9, sql-14, sql-15, store-4, store-6, store-9, store-10.
 These scripts declare no test yet, because they hang on a race, a quick machine or a mount namespace, repeat another, or have not run twice: api-1, api-12, api-16, api-17, core-3, core-5, core-7, lead-1, lead-2, lead-3, lead-4, lead-10, lead-12, lead-18, ops-5, ops-6, ops-7, ops-14, record-1, record-3, record-5, record-6, record-8, sql-3, sql-9, sql-14, sql-15, store-3, store-4, store-6, store-7, store-8, store-9, store-10.
 
-- ops-5 now passes, and that shows no fix: the restored ledger goes on with no recovery, and nobody proves a fork.
 - core-5 passes too. Its forced pause did not cause the delay, although the code still charges wall time.
 - core-7 passed in its one run, under rules 1, with a dispute that froze the lane.
 

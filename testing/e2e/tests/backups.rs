@@ -5,6 +5,7 @@ mod driver;
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use driver::{LONG_TIMEOUT, OPENING_BALANCE, SMALL, Workspace, eur, eventually};
 use serde_json::{Value, json};
@@ -65,6 +66,12 @@ fn start(workspace: &Workspace, restored: &Value) {
     workspace.run(restored["next"][0].as_str().unwrap().split_once(' ').unwrap().1);
 }
 
+fn await_refusal(workspace: &Workspace) {
+    for replica in (0..4).map(|it| format!("ledger/0/{it}")) {
+        eventually(|| workspace.metric(&replica, "ledger_blocks_lost") == Some(1));
+    }
+}
+
 fn recover(workspace: &Workspace) {
     workspace.run("recovery propose plan.toml");
     for (step, ledger) in [("order", 0), ("reconcile", 0), ("adopt", 1)] {
@@ -100,9 +107,7 @@ fn with_only_a_backup_a_restore_cannot_tell_and_its_recovery_ends_with_exact_boo
     assert_eq!(changes(&restored), ["restored"; 4]);
     assert_eq!(restored["ledgers"][0]["nothing_lost"], false);
     start(workspace, &restored);
-    for replica in (0..4).map(|it| format!("ledger/0/{it}")) {
-        eventually(|| workspace.metric(&replica, "ledger_blocks_lost") == Some(1));
-    }
+    await_refusal(workspace);
     // Running on a copy does not make it current.
     assert_eq!(workspace.run("restore first")["ledgers"][0]["current"], json!([]));
     recover(workspace);
@@ -137,6 +142,8 @@ fn a_restore_takes_the_newest_intact_copy_keeps_what_it_replaces_and_can_be_repe
     }
     assert_eq!(restored["ledgers"][0]["nothing_lost"], false);
     start(workspace, &restored);
+    await_refusal(workspace);
+    recover(workspace);
     exchange(workspace);
     assert_books(workspace, exchanges + 1);
 }
@@ -190,6 +197,28 @@ fn a_loss_that_only_the_logs_of_votes_show_is_recovered_in_a_new_era() {
     exchange(workspace);
     assert_books(workspace, 2);
     assert_eq!(workspace.run("backup second")["ledgers"][0]["era"], 1);
+}
+
+#[test]
+fn a_ledger_of_one_replica_moves_with_no_order_but_does_not_go_back_without_one() {
+    let workspace = &Workspace::new();
+    let _up = Workspace::start(workspace.command(&format!("up --json {SMALL} --replicas 1")));
+    let while_stopped = |script: &str| {
+        workspace.run("nodes stop ledger/0/0");
+        let status = Command::new("sh").args(["-ec", script]).arg(data(workspace, 0)).status();
+        assert!(status.unwrap().success());
+        workspace.run("nodes start ledger/0/0");
+    };
+    exchange(workspace);
+    eventually(|| data(workspace, 0).join("store/seal").exists());
+    while_stopped(r#"mv "$0" "$0.old"; cp -a "$0.old" "$0""#);
+    exchange(workspace);
+    while_stopped(r#"rm -r "$0"; cp -a "$0.old" "$0""#);
+    eventually(|| workspace.metric("ledger/0/0", "ledger_blocks_lost") == Some(1));
+    assert_eq!(workspace.run("restore --ledger 0")["ledgers"][0]["current"], json!([]));
+    recover(workspace);
+    exchange(workspace);
+    assert_books(workspace, 3);
 }
 
 #[test]

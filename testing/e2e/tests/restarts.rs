@@ -60,6 +60,15 @@ fn restore_an_old_backup(workspace: &Workspace) {
     }
 }
 
+fn recover(workspace: &Workspace) {
+    workspace.run("recovery propose plan.toml");
+    for (step, ledger) in [("order", 0), ("reconcile", 0), ("adopt", 1)] {
+        let in_effect =
+            [0, 1].map(|governor| workspace.govern(step, ledger, governor)["in_effect"] == true);
+        assert_eq!(in_effect, [false, true], "{step}");
+    }
+}
+
 #[test]
 fn a_restored_ledger_refuses_to_sign_says_why_and_goes_on_with_one_replicas_newer_data() {
     let workspace = &Workspace::new();
@@ -76,6 +85,13 @@ fn a_restored_ledger_refuses_to_sign_says_why_and_goes_on_with_one_replicas_newe
     workspace.run("nodes stop ledger/0/3");
     copy(workspace, REPLICAS[3], "new", "");
     workspace.run("nodes start ledger/0/3");
+    // Nobody knows of a later block now, but a copy cannot show that there was none.
+    eventually(|| {
+        let health = health(workspace);
+        health.contains("too few replicas have their own data")
+            && !health.contains("it made height")
+    });
+    recover(workspace);
     pay(workspace, 1000);
     workspace.wait_for("balance 0/1", "/balances/EUR", eur(OPENING_BALANCE - 1011));
     workspace.wait_for("balance 1/1", "/balances/EUR", eur(OPENING_BALANCE + 1011));
@@ -87,12 +103,7 @@ fn a_restored_ledger_goes_on_at_once_in_a_new_era_when_its_governors_order_it() 
     let workspace = &Workspace::new();
     let _up = workspace.up(SMALL);
     restore_an_old_backup(workspace);
-    workspace.run("recovery propose plan.toml");
-    for (step, ledger) in [("order", 0), ("reconcile", 0), ("adopt", 1)] {
-        let in_effect =
-            [0, 1].map(|governor| workspace.govern(step, ledger, governor)["in_effect"] == true);
-        assert_eq!(in_effect, [false, true], "{step}");
-    }
+    recover(workspace);
     pay(workspace, 1000);
     // The payment of 10 was credited, and the reconciliation has made its lost debit again.
     workspace.wait_for("balance 0/1", "/balances/EUR", eur(OPENING_BALANCE - 1011));

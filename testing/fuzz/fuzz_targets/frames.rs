@@ -56,6 +56,7 @@ async fn play(context: Context, edits: &[[u8; 4]]) {
         let wal = ConsensusWal::with_laps_of(64 << 10, &MemoryDisk::new()).unwrap();
         wal.record_first_start().unwrap();
         let setup = Setup {
+            has_current_store: false,
             config: CONFIG.clone(),
             key: replica_key(LEDGER, me),
             store: Store::open(Arc::new(MemoryDisk::new()), options).unwrap(),

@@ -1,8 +1,9 @@
+# test: a_restored_quiet_ledger_signs_no_lost_height_again
+#   bug: ops-5
 """A ledger that is restored by backups.md forks and is frozen, if no payment has crossed its lanes
 since the backup.
 
-Every validator and the relayer run throughout. backups.md says that the ledger then either signs
-nothing, or goes on.
+Every validator and the relayer run throughout. The ledger must sign nothing until its recovery.
 
 --control: london makes one payment after the backup. It then signs nothing, and is recovered.
 """
@@ -34,9 +35,10 @@ def play(net):
         until(lambda: net.is_ready("ledger/0/0") or is_lost(), 60),
         "london neither runs nor reports a loss",
     )
-    if is_lost():
-        net.show("health")
-        net.recover(0, "plan.toml", [1])
+    if not is_lost():
+        return ["london signs in its old era, with nothing to show that it has lost no block"]
+    net.show("health")
+    net.recover(0, "plan.toml", [1])
     time.sleep(5)
     pays = net.pays("london", "frankfurt", 15)
     is_frozen = "by a fork of ledger london" in net.show("health").text

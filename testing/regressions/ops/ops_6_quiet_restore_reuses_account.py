@@ -1,3 +1,5 @@
+# test: a_restored_quiet_ledger_gives_no_lost_account_to_another_user
+#   bug: ops-5
 """After a restore, a lost account's number is given to somebody else, who gets its owner's
 payments.
 

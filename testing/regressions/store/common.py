@@ -153,6 +153,17 @@ class Net:
     def json(self, *args, check=True):
         return json.loads(self.run(*args, "--json", check=check).stdout)
 
+    def recover(self):
+        """Follows after-a-restore.md for london."""
+        until(lambda: "old backup" in self.run("health", check=False).stdout, 90) or failed(
+            "london asks for no recovery"
+        )
+        self.run("recovery", "propose", "plan.toml")
+        for ledger, *step in ((0, "order"), (0, "reconcile"), (1, "adopt", "--from", "london")):
+            for governor in (0, 1):
+                key = self.dir / f"faucet/governor-{ledger}-{governor}.key"
+                self.run("recovery", step[0], "plan.toml", *step[1:], "--key", key)
+
     def config(self, name):
         return self.host / f"{name.replace('/', '-')}.toml"
 

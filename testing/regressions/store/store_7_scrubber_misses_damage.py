@@ -50,6 +50,7 @@ with Net() as net:
     shutil.rmtree(net.data(NAME))
     net.run("restore", "backup", "--ledger", "london", check=False)
     net.run("nodes", "start", "validator/0..3", ALL, check=False)
+    net.recover()
     until(lambda: net.balance("london/7"), 60) or failed("london did not come back")
     net.run("nodes", "start", "relayer/0")
     has_arrived = until(lambda: net.balance("frankfurt/7") not in (opening, None), 60)

@@ -46,6 +46,8 @@ with Net() as net:
             time.sleep(1)
             shutil.rmtree(net.data(name))
         net.run("nodes", "start", *names, check=False)
+        if len(lost) > 2:
+            net.recover()
 
         def is_healthy():
             return (

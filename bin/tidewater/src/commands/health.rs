@@ -298,7 +298,16 @@ fn conditions(Health { conditions, ledgers, .. }: &Health) -> Vec<String> {
         Some(format!(
             "Ledger {ledger} was restored from an old backup, or wiped, and refuses to sign: it made \
              height {lost} final, and its data ends at {held}. Start it from a replica or a copy that has \
-             the newer data. If there is none, its governors must order a recovery: see `tidewater recovery --help`.{others}{doubt}"
+             the newer data. If that is not enough, its governors must order a recovery: see `tidewater recovery --help`.{others}{doubt}"
+        ))
+    });
+    let unproven = ledgers.iter().filter(|it| !it.live).filter_map(|LedgerHealth { ledger, .. }| {
+        let waiting = conditions.iter().filter(|it| it.ledger == *ledger && it.unproven);
+        let (held, ledger) = (waiting.map(|it| it.height).max()?, names::ledger(*ledger));
+        Some(format!(
+            "Ledger {ledger} was restored from an old backup, or has lost most of its disks, and refuses to sign: \
+             its data ends at {held}, and too few replicas have their own data to show that no later block was final. \
+             Start those that are down. If that is not enough, its governors must order a recovery: see `tidewater recovery --help`."
         ))
     });
     let without_witnesses = ledgers.iter().filter_map(|LedgerHealth { ledger, .. }| {
@@ -359,6 +368,7 @@ fn conditions(Health { conditions, ledgers, .. }: &Health) -> Vec<String> {
         ),
     ];
     restored
+        .chain(unproven)
         .chain(without_witnesses)
         .chain(without_votes)
         .chain(without_blocks)

@@ -128,7 +128,8 @@ fn describe(ledger: LedgerId, restored: &Restored) -> Vec<String> {
     } else {
         format!(
             "Cannot tell whether ledger {name} has lost blocks. Current stores: {count}, of {needed} \
-             needed. If another host's disk survives, start its replica and repeat this."
+             needed. If another host's disk survives, start its replica and repeat this. Otherwise \
+             the ledger signs nothing until its governors order a recovery."
         )
     };
     let line = |RestoredReplica { replica, newest, change }: &RestoredReplica| {

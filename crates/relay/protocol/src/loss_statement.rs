@@ -9,7 +9,7 @@ use crate::{
     SigningKey, VerifyError, Versioned, canonical, quorum,
 };
 
-/// An unverified statement by replicas that each voted to finalize a block which it no longer has.
+/// An unverified statement by replicas that a later block than their newest was, or may have been, final.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LossStatement {
     /// The checkpoint of the newest block that they still have.

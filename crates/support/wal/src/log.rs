@@ -190,6 +190,13 @@ impl<S: WalStorage> Wal<S> {
         u128::from(self.opened_at) < HighWaterMark::read(path)
     }
 
+    /// Whether there is a high-water mark at `path`, at which the log ended when it was opened.
+    pub fn ends_at_mark(&self, path: &Path) -> bool {
+        let mark = HighWaterMark::read(path);
+        // A kill may fall between a record and its mark.
+        mark > 0 && (mark..=mark + 1).contains(&self.opened_at.into())
+    }
+
     /// Keeps a high-water mark at `path` from now on. It must lie outside the log's folder.
     pub fn keep_high_water_mark(&mut self, path: &Path) -> io::Result<()> {
         HighWaterMark::create(path, self.next_number.into()).map(|it| self.high_water_mark = it)

@@ -67,6 +67,8 @@ pub async fn live(
         wal.record_first_start()?;
     }
     let setup = Setup {
+        // Simulated disks have no seals, so each passes for current, as after a rollback of a whole disk.
+        has_current_store: true,
         config,
         key,
         store,

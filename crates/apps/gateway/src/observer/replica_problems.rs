@@ -44,6 +44,9 @@ pub struct ReplicaCondition {
     /// Whether the replica's store lacks a block that it once voted to finalize.
     #[serde(skip)]
     pub lacks_voted_block: bool,
+    /// Whether too few replicas have their own data to show that the ledger has lost no final block.
+    #[serde(skip)]
+    pub unproven: bool,
     /// How far the replica's clock is ahead of the validators' clocks, or 0 if it is within the
     /// allowed skew.
     pub clock_error_ms: i64,
@@ -67,7 +70,7 @@ pub struct ReplicaCondition {
     /// The proof of the lost height, which has been verified.
     #[serde(skip)]
     lost: Option<LossProof>,
-    /// The replica's unverified statement that it lacks a block which it voted to finalize.
+    /// The replica's unverified statement that its ledger may have lost blocks.
     #[serde(skip)]
     loss_statement: Option<LossStatement>,
     /// The newest block of a replica that waits for other ledgers and holds no evidence.
@@ -224,6 +227,7 @@ impl ReplicaDiagnostics {
             lost_committee,
             lacks_voted_block,
             has_current_store: _,
+            unproven,
             loss_statement,
             waiting_at,
         } = reply;
@@ -232,6 +236,7 @@ impl ReplicaDiagnostics {
             || awaits_validators
             || awaits_operator
             || lacks_voted_block
+            || unproven
             || clock_error_ms != 0
             || repairing
             || backfilling
@@ -245,6 +250,7 @@ impl ReplicaDiagnostics {
             awaits_validators,
             awaits_operator,
             lacks_voted_block,
+            unproven,
             awaits_ledgers: self
                 .network
                 .ledgers()

@@ -38,14 +38,20 @@ async fn report_health(replica: &Replica, metrics: &Metrics) {
     let passes = metrics.counter("storage_scrub_passes", "Times that the whole store was checked");
     let lost = metrics.gauge(
         "ledger_blocks_lost",
-        "Whether the ledger made a block final that no running replica has",
+        "Whether the ledger made, or may have made, a block final that no running replica has",
     );
     let clock = metrics.gauge(
         "clock_error_ms",
         "How far the clock is ahead of the validators', if beyond the skew",
     );
     loop {
-        lost.set(matches!(replica.restart_refusal(), Some(RestartRefusal::Restored(_))).into());
+        lost.set(
+            matches!(
+                replica.restart_refusal(),
+                Some(RestartRefusal::Restored(_) | RestartRefusal::Unproven)
+            )
+            .into(),
+        );
         clock.set(replica.clock_error_ms());
         repairing.set(replica.store().salvageable().is_some().into());
         passes.inc_by(replica.scrub_passes.load(Ordering::Relaxed) - passes.get());

@@ -64,6 +64,8 @@ pub enum RestartRefusal {
     AwaitsLedgers(Vec<LedgerId>),
     /// The ledger once finalized this header, and no running replica has it.
     Restored(Finality),
+    /// Too few replicas have their own store or log of votes to show that no final block is lost.
+    Unproven,
     /// The replica has lost its log of votes, and the others decide no block without it. See
     /// [`Replica::vote_without_log`](crate::Replica::vote_without_log).
     LostVotes,
@@ -120,6 +122,7 @@ struct State {
     operators_word: Option<Vec<u16>>,
     is_ledger_stalled: bool,
     may_testify: bool,
+    has_current_store: bool,
     /// Each era after the first, with its first height.
     era_starts: Vec<(Era, Height)>,
     /// The newest voting era for a block of which this replica has voted since it joined.
@@ -298,6 +301,15 @@ impl Progress {
 
     pub fn set_may_testify(&self, may_testify: bool) {
         self.state.lock().may_testify = may_testify;
+    }
+
+    /// Whether this replica's store holds every block that it has ever signed.
+    pub fn has_current_store(&self) -> bool {
+        self.state.lock().has_current_store
+    }
+
+    pub fn set_current_store(&self, is_current: bool) {
+        self.state.lock().has_current_store = is_current;
     }
 
     /// Records the nonce in a peer's status request. A peer that votes sends none.

@@ -2,10 +2,10 @@
 //! which the replica ran, and so holds every block that the replica has signed.
 //!
 //! A replica seals its store only while it has caught up and votes. So neither a copy nor a new, empty
-//! store passes for current before the rejoin protocol has accepted it.
+//! store passes for current before the rejoin protocol has accepted it. The exception is a
+//! [move](accept_move) of the whole replica.
 
 use std::path::{Path, PathBuf};
-use std::sync::atomic::Ordering::Relaxed;
 use std::{fs, io};
 
 use tidewater_ledger_store::Store;
@@ -14,7 +14,9 @@ use tidewater_protocol::{Decode, Encode, Height};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
+use crate::consensus::simplex::ConsensusWal;
 use crate::error::FatalError;
+use crate::execution::executor::view_at;
 use crate::replica::Replica;
 use crate::timing::TIMERS;
 
@@ -36,9 +38,6 @@ pub fn is_seal(name: &str) -> bool {
 
 /// Seals the replica's store in these folders whenever that is due. It returns only on an error.
 pub async fn keep_renewed(folders: &[PathBuf], key: &Path, replica: &Replica) -> FatalError {
-    replica
-        .has_current_store
-        .store(folders.iter().any(|it| is_current(it, key, replica.store())), Relaxed);
     loop {
         let has_rejoined = replica.tip().borrow().is_some()
             && replica.progress.is_voting()
@@ -49,35 +48,60 @@ pub async fn keep_renewed(folders: &[PathBuf], key: &Path, replica: &Replica) ->
             sleep(TIMERS.join_poll).await;
             continue;
         }
-        replica.has_current_store.store(true, Relaxed);
-        let (file, noted) = (marker(key), folders.to_vec());
-        let noting = spawn_blocking(move || seal::note_folders(&file, &noted));
-        if let Err(error) = noting.await.map_err(io::Error::other).flatten() {
-            return FatalError::File(marker(key), error);
+        replica.progress.set_current_store(true);
+        let (folders, file, height) =
+            (folders.to_vec(), key.to_owned(), replica.store().committed());
+        match spawn_blocking(move || renew(&folders, &file, height)).await {
+            Ok(Ok(())) => sleep(seal::RENEWAL).await,
+            Ok(Err(error)) => return error,
+            Err(error) => return FatalError::File(marker(key), io::Error::other(error)),
         }
-        for folder in folders {
-            let (file, height) = (path(folder), replica.store().committed());
-            let renew =
-                move || seal::replace(&file, |stamp| (VERSION, (stamp, height)).to_bytes().into());
-            if let Err(error) = spawn_blocking(renew).await.map_err(io::Error::other).flatten() {
-                return FatalError::File(path(folder), error);
-            }
+    }
+}
+
+fn renew(folders: &[PathBuf], key: &Path, height: Height) -> Result<(), FatalError> {
+    seal::note_folders(&marker(key), folders)
+        .map_err(|error| FatalError::File(marker(key), error))?;
+    folders.iter().map(|it| path(it)).try_for_each(|file| {
+        let sealed = seal::replace(&file, |stamp| (VERSION, (stamp, height)).to_bytes().into());
+        sealed.map(drop).map_err(|error| FatalError::File(file, error))
+    })
+}
+
+/// Seals a store that has moved together with the replica's newest log of votes, `wal`. It must have
+/// been sealed where it was, and have the last block that the log voted to finalize.
+pub fn accept_move(
+    folders: &[PathBuf],
+    key: &Path,
+    store: &Store,
+    wal: &ConsensusWal,
+) -> Result<(), FatalError> {
+    let has_voted_block = match wal.newest_finalize_vote() {
+        Some((view, block)) => {
+            view <= view_at(store, store.committed())? || store.block(&block)?.is_some()
         }
-        sleep(seal::RENEWAL).await;
+        None => true,
+    };
+    match has_voted_block && folders.iter().any(|it| named_stamp(it, store).is_some()) {
+        true => renew(folders, key, store.committed()),
+        false => Ok(()),
     }
 }
 
 /// Whether `store`, which is in this folder, is the current one of the replica with this key file.
 pub fn is_current(folder: &Path, key: &Path, store: &Store) -> bool {
-    let read = || {
-        let stamp = seal::stamp_of(&path(folder)).ok()??;
-        let bytes = fs::read(path(folder)).ok()?.into();
-        let (version, (named, reached)) = <(u16, (Stamp, Height))>::from_bytes(bytes).ok()?;
-        (version == VERSION && named == stamp).then_some(reached)
-    };
+    let stamp = seal::stamp_of(&path(folder)).ok().flatten();
     !seal::is_superseded(&marker(key), folder)
-        && store.salvageable().is_none()
-        && read().is_some_and(|reached| reached <= store.committed())
+        && stamp.is_some()
+        && named_stamp(folder, store) == stamp
+}
+
+/// The stamp that the folder's seal names, if `store` still has all that was sealed.
+fn named_stamp(folder: &Path, store: &Store) -> Option<Stamp> {
+    let bytes = fs::read(path(folder)).ok()?.into();
+    let (version, (named, reached)) = <(u16, (Stamp, Height))>::from_bytes(bytes).ok()?;
+    (version == VERSION && reached <= store.committed() && store.salvageable().is_none())
+        .then_some(named)
 }
 
 /// Whether the replica with this key file has sealed a store, wherever that is now.

@@ -21,6 +21,8 @@ pub struct RestoreFindings {
     pub recovery: Option<Era>,
     /// See [`Polls::may_testify`].
     pub may_testify: bool,
+    /// Whether the operator has turned the check off, and so vouches that no block is lost.
+    pub is_waived: bool,
 }
 
 pub struct ReportListener {
@@ -64,7 +66,7 @@ impl PollListener for ReportListener {
         let later = era_after_waiting_submissions(replica).filter(|it| *it > era);
         let recovery = later.filter(|it| polls.permit_recovery(*it, has));
         let may_testify = polls.may_testify(era, later, has);
-        *findings.lock() = RestoreFindings { check, recovery, may_testify };
+        *findings.lock() = RestoreFindings { check, recovery, may_testify, is_waived: false };
     }
 }
 

@@ -101,6 +101,8 @@ pub struct Status {
     pub is_running: bool,
     /// Whether its disk has no executed block yet.
     pub is_new: bool,
+    /// Whether its store holds every block that it has ever signed.
+    pub has_current_store: bool,
     /// The newest view in its write-ahead log, or `None` if that log has lost votes.
     pub logged_view: Option<View>,
     /// Its newest decision, or empty. It is sent only to a replica that is rejoining, or by one with no tip.
@@ -125,7 +127,7 @@ canonical!(enum Channel { 0 => Votes, 1 => Certificates, 2 => Repairs });
 canonical!(struct Status {
     sealed, snapshot, upgraded_at, clock_ms, is_running, is_new, logged_view, decision, your_vote,
     voting_era, era_starts <= MAX_ERA_STARTS, opening, signed_snapshots, settled_revision,
-    keep_bytes
+    has_current_store, keep_bytes
 });
 canonical!(enum PeerRequest {
     0 => Status(nonce), 1 => StateSync(request), 2 => Signatures(heights, source)

@@ -1,8 +1,6 @@
 //! The `Diagnostics` service, which reports a replica's health. It answers even before the replica
 //! has caught up.
 
-use std::sync::atomic::Ordering;
-
 use tidewater_ledger_rpc::pb::{self, diagnostics_server::Diagnostics};
 use tidewater_ledger_store::state_sync::Backfill;
 use tidewater_net::async_trait;
@@ -46,7 +44,8 @@ impl Diagnostics for Replica {
             skipped_leaders: self.skipped_leaders().into_iter().map(u32::from).collect(),
             failed_views,
             loss_statement: self.loss_statement().map(|it| it.to_bytes()),
-            has_current_store: self.has_current_store.load(Ordering::Relaxed),
+            has_current_store: self.progress.has_current_store(),
+            unproven: refusal == Some(RestartRefusal::Unproven),
             voting: self.progress.is_voting(),
             ..report_loss(self, lost)
         }))

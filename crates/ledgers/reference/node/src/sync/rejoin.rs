@@ -178,6 +178,7 @@ impl Rejoin {
         let mut certificates = inbound.listen(Channel::Certificates);
         let mut observed = Observations {
             quorum: self.peers.quorum(),
+            outside_quorum: self.peers.others().count() + 1 - self.peers.quorum(),
             logged_view: wal.view(),
             finalized_era: wal.finalized_era(),
             lost_view: self.view_of_lost_block(wal),
@@ -247,10 +248,11 @@ impl Rejoin {
     }
 
     fn observe_validators(&self, observed: &mut Observations) -> RestoreCheck {
-        let validator_reports::RestoreFindings { check, recovery, may_testify } =
+        let validator_reports::RestoreFindings { check, recovery, may_testify, is_waived } =
             self.validators.lock().clone();
         self.progress.set_may_testify(may_testify && observed.has_whole_history());
-        observed.is_current = matches!(check, RestoreCheck::Current);
+        observed.is_current =
+            matches!(check, RestoreCheck::Current) && (is_waived || observed.is_history_proven());
         // A certificate may be forged, so unlike a signed header it does not outweigh running peers.
         observed.lacks_final_header = matches!(check, RestoreCheck::Lacks(Finality::Header(_)));
         observed.recovery = recovery.filter(|_| !observed.is_recovery_needless());
@@ -306,6 +308,8 @@ impl Rejoin {
         observed.are_peers_voting = peers.vouched(|status| status.is_running) == Some(true);
         observed.is_new =
             observed.do_all_respond && statuses.iter().all(|(_, status)| status.is_new);
+        observed.current_stores = usize::from(self.progress.has_current_store())
+            + statuses.iter().filter(|(_, status)| status.has_current_store).count();
         observed.intact_peers =
             statuses.iter().filter_map(|(peer, it)| Some((*peer, it.logged_view?))).collect();
     }
@@ -332,6 +336,12 @@ impl Rejoin {
                  restore from a backup. Start a replica that has the newer data, or else have the \
                  governors order a recovery: see `tidewater health`"
             ),
+            Some(RestartRefusal::Unproven) => tracing::error!(
+                height = %self.ledger.store.committed(),
+                "not signing: too few replicas have their own data to show that this ledger made no \
+                 later block final. Start those that are down, or else have the governors order a \
+                 recovery: see `tidewater health`"
+            ),
             Some(RestartRefusal::LostVotes) => tracing::warn!(
                 "not voting: this replica has lost its log of votes, and the others have decided no \
                  block without it. Start the replicas that are down, or else see `tidewater health`"
@@ -352,6 +362,7 @@ fn observe_own_votes(wal: &ConsensusWal, votes: &[VoteKind], observed: &mut Obse
         }
     }
     observed.has_lost_votes = wal.complete_after().is_none();
+    observed.complete_after = wal.complete_after().unwrap_or(0);
 }
 
 /// Tells a slow download from a lack of blocks that needs an operator. A peer's false claim of more
@@ -416,6 +427,14 @@ fn refusal(observed: &Observations, check: RestoreCheck) -> Option<RestartRefusa
                 && (observed.has_whole_history() || !observed.has_lost_votes || !is_late) =>
         {
             is_stalled.then_some(RestartRefusal::AwaitsLedgers(silent))
+        }
+        RestoreCheck::Current
+            if !observed.is_current
+                && !observed.are_peers_voting
+                && observed.recovery.is_none()
+                && observed.has_whole_history() =>
+        {
+            is_stalled.then_some(RestartRefusal::Unproven)
         }
         _ => (observed.has_lost_votes && is_late).then_some(RestartRefusal::LostVotes),
     }

@@ -17,9 +17,10 @@
 //!   through the views in which it may have voted (see [`crate::consensus::simplex::VoteFilter`]).
 //!
 //! Both cases also require confirmation that the ledger as a whole has lost no block, either from
-//! f + 1 running peers or from the validators' restore check.
+//! f + 1 running peers or from the validators' restore check. Validators see only some blocks, so
+//! their check counts only beside [proof](Observations::is_history_proven) from the replicas.
 //!
-//! If it has lost blocks, it goes on only by its governors' recovery, in a new
+//! If it may have lost blocks, it goes on only by its governors' recovery, in a new
 //! [voting era](crate::view). No vote, decision or log of the lost history counts there.
 
 use std::time::Duration;
@@ -35,6 +36,8 @@ use crate::view::{View, view_in, voting_era};
 pub struct Observations {
     /// The number of replicas that make a quorum.
     pub quorum: usize,
+    /// The number of replicas outside a quorum, which is f.
+    pub outside_quorum: usize,
     /// The view of an executed block that carries this replica's recovery nonce.
     pub nonce_view: Option<View>,
     /// The view of the newest decision.
@@ -43,6 +46,8 @@ pub struct Observations {
     pub executed: View,
     /// The newest view in this replica's write-ahead log.
     pub logged_view: Option<View>,
+    /// The view after which that log has every vote, unless it has lost votes.
+    pub complete_after: View,
     /// Whether that log is missing, damaged or provably old.
     pub has_lost_votes: bool,
     /// The view of a block that this replica voted to finalize, and that its store lacked at the start.
@@ -51,6 +56,8 @@ pub struct Observations {
     pub seen_voting: Option<View>,
     /// Each responding peer that reports an intact log, with the newest view in that log.
     pub intact_peers: Vec<(u16, View)>,
+    /// How many stores hold every block that their replica has signed, including this replica's.
+    pub current_stores: usize,
     /// Whether a quorum responds, and this replica has executed every block that f + 1 peers
     /// report.
     pub is_caught_up: bool,
@@ -63,7 +70,8 @@ pub struct Observations {
     /// Whether f + 1 peers are voting, so that an honest one has checked that the ledger lost
     /// nothing.
     pub are_peers_voting: bool,
-    /// Whether the validators' reports show that this replica has every certified header.
+    /// Whether the validators' reports show that this replica has every certified header, and
+    /// the history is [proven](Self::is_history_proven).
     pub is_current: bool,
     /// Whether a validator has shown a finality proof of a header that this replica lacks.
     pub lacks_final_header: bool,
@@ -136,6 +144,19 @@ impl Observations {
     pub fn is_recovery_needless(&self) -> bool {
         let is_whole = self.is_current && !self.lacks_voted_block();
         (is_whole || self.are_peers_voting) && !self.lacks_final_header
+    }
+
+    /// Whether some responding replica would know of any final block. A quorum has stored each, and
+    /// a quorum has logged a vote to finalize it. Those may differ, so stores and logs do not add up.
+    pub fn is_history_proven(&self) -> bool {
+        let own =
+            (!self.has_lost_votes).then(|| self.logged_view.unwrap_or(0).max(self.complete_after));
+        let logs = self.intact_peers.iter().map(|(_, view)| *view).chain(own);
+        // A log that was begun for a recovery says nothing of the era before it.
+        let logs = logs.filter(|view| voting_era(*view) <= voting_era(self.past()));
+        self.current_stores.max(logs.count()) > self.outside_quorum
+            // A ledger's first start has neither.
+            || (self.is_new && self.past() == 0)
     }
 
     /// Whether this replica has yet to get back a block that it voted to finalize.

@@ -165,10 +165,12 @@ impl Cluster {
         if !std::mem::replace(&mut self.has_started[index], true) {
             wal.record_first_start().unwrap();
         }
+        let store = Store::open(disk, options).unwrap();
         let setup = Setup {
+            has_current_store: store.committed().0 > 0,
             config: self.config.clone(),
             key: replica_key(HERE, me),
-            store: Store::open(disk, options).unwrap(),
+            store,
             wal,
             links: Arc::new(TestLinks {
                 context: self.context.child("links"),

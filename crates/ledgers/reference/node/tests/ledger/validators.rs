@@ -118,7 +118,19 @@ fn a_ledger_that_was_restored_or_wiped_signs_nothing_until_one_replica_brings_th
             cluster.crash(3).await;
             cluster.restore(3, newest);
             cluster.start(3).await;
-            cluster.pay_through(3).await;
+            if is_wiped {
+                // The others take its blocks, but one store cannot show that those are all.
+                let newest = cluster.replica(3).store().committed();
+                cluster.sleep(20_000).await;
+                for replica in (0..4).map(|index| cluster.replica(index)) {
+                    assert_eq!(replica.restart_refusal(), Some(RestartRefusal::Unproven));
+                    assert!(
+                        replica.store().committed() >= newest && replica.loss_statement().is_some()
+                    );
+                }
+            } else {
+                cluster.pay_through(3).await;
+            }
         });
     }
 }

@@ -51,7 +51,22 @@ async fn order_with(
     }
 }
 
-async fn assert_goes_on(cluster: &mut Cluster, index: u16, era: Era) {
+/// Waits until a quorum of replicas state that they cannot prove their history, and orders `era`.
+pub async fn order_when_unproven(cluster: &mut Cluster, era: Era, limit_ms: u64) {
+    let (genesis, end_ms) = (Testnet::new(4, 2).genesis, cluster.now_ms() + limit_ms);
+    let statement = loop {
+        let signed = Vec::from_iter((0..4).filter_map(|it| cluster.replica(it).loss_statement()));
+        if let Some(statement) = LossStatement::combine(&signed, &genesis) {
+            break statement;
+        }
+        assert!(cluster.now_ms() < end_ms, "{}", cluster.describe());
+        cluster.sleep(100).await;
+    };
+    assert!((0..4).all(|it| cluster.tip(it).is_none()), "{}", cluster.describe());
+    order_with(cluster, era, &[0, 1, 2, 3], |_| LossProof::Statement(statement)).await;
+}
+
+pub async fn assert_goes_on(cluster: &mut Cluster, index: u16, era: Era) {
     let end_ms = cluster.now_ms() + 10_000;
     if era > Era(0) {
         cluster.reconcile(era, 10_000).await;
@@ -215,8 +230,42 @@ fn replicas_with_the_lost_history_stop_beside_a_single_one_of_the_later_era() {
         for index in 1..4 {
             cluster.start(index).await;
         }
-        assert_goes_on(cluster, 1, Era(1)).await;
+        order_when_unproven(cluster, Era(2), 10_000).await;
+        assert_eq!(cluster.replica(1).state().header().era, Era(1));
+        assert_goes_on(cluster, 1, Era(2)).await;
     });
+}
+
+/// No validator saw the lost blocks. Replica 0 may keep its disks, but was down for those blocks.
+#[test]
+fn restored_replicas_do_not_take_silence_for_proof_that_nothing_is_lost() {
+    for first_restored in [0, 1] {
+        run_test(async |cluster| {
+            cluster.begin().await;
+            cluster.world().are_validators_deaf = true;
+            cluster.sleep(1000).await;
+            cluster.kill(0).await;
+            cluster.pay(1, 10_000).await.unwrap();
+            cluster.cut_power(&[1, 2, 3], 1).await;
+            for index in first_restored..4 {
+                let [store, _] = cluster.backup(0);
+                cluster.restore(index, [store, MemoryDisk::new()]);
+                cluster.world().is_store_current[usize::from(index)] = Some(false);
+            }
+            // Running on a copy does not make it current.
+            for round in 0..2 {
+                if round > 0 {
+                    cluster.cut_power(&[0, 1, 2, 3], 1).await;
+                }
+                for index in 0..4 {
+                    cluster.start(index).await;
+                }
+                cluster.sleep(30_000).await;
+            }
+            order_when_unproven(cluster, Era(1), 0).await;
+            assert_goes_on(cluster, 0, Era(1)).await;
+        });
+    }
 }
 
 /// No header shows the loss, so the governors' order carries the replicas' statement of it.

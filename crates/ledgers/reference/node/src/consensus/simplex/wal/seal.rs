@@ -28,6 +28,15 @@ impl ConsensusWal {
         self.renew_seal(folder)
     }
 
+    /// Whether the log in `folder` is a complete copy that ends exactly where the replica's last run
+    /// did. The high-water mark beside `marker` shows that: it moves with the keys, and is in no backup.
+    pub(crate) fn has_moved(&self, folder: &Path, marker: &Path) -> io::Result<bool> {
+        let is_newest = self.log.lock().ends_at_mark(&seal::high_water_mark(marker));
+        Ok(is_newest
+            && self.complete_after().is_some()
+            && seal::is_copied_log(folder, self.stamp())?)
+    }
+
     /// Renews the seal whenever that is due. It returns only on an error.
     pub(crate) async fn keep_sealed(self, folder: PathBuf) -> io::Error {
         loop {
