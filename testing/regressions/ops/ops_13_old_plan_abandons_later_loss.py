@@ -11,6 +11,8 @@ heals. After a second loss, another governor signs the old plan.
 --control: the plan was written and signed without any loss.
 """
 
+import shutil
+
 from common import CONTROL, main, need
 
 
@@ -20,13 +22,17 @@ def play(net):
     need(net.pays("london", "frankfurt"), "a payment")
     if not CONTROL:
         net.run("nodes", "stop", "ledger/0/0..3")
-        net.run("backup", "newest", "--ledger", "london")
+        for it in range(4):
+            net.data(0, it).rename(net.root / f"newest-{it}")
+            net.data(0, it).mkdir()
         net.lose_and_restore(0, "monday")
     net.run("recovery", "propose", "plan.toml")
     net.run("recovery", "order", "plan.toml", "--key", net.key(0, 0))
     if not CONTROL:
         net.run("nodes", "stop", "ledger/0/0..3")
-        net.run("restore", "newest", "--ledger", "london")
+        for it in range(4):
+            shutil.rmtree(net.data(0, it))
+            (net.root / f"newest-{it}").rename(net.data(0, it))
         net.run("nodes", "start", "ledger/0/0..3")
     need(net.pays("london", "frankfurt", 60), "a payment after the first signature")
 

@@ -53,6 +53,8 @@ def play(net):
     net.show("health")
     net.recover(0, "plan.toml", [1])
     need(net.pays("london", "frankfurt", 60), "a payment after the recovery")
+    if net.money("frankfurt/3") == opening + 500:
+        return []
     return [
         f"`restore` put an older backup in place of the newest store. "
         f"After the runbook, the final payment {payment} of 500 EUR "
