@@ -55,7 +55,7 @@ async fn order_with(
 pub async fn order_when_unproven(cluster: &mut Cluster, era: Era, limit_ms: u64) {
     let (genesis, end_ms) = (Testnet::new(4, 2).genesis, cluster.now_ms() + limit_ms);
     let statement = loop {
-        let signed = Vec::from_iter((0..4).filter_map(|it| cluster.replica(it).loss_statement()));
+        let signed = Vec::from_iter((0..4).filter_map(|it| cluster.running(it)?.loss_statement()));
         if let Some(statement) = LossStatement::combine(&signed, &genesis) {
             break statement;
         }
