@@ -70,6 +70,7 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [Windows that follow the destination, and queues that the disk bounds](decisions/windows.md) | current |
 | [What the work on many ledgers and on drains gained](measurements/wide-and-drains.md) | current |
 | [Review: sets, windows and drains](reviews/review-sets-windows-and-drains.md) | current |
+| [A recorded check of keys, leaving and restores](reviews/runbook-check.md) | current |
 | [Checking rules 2 from outside](reviews/rules-2-from-outside.md) | current |
 
 ## EVM chains, keys, leaving and the target
@@ -233,6 +234,7 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [A second verifier, from the documents alone](decisions/python.md) | current |
 | [Processes, ports and faults, without root](decisions/processes-and-faults.md) | current |
 | [A ten-minute outage, and 56 random scenarios](measurements/fault-campaign.md) | current |
+| [The main job and the databases, against `5a7d5a61`](measurements/cost-of-the-first-fixes.md) | current |
 | [Judging the latency of random scenarios](decisions/random-latency.md) | current |
 | [Checks that can fail](decisions/checks-that-can-fail.md) | current |
 | [Mutation testing](measurements/mutation-testing.md) | current |

@@ -7,7 +7,11 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [After a restore, a payment that a forger had copied was credited twice](bug-copied-payment.md)
 - [A stranger read a private ledger's claims and used nonces from its refusals (core-1, api-5, api-4)](bug-core-1.md)
 - [A transfer of 0 in a new asset stopped a lane (core-6)](bug-core-6.md)
+- [A relayer of some lanes did not freeze an accepted forgery (core-7)](bug-core-7.md)
 - [evm-era-end: a chain took a restored peer's lost payments without their debits](bug-evm-era-end.md)
+- [With no answer, `keys` took the keys of genesis for current](bug-keys-of-genesis.md)
+- [Python called a receipt of rules 1 badly signed after a revision](bug-old-receipt-new-keys.md)
+- [A slow source made a relayer's reads ever smaller](bug-shrinking-reads.md)
 - [A flood of handshakes evicted a listed key's new connection](bug-unread-hint.md)
 - [agent-1: an agent and its standby fenced each other for ever](bug-agent-1.md)
 - [agent-2: reads of the agent's store were charged to nobody](bug-agent-2.md)
@@ -32,12 +36,22 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [use-13: `reconcile` signed a list that nobody saw](bug-use-13.md)
 - [api-13: three small false answers on a private network](bug-api-13.md)
 - [api-3: a lying gateway made `follow` skip outcomes](bug-api-3.md)
-- [api-18: a lying gateway made `wait` call a refunded payment applied](bug-api-18.md)
+- [api-18: a lying gateway makes `wait` call a refunded payment applied (open)](bug-api-18.md)
+- [After a restore, Python's `wait` failed for every earlier payment](bug-python-wait-kept.md)
+- [Python's `wait` timed out for a payment that a slow chain had applied](bug-python-wait-chain.md)
 - [api-11: Python's `pay` neither paid nor gave up](bug-api-11.md)
 - [api-8: the explorer's link to later notices found nothing](bug-api-8.md)
 - [record-7: `committee` commands assumed the committee of genesis](bug-record-7.md)
 - [lead-14: with 64 assets, `up --load` failed](bug-lead-14.md)
 - [lead-6: from afar, `health` counted a validator that was cut off](bug-lead-6.md)
+- [ops-2: `reconcile` listed a lost payment under another's id (record-4)](bug-ops-2.md)
+- [ops-9: `reconcile` dropped a statement's lines in silence](bug-ops-9.md)
+- [lead-9: `proof N@1` lost its fallback to the source](bug-lead-9.md)
+- [lead-10: `reconcile` hung when its peer stopped](bug-lead-10.md)
+- [api-2: a lane's pages missed payments after a restore (record-5)](bug-api-2.md)
+- [api-6: a new stream skipped payments after a restore (record-3)](bug-api-6.md)
+- [api-12: the repeat of a delivered `send` exited with 1](bug-api-12.md)
+- [evm-send: `send` from a chain called a payment refused that was made](bug-evm-send.md)
 - [claims-era: `limits claims` listed `6@1` as `6`](bug-claims-era.md)
 - [Tests that gave up on a true "cannot tell" (three of the four failures of checks-2)](bug-checks-2.md)
 - [Checks that could not fail (part of checks-3)](bug-checks-3.md)
@@ -264,6 +278,11 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [A bad payment got a good one refused (sql-10)](bug-sql-10.md)
 - [After the restore of a dump, any application could pay from any account (sql-12, use-1)](bug-sql-12.md)
 - [Beside `prune`, a refused send became delivered (sql-13)](bug-sql-13.md)
+- [A database signed steps that no standby had (use-2, sql-3, sql-9, lead-4, lead-3)](bug-use-2.md)
+- [A connector's lost second copy was ignored (sql-2)](bug-sql-2.md)
+- [A passing error inside `RAISE LOG` refused a good payment (sql-15)](bug-sql-15.md)
+- [A send that waited in a backup was debited twice (lead-1)](bug-lead-1.md)
+- [Three faults of `pay_many` and of the upgrade that brings it](bug-sets-and-upgrade.md)
 - [A validator never voted again after an empty or old disk (stall-1, stall-11)](bug-stall-1.md)
 - [A source whose clock was ahead was stopped, not delayed (stall-3)](bug-stall-3.md)
 - [Slow HTTP/2 frames from one peer held every lane (stall-4, stall-5, stall-7, stall-8)](bug-stall-4.md)
@@ -283,6 +302,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [store-1, ops-3: a kill during a start cost a mirrored replica its good copy](bug-store-1.md)
 - [store-3: a short outage deleted all that a replica kept](bug-store-3.md)
 - [store-2: a mirror's damage was copied onto the intact store](bug-store-2.md)
+- [tops-11: damage to the inbox archive's last record was copied onto the mirror](bug-tops-11.md)
 - [store-5: a slow mirror was called corrupt](bug-store-5.md)
 - [store-7: the scrubber and `backup` passed a zeroed sector](bug-store-7.md)
 - [store-8: new disks were ready without the kept messages](bug-store-8.md)
@@ -303,9 +323,22 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [Queued calls delayed a drain, and calls and certificates delayed a restart (users-9, users-10, load-3)](bug-users-9.md)
 - [A relayer on a narrow link never delivered large notices (users-20)](bug-users-20.md)
 - [Five failures when keys, leaving and the EVM first met the whole suite](bug-checks-after-keys.md)
+- [Tests that failed when the fixes for mirrors, upgrades and clients met](bug-checks-after-merging.md)
 - [A session without receipts, a stream that stays behind, and a measure that blamed a validator](bug-sessions-and-streams.md)
 - [Bugs that were found, and how](bugs.md)
 - [A faster relayer stopped every outcome (the first half of safety-5)](faster-relayer.md)
+- [tcore-5: closing a lane forgets refused payments (open)](bug-tcore-5.md)
+- [tcore-7: a starting ledger waits for one that is gone (open)](bug-tcore-7.md)
+- [tcore-8: a gone ledger cannot start again after changes of committee (open)](bug-tcore-8.md)
+- [tops-12: two damaged copies do not always repair each other (open)](bug-tops-12.md)
+- [Python and the faucet pay an address whose checksum is wrong (open)](bug-evm-checksum.md)
+- [Within one set, a failed row's key cannot be used again (open)](bug-key-of-a-failed-row.md)
+- [A lane stood after a recovery and a revision of its source (open, seen once)](bug-lane-stood-once.md)
+- [`backup --ledger` does not know a joined ledger's name (open)](bug-backup-by-name.md)
 - [What we know of the open bugs that the first fixes left or caused](open-bugs.md)
 - [refused-1: Byzantine readers of an agent's store stopped a backlog](bug-refused-1.md)
 - [upgrade-1: a network of `5a7d5a61` did not start after its upgrade](bug-upgrade-1.md)
+- [tops-13: a dismissed refund was called refunded after an upgrade](bug-tops-13.md)
+- [ops-4: a second restore barred the statements about the first](bug-ops-4.md)
+- [ops-8: a claim from after the backup was paid twice](bug-ops-8.md)
+- [ops-13: an old plan abandoned a later loss](bug-ops-13.md)

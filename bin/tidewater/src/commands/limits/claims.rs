@@ -57,19 +57,20 @@ pub fn list(lane: &str, dir_arg: &NetworkDirArg, out: Output) -> Result<()> {
                 (transfer, is_era_known) =
                     (Some(id.in_era(era.unwrap_or_default())), era.is_some());
             }
+            let doubt = if is_era_known { "" } else { "@?" };
             advices.extend(advice);
             table.row([
                 number.to_string(),
                 account.to_string(),
                 register.money(asset, amount),
                 transfer.map(names::message).unwrap_or_default()
-                    + if is_era_known { "" } else { "@?" }
+                    + doubt
                     + &advice.map(|_| format!(" ({cause})")).unwrap_or_default(),
             ]);
+            let transfer = transfer.map(|it| format!("{it}{doubt}"));
             rows.push(json!({
                 "claim": number, "account": account.to_string(), "asset": register.asset_name(asset),
                 "amount": register.decimal(asset, amount), "transfer": transfer, "cause": cause,
-                "is_era_known": is_era_known,
             }));
         }
         let mut text = if rows.is_empty() { "No claim is open.".into() } else { table.to_string() };

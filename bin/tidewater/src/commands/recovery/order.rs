@@ -1,7 +1,7 @@
 //! `tidewater recovery order`: signs, as one governor, the order that starts a new era on its
 //! ledger (protocol.md, section 6).
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tidewater_cli::Output;
 use tidewater_gateway::Observer;
@@ -29,13 +29,15 @@ pub async fn run(
     let (source, (committee, addresses)) = (governor.ledger, plan.committee(&governance.genesis)?);
     let name = names::ledger(source);
 
-    let state = match governance.history(source).await {
-        Ok(history) => {
-            let scheduled = client.scheduled_recovery(source).await?;
-            // The history may come from stale replicas, and an era must not look as if it skipped one.
-            let newest = client.newest(source).await.map_or(history.era(), |it| it.header().era);
-            EraState::running(newest.max(history.era()), scheduled)
-        }
+    let running = async {
+        let history = governance.history(source).await?;
+        let scheduled = client.scheduled_recovery(source).await?;
+        // The history may come from stale replicas, and an era must not look as if it skipped one.
+        let newest = client.newest(source).await.map_or(history.era(), |it| it.header().era);
+        anyhow::Ok(EraState::running(newest.max(history.era()), scheduled))
+    };
+    let state = match running.await {
+        Ok(state) => state,
         Err(error) => {
             let observer = Observer::new(&governance.network, &governance.dialer);
             let lost = governance.lost_header(source, &observer).await;
@@ -48,6 +50,11 @@ pub async fn run(
     let (mut text, lost_height) = (String::new(), state.lost.as_ref().map(|it| it.lost_height()));
     if state.needs_signing(&recovery, plan.abandons.contains(&source), &name)? {
         let lost = state.lost;
+        // recovery.md: the plan's signatures consent to no loss of blocks that were made after it.
+        ensure!(
+            lost.as_ref().map(|it| it.checkpoint().time_ms) <= plan.abandons_until_ms,
+            "ledger {name} has lost blocks that were made after this plan, so nothing was signed. Start a replica that still has them. If none has, propose a new plan"
+        );
         let survey = survey::take(governance, client, SILENCE_TIMEOUT).await?;
         let mut objections = survey.objections(epoch, &recovery.committee, &names::register());
         objections.extend(jumped::objection(&recovery.jumped, &survey, governance).await);
