@@ -11,6 +11,9 @@ Without proof the replicas sign only the statement of a loss, which a recovery a
 
 A move must still need no order, although its store and log are copies. The log's high-water mark lies beside the key and is in no backup. A copy that ends at that mark is therefore the newest, and its store is sealed again.
 
+A survivor that kept running then blocked the recovery: its three peers had lost their votes, and so followed its votes in an era that it never entered. A replica now rejoins once a quorum of its peers open a later era.
+`plain/false_recovery_advice.py` showed that.
+
 Showing the validators every header was the other idea. It only narrows the gap: a block is final before any validator sees it.
 Letting one current store suffice would have kept more restores free of orders, but that replica may have been down for the lost blocks.
 

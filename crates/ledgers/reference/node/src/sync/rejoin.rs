@@ -113,6 +113,8 @@ impl Rejoin {
                 (application.decided_view(), self.progress.executed_view());
             let has_begun = match voting_era(observed.past()).cmp(&era) {
                 Ordering::Greater => return,
+                // Peers that have lost their votes follow this replica's, so they cannot begin without it.
+                Ordering::Equal if self.does_quorum_open_after(era) => return,
                 Ordering::Equal if !observed.lacks_voted_block() => continue,
                 order => order.is_eq(),
             };
@@ -142,6 +144,12 @@ impl Rejoin {
                 }
             }
         }
+    }
+
+    /// Whether a quorum of peers wait to begin a later voting era than `era`.
+    fn does_quorum_open_after(&self, era: Era) -> bool {
+        let opened = self.peers.statuses().into_iter().filter_map(|(_, status)| status.opening);
+        opened.filter(|(later, _)| *later > era).count() >= self.peers.quorum()
     }
 
     /// Takes a peer's decision, unless the peers have begun a later voting era: it may then be one of a
