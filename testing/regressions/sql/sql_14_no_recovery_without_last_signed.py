@@ -1,16 +1,15 @@
+# test: a_quiet_database_that_lost_its_machine_is_recovered
+#   bug: sql-14
 """A quiet ledger whose whole machine was lost cannot be recovered by the runbook.
 
 Its backup lacks signed headers, but no checkpoint, so the validators know of no loss. `last_signed`
 is gone with the machine. The operator cannot truthfully give the word that the store is current,
-and agent.md says "A recovery needs no such word".
+and agent.md says that a recovery needs no such word.
 
 The control makes a payment after the backup, so that the validators know of the loss.
 """
 
-import re
-import time
-
-from common import CONTROL, Bank, Server, ended, need, one, pay, until, verdict
+from common import CONTROL, Bank, Server, ended, need, one, pay, status, until, verdict
 
 STEP = "select step from tidewater_private.last_step"
 
@@ -18,52 +17,32 @@ with Bank() as net:
     london, frankfurt = net.db
     pay(london, "old", "frankfurt")
     need(ended(london), "the first payment")
-    time.sleep(15)
+    CONTROL or net.run("nodes", "stop", "validator/0..3")
     backup = Server(net, "backup", london.port)
     backup.copy_of(london.root)
-    CONTROL and pay(london, "lost", "frankfurt", sender="1")
-    time.sleep(8)
+    if CONTROL:
+        pay(london, "lost", "frankfurt", sender="1")
+        need(ended(london), "the lost payment")
+    copied = one(london.root, STEP)
+    need(until(lambda: one(london.root, STEP) > copied + 3, 60), "steps after the backup")
 
-    signed = one(london.root, STEP)
     net.run("nodes", "stop", "ledger/0/0")
     net.run("nodes", "stop", "database/0")
     (net.host / "ledger-0-0.last-signed").unlink()
     (net.host / "ledger-0-0.shown-proofs").unlink(missing_ok=True)
     backup.start()
-    net.run("nodes", "start", "ledger/0/0", check=False)
-    need(one(london.root, STEP) < signed - 3, "the backup is current")
-    time.sleep(5)
-    print(
-        f"signed up to {signed}, restored to {one(london.root, STEP)}; health:",
-        *re.findall(r"(?m)^.*(?:last.signed|data ends).*$", net.run("health", check=False).stdout),
-    )
+    restored = one(london.root, STEP)
+    net.run("nodes", "start", "validator/0..3", "ledger/0/0", check=False)
+    need(CONTROL or until(lambda: "store-is-current" in net.log("ledger-0-0"), 90), "the refusal")
+    if not until(lambda: "its data ends at" in net.run("health", check=False).stdout, 60):
+        verdict(False, "the governors cannot order the recovery of a restored ledger")
+    if one(london.root, STEP) != restored:
+        verdict(False, "the restored ledger went on in its old era")
 
-    commands = [("propose", "plan.toml", "--override")]
-    commands += [
-        (
-            "order",
-            "plan.toml",
-            "--override",
-            "--timeout",
-            20,
-            "--key",
-            net.dir / f"faucet/governor-0-{n}.key",
-        )
-        for n in (0, 1)
-    ]
-    for words in commands:
-        done = net.run("recovery", *words, check=False)
-        print(
-            f"recovery {words[0]} exits with {done.returncode}:",
-            (done.stderr if done.returncode else done.stdout).strip()[-300:],
-        )
-    if done.returncode:
-        (net.host / "ledger-0-0.last-signed.store-is-current").touch()
-        for n in range(12):
-            pay(london, f"new {n}", "frankfurt")
-            time.sleep(0.5)
-        frozen = until(
-            lambda: re.findall("Frozen lanes.*", net.run("health", check=False).stdout), 15
-        )
-        print("after a false word, which is the only way on:", frozen)
-    verdict(done.returncode == 0, "the governors cannot order the recovery of a restored ledger")
+    net.run("recovery", "propose", "plan.toml")
+    net.govern(0, "order", "plan.toml")
+    net.govern(0, "reconcile", "plan.toml")
+    net.govern(1, "adopt", "plan.toml", "--from", "london")
+    pay(london, "new", "frankfurt")
+    is_delivered = until(lambda: status(london, "new") == "delivered", 90)
+    verdict(is_delivered, "the recovered ledger does not go on")

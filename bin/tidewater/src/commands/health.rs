@@ -303,7 +303,15 @@ fn conditions(Health { conditions, ledgers, .. }: &Health) -> Vec<String> {
     });
     let unproven = ledgers.iter().filter(|it| !it.live).filter_map(|LedgerHealth { ledger, .. }| {
         let waiting = conditions.iter().filter(|it| it.ledger == *ledger && it.unproven);
+        let kind = names::register().ledgers().get(usize::from(*ledger)).map(|it| it.kind);
         let (held, ledger) = (waiting.map(|it| it.height).max()?, names::ledger(*ledger));
+        if kind == Some(LedgerKind::Connector) {
+            return Some(format!(
+                "Ledger {ledger} refuses to sign: its data ends at {held}, and its agent cannot tell what it last signed. \
+                 If its store is current, `health` on the agent's host shows how to say so. If the store was restored, \
+                 its governors must order a recovery: see `tidewater recovery --help`."
+            ));
+        }
         Some(format!(
             "Ledger {ledger} was restored from an old backup, or has lost most of its disks, and refuses to sign: \
              its data ends at {held}, and too few replicas have their own data to show that no later block was final. \

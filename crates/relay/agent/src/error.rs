@@ -36,10 +36,14 @@ pub enum AgentError {
     LastSignedDamaged(PathBuf),
     #[error(
         "{} is {state}, so the agent cannot tell what it last signed. Make sure that the store has not \
-         been restored to an earlier time, and then run `touch {}`",
+         been restored to an earlier time, and then run `touch {}`. If it may have been, the governors \
+         must order a recovery",
         .path.display(), .word.display()
     )]
     LastSignedMissing { path: PathBuf, state: &'static str, word: PathBuf },
+    /// Not a failure: the next session checks the store again.
+    #[error("the last signed header, or the operator's word, is now there")]
+    LastSignedFound,
     #[error(
         "{} holds a header of rules {rules}, which this program lacks. Nothing was changed: run the \
          release that wrote it",

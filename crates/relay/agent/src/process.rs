@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use tidewater_connector::api::{
     self, Connector, ConnectorError, LoadRequest, OpenRequest, PollRequest,
 };
@@ -84,11 +85,10 @@ async fn run_with_current_keys(
             AgentError::Connector(ConnectorError::Unavailable(_) | ConnectorError::Held { .. })
             | AgentError::System(_)
             | AgentError::LastSignedDamaged(_)
-            | AgentError::LastSignedMissing { .. } => false,
+            | AgentError::LastSignedFound => false,
             _ => return Err(error),
         };
         process.had_damaged_file = matches!(error, AgentError::LastSignedDamaged(_));
-        process.awaits_word = matches!(error, AgentError::LastSignedMissing { .. });
         process.lost_races =
             if was_active { 0 } else { process.lost_races + u32::from(was_fenced) };
         if std::mem::replace(&mut last_error, error.to_string()) != last_error || was_active {
@@ -148,8 +148,6 @@ struct Process<'a> {
     is_own_store: bool,
     /// Whether the last session ended because `last_signed` was damaged.
     had_damaged_file: bool,
-    /// Whether it ended because `last_signed` was missing beside a used store.
-    awaits_word: bool,
 }
 
 impl<'a> Process<'a> {
@@ -176,7 +174,6 @@ impl<'a> Process<'a> {
             lost_races,
             is_own_store,
             had_damaged_file: false,
-            awaits_word: false,
         })
     }
 
@@ -204,6 +201,15 @@ impl<'a> Process<'a> {
         let (mut deadline, mut has_logged) = (Instant::now() + takeover + backoff, false);
         while Instant::now() < deadline && self.node.check_keys().is_ok() {
             match timeout_at(deadline, client.condition(ConditionRequest {})).await {
+                Ok(Ok(reply))
+                    if reply.get_ref().unproven
+                        && has_header_or_word(&self.agent, &mut self.last_signed) =>
+                {
+                    // The other cannot sign. Once it is fenced, it frees the address and stands by.
+                    let fence = self.agent.records.connector.open(self.open_request(new_lease()));
+                    _ = with_timeout(fence).await;
+                    return sleep(2 * RETRY).await;
+                }
                 Ok(Ok(reply)) => {
                     (is_other_known, deadline) = (true, Instant::now() + RETRY + takeover);
                     if reply.get_ref().voting {
@@ -252,13 +258,11 @@ impl<'a> Process<'a> {
             .inspect_err(|error| tracing::debug!(%error, "cannot take the listener's lock"));
         let (agent, lease) = (self.agent.clone(), new_lease());
         let Agent { host_config, records, certificates, .. } = &*agent;
-        // Nor must one that cannot sign.
+        // Nor must one whose file is damaged.
         let is_missing = self.last_signed.read(&host_config.genesis, host_config.ledger)?.is_none();
         if is_missing && self.had_damaged_file {
             // The operator was told to remove it only if the store is current.
             self.last_signed.give_word()?;
-        } else if self.awaits_word {
-            self.last_signed.require_header_or_word()?;
         }
         // Nor must another network's. `Open` deals with a store that does not answer.
         if !self.is_own_store
@@ -279,19 +283,22 @@ impl<'a> Process<'a> {
 
         let ledger = AgentLedger::new(agent.clone(), &state.host, &state.stored.outboxes, headers);
         let last_signed = self.last_signed.read(ledger.genesis(), ledger.id())?;
-        let gate = RestoreGate::new(ledger.clone(), last_signed);
+        let is_new = is_missing && state.step() == 0;
+        let missing = self.last_signed.require_header_or_word().err().filter(|_| !is_new);
+        let gate = RestoreGate::new(ledger.clone(), last_signed, missing.is_none());
         let serving = self.node.serve(listener, &ledger, &gate, Routes::default(), threads);
         let sequence = async {
+            let found =
+                missing.map(|it| await_header_or_word(&agent, &mut self.last_signed, &gate, it));
             let first = tokio::select! {
                 first = gate.wait() => first,
+                Some(found) = OptionFuture::from(found) => return Err(found),
                 Err(error) = keep_lease(records, lease, &gate) => return Err(error.into()),
             };
-            if is_missing && state.step() == 0 {
+            agent.metrics.registry.set_problem(None);
+            if is_new {
                 // The first step is committed before its header is signed.
                 self.last_signed.give_word()?;
-            } else if first.is_empty() {
-                // A recovery needs no word, since it begins a new era.
-                self.last_signed.require_header_or_word()?;
             }
             let (config, default_ms) =
                 (self.config, self.node.network.file().parameters.checkpoint_ms);
@@ -322,6 +329,37 @@ impl<'a> Process<'a> {
             never = confirm_lease(&ledger, lease) => match never {},
             failed = run_on(threads.handshakes.runtime(), serving) => Ok(failed??),
         }
+    }
+}
+
+/// Reads `last_signed` again, and returns whether it or the operator's word vouches for a store.
+fn has_header_or_word(agent: &Agent, last_signed: &mut LastSigned) -> bool {
+    let HostConfig { genesis, ledger, .. } = &*agent.host_config;
+    last_signed.read(genesis, *ledger).is_ok() && last_signed.require_header_or_word().is_ok()
+}
+
+/// Asks the operator for what is `missing`, and ends the session once that is there.
+async fn await_header_or_word(
+    agent: &Agent,
+    last_signed: &mut LastSigned,
+    gate: &RestoreGate,
+    missing: AgentError,
+) -> AgentError {
+    let registry = agent.metrics.registry.clone();
+    let ask = async {
+        gate.wait_until_unproven().await;
+        tracing::error!("{missing}");
+        registry.set_problem(Some(missing.to_string()));
+        std::future::pending().await
+    };
+    let found = async {
+        while !has_header_or_word(agent, last_signed) {
+            sleep(RETRY).await;
+        }
+    };
+    tokio::select! {
+        never = ask => never,
+        () = found => AgentError::LastSignedFound,
     }
 }
 

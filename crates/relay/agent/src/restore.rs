@@ -2,7 +2,8 @@
 //!
 //! The agent commits and signs nothing until n - f validators confirm that the store has every header
 //! that they know, and the store also has the last header that this agent signed. If it lacks one,
-//! only a governance recovery that begins a later era lets the ledger go on.
+//! or nothing shows what the agent last signed, only a governance recovery that begins a later era
+//! lets the ledger go on.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use tidewater_connector::LedgerError;
 use tidewater_connector::pb::{self, Memory, diagnostics_server::Diagnostics};
 use tidewater_net::async_trait;
 use tidewater_net::tonic::{Request, Response, Status};
-use tidewater_protocol::{Digest, Era, Height, Submission, VerifiedHeader};
+use tidewater_protocol::{Digest, Encode, Era, Height, LossStatement, Submission, VerifiedHeader};
 use tidewater_server::restore_check::{HeaderId, Polls, Report, RestoreCheck};
 use tidewater_server::{
     FinalChain, LiveState, NeededSizes, PollListener, report_loss, testify, waiting_at,
@@ -32,19 +33,32 @@ struct Findings {
     may_testify: bool,
 }
 
+impl Findings {
+    /// Whether nobody knows of a loss, and yet the ledger may not go on.
+    fn is_unproven(&self) -> bool {
+        matches!(self.check, RestoreCheck::Current) && self.first_step.is_none()
+    }
+}
+
 /// One session's restore check.
 pub struct RestoreGate {
     ledger: AgentLedger,
     last_signed: Option<VerifiedHeader>,
+    /// Whether `last_signed` is the newest header, or the operator vouches for the store.
+    has_header_or_word: bool,
     findings: watch::Sender<Findings>,
     /// The digests of the headers that reports have named. A header that is not stored has none.
     digests: Mutex<HashMap<Height, Option<Digest>>>,
 }
 
 impl RestoreGate {
-    pub fn new(ledger: AgentLedger, last_signed: Option<VerifiedHeader>) -> Arc<Self> {
+    pub fn new(
+        ledger: AgentLedger,
+        last_signed: Option<VerifiedHeader>,
+        has_header_or_word: bool,
+    ) -> Arc<Self> {
         let (findings, digests) = Default::default();
-        Arc::new(Self { ledger, last_signed, findings, digests })
+        Arc::new(Self { ledger, last_signed, has_header_or_word, findings, digests })
     }
 
     /// Waits until the ledger may sign, and returns the submissions that its first step must have.
@@ -52,6 +66,17 @@ impl RestoreGate {
         let mut findings = self.findings.subscribe();
         let passed = findings.wait_for(|it| it.first_step.is_some()).await;
         passed.ok().and_then(|it| it.first_step.clone()).expect("the sender lives as long as self")
+    }
+
+    /// Waits until the check is complete, and only the operator's word or a recovery is missing.
+    pub async fn wait_until_unproven(&self) {
+        _ = self.findings.subscribe().wait_for(Findings::is_unproven).await;
+    }
+
+    /// The agent's signed statement that its store may have lost steps.
+    fn loss_statement(&self) -> LossStatement {
+        let kept = self.ledger.with_host(|host| host.header().checkpoint());
+        LossStatement::sign(kept, 0, &self.ledger.agent.key)
     }
 
     /// Whether the store is known to lack a signed header.
@@ -132,7 +157,9 @@ impl PollListener for RestoreGate {
         let recoveries = self.ledger.with_pool(|pool| Vec::from_iter(pool.recoveries().cloned()));
         let later = (!recoveries.is_empty()).then(|| self.era_after(&recoveries));
         let first_step = match check {
-            RestoreCheck::Current => Some(Vec::new()),
+            RestoreCheck::Current if self.has_header_or_word => Some(Vec::new()),
+            // An order that is only scheduled would be signed in the old era.
+            RestoreCheck::Current if later <= Some(era) => None,
             _ => later.is_some_and(|it| polls.permit_recovery(it, has)).then_some(recoveries),
         };
         let may_testify = polls.may_testify(era, later, has);
@@ -179,6 +206,8 @@ impl Diagnostics for RestoreGate {
             waiting_at: waiting_at(&self.ledger, silent),
             height: self.ledger.signed_height().0,
             clock_error_ms: self.ledger.clock_error_ms(),
+            unproven: findings.is_unproven(),
+            loss_statement: findings.is_unproven().then(|| self.loss_statement().to_bytes()),
             voting: self.ledger.is_ready(),
             ..report_loss(&self.ledger, lost)
         }))

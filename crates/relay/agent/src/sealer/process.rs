@@ -94,7 +94,8 @@ async fn seal(
 
     let (address, handshakes) = (config.listen, threads.handshakes.runtime());
     let listener = run_on(handshakes, async move { listen(address) }).await??;
-    let gate = RestoreGate::new(ledger.clone(), None);
+    // The chain decides each of a sealer's headers, so it needs no word for its store.
+    let gate = RestoreGate::new(ledger.clone(), None, true);
     let routes = Routes::new(SealingServer::from_arc(sealing.clone()));
     let serving = node.serve(listener, &ledger, &gate, routes, threads);
     let follow = async {
