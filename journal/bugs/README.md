@@ -312,6 +312,8 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [lead-2: an unmounted mirror was made again on the store's own disk](bug-lead-2.md)
 - [lead-7, lead-13, use-9: `backup` judged a ledger by its local data folders alone](bug-lead-7.md)
 - [ops-5, ops-6: a restored ledger took silence for proof that it had lost nothing](bug-ops-5.md)
+- [ops-11: `adopt` and `limits skip` waited for each other](bug-ops-11.md)
+- [ops-7: `reconcile` and `adopt` failed against a ledger of one replica](bug-ops-7.md)
 - [sql-14: a quiet database that had lost its machine could not be recovered](bug-sql-14.md)
 - [An unused rotation record passed for a later copy that could not be read](bug-unused-rotation-record.md)
 - [`up --load` ended on a slow machine](bug-up-load.md)

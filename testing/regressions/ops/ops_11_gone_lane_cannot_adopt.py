@@ -1,5 +1,4 @@
 # test: heavy::a_pruned_lane_can_adopt_its_sources_recovery
-#   fails with: BUG: frankfurt can neither adopt
 #   bug: ops-11
 """A lane stands for good if its source has pruned what the restored destination lacks, and has had
 a recovery since the backup.

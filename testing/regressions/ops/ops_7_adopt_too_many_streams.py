@@ -1,3 +1,5 @@
+# test: a_hundred_lost_payments_to_a_ledger_of_one_replica_are_reconciled
+#   bug: ops-7
 """After a restore, `recovery reconcile` and `recovery adopt` fail every time if the other ledger
 has one replica.
 

@@ -20,7 +20,7 @@ use tidewater_connector::{
 };
 use tidewater_ledger_rpc::{LedgerStub, pb};
 use tidewater_ledger_state::{Block, EventSalt, LaneExcerpt, LedgerEvent};
-use tidewater_net::{MAX_FRAME, RECONNECT_INTERVAL};
+use tidewater_net::{MAX_FRAME, RECONNECT_INTERVAL, tonic::Code};
 use tidewater_protocol::{
     Bytes, Decode, Delivery, Encode, Era, Frontier, Header, Height, LedgerId, SignedHeader,
     VerifiedHeader, Versioned, leaf_hash,
@@ -30,6 +30,9 @@ use tokio::{
     time::{Instant, sleep},
 };
 
+/// How many blocks a reader fetches at once. Each takes one of the 16 streams that a replica allows
+/// on a connection.
+pub const CONCURRENT_BLOCKS: usize = 12;
 /// More BLS keys than a block can hold. Decoding them takes about a second, so it gets a thread.
 const MAX_KEYS: usize = 1 << 14;
 /// After this long without a block, a stream asks whether its ledger was restored.
@@ -273,7 +276,14 @@ pub async fn read_block(
     let (header, events, items, excerpt) = if replicas.is_reference() {
         let request =
             pb::FollowRequest { from_height, with_blocks: true, before_gap: true, or_lane_from };
-        let reply = stub.ledger().follow(request).await?.into_inner().message().await?;
+        // A replica frees a stream some time after the client has ended it. The caller has a deadline.
+        let opened = loop {
+            match stub.clone().ledger().follow(request).await {
+                Err(it) if it.code() == Code::ResourceExhausted => sleep(RECONNECT_INTERVAL).await,
+                opened => break opened?,
+            }
+        };
+        let reply = opened.into_inner().message().await?;
         let reply = reply.ok_or(ReplicaError::NotYet)?;
         (reply.finality, reply.entries, reply.block, source.zip(reply.lane))
     } else {

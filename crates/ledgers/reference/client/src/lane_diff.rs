@@ -20,10 +20,9 @@ use tidewater_protocol::{
 };
 use tokio::sync::OnceCell;
 
-use crate::blocks::{blocks_or_excerpts, check_readable, deliveries};
+use crate::blocks::{CONCURRENT_BLOCKS, blocks_or_excerpts, check_readable, deliveries};
 use crate::{Client, Error, FinalBlock};
 
-const CONCURRENT_BLOCKS: usize = 32;
 const READ_BYTES: usize = 4 << 20;
 
 /// A message that a destination applied and its source did not send.
@@ -50,6 +49,8 @@ pub struct LaneDiff {
     pub compared: u64,
     /// The applied messages that differ from the source's.
     pub differences: BTreeMap<Sequence, Difference>,
+    /// The head of the destination's tree of applied messages.
+    applied_head: TreeHead,
     /// The source's era that the destination has adopted.
     adopted: Era,
     /// The end of the last range that was counted in `compared`.
@@ -60,11 +61,12 @@ pub struct LaneDiff {
 }
 
 impl LaneDiff {
-    fn new(lane: Lane, applied: u64, adopted: Era) -> Self {
+    fn new(lane: Lane, applied_head: TreeHead, adopted: Era) -> Self {
         Self {
             lane,
             adopted,
-            applied,
+            applied: applied_head.size,
+            applied_head,
             compared: 0,
             differences: BTreeMap::new(),
             seen: Sequence(0),
@@ -149,7 +151,8 @@ impl Client {
                 source_head,
                 adopted,
             });
-            diffs.push(LaneDiff::new(Lane { source, destination }, tip.cursor(source), adopted));
+            let applied = tip.applied.get(source.index()).copied().unwrap_or_default();
+            diffs.push(LaneDiff::new(Lane { source, destination }, applied, adopted));
         }
 
         let start =
@@ -198,8 +201,13 @@ impl Client {
         let unconfirmed = self.unconfirmed_suffix(*lane, *applied).await?;
         let held = unconfirmed.or_longer(suffix.as_ref());
         let (ledger, sent) = (self.ledger(lane.source)?, began.lane_head(lane.destination));
-        let source =
-            RemoteLane { client: self, source: GrpcLedger::new(ledger.clone()), lane: *lane, sent };
+        let source = RemoteLane {
+            client: self,
+            source: GrpcLedger::new(ledger.clone()),
+            lane: *lane,
+            sent,
+            applied: diff.applied_head,
+        };
         let resumption = plan_resumption(&source, sent, *adopted..began.era, held).await?;
         let leaves = match self.network.latest().ledger(lane.destination).map(|it| it.kind) {
             Some(LedgerKind::Evm) => MAX_EVM_REOPENED,
@@ -318,6 +326,8 @@ struct RemoteLane<'a> {
     source: GrpcLedger,
     lane: Lane,
     sent: TreeHead,
+    /// The head of what the destination has applied.
+    applied: TreeHead,
 }
 
 impl RemoteLane<'_> {
@@ -340,7 +350,13 @@ impl RecoveredLane for RemoteLane<'_> {
     }
 
     async fn prefix(&self, end: Sequence) -> Result<(TreeHead, ConsistencyProof), Error> {
-        Ok(self.read(end).await?.prefix(&self.sent).expect("the batch was verified"))
+        match self.read(end).await {
+            // A restored destination may be behind the source's oldest message.
+            Err(LedgerError::Pruned) if end.0 == self.applied.size => {
+                Ok((self.applied, self.consistency(self.applied).await?))
+            }
+            batch => Ok(batch?.prefix(&self.sent).expect("the batch was verified")),
+        }
     }
 
     async fn era_starts(&self) -> Result<Vec<(Era, TreeHead)>, Error> {

@@ -7,13 +7,11 @@ use tidewater_governance::{LostHistory, LostHistoryScan, LostInBlock, LostLane};
 use tidewater_ledger_state::{Applied, Loss};
 use tidewater_protocol::{Committee, Delivery, Header, Height, Lane};
 
-use crate::blocks::blocks_or_excerpts;
+use crate::blocks::{CONCURRENT_BLOCKS, blocks_or_excerpts};
 use crate::inbox_archive::ArchiveQuery;
 use crate::lane_blocks::{lane_deliveries, without_gaps};
 use crate::lane_diff::{Reading, until};
 use crate::{Client, Error, FinalBlock};
-
-const CONCURRENT_BLOCKS: usize = 32;
 
 impl Client {
     /// Reads the blocks of `lane.source`, where `lane.destination` has had this `loss`. The source must already know that the lost eras have ended, or it could go on
