@@ -1,6 +1,7 @@
 # test: a_widened_column_is_seen_after_reset_all
 #   bug: ufix-3
-"""`RESET ALL` in the owner's code also erases `tidewater.column_types`, so a good payment is refused.
+"""`RESET ALL` in the owner's code also erases `tidewater.column_types`, so a good payment is
+refused.
 
 A counter overflows for a minute, and the owner then widens it. The agent should connect anew before
 it refuses again (database-32). With the setting gone, it never sees the change.
