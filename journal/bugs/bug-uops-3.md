@@ -4,7 +4,7 @@
 
 **Cause.** The fix of [ops-8](bug-ops-8.md) guarded such a claim only if the backup showed an earlier restore. The same held for `in_doubt`, and a `lost_credit` beyond the backup's cursor had no guard at all.
 
-**Fix.** All three are guarded if the backup shows a restore, or if the lost history began an era.
+**Fix.** All three are guarded if the backup shows a restore, or if the lost history began an era. In the first case a later `lost_credit` is guarded only if it was skipped, since the lost history can have made no other.
 
 **Test.** `a_second_restore_from_one_backup_pays_no_claim_twice`.
 

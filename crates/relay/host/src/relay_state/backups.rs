@@ -98,12 +98,16 @@ impl RelayState {
     pub(crate) fn on_claim(&mut self, source: LedgerId, count: u64, cause: Cause) {
         let LostTransfersPage { applied, sent, .. } =
             self.restores().lost_transfers_page(source, u64::MAX, Vec::new());
-        // The backup shows an earlier restore, or the lost history began an era of its own.
-        let was_restored =
-            !self.earlier_losses(source).is_empty() || sent.0.next() < self.restored_era();
+        let has_lost_an_era = sent.0.next() < self.restored_era();
+        let was_restored = has_lost_an_era || !self.earlier_losses(source).is_empty();
         let may_be_repeated = match cause {
             Cause::Refund(of) | Cause::Closed(of) => of < sent.1,
-            Cause::LostCredit(sequence) => was_restored || sequence < applied.1,
+            // A history that was reconciled before the backup could claim later ones only by skipping them.
+            Cause::LostCredit(sequence) => {
+                let skipped = self.backup_summary(source).skipped;
+                let is_skipped = skipped.iter().any(|it| it.contains(&sequence));
+                sequence < applied.1 || has_lost_an_era || (was_restored && is_skipped)
+            }
             // Only a history that had been restored itself made such a claim.
             Cause::Delivered(_) | Cause::InDoubt(_) => was_restored,
             Cause::LostRefund(_) | Cause::Earlier => true,
