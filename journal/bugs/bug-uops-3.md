@@ -9,3 +9,5 @@
 **Test.** `a_second_restore_from_one_backup_pays_no_claim_twice`.
 
 **Cost.** Those claims wait for the reconciliations, and while a lost account owes.
+
+**A test that changed.** `a_claim_that_was_paid_out_to_a_lost_account_repays_its_debt` expected a later `lost_credit` to be paid at once, after a backup whose lanes still waited. A lost reconciliation may have made that claim, so it now waits. The test reconciles before its backup, and keeps every assertion.

@@ -283,6 +283,9 @@ fn a_claim_that_was_paid_out_to_a_lost_account_repays_its_debt() {
     let (_, order) = restore(&mut net, backup);
     net.execute(B, order);
     assert_eq!(order_next(&mut net, LimitChange::ClaimLost(vec![lost_transfer(0, 20)])), Ok(true));
+    // Had the backup's lanes still waited, its lost history could have made any later claim too.
+    net.execute(B, reconciliation(&net, 2, &[]));
+    reconcile_c(&mut net);
     let backup = net.back_up(B);
     let pay_out = |claim, payee: AccountId, amount| LimitChange::PayOut {
         claim,
