@@ -9,6 +9,7 @@
 **Fix.** After each commit the connector waits until a physical receiver is seen to have flushed it, and only then shows and returns the step. The request says whether a second copy is needed. The guide promotes the standby with the most WAL.
 
 PostgreSQL hides the position of a receiver without a slot from an owner who is not in `pg_read_all_stats`. Requiring either would stop servers that follow the earlier guide. There the commit's wait counts if a physical receiver is connected, no reload has happened, and no logical receiver can have confirmed it.
+That exception lost payments, and [is gone](bug-uclient-1.md).
 
 **Tests.** `use_2_change_feed_as_second_copy.py`, with hidden and with shown positions, `sql_3_released_wait_is_signed.py`, `sql_9_no_wal_senders.py`, `lead_4_reset_all_ends_second_copy_check.py`, and `lead_3_promoted_standby_lacks_payments.py`, which takes its query from the guide.
 

@@ -215,6 +215,14 @@ class Server:
     def install(self, *flags, login="owner", check=True):
         return run([BIN, "postgres", "install", "--database", self.url(login), *flags], check)
 
+    def show_only_by_slot(self, standby):
+        """Hides the receivers from the owner, and gives `standby` the slot of that name."""
+        self.sql("revoke pg_read_all_stats from owner", "postgres")
+        self.sql("select pg_create_physical_replication_slot('standby', true)", "postgres")
+        standby.set("primary_slot_name", "standby")
+        is_active = "select active from pg_replication_slots where slot_name = 'standby'"
+        until("the standby to use its slot", lambda: self.sql(is_active) == "t")
+
     def add_logins(self):
         self.sql("create role relay login in role tidewater_agent")
         self.sql("create role shop login in role tidewater_app")

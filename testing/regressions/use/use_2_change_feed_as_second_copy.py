@@ -41,6 +41,8 @@ def check(folder):
     )
     primary.sql("select pg_create_logical_replication_slot('crm', 'pgoutput')", "postgres")
     standby = Server(folder / "standby", standby_of=primary)
+    if "--shown" not in sys.argv:
+        primary.show_only_by_slot(standby)
     primary.set("synchronous_standby_names", "*")
     network = Network.with_database(folder / "net", primary.url("relay"), single_copy=False)
     primary.pay_and_wait("before")
