@@ -10,4 +10,4 @@
 
 **Tests.** `an_upgrade_from_20_neither_breaks_nor_bypasses_the_owners_own_pay` and `the_rows_that_an_account_cannot_pay_are_found_in_a_few_debits`.
 
-**Cost and limits.** A `batch` that is passed by position is not found. An owner's `debit` that refuses only whole accounts is still slow for many failures.
+**Cost and limits.** A `batch` that is passed by position was not found until [uclient-4](bug-uclient-4.md). An owner's `debit` that refuses only whole accounts is still slow for many failures.

@@ -17,12 +17,16 @@ begin
     if changed is not null then
         raise sqlstate 'TW002' using message = format('you have changed %s, which this upgrade must replace: '
             'rename yours, and afterwards make your changes again in the new one. The new ledger.pay_many does not '
-            'call ledger.pay, so it needs them too', changed);
+            'call ledger.pay, so it needs them too. Then grant the new functions to your applications', changed);
     end if;
 end $$;
 
 -- roles.sql reads this.
-select set_config('tidewater.had_example_pay', (to_regproc('ledger.pay') is not null)::text, true);
+select set_config('tidewater.removed_functions', array(
+    select split_part(signature, '(', 1)
+    from unnest(array['ledger.notify(text, text, text, text, text)',
+                      'ledger.pay(text, text, text, text, text, numeric, text, timestamptz)']) signature
+    where to_regprocedure(signature) is null)::text, true);
 drop function if exists ledger.notify(text, text, text, text, text),
     ledger.pay(text, text, text, text, text, numeric, text, timestamptz);
 

@@ -3,12 +3,22 @@
 -- `tidewater.pay` loses its argument `batch`, and PostgreSQL records no dependency of a body that is text.
 do $$
 declare
-    callers text := (
-        select string_agg(oid::regproc::text, ', ' order by oid::regproc::text) from pg_proc
-        where prosrc ~* '\mpay"?\s*\([^;]*\mbatch"?\s*(=>|:=)' and pronamespace::regnamespace::text !~ '^(tidewater|pg_temp)'
-          and (pronamespace::regnamespace::text, proname) <> ('ledger', 'pay')
-          and has_function_privilege(proowner, to_regproc('tidewater.pay'), 'execute'));
+    -- These match text whose brackets are balanced, and a call that has a ninth argument.
+    balanced text := '';
+    by_position text;
+    callers text;
 begin
+    for depth in 1 .. 8 loop
+        balanced := format('(?:[^][()]|[[(]%s[])])*', balanced);
+    end loop;
+    by_position := format('\mtidewater"?\."?pay"?\s*\((?:(?:[^][(),]|[[(]%s[])])*,){8}', balanced);
+    select string_agg(oid::regproc::text, ', ' order by oid::regproc::text) into callers
+    from pg_proc, regexp_replace(prosrc, '''[^'']*''|--[^\n]*|/\*[^*]*\*/', '', 'g') code
+    where (prosrc || ';' || code ~* '\mpay"?\s*\([^;]*\mbatch"?\s*(=>|:=)' or code ~* by_position)
+      and pronamespace::regnamespace::text !~ '^(tidewater(_private)?$|pg_temp)'
+      and (pronamespace::regnamespace::text, proname, oidvectortypes(proargtypes))
+          <> ('ledger', 'pay', 'text, text, text, text, text, numeric, text, timestamp with time zone')
+      and has_function_privilege(proowner, to_regproc('tidewater.pay'), 'execute');
     if callers is not null then
         raise sqlstate 'TW002' using message = format(
             'tidewater.pay loses its argument batch in this upgrade, which would break %s: remove the argument first, '

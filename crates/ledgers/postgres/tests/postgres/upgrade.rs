@@ -255,7 +255,11 @@ async fn an_upgrade_does_not_overwrite_a_function_that_the_owner_has_changed() {
     }
     install(&database, InstallOptions::default()).await.unwrap();
     let app = bank(&ledger, Login::App).connect().await.unwrap();
-    run(&app, "select ledger.notify('n', 'alice', 'paris', 'carol', 'hello')").await;
+    let notify = "select ledger.notify('n', 'alice', 'paris', 'carol', 'hello')";
+    assert_fails(&app, notify, "permission denied").await;
+    assert_fails(&app, &pay("unchecked", "alice", "60"), "permission denied").await;
+    run(&owner, "grant execute on function ledger.notify to bank_app").await;
+    run(&app, notify).await;
 }
 
 // database-47
@@ -359,9 +363,35 @@ async fn an_upgrade_from_20_neither_breaks_nor_bypasses_the_owners_own_pay() {
     assert!(error.to_string().contains("would break ledger.checked_pay:"), "{error}");
 
     let own = run(&owner, "select pg_get_functiondef('ledger.checked_pay'::regproc)").await;
+    run(&owner, &own.replace("batch => true", "coalesce(null, ')' in (';', ','))")).await;
+    let error = install(&database, InstallOptions::default()).await.unwrap_err();
+    assert!(error.to_string().contains("would break ledger.checked_pay:"), "{error}");
     run(&owner, &own.replace(", batch => true", "")).await;
     install(&database, InstallOptions::default()).await.unwrap();
     let app = bank(&ledger, Login::App).connect().await.unwrap();
     run(&app, &pay("rent", "alice", "5").replace(".pay", ".checked_pay")).await;
     assert_fails(&app, "select ledger.pay_many('{}')", "permission denied").await;
+}
+
+// uclient-4
+#[tokio::test]
+async fn an_upgrade_bypasses_no_pay_that_the_owner_has_given_other_arguments() {
+    let ledger = Ledger::start().await;
+    let owner = install_released(&ledger, VERSION_20).await;
+    let own = "drop function ledger.notify, ledger.pay;
+               create function ledger.pay(key text, approval text) returns bigint
+               language plpgsql security definer as $$ begin
+                   assert approval = 'approved';
+                   return tidewater.pay(key, 'alice', 'paris', 'carol', 'EUR', least(5, 6), 'a, b', null);
+               end $$;
+               revoke all on function ledger.pay from public;
+               grant execute on function ledger.pay to bank_app";
+    run(&owner, own).await;
+    let app = bank(&ledger, Login::App).connect().await.unwrap();
+    for _ in 0..2 {
+        install(&bank(&ledger, Login::Owner), InstallOptions::default()).await.unwrap();
+        assert_fails(&app, &pay("unchecked", "alice", "5"), "permission denied").await;
+        assert_fails(&app, "select ledger.pay_many('{}')", "permission denied").await;
+        run(&app, "select ledger.pay('rent', 'approved')").await;
+    }
 }
