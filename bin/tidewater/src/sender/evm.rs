@@ -41,7 +41,7 @@ impl Sender {
         );
         let (key, node) = (self.chain_key(dir, from)?, evm_ledger::connect(dir, from.ledger).await);
         let unsent = |error: anyhow::Error| match self.nonce {
-            Some(nonce) if matches!(error.downcast_ref(), Some(Error::Unreachable { .. })) => {
+            Some(nonce) if error.downcast_ref().is_some_and(is_no_answer) => {
                 anyhow!(Undecided(format!(
                     "cannot tell whether nonce {nonce} is used: {error}. Repeat this very command"
                 )))
@@ -173,6 +173,15 @@ impl Sender {
         }
         Ok((nonce, call.sign(key, node.file().chain_id, nonce, node.fees().await?)))
     }
+}
+
+/// Whether the node has failed to answer for the ledger's chain, and so has said nothing of an earlier run.
+fn is_no_answer(error: &Error) -> bool {
+    use Error::{Invalid, Missing, Refused, Unreachable, WrongChain};
+    matches!(
+        error,
+        Unreachable { .. } | Refused { .. } | Missing(_) | Invalid(_) | WrongChain { .. }
+    )
 }
 
 fn salted_call(gateway: Address, request: &SendRequest, salt: Option<Salt>) -> Transaction {
