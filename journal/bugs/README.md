@@ -287,6 +287,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [A passing error inside `RAISE LOG` refused a good payment (sql-15)](bug-sql-15.md)
 - [`RESET ALL` in a trigger that rejects payments stopped the agent (uclient-3)](bug-uclient-3.md)
 - [A null option of `RAISE LOG` refused a good payment (uclient-5)](bug-uclient-5.md)
+- [The SQLite example debited a send twice that waited in its backup (uclient-8)](bug-uclient-8.md)
 - [The repeat of a delivered `send` from a chain exited with 1 (uclient-6)](bug-uclient-6.md)
 - [The upgrade let applications bypass the owner's checks (uclient-4)](bug-uclient-4.md)
 - [A commit's wait passed for a second copy (uclient-1, uclient-2, uclient-7)](bug-uclient-1.md)

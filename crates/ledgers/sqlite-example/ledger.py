@@ -30,8 +30,14 @@ CREATE INDEX IF NOT EXISTS sends_by_state ON sends (state, destination, sequence
 CREATE TABLE IF NOT EXISTS records (log INTEGER, position INTEGER, data BLOB, PRIMARY KEY (log, position));
 CREATE TABLE IF NOT EXISTS agent (id INTEGER PRIMARY KEY, lease INTEGER, last_result BLOB);
 CREATE TABLE IF NOT EXISTS restoring (id INTEGER PRIMARY KEY);
+CREATE TABLE IF NOT EXISTS lost (
+    destination TEXT, sequence INTEGER, sender BLOB, asset TEXT, amount TEXT, may_be_in_doubt INTEGER);
 INSERT OR IGNORE INTO agent VALUES (1, 0, x'');
 """
+
+# Joins a lost payment to each send that it may be. Such a send has its debit already.
+MAY_BE_THE_SAME = """lost.may_be_in_doubt AND (lost.destination, lost.sender, lost.asset, ltrim(lost.amount, '0'))
+    = (sends.destination, sends.sender, sends.asset, ltrim(sends.amount, '0'))"""
 
 
 def connect():
@@ -84,6 +90,8 @@ def send(sender, destination, recipient, asset, amount, data=""):
     with transaction() as db:
         if db.execute("SELECT 1 FROM restoring").fetchone():
             sys.exit("The ledger was restored, and takes no send until its lost payments are debited.")
+        if db.execute("SELECT 1 FROM lost WHERE sender = ?", [sender]).fetchone():
+            sys.exit("The sender has a send in doubt that may be a lost payment. Resolve that first.")
         if not has_account(db, sender) or get_balance(db, sender, asset) < int(amount or 0):
             sys.exit("The sender has no account, or too small a balance.")
         if asset:
@@ -97,6 +105,42 @@ def show_send(column, send_id):
     with transaction(write=False) as db:
         row = db.execute(f"SELECT {column} FROM sends WHERE id = ?", [send_id]).fetchone()
     return row[0] if row else sys.exit("There is no such send.")
+
+
+def return_send(db: sqlite3.Connection, send_id: int) -> None:
+    update = "UPDATE sends SET state = 'returned' WHERE id = ? RETURNING sender, asset, amount"
+    for sender, asset, amount in db.execute(update, [send_id]).fetchall():
+        if asset:
+            add_to_balance(db, sender, asset, int(amount))
+
+
+def debit_lost_payments(db: sqlite3.Connection) -> None:
+    """Debits each lost payment that no undecided send may be. That can leave a balance below zero."""
+    undecided = f"SELECT 1 FROM sends WHERE state IN ('waiting', 'taken', 'in_doubt') AND {MAY_BE_THE_SAME}"
+    delete = f"DELETE FROM lost WHERE NOT EXISTS ({undecided}) RETURNING sender, asset, amount"
+    for sender, asset, amount in db.execute(delete).fetchall():
+        add_to_balance(db, sender, asset, -int(amount))
+
+
+def resolve(send_id: str, state: str, sequence: str = "") -> str:
+    """Ends the doubt about a send. `sequence` is the number under which a delivered one was credited."""
+    with transaction() as db:
+        if not db.execute("SELECT 1 FROM sends WHERE id = ? AND state = 'in_doubt'", [send_id]).fetchone():
+            sys.exit("That send is not in doubt.")
+        if state == "delivered":
+            query = f"SELECT lost.sequence, lost.rowid FROM lost JOIN sends ON {MAY_BE_THE_SAME} WHERE id = ?"
+            if equal := dict(db.execute(query, [send_id])):
+                # An equal payment that its destination has pruned has a lower number than any that is listed.
+                if not (sequence.isdecimal() and (int(sequence) in equal or int(sequence) < min(equal))):
+                    sys.exit(f"Add the send's sequence number, which is one of {sorted(equal)} or lower than those.")
+                db.execute("DELETE FROM lost WHERE rowid = ?", [equal.get(int(sequence))])
+        elif state == "returned":
+            return_send(db, int(send_id))
+        elif state != "waiting":
+            sys.exit("A send in doubt becomes delivered, returned or waiting.")
+        db.execute("UPDATE sends SET state = ? WHERE id = ?", [state, send_id])
+        debit_lost_payments(db)
+    return state
 
 
 def up_to_bytes(rows, max_bytes):
@@ -154,10 +198,7 @@ class Connector(connector_pb2_grpc.ConnectorServicer):
             for item in request.numbered:
                 db.execute("UPDATE sends SET state = 'numbered', sequence = ? WHERE id = ?", [item.sequence, item.send])
             for item in request.returned:
-                update = "UPDATE sends SET state = 'returned' WHERE id = ? RETURNING sender, asset, amount"
-                for sender, asset, amount in db.execute(update, [item.send]).fetchall():
-                    if asset:
-                        add_to_balance(db, sender, asset, int(amount))
+                return_send(db, item.send)
             known = {name for name in {it.recipient for it in request.effects} if has_account(db, name)}
             totals: Counter[tuple[bytes, str]] = Counter()
             for index, effect in enumerate(request.effects):
@@ -184,12 +225,14 @@ class Connector(connector_pb2_grpc.ConnectorServicer):
                 for row in list(up_to_bytes(rows, take.max_bytes)):
                     db.execute("UPDATE sends SET state = 'taken' WHERE id = ?", [row[0]])
                     result.sends.add(**dict(zip(columns, row, strict=True)))
-            # These two follow a restore from a backup. A lost payment may leave a balance below zero.
+            # These two follow a restore from a backup.
             for item in request.recalled:
                 state = "delivered" if item.is_delivered else "in_doubt"
                 db.execute("UPDATE sends SET state = ? WHERE id = ?", [state, item.send])
             for item in request.lost:
-                add_to_balance(db, item.sender, item.asset, -int(item.amount))
+                payment = [item.destination, item.sequence, item.sender, item.asset, item.amount, item.may_be_in_doubt]
+                db.execute("INSERT INTO lost VALUES (?, ?, ?, ?, ?, ?)", payment)
+            debit_lost_payments(db)
             skip_lost_ids(db, request.numbered_era)
             set_restoring(db, request.is_restoring)
             db.execute("UPDATE agent SET last_result = ?", [result.SerializeToString()])
@@ -222,7 +265,7 @@ def serve():
         server.wait_for_termination()
 
 
-COMMANDS = {"serve": serve, "open": open_account, "balance": balance, "send": send}
+COMMANDS = {"serve": serve, "open": open_account, "balance": balance, "send": send, "resolve": resolve}
 COMMANDS |= {"status": partial(show_send, "state"), "sequence": partial(show_send, "sequence")}
 
 if __name__ == "__main__":

@@ -21,6 +21,41 @@ class RestoreTest(unittest.TestCase):
         with self.assertRaisesRegex(SystemExit, reason):
             ledger.send("alice", "frankfurt", "7", "EUR", amount)
 
+    def doubt_a_send_that_may_be_lost(self):
+        connector = ledger.Connector()
+        connector.Open(pb.OpenRequest(version=1, lease=7), None)
+        credit = pb.Effect(recipient=b"alice", asset="EUR", amount="100")
+        connector.Commit(pb.CommitRequest(lease=7, step=1, effects=[credit]), None)
+        send = ledger.send("alice", "frankfurt", "7", "EUR", "030")
+        lost = pb.LostPayment(
+            destination="frankfurt", sequence=4, sender=b"alice", asset="EUR", amount="30"
+        )
+        lost.may_be_in_doubt = True
+        connector.Commit(pb.CommitRequest(lease=7, step=2, lost=[lost]), None)
+        connector.Commit(pb.CommitRequest(lease=7, step=3, recalled=[pb.Recalled(send=send)]), None)
+        self.assert_refused("1", "Resolve that first")
+        return send
+
+    def test_a_send_that_is_a_lost_payment_is_debited_once(self):
+        send = self.doubt_a_send_that_may_be_lost()
+        for sequence in ("", "5"):
+            with self.assertRaisesRegex(SystemExit, "sequence number"):
+                ledger.resolve(send, "delivered", sequence)
+        ledger.resolve(send, "delivered", "4")
+        with self.assertRaisesRegex(SystemExit, "not in doubt"):
+            ledger.resolve(send, "returned")
+        ledger.send("alice", "frankfurt", "7", "EUR", "70")
+        self.assertEqual(ledger.balance("alice", "EUR"), 0)
+
+    def test_a_send_that_only_equals_a_lost_payment_is_debited_beside_it(self):
+        ledger.resolve(self.doubt_a_send_that_may_be_lost(), "delivered", "3")
+        self.assertEqual(ledger.balance("alice", "EUR"), 40)
+
+    def test_a_returned_send_leaves_the_debit_of_an_equal_lost_payment(self):
+        ledger.resolve(self.doubt_a_send_that_may_be_lost(), "returned")
+        ledger.send("alice", "frankfurt", "7", "EUR", "70")
+        self.assertEqual(ledger.balance("alice", "EUR"), 0)
+
     def test_an_account_cannot_spend_a_lost_payments_value_again(self):
         connector = ledger.Connector()
         connector.Open(pb.OpenRequest(version=1, lease=7), None)
