@@ -10,4 +10,4 @@
 
 **Tests.** `an_upgrade_bypasses_no_pay_that_the_owner_has_given_other_arguments`, `an_upgrade_from_20_neither_breaks_nor_bypasses_the_owners_own_pay` and `an_upgrade_does_not_overwrite_a_function_that_the_owner_has_changed`, which expected a new `notify` to be open. By hand, `upgrade_bypasses_owners_pay.py`.
 
-**Cost and limits.** Such an owner must grant the new functions. A ninth argument in a statement that a function builds as text is not found.
+**Cost and limits.** Such an owner must grant the new functions. `notify` calls `pay` as its caller, so it fails until then too. A ninth argument in a statement that a function builds as text is not found.

@@ -258,7 +258,7 @@ async fn an_upgrade_does_not_overwrite_a_function_that_the_owner_has_changed() {
     let notify = "select ledger.notify('n', 'alice', 'paris', 'carol', 'hello')";
     assert_fails(&app, notify, "permission denied").await;
     assert_fails(&app, &pay("unchecked", "alice", "60"), "permission denied").await;
-    run(&owner, "grant execute on function ledger.notify to bank_app").await;
+    run(&owner, "grant execute on function ledger.notify, ledger.pay to bank_app").await;
     run(&app, notify).await;
 }
 
