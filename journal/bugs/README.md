@@ -36,7 +36,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [use-13: `reconcile` signed a list that nobody saw](bug-use-13.md)
 - [api-13: three small false answers on a private network](bug-api-13.md)
 - [api-3: a lying gateway made `follow` skip outcomes](bug-api-3.md)
-- [api-18: a lying gateway makes `wait` call a refunded payment applied (open)](bug-api-18.md)
+- [api-18: a lying gateway made `wait` call a refunded payment applied](bug-api-18.md)
 - [sql-5: a lost send's id got another payment's outcome](bug-sql-5.md)
 - [api-7, record-6, lead-5: a delivered payment that a restore lost was called displaced](bug-api-7.md)
 - [record-1: a delivered and debited payment was called invalid](bug-record-1.md)
@@ -321,6 +321,10 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [tops-3, tops-4: `backup` still vouched for copies that were behind](bug-tops-3.md)
 - [lead-2: an unmounted mirror was made again on the store's own disk](bug-lead-2.md)
 - [lead-7, lead-13, use-9: `backup` judged a ledger by its local data folders alone](bug-lead-7.md)
+- [ops-5, ops-6: a restored ledger took silence for proof that it had lost nothing](bug-ops-5.md)
+- [ops-11: `adopt` and `limits skip` waited for each other](bug-ops-11.md)
+- [ops-7: `reconcile` and `adopt` failed against a ledger of one replica](bug-ops-7.md)
+- [sql-14: a quiet database that had lost its machine could not be recovered](bug-sql-14.md)
 - [An unused rotation record passed for a later copy that could not be read](bug-unused-rotation-record.md)
 - [`up --load` ended on a slow machine](bug-up-load.md)
 - [A stranger could abort a node, or pin gigabytes in a replica or a gateway (users-1, users-3, clients-11)](bug-users-1.md)
@@ -351,3 +355,9 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [ops-4: a second restore barred the statements about the first](bug-ops-4.md)
 - [ops-8: a claim from after the backup was paid twice](bug-ops-8.md)
 - [ops-13: an old plan abandoned a later loss](bug-ops-13.md)
+- [ufix-1: send ids are used again after a restore that lost no step (open)](bug-ufix-1.md)
+- [ufix-2: a listener misses an outcome from between a restore and its era (open)](bug-ufix-2.md)
+- [ufix-3: `RESET ALL` hid a widened column](bug-ufix-3.md)
+- [ufix-4: `limits pay-out` paid an address with a wrong checksum](bug-ufix-4.md)
+- [ufix-5: an `integer` column for steps overflows after a restore (open)](bug-ufix-5.md)
+- [ufix-6: a lost message is "not yet" until its source's recovery is ordered (open)](bug-ufix-6.md)

@@ -29,13 +29,15 @@ pub async fn run(
     let (source, (committee, addresses)) = (governor.ledger, plan.committee(&governance.genesis)?);
     let name = names::ledger(source);
 
-    let state = match governance.history(source).await {
-        Ok(history) => {
-            let scheduled = client.scheduled_recovery(source).await?;
-            // The history may come from stale replicas, and an era must not look as if it skipped one.
-            let newest = client.newest(source).await.map_or(history.era(), |it| it.header().era);
-            EraState::running(newest.max(history.era()), scheduled)
-        }
+    let running = async {
+        let history = governance.history(source).await?;
+        let scheduled = client.scheduled_recovery(source).await?;
+        // The history may come from stale replicas, and an era must not look as if it skipped one.
+        let newest = client.newest(source).await.map_or(history.era(), |it| it.header().era);
+        anyhow::Ok(EraState::running(newest.max(history.era()), scheduled))
+    };
+    let state = match running.await {
+        Ok(state) => state,
         Err(error) => {
             let observer = Observer::new(&governance.network, &governance.dialer);
             let lost = governance.lost_header(source, &observer).await;
