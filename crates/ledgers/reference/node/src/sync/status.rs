@@ -104,10 +104,17 @@ async fn ask_status(
         return None;
     };
     let answered_us = unix_us(clock);
-    let then_ms = asked_us.midpoint(answered_us) / 1000;
-    let ahead_ms = status.clock_ms.wrapping_sub(then_ms).cast_signed();
+    let ahead_ms = ahead_ms(status.clock_ms, asked_us / 1000, answered_us / 1000);
     let round_trip = Duration::from_micros(answered_us.saturating_sub(asked_us));
     Some(PeerStatus { status, ahead_ms, round_trip })
+}
+
+/// How far a peer's clock is ahead of ours. A reading from within the round trip shows no difference.
+fn ahead_ms(clock_ms: u64, asked_ms: u64, answered_ms: u64) -> i64 {
+    if (asked_ms..=answered_ms).contains(&clock_ms) {
+        return 0;
+    }
+    clock_ms.wrapping_sub(asked_ms.midpoint(answered_ms)).cast_signed()
 }
 
 /// A vote, ranked by the view that it proves the voter's log to have reached, then by its own view.
@@ -167,5 +174,17 @@ impl StatusResponder {
             signed_snapshots: self.signed_snapshots.lock().clone(),
             settled_revision: self.ledger.settled_revision.load(Relaxed),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::ahead_ms;
+
+    #[test]
+    fn a_late_answer_does_not_make_a_right_clock_wrong() {
+        assert_eq!(ahead_ms(5001, 5000, 6900), 0);
+        assert_eq!(ahead_ms(6899, 5000, 6900), 0);
+        assert_eq!(ahead_ms(4000, 5000, 5010), -1005);
     }
 }
