@@ -323,6 +323,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [A relayer on a narrow link never delivered large notices (users-20)](bug-users-20.md)
 - [Five failures when keys, leaving and the EVM first met the whole suite](bug-checks-after-keys.md)
 - [Tests that failed when the fixes for mirrors, upgrades and clients met](bug-checks-after-merging.md)
+- [A command did not keep a revision that only the validators could show it](bug-unsaved-revisions.md)
 - [A session without receipts, a stream that stays behind, and a measure that blamed a validator](bug-sessions-and-streams.md)
 - [Bugs that were found, and how](bugs.md)
 - [A faster relayer stopped every outcome (the first half of safety-5)](faster-relayer.md)

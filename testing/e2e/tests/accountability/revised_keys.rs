@@ -52,6 +52,21 @@ fn revise(workspace: &Workspace) -> Revision {
 }
 
 #[test]
+fn a_command_keeps_a_revision_that_only_the_validators_could_show_it() {
+    let workspace = &Workspace::new();
+    let _up = workspace.up(SMALL);
+    // Without a relayer, no ledger carries out the change of committee that endorses the revision.
+    workspace.run("nodes stop relayer/0");
+    revise(workspace);
+    let ring = workspace.network_dir().network().ring_path().unwrap();
+    for _ in 0..5 {
+        std::fs::remove_file(&ring).unwrap();
+        eventually(|| workspace.attempt("balance 0/5").0);
+        assert!(ring.exists(), "the command has used the new keys, and has not kept them");
+    }
+}
+
+#[test]
 fn one_ledgers_word_does_not_make_a_fork_of_what_retired_keys_have_signed() {
     let workspace = &Workspace::new();
     let _up = workspace.up(SMALL);
