@@ -37,6 +37,10 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [api-13: three small false answers on a private network](bug-api-13.md)
 - [api-3: a lying gateway made `follow` skip outcomes](bug-api-3.md)
 - [api-18: a lying gateway makes `wait` call a refunded payment applied (open)](bug-api-18.md)
+- [sql-5: a lost send's id got another payment's outcome](bug-sql-5.md)
+- [api-7, record-6, lead-5: a delivered payment that a restore lost was called displaced](bug-api-7.md)
+- [record-1: a delivered and debited payment was called invalid](bug-record-1.md)
+- [record-2, api-15: the nonce of a lost payment was "not yet" for ever](bug-record-2.md)
 - [After a restore, Python's `wait` failed for every earlier payment](bug-python-wait-kept.md)
 - [Python's `wait` timed out for a payment that a slow chain had applied](bug-python-wait-chain.md)
 - [api-11: Python's `pay` neither paid nor gave up](bug-api-11.md)
@@ -281,6 +285,8 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [A database signed steps that no standby had (use-2, sql-3, sql-9, lead-4, lead-3)](bug-use-2.md)
 - [A connector's lost second copy was ignored (sql-2)](bug-sql-2.md)
 - [A passing error inside `RAISE LOG` refused a good payment (sql-15)](bug-sql-15.md)
+- [`RESET ALL` in a trigger that rejects payments stopped the agent (uclient-3)](bug-uclient-3.md)
+- [A null option of `RAISE LOG` refused a good payment (uclient-5)](bug-uclient-5.md)
 - [A send that waited in a backup was debited twice (lead-1)](bug-lead-1.md)
 - [Three faults of `pay_many` and of the upgrade that brings it](bug-sets-and-upgrade.md)
 - [A validator never voted again after an empty or old disk (stall-1, stall-11)](bug-stall-1.md)
@@ -331,7 +337,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [tcore-7: a starting ledger waits for one that is gone (open)](bug-tcore-7.md)
 - [tcore-8: a gone ledger cannot start again after changes of committee (open)](bug-tcore-8.md)
 - [tops-12: two damaged copies do not always repair each other (open)](bug-tops-12.md)
-- [Python and the faucet pay an address whose checksum is wrong (open)](bug-evm-checksum.md)
+- [Python and the faucet paid an address whose checksum is wrong](bug-evm-checksum.md)
 - [Within one set, a failed row's key cannot be used again (open)](bug-key-of-a-failed-row.md)
 - [A lane stood after a recovery and a revision of its source (open, seen once)](bug-lane-stood-once.md)
 - [`backup --ledger` does not know a joined ledger's name (open)](bug-backup-by-name.md)
