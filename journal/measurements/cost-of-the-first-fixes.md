@@ -13,4 +13,15 @@
 Every run missed its limit of latency. The host was busy during the first run of `5a7d5a61`. Only the rates that missed their limit were kept exactly.
 
 `cad92025` has the speed work of `a81831cd` as well as the fixes after it, so the table does not show what a fix costs by itself. That work alone had measured 79 to 80 ms in 16.3 cores, and 18,900 to 20,100 a second, on another day.
-The check of a standby's position after every commit came after `cad92025`.
+
+## The fixes of standbys and restores
+
+`aecb033a` adds the check of a standby's position after every commit, and the fixes of ops-5, ops-6 and the claims. The method is the same, on another day. All six audits were clean.
+
+| `postgres.toml` | `cad92025` | `aecb033a` | limit |
+| --- | --- | --- | --- |
+| applied a second | 17,769, over 19,800, 18,035 | 19,726, over 19,800, 18,296 | at least 19,800 |
+| p99 from send to receipt, s | 19.3, 2.2, 14.7 | 3.1, 2.4, 11.5 | 0.1 |
+| recovery from a killed database, s | 5.8, 5.1, 5.7 | 6.7, 9.2, 7.8 | 10 |
+
+The recovery was slower in every run, by 0.9 to 4.1 s. The other figures differ less than one commit's runs do.
