@@ -175,7 +175,7 @@ def is_backfilling(ledger):
 def backfill():
     # The ledgers first prune their oldest blocks, so that an empty disk needs a state sync.
     start("keep_bytes = 0\nretention_s = 1\n[parameters]\nsnapshot_ms = 500\n")
-    fill(lambda: all(net.get(f"/v1/transactions/{ledger}/{'0' * 64}")[0] == 410 for ledger in (0, 1)))
+    fill(lambda: all(net.has_pruned(ledger) for ledger in (0, 1)))
 
     def keep_history():
         for config in net.host.glob("ledger-*.toml"):

@@ -55,7 +55,7 @@ with Net() as net:
     # London first prunes its oldest blocks, so that an empty disk needs a state sync. From then on the retention is the default.
     net.start_from("accounts = 80\nkeep_bytes = 0\nretention_s = 1\n[parameters]\nsnapshot_ms = 1000\n")
     take_a_snapshot()
-    until(lambda: net.get(f"/v1/transactions/0/{'0' * 64}")[0] == 410, 60) or failed("london has not pruned")
+    until(lambda: net.has_pruned(0), 60) or failed("london has not pruned")
     time.sleep(3)
     net.down()
     for config in net.host.glob("ledger-*.toml"):

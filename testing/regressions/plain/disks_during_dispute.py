@@ -40,7 +40,7 @@ with Net() as net:
     # Frankfurt first prunes its oldest blocks, as any ledger in use has, so that an empty disk needs a state sync.
     net.run("send", "transfer", "--from", "london/5", "--to", "frankfurt/5", "--amount", "1", "--wait")
     take_a_snapshot()
-    until(lambda: net.get(f"/v1/transactions/1/{'0' * 64}")[0] == 410, 60) or failed("frankfurt has not pruned")
+    until(lambda: net.has_pruned(1), 60) or failed("frankfurt has not pruned")
 
     (net.root / "conspiracy.toml").write_text(f"validators = {json.dumps([str(net.host / f'validator-{it}.toml') for it in range(3)])}\n")
     (net.host / "stranger.conf").write_text('network = "network.toml"\n')
