@@ -67,6 +67,7 @@ pub async fn play(
     watch::readiness(&dir, &injector).await?;
     let ready_s = launched.elapsed().as_secs_f64();
     set_shares(&dir, &settings.shares).await?;
+    injector.deploy_hostile_contracts().await;
     // From here on, the network includes the ledgers that are to join.
     let dir = dir.latest();
     let network = dir.network();

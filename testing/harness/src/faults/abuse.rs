@@ -24,30 +24,46 @@ use tidewater_byzantine::user::{Accounts, HostileUser};
 
 const CHECK_EVERY: Duration = Duration::from_millis(50);
 
-/// Does the hostile users' slow preparations, before the run's clock starts.
-pub fn prepare(episodes: &[Episode]) {
-    for episode in episodes {
-        if let Action::Abuse(abuse) = &episode.action {
-            abuse.behaviours.iter().copied().for_each(HostileUser::prepare);
-        }
+/// Each such episode's number and abuse.
+fn abuses(episodes: &[Episode]) -> impl Iterator<Item = (usize, &Abuse)> {
+    episodes.iter().enumerate().filter_map(|(number, episode)| match &episode.action {
+        Action::Abuse(abuse) => Some((number, abuse)),
+        _ => None,
+    })
+}
+
+/// Does the hostile users' slow preparations, and returns the accounts of each such episode.
+/// They are the last ones that are funded.
+pub fn prepare(episodes: &[Episode], dir: &NetworkDir) -> Result<Vec<Arc<Accounts>>> {
+    let network = dir.network();
+    let mut end = network.file().ledgers[0].accounts;
+    let prepared = abuses(episodes).map(|(_, abuse)| {
+        abuse.behaviours.iter().copied().for_each(HostileUser::prepare);
+        end -= abuse.accounts;
+        Ok(Arc::new(Accounts::new(network, &dir.faucet()?, end..end + abuse.accounts)))
+    });
+    prepared.collect()
+}
+
+/// Deploys the contracts that every such episode calls.
+pub async fn deploy(episodes: &[Episode], dir: &NetworkDir, accounts: &[Arc<Accounts>]) {
+    for ((_, abuse), accounts) in Vec::from_iter(abuses(episodes)).into_iter().zip(accounts) {
+        accounts.deploy(dir.network(), &abuse.to, &abuse.behaviours).await;
     }
 }
 
 /// Plays every such episode until it ends, or until the hostile users are told to stop.
-/// Their accounts are the last ones that are funded, and each episode has its own.
-pub fn play(cluster: &Cluster, dir: &NetworkDir, start: Instant) -> Result<()> {
-    let abuses =
-        cluster.episodes.iter().enumerate().filter_map(|(number, episode)| match &episode.action {
-            Action::Abuse(abuse) => Some((number, abuse)),
-            _ => None,
-        });
-    let (network, faucet) = (dir.network(), dir.faucet()?);
-    let mut end = network.file().ledgers[0].accounts;
-    let episodes = Vec::from_iter(abuses.map(|(number, abuse)| {
-        end -= abuse.accounts;
-        let accounts = Accounts::new(network, &faucet, end..end + abuse.accounts);
-        play_episode(cluster, dir, start, (number, abuse), accounts)
-    }));
+pub fn play(
+    cluster: &Cluster,
+    dir: &NetworkDir,
+    accounts: Vec<Arc<Accounts>>,
+    start: Instant,
+) -> Result<()> {
+    let episodes = Vec::from_iter(
+        abuses(&cluster.episodes)
+            .zip(accounts)
+            .map(|(abuse, accounts)| play_episode(cluster, dir, start, abuse, accounts)),
+    );
     if !episodes.is_empty() {
         runtime()?.block_on(try_join_all(episodes))?;
     }
@@ -78,14 +94,12 @@ async fn play_episode(
     dir: &NetworkDir,
     start: Instant,
     (number, abuse): (usize, &Abuse),
-    accounts: Accounts,
+    accounts: Arc<Accounts>,
 ) -> Result<()> {
-    let (episode, network, accounts) =
-        (&cluster.episodes[number], dir.network(), Arc::new(accounts));
+    let (episode, network) = (&cluster.episodes[number], dir.network());
     let attack = async {
         sleep_until((start + episode.start).into()).await;
         cluster.began(number);
-        accounts.deploy(network, &abuse.to, &abuse.behaviours).await;
         let mut users = JoinSet::new();
         for (ledger, &behaviour) in
             episode.ledgers().flat_map(|it| abuse.behaviours.iter().map(move |b| (it, b)))

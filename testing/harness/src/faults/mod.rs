@@ -29,6 +29,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use parking_lot::Mutex;
+use tidewater_byzantine::user::Accounts;
 use tidewater_deploy::{Host, NetworkDir, Supervisor};
 use tidewater_net::NodeName;
 use tidewater_protocol::{Committee, LedgerId};
@@ -48,6 +49,7 @@ pub struct FaultInjector {
     dir: NetworkDir,
     rotations: Vec<Rotation>,
     actors: Vec<Arc<Mutex<NodeController>>>,
+    hostile_accounts: Vec<Arc<Accounts>>,
     threads: Mutex<Vec<JoinHandle<()>>>,
 }
 
@@ -92,7 +94,7 @@ impl FaultInjector {
     ) -> Result<Self> {
         host.create_databases(dir.network())?;
         host.create_chains(dir.network())?;
-        abuse::prepare(&episodes);
+        let hostile_accounts = abuse::prepare(&episodes, dir)?;
         let founders = host.nodes();
         let rotations = rotation::plan(dir, &host, (scenario, seed), &episodes)?;
         let everyone = host.nodes();
@@ -125,7 +127,15 @@ impl FaultInjector {
             actors.push(Arc::new(Mutex::new(actor)));
         }
         let (proxy, dir) = (Arc::new(proxy), dir.clone());
-        Ok(Self { cluster, proxy, dir, rotations, actors, threads: Mutex::default() })
+        Ok(Self {
+            cluster,
+            proxy,
+            dir,
+            rotations,
+            actors,
+            hostile_accounts,
+            threads: Mutex::default(),
+        })
     }
 
     /// The processes.
@@ -138,6 +148,12 @@ impl FaultInjector {
         self.cluster.gateways.pids()
     }
 
+    /// Deploys the hostile users' contracts. It comes before [`play`](Self::play), so that a slow
+    /// deployment takes no time from their attack.
+    pub async fn deploy_hostile_contracts(&self) {
+        abuse::deploy(&self.cluster.episodes, &self.dir, &self.hostile_accounts).await;
+    }
+
     /// Begins to play, counting from `start`, and returns at once.
     pub fn play(&self, start: Instant) {
         for actor in self.actors.clone() {
@@ -148,8 +164,8 @@ impl FaultInjector {
             links::play(cluster, &proxy, start);
             Ok(())
         });
-        let dir = self.dir.clone();
-        self.spawn(move |cluster| abuse::play(cluster, &dir, start));
+        let (dir, accounts) = (self.dir.clone(), self.hostile_accounts.clone());
+        self.spawn(move |cluster| abuse::play(cluster, &dir, accounts, start));
         let (dir, rotations) = (self.dir.latest(), self.rotations.clone());
         self.spawn(move |cluster| rotation::play(cluster, &dir, &rotations, start));
     }

@@ -53,6 +53,7 @@ pub async fn play(
         watch::readiness(dir, &injector).await?;
     }
     let ready_s = launched.elapsed().as_secs_f64();
+    injector.deploy_hostile_contracts().await;
     say(&format!("{name} is ready"));
     injector.play(start);
 
