@@ -332,7 +332,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [A session without receipts, a stream that stays behind, and a measure that blamed a validator](bug-sessions-and-streams.md)
 - [Bugs that were found, and how](bugs.md)
 - [A faster relayer stopped every outcome (the first half of safety-5)](faster-relayer.md)
-- [tcore-5: closing a lane forgets refused payments (open)](bug-tcore-5.md)
+- [tcore-5: closing a lane forgot refused payments](bug-tcore-5.md)
 - [tcore-7: a starting ledger waits for one that is gone (open)](bug-tcore-7.md)
 - [tcore-8: a gone ledger cannot start again after changes of committee (open)](bug-tcore-8.md)
 - [tops-12: two damaged copies do not always repair each other (open)](bug-tops-12.md)

@@ -1,3 +1,5 @@
+# test: heavy::closing_a_paused_lane_makes_claims_of_its_refused_payments
+#   bug: tcore-5
 """tcore-5: closing a lane must refund, or make claims of, the payments that the peer refused.
 
 london pauses its lane from frankfurt, so three refunds wait there. It prunes those payments,
@@ -35,7 +37,7 @@ def play(net):
         claims = net.json("limits", "claims", "frankfurt/london")["claims"]
         return opening - books.balance(0, 1) - sum(Decimal(it["amount"]) for it in claims)
 
-    if not until(lambda: lost() == 0, 10):
+    if not until(lambda: lost() == 0, 60):
         yield f"refused payments are neither refunded nor claims: {lost()} EUR"
 
 

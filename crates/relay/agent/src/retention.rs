@@ -66,13 +66,8 @@ impl Retention {
         if relay.is_disputed_since(header.time_ms.saturating_sub(DISPUTE_MS)) {
             return Vec::new();
         }
-        // An outcome is reported only under a root that was checked against the lane. A destination
-        // can acknowledge and never settle, so at most `lane_limit` confirmed messages wait for one.
-        let count = |to| {
-            let may_wait = if relay.is_closed(to) { 0 } else { host.config().lane_limit };
-            let overdue = relay.confirmed(to).saturating_sub(may_wait);
-            outcomes.reported(to).max(overdue).min(relay.prunable(to))
-        };
+        // An outcome is reported only under a root that was checked against the lane.
+        let count = |to| relay.first_kept(to, outcomes.reported(to));
         let mut acknowledged = Vec::from_iter(host.register().ledger_ids().map(count));
         // The trail is never delivered, so all of it counts as acknowledged.
         acknowledged[header.ledger.index()] = header.outbound[header.ledger.index()].size;

@@ -73,8 +73,9 @@ async fn first_claimed(
         false => first,
     };
     ensure!(
-        chosen.is_none() || kept == first,
-        "ledger {name} has pruned the messages before {kept}, so nothing was signed"
+        kept == first,
+        "ledger {name} has pruned the messages before {kept}, so nothing was signed. Those from \
+         {first} on cannot become claims: to close the lanes without them, add `--from {kept}`"
     );
     Ok(kept)
 }

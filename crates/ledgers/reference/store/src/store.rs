@@ -187,8 +187,8 @@ impl Store {
     /// needs it or it is unacknowledged.
     /// It also syncs the outbox and writes finished indexes, so call it about once a second from a
     /// background thread to avoid bursts of I/O.
-    /// The lanes to the ledgers in `keep` lose no messages, because their acknowledgements are in doubt.
-    pub fn prune(&self, now_ms: u64, keep: &[LedgerId]) -> Result<()> {
+    /// The lane to each ledger in `keep` also keeps its messages from that number on.
+    pub fn prune(&self, now_ms: u64, keep: &[(LedgerId, u64)]) -> Result<()> {
         let mut replaced = self.background.lock();
         let (current, now_ms) = (self.current(), now_ms.saturating_sub(self.extra_retention_ms()));
         current.sync_lanes()?;
@@ -196,9 +196,9 @@ impl Store {
         let (usage, keep_bytes) = (self.usage()?, self.options.keep_bytes);
         let first_block = Height(usage.first_kept_block(keep_bytes));
         let first_messages = usage.first_kept_messages(keep_bytes);
-        let kept_from = |to: LedgerId| match first_messages.get(to.index()) {
-            Some(&first) if !keep.contains(&to) => first,
-            _ => 0,
+        let kept_from = |to: LedgerId| {
+            let first = first_messages.get(to.index()).copied().unwrap_or(0);
+            keep.iter().filter(|it| it.0 == to).fold(first, |first, it| first.min(it.1))
         };
         let first_block =
             self.archive_inbox(current.first_kept_block(self.horizon_ms(now_ms), first_block)?)?;

@@ -122,6 +122,19 @@ impl RelayState {
         lanes.map_or(0, |lanes| lanes.sent)
     }
 
+    /// The first message to `destination` that a store must keep, if those before `settled` have their
+    /// outcomes. A confirmed message may have been refused, and becomes a claim if its lane is closed
+    /// before the refund arrives. A destination can confirm and never settle, so at most `lane_limit`
+    /// confirmed messages are kept for that.
+    pub fn first_kept(&self, destination: LedgerId, settled: u64) -> u64 {
+        let prunable = self.prunable(destination);
+        if destination == self.config.ledger || self.is_closed(destination) {
+            return prunable;
+        }
+        let overdue = self.confirmed(destination).saturating_sub(self.config.lane_limit);
+        settled.max(overdue).min(prunable)
+    }
+
     /// Counts the first `count` messages of the closed lane to `destination` as confirmed.
     pub(super) fn release_sent(&mut self, destination: LedgerId, count: u64) {
         let lanes = self.confirmations.entry(destination).or_default();

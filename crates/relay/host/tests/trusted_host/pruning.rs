@@ -105,6 +105,21 @@ fn nothing_is_pruned_from_the_end_of_an_era_until_a_header_of_the_next_confirms_
 }
 
 #[test]
+fn a_refused_payment_is_kept_until_its_refund_has_arrived() {
+    let mut net = Network::new();
+    let first_kept = |net: &Network| {
+        let relay = net.of(A).relay_state();
+        relay.first_kept(B, relay.settled(B))
+    };
+    net.send(A, [transfer(B, NOBODY, 5)]);
+    net.deliver_all(A, B);
+    net.confirm(A, B);
+    assert_eq!((prunable(&net), first_kept(&net)), (1, 0));
+    net.deliver_all(B, A);
+    assert_eq!(first_kept(&net), 1);
+}
+
+#[test]
 fn nothing_is_pruned_while_the_reverse_lane_is_frozen() {
     let mut net = Network::new();
     net.send(A, notices(B, BOB, 5));

@@ -53,7 +53,7 @@ fn what_the_older_snapshot_needs_outlives_the_retention() {
 #[test]
 fn a_lane_whose_acknowledgements_are_in_doubt_keeps_its_messages_and_pins_no_history() {
     let (_, store) = played(HEIGHTS);
-    store.prune(u64::MAX, &[PARTNER]).unwrap();
+    store.prune(u64::MAX, &[(PARTNER, 0)]).unwrap();
     assert!(holds_first_message(&store, PARTNER) && store.oldest() >= Height(45));
     store.prune(u64::MAX, &[]).unwrap();
     assert!(!holds_first_message(&store, PARTNER));
