@@ -24,6 +24,9 @@ const OPENING_BYTES: u64 = 4096;
 /// The position of the scrubber in its current pass over the store.
 #[derive(Debug, Default)]
 pub struct Scrubber {
+    /// The files that the store had when the pass began, sorted. Later ones wait for the next pass, so
+    /// that no rate of writing keeps this one from ending.
+    files: Vec<String>,
     file: String,
     offset: u64,
     /// The number of completed passes.
@@ -35,6 +38,9 @@ impl Scrubber {
     /// Damage is an [`Error::Corrupt`], and stops the store's writes.
     pub fn step(&mut self, store: &Store, budget: u64) -> Result<()> {
         store.root.healthy()?;
+        if self.file.is_empty() {
+            self.files = store.root.names()?;
+        }
         let next = store.root.read(|| self.advance(store, budget))?;
         self.passes += u64::from(next.is_none());
         (self.file, self.offset) = next.unwrap_or_default();
@@ -43,7 +49,8 @@ impl Scrubber {
 
     fn advance(&self, store: &Store, mut budget: u64) -> Result<Option<(String, u64)>> {
         let (current, names) = (store.current(), store.root.names()?);
-        for name in names.iter().filter(|name| **name >= self.file) {
+        let is_due = |name: &&String| **name >= self.file && self.files.binary_search(name).is_ok();
+        for name in names.iter().filter(is_due) {
             let volume = match volume::parse(name) {
                 Some(("identity", ..)) => store.root.clone(),
                 Some(("certificate", generation, numbers)) => {

@@ -110,6 +110,19 @@ fn corruption_found_by_a_reader_stops_the_writer() {
 }
 
 #[test]
+fn files_that_are_written_during_a_pass_of_the_scrubber_wait_for_the_next() {
+    let ((_, store), mut scrubber) = (played(5), Scrubber::default());
+    scrubber.step(&store, 1).unwrap();
+    play(&store, crate::chain::HEIGHTS).unwrap();
+    let mut steps = [0; 2];
+    while let Some(count) = steps.get_mut(scrubber.passes as usize) {
+        scrubber.step(&store, 1).unwrap();
+        *count += 1;
+    }
+    assert!(2 * steps[0] < steps[1], "{steps:?}");
+}
+
+#[test]
 fn the_scrubber_finds_every_flipped_bit_and_nothing_in_a_sound_store() {
     let (disk, store) = played(34);
     store.prune(34_000, &[]).unwrap();
