@@ -311,6 +311,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [tops-11: damage to the inbox archive's last record was copied onto the mirror](bug-tops-11.md)
 - [store-5: a slow mirror was called corrupt](bug-store-5.md)
 - [store-9: under load the scrubber never ended a pass](bug-store-9.md)
+- [ops-10, store-4: a mirror was never scrubbed](bug-ops-10.md)
 - [store-7: the scrubber and `backup` passed a zeroed sector](bug-store-7.md)
 - [store-8: new disks were ready without the kept messages](bug-store-8.md)
 - [tops-5: `restore` no longer helped a ledger's only, damaged store](bug-tops-5.md)

@@ -1,5 +1,4 @@
 # test: a_mirrors_damage_is_noticed_while_the_store_is_intact
-#   fails with: BUG: the mirror's damage went unnoticed
 #   bug: ops-10
 """A replica does not stop when its mirror is damaged, and goes on signing blocks that the mirror
 cannot give back.

@@ -7,6 +7,7 @@
 //! elsewhere, or one that an attacker embedded in a message, is therefore not accepted. CRCs detect
 //! accidents, and are no defence against someone who can write to the disk.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
@@ -128,6 +129,14 @@ impl FrameFile {
         }
         self.volume.change(&self.name, |_| self.file.truncate(size))?;
         self.sync()
+    }
+
+    /// Fails unless any mirror has the same bytes in `range`.
+    pub fn check_mirror(&self, range: Range<u64>) -> Result<()> {
+        match self.file.matches_mirror(range).map_err(|cause| Error::reading(&self.name, cause))? {
+            true => Ok(()),
+            false => Err(Error::corrupt(&self.name, "its copy in the mirror is damaged")),
+        }
     }
 
     pub fn evict_from_cache(&self) {

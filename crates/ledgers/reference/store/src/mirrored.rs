@@ -4,6 +4,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +25,8 @@ pub struct Mirrored {
     disks: [Arc<dyn Disk>; 2],
     /// Held shared while a name appears on one disk after the other, and exclusively to wait for that.
     naming: RwLock<()>,
+    /// The same for the bytes of every file.
+    writing: Arc<RwLock<()>>,
 }
 
 impl Mirrored {
@@ -77,14 +80,15 @@ impl Mirrored {
         differing.into_iter().try_for_each(|name| copy(from, to, name, name))?;
         present.difference(&wanted).try_for_each(|name| to.remove(name))?;
         to.sync().and_then(|()| unmark(to))?;
-        Ok(Self { disks, naming: RwLock::default() })
+        Ok(Self { disks, naming: RwLock::default(), writing: Arc::default() })
     }
 
     fn both(
         &self,
         open: impl Fn(&dyn Disk) -> io::Result<Arc<dyn File>>,
     ) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(MirroredFile([open(&*self.disks[0])?, open(&*self.disks[1])?])))
+        let copies = [open(&*self.disks[0])?, open(&*self.disks[1])?];
+        Ok(Arc::new(MirroredFile { copies, writing: self.writing.clone() }))
     }
 }
 
@@ -129,31 +133,36 @@ fn unmark(disk: &dyn Disk) -> io::Result<()> {
     left.try_for_each(|name| disk.remove(&name).and_then(|()| disk.sync()))
 }
 
-/// Reads a file in pieces, each with its offset.
-fn pieces(file: &dyn File) -> io::Result<impl Iterator<Item = io::Result<(u64, Vec<u8>)>>> {
-    let size = file.size()?;
-    Ok((0..size).step_by(COMPARED_AT_ONCE as usize).map(move |offset| {
-        let mut piece = vec![0; COMPARED_AT_ONCE.min(size - offset) as usize];
+/// Reads a range of a file in pieces, each with its offset.
+fn pieces(file: &dyn File, range: Range<u64>) -> impl Iterator<Item = io::Result<(u64, Vec<u8>)>> {
+    let end = range.end;
+    range.step_by(COMPARED_AT_ONCE as usize).map(move |offset| {
+        let mut piece = vec![0; COMPARED_AT_ONCE.min(end - offset) as usize];
         file.read(offset, &mut piece).map(|()| (offset, piece))
-    }))
+    })
 }
 
 /// Whether `copy` can be read, and has the original's bytes.
 pub fn is_equal(original: &dyn File, copy: &dyn File) -> io::Result<bool> {
-    for piece in pieces(original)? {
+    let size = original.size()?;
+    Ok(is_equal_in(original, copy, 0..size)? && size == copy.size()?)
+}
+
+fn is_equal_in(original: &dyn File, copy: &dyn File, range: Range<u64>) -> io::Result<bool> {
+    for piece in pieces(original, range) {
         let (offset, wanted) = piece?;
         let mut found = vec![0; wanted.len()];
         if copy.read(offset, &mut found).is_err() || found != wanted {
             return Ok(false);
         }
     }
-    Ok(original.size()? == copy.size()?)
+    Ok(true)
 }
 
 /// Copies a file atomically and durably.
 pub fn copy(from: &dyn Disk, to: &dyn Disk, name: &str, new_name: &str) -> io::Result<()> {
     let (original, draft) = (from.open(name)?, to.create(Mirrored::DRAFT)?);
-    for piece in pieces(&*original)? {
+    for piece in pieces(&*original, 0..original.size()?) {
         piece.and_then(|(offset, bytes)| draft.write(offset, &bytes))?;
     }
     draft.sync()?;
@@ -199,30 +208,44 @@ impl Disk for Mirrored {
     }
 }
 
-struct MirroredFile([Arc<dyn File>; 2]);
+struct MirroredFile {
+    copies: [Arc<dyn File>; 2],
+    writing: Arc<RwLock<()>>,
+}
 
 impl File for MirroredFile {
     fn size(&self) -> io::Result<u64> {
-        self.0[0].size()
+        self.copies[0].size()
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.0[0].read(offset, buffer)
+        self.copies[0].read(offset, buffer)
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.0.iter().try_for_each(|file| file.write(offset, bytes))
+        let _writing = self.writing.read();
+        self.copies.iter().try_for_each(|file| file.write(offset, bytes))
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
-        self.0.iter().try_for_each(|file| file.truncate(size))
+        self.copies.iter().try_for_each(|file| file.truncate(size))
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.0.iter().try_for_each(|file| file.sync())
+        self.copies.iter().try_for_each(|file| file.sync())
+    }
+
+    fn matches_mirror(&self, range: Range<u64>) -> io::Result<bool> {
+        let compare = || is_equal_in(&*self.copies[0], &*self.copies[1], range.clone());
+        if compare()? {
+            return Ok(true);
+        }
+        // A write may have reached only the first copy so far.
+        let _settled = self.writing.write();
+        compare()
     }
 
     fn evict_from_cache(&self) {
-        self.0.iter().for_each(|file| file.evict_from_cache());
+        self.copies.iter().for_each(|file| file.evict_from_cache());
     }
 }

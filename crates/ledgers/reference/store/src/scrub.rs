@@ -1,5 +1,6 @@
 //! Scrubbing: reads every file of the store in turn and checks its checksums, so that damage is
-//! found while the peers still have what is needed to repair it.
+//! found while the peers still have what is needed to repair it. What has been checked is compared
+//! with the mirror, if there is one.
 //!
 //! A snapshot's certificate is also held in memory, so it is written again if its file is damaged.
 //!
@@ -76,6 +77,7 @@ impl Scrubber {
                 Err(_) if !store.root.names()?.contains(name) => continue,
                 file => file?,
             };
+            let is_complete = is_complete(name, &names);
             let (end, is_done) = match name.strip_prefix("offsets") {
                 // A backfilled segment's pages get their name after its offsets.
                 Some(numbers) if names.contains(&format!("pages{numbers}{TEMP_SUFFIX}")) => {
@@ -87,10 +89,15 @@ impl Scrubber {
                     find_pages(&current, name, start / 8..=end / 8)?;
                     (end, is_done)
                 }
-                None => frames(&file, is_complete(name, &names), start, budget)?,
+                None => frames(&file, is_complete, start, budget)?,
             };
+            file.check_mirror(start..end)?;
             if !is_done {
                 return Ok(Some((name.clone(), end)));
+            } else if is_complete && !name.starts_with("index") && !name.starts_with("offsets") {
+                // Evicting the file keeps scrubbing from filling the page cache, and makes the next
+                // pass read the disk.
+                file.evict_from_cache();
             }
             budget = budget.saturating_sub(end - start + OPENING_BYTES);
         }
@@ -135,10 +142,6 @@ fn frames(file: &FrameFile, is_complete: bool, start: u64, budget: u64) -> Resul
     }
     if is_complete && (at < size || size == 0) {
         return Err(file.damaged(at));
-    } else if is_complete && !file.name.starts_with("index") {
-        // Evicting the file keeps scrubbing from filling the page cache, and makes the next pass
-        // read the disk.
-        file.evict_from_cache();
     }
     Ok((at, true))
 }

@@ -10,6 +10,7 @@ mod memory;
 mod read_only;
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -52,4 +53,8 @@ pub trait File: Send + Sync {
     fn sync(&self) -> io::Result<()>;
     /// Advises that the synced contents will rarely be read, so they can leave the page cache.
     fn evict_from_cache(&self) {}
+    /// Whether the file's mirror, if it has one, can be read and has the same bytes in this range.
+    fn matches_mirror(&self, _: Range<u64>) -> io::Result<bool> {
+        Ok(true)
+    }
 }
