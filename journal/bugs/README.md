@@ -337,7 +337,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [tcore-5: closing a lane forgot refused payments](bug-tcore-5.md)
 - [tcore-7: a starting ledger waits for one that is gone (open)](bug-tcore-7.md)
 - [tcore-8: a gone ledger cannot start again after changes of committee (open)](bug-tcore-8.md)
-- [tops-12: two damaged copies do not always repair each other (open)](bug-tops-12.md)
+- [tops-12: two damaged copies did not always repair each other](bug-tops-12.md)
 - [Python and the faucet paid an address whose checksum is wrong](bug-evm-checksum.md)
 - [Within one set, a failed row's key cannot be used again (open)](bug-key-of-a-failed-row.md)
 - [A lane stood after a recovery and a revision of its source (open, seen once)](bug-lane-stood-once.md)

@@ -25,7 +25,7 @@ These scripts declare no test yet, because they hang on a race, a quick machine 
 - ops-5 now passes, and that shows no fix: the restored ledger goes on with no recovery, and nobody proves a fork.
 - core-5 passes too. Its forced pause did not cause the delay, although the code still charges wall time.
 
-Nor do the scripts of the entries that are marked as open, except that of the checksum. tcore-7 depends on the timing of two restarts. tcore-8 and tops-12 have run only once in their present form. The other two have not run since the last fixes.
+Nor do the scripts of the entries that are marked as open, except that of the checksum. tcore-7 depends on the timing of two restarts. tcore-8 has run only once in its present form. The other two have not run since the last fixes.
 
 A known issue with neither a mark nor one of these scripts has no test.
 

@@ -1,3 +1,5 @@
+# test: heavy::a_store_and_its_mirror_that_are_damaged_in_different_files_repair_each_other
+#   bug: tops-12
 """tops-12: a store and its mirror that are damaged in different files must repair each other.
 
 A bit flips in one of the store's offsets, and another in one of the mirror's snapshots. Each such

@@ -13,6 +13,7 @@ use std::{fs, io};
 use crate::disk::{CopyOnWrite, ReadOnly};
 use crate::identity::Identity;
 use crate::log::TEMP_SUFFIX;
+use crate::mirrored::is_equal;
 use crate::store::Quarantined;
 use crate::volume::{self, Volume};
 use crate::{Disk, EarlierStore, Error, File, Options, Result, Store, ages, quarantine};
@@ -99,6 +100,14 @@ impl PinnedStore {
             self.0.get(*name).is_none_or(|ours| ours.is_beginning_of(theirs))
         });
         lacked.map(|(name, _)| name.clone()).collect()
+    }
+
+    /// The names of the files that both views have, unless they can be read and are equal.
+    pub fn differences(&self, other: &Self) -> BTreeSet<String> {
+        let differing = self.0.iter().filter(|&(name, ours)| {
+            other.0.get(name).is_some_and(|theirs| !is_equal(&**ours, &**theirs).unwrap_or(false))
+        });
+        differing.map(|(name, _)| name.clone()).collect()
     }
 
     /// This view, but with `other`'s files of these `names`.

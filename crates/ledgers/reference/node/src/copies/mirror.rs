@@ -3,7 +3,7 @@
 //! Both are verified without a write. The better one is the *source*, which first *borrows* the files
 //! that only the other has intact. Neither is changed until that result has been verified too.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -19,6 +19,9 @@ use super::restore::check_one_branch;
 use crate::config::Config;
 use crate::error::FatalError;
 use crate::store_seal;
+
+/// How many mixtures of two damaged copies are verified, beyond one for each file in which they differ.
+const MAX_GUESSES: usize = 64;
 
 impl Config {
     /// The folder of the replica's store, and then that of its mirror if it has one.
@@ -179,20 +182,33 @@ impl LedgerCopies {
         if !sides.iter().all(|it| it.is_current) || !are_one_store(ours, theirs) {
             return None;
         }
-        let mut borrowed = ours.files.lacks(&theirs.files);
-        loop {
-            match self.verify_unchanged(&ours.files.with(&theirs.files, &borrowed)) {
+        let lacked = ours.files.lacks(&theirs.files);
+        let differing = &ours.files.differences(&theirs.files) - &lacked;
+        // A breadth-first search over the sets of files to borrow. The file that an error names is
+        // tried first, but the damage may be in another that refers to it.
+        let (mut queue, mut tried) = (VecDeque::from([lacked]), BTreeSet::new());
+        while let Some(borrowed) = queue.pop_front()
+            && tried.len() < differing.len() + MAX_GUESSES
+        {
+            if !tried.insert(borrowed.clone()) {
+                continue;
+            }
+            let named = match self.verify_unchanged(&ours.files.with(&theirs.files, &borrowed)) {
                 Ok(result) if Position::newest(&result) >= ours.newest.max(theirs.newest) => {
                     return Some(Repair { source: 0, borrowed, result });
                 }
-                Err(FatalError::Store(Error::Corrupt { file, .. }))
-                    if !borrowed.contains(&file) =>
-                {
-                    borrowed.insert(file);
+                Err(FatalError::Store(Error::Corrupt { file, .. })) => Some(file),
+                _ => None,
+            };
+            for file in &differing {
+                let next = &borrowed ^ &BTreeSet::from([file.clone()]);
+                match named.as_ref() == Some(file) {
+                    true => queue.push_front(next),
+                    false => queue.push_back(next),
                 }
-                _ => return None,
             }
         }
+        None
     }
 }
 
