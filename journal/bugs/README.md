@@ -312,6 +312,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [store-5: a slow mirror was called corrupt](bug-store-5.md)
 - [store-9: under load the scrubber never ended a pass](bug-store-9.md)
 - [ops-10, store-4: a mirror was never scrubbed](bug-ops-10.md)
+- [ops-12, lead-8: `restore` failed for a joined ledger, and beside a candidate](bug-ops-12.md)
 - [store-7: the scrubber and `backup` passed a zeroed sector](bug-store-7.md)
 - [store-8: new disks were ready without the kept messages](bug-store-8.md)
 - [tops-5: `restore` no longer helped a ledger's only, damaged store](bug-tops-5.md)
@@ -341,7 +342,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [Python and the faucet paid an address whose checksum is wrong](bug-evm-checksum.md)
 - [Within one set, a failed row's key cannot be used again (open)](bug-key-of-a-failed-row.md)
 - [A lane stood after a recovery and a revision of its source (open, seen once)](bug-lane-stood-once.md)
-- [`backup --ledger` does not know a joined ledger's name (open)](bug-backup-by-name.md)
+- [`backup --ledger` did not know a joined ledger's name](bug-backup-by-name.md)
 - [What we know of the open bugs that the first fixes left or caused](open-bugs.md)
 - [refused-1: Byzantine readers of an agent's store stopped a backlog](bug-refused-1.md)
 - [upgrade-1: a network of `5a7d5a61` did not start after its upgrade](bug-upgrade-1.md)

@@ -1,7 +1,11 @@
-# `backup --ledger` does not know a joined ledger's name (open)
+# `backup --ledger` did not know a joined ledger's name
 
 **How it showed.** Three walks of [an outside check of the runbooks](../reviews/runbook-check.md) ended with "there is no ledger", for one that had joined and was running.
 
-**Cause.** The error lists only the founders, so the name is probably looked up in the genesis alone. That was not confirmed, and no fix was attempted, for lack of time.
+**Cause.** `backup` and `restore` must work offline, and so knew only the names in the network file.
 
-**Script.** `testing/regressions/record/backup_of_a_joined_ledger.py`.
+**Fix.** They read the admissions that the host's replicas have stored. A ledger whose data is gone still needs its number.
+
+**Test.** `testing/regressions/record/backup_of_a_joined_ledger.py`.
+
+**Cost.** None.

@@ -1,14 +1,16 @@
 //! The ledgers of one host, as `backup` and `restore` select them, and their running replicas.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
+use tidewater_aggregator::stored_admission;
 use tidewater_cli::block_on;
 use tidewater_deploy::{Host, Kind};
 use tidewater_ledger_node::Config;
-use tidewater_ledger_node::copies::RunningReplica;
+use tidewater_ledger_node::copies::{CopyError, LedgerCopies, RunningReplica};
 use tidewater_ledger_rpc::pb::{
     ConditionReply, ConditionRequest, diagnostics_client::DiagnosticsClient,
 };
@@ -61,7 +63,21 @@ impl HostLedgersArg {
                 Kind::Evm => HostLedger::Sealers,
             });
             if let HostLedger::Replicas(replicas) = ledger {
-                replicas.push((index, Config::load(&host.config(name))?));
+                let config = Config::load(&host.config(name))?;
+                // The network file does not name a ledger that joined later, but its admission does.
+                if dir.network().has_joined(id) {
+                    stored_admission(dir.network(), id, &config.admission_file());
+                }
+                replicas.push((index, config));
+            }
+        }
+        names::set_register(dir.network().latest().register());
+        // Each machine of a ledger that has joined has the others' configurations, without their keys.
+        for ledger in ledgers.values_mut() {
+            if let HostLedger::Replicas(replicas) = ledger
+                && replicas.iter().any(is_local)
+            {
+                replicas.retain(is_local);
             }
         }
         ensure!(
@@ -71,7 +87,7 @@ impl HostLedgersArg {
         );
         let mut chosen = Vec::new();
         for text in &self.ledger {
-            // The network file does not list a ledger that joined later.
+            // A candidate is in no register.
             let id =
                 text.parse().map(LedgerId).or_else(|_| names::register().parse_ledger(text))?;
             ensure!(ledgers.contains_key(&id), "ledger {text} does not run on this host");
@@ -86,6 +102,17 @@ impl HostLedgersArg {
         let host = self.host.as_ref().map(|name| format!(" --host {name}")).unwrap_or_default();
         self.dir_arg.suggest(&format!("{command}{host}"))
     }
+}
+
+/// Whether a replica has its key or its data on this machine.
+pub fn is_local((_, config): &(u16, Config)) -> bool {
+    config.has_run() || config.key.exists()
+}
+
+/// Whether these are the replicas of a candidate: none has run, and none of the `stores` admits it.
+pub fn is_candidate(replicas: &[(u16, Config)], stores: &[PathBuf]) -> bool {
+    !replicas.iter().any(|(_, it)| it.has_run())
+        && matches!(LedgerCopies::new(replicas.to_vec(), stores), Err(CopyError::NoAdmission))
 }
 
 /// What the running replicas of `config`'s ledger, on any host, say of their stores.

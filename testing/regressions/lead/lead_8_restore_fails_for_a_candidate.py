@@ -1,6 +1,5 @@
 # test: a_candidate_on_the_host_does_not_fail_a_restore
-#   fails with: BUG: `restore` gave london its store, and exited with 1
-#   bug: lead-8
+#   bug: ops-12
 """A candidate on the host makes `restore` exit with 1 after it has replaced the other ledgers'
 stores.
 

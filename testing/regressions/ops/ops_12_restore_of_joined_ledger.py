@@ -1,5 +1,4 @@
 # test: each_replica_of_a_joined_ledger_is_restored_on_its_own_machine
-#   fails with: BUG: replica 2 cannot be restored
 #   bug: ops-12
 """`restore` fails on three of the four machines of a ledger that has joined by join.md.
 

@@ -1,3 +1,5 @@
+# test: heavy::backup_takes_the_name_of_a_ledger_that_has_joined
+#   bug: backup-by-name
 """`backup --ledger` must take the name of a ledger that has joined. --control: of a founder."""
 
 from lib import CONTROL, main

@@ -10,11 +10,11 @@ use serde::Serialize;
 use serde_json::json;
 use tidewater_cli::Output;
 use tidewater_ledger_node::Config;
-use tidewater_ledger_node::copies::{Backup, CopyError, LedgerCopies, PARTIAL, Position};
+use tidewater_ledger_node::copies::{Backup, LedgerCopies, PARTIAL, Position};
 use tidewater_net::{Network, durable_file};
 use tidewater_protocol::{Era, Height, LedgerId, quorum};
 
-use crate::host_ledgers::{HostLedger, HostLedgersArg, conditions};
+use crate::host_ledgers::{HostLedger, HostLedgersArg, conditions, is_candidate, is_local};
 use crate::names;
 
 const FOR_A_DATABASE: &str = "it is a PostgreSQL database. Back it up with `pg_basebackup \
@@ -47,21 +47,19 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let (mut sources, mut not_copied, mut notes) = (Vec::new(), Vec::new(), Vec::new());
     for (id, ledger) in args.ledgers.open()?.1 {
         let reason = match ledger {
+            HostLedger::Replicas(replicas) if is_candidate(&replicas, &[]) => {
+                "it has not been admitted yet"
+            }
             HostLedger::Replicas(replicas) => {
-                let has_run = replicas.iter().any(|(_, it)| it.has_run());
-                match LedgerCopies::new(replicas.clone(), &[]) {
-                    Err(CopyError::NoAdmission) if !has_run => "it has not been admitted yet",
-                    copies => {
-                        let copies = copies.with_context(|| cannot_back_up(id))?;
-                        let reached = position_elsewhere(&replicas, copies.network(), id);
-                        if reached.is_none() {
-                            let name = names::ledger(id);
-                            notes.push(format!("Cannot tell whether ledger {name} has later blocks: no other host answered."));
-                        }
-                        sources.push((id, copies, reached));
-                        continue;
-                    }
+                let copies =
+                    LedgerCopies::new(replicas.clone(), &[]).with_context(|| cannot_back_up(id))?;
+                let reached = position_elsewhere(&replicas, copies.network(), id);
+                if reached.is_none() {
+                    let name = names::ledger(id);
+                    notes.push(format!("Cannot tell whether ledger {name} has later blocks: no other host answered."));
                 }
+                sources.push((id, copies, reached));
+                continue;
             }
             HostLedger::Database => FOR_A_DATABASE,
             HostLedger::Connector => FOR_A_CONNECTOR,
@@ -114,7 +112,7 @@ fn position_elsewhere(
     network: &Network,
     ledger: LedgerId,
 ) -> Option<Position> {
-    let local = Vec::from_iter(replicas.iter().filter(|(_, it)| it.has_run() || it.key.exists()));
+    let local = Vec::from_iter(replicas.iter().filter(|it| is_local(it)));
     let count = network.replica_contacts(ledger).len();
     if local.len() == count {
         return Some(Position::default());

@@ -16,7 +16,7 @@ use tidewater_ledger_node::copies::{
 use tidewater_net::NodeName;
 use tidewater_protocol::LedgerId;
 
-use crate::host_ledgers::{HostLedger, HostLedgersArg, running_replicas};
+use crate::host_ledgers::{HostLedger, HostLedgersArg, is_candidate, running_replicas};
 use crate::names;
 
 const FOR_A_DATABASE: &str = "it is a PostgreSQL database. Promote its synchronous standby with \
@@ -57,6 +57,9 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     for (ledger, kind) in ledgers {
         let name = names::ledger(ledger);
         let reason = match kind {
+            HostLedger::Replicas(replicas) if is_candidate(&replicas, &stores) => {
+                "it has not been admitted yet"
+            }
             HostLedger::Replicas(replicas) => {
                 match restore(ledger, replicas, &stores, &args.ledgers) {
                     Ok(restored) => {

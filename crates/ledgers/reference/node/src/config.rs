@@ -109,7 +109,7 @@ impl Config {
         self.data.join("revisions")
     }
 
-    pub(crate) fn admission_file(&self) -> PathBuf {
+    pub fn admission_file(&self) -> PathBuf {
         self.data.join("admission")
     }
 
