@@ -27,6 +27,7 @@ import hashlib, itertools, os, re, shutil, signal, subprocess, sys, tomllib
 from decimal import Decimal
 from pathlib import Path
 from ops import BIN, main, need, until
+from reseal import reseal
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "database"))
 from bank import Server, sql
@@ -49,6 +50,7 @@ def unpack(net, server):
     (net.host / "keys/ledger-1-0.url").write_text(url("ledger_agent"))
     config = net.host / "ledger-1-0.toml"
     config.write_text("single_copy = true\n" + config.read_text().replace("single_copy = true\n", ""))
+    reseal(net.host)
     return url("postgres")
 
 
