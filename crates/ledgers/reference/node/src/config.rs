@@ -109,6 +109,7 @@ impl Config {
         self.data.join("revisions")
     }
 
+    /// The file in which the replica of a ledger that has joined keeps its admission.
     pub fn admission_file(&self) -> PathBuf {
         self.data.join("admission")
     }
