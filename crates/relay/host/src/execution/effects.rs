@@ -51,6 +51,10 @@ impl<T> BlockExecution<'_, T> {
             // limits.md, "Orders": an earlier release's hold is applied, and has no effect.
             (Content::Announcement(Announcement::HoldFrom(_)), _) => {}
             (Content::Announcement(Announcement::Restored { era }), _) => {
+                // Earlier releases did this for an announcement with a stamp too.
+                if self.host.is_replaying {
+                    self.host.relay_state.allow_equal_bodies(source);
+                }
                 self.host.relay_state.on_source_restored(id, era);
             }
             (Content::Announcement(Announcement::Cap { asset, cap }), _)

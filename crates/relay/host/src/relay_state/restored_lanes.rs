@@ -52,9 +52,9 @@ impl RelayState {
         self.restores().outcome_log(destination, header)
     }
 
-    /// Notes that message `id` announces the restore that began `era`.
-    pub(crate) fn on_source_restored(&mut self, id: MessageId, era: Era) {
-        let client = &mut self.clients[id.lane.source.index()];
+    /// Lets a restored `source` of an earlier release send its lost messages' bytes again.
+    pub(crate) fn allow_equal_bodies(&mut self, source: LedgerId) {
+        let client = &mut self.clients[source.index()];
         // Section 6, "After a restore": a source that recovered under rules 1 may have sent bodies with no
         // stamp, which can equal lost ones. Any other's reopened leaves stay, since a forger may have
         // copied the messages that follow.
@@ -62,6 +62,10 @@ impl RelayState {
         if adopted.unwrap_or(client.committee()).rules() == Rules::ONE {
             client.forget_reopened(Sequence(u64::MAX));
         }
+    }
+
+    /// Notes that message `id` announces the restore that began `era`.
+    pub(crate) fn on_source_restored(&mut self, id: MessageId, era: Era) {
         self.log_beginning(id.lane.source, era, id.sequence);
         // An adoption that skipped this era knew only where a later one began.
         if self.light_client(id.lane.source).is_some_and(|it| era <= it.era()) {

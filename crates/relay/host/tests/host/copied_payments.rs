@@ -56,25 +56,35 @@ fn a_copied_payment_that_follows_the_announcement_of_a_restore_is_credited_once(
 }
 
 #[test]
-#[should_panic(expected = "credited twice")] // Known issue: journal/bugs/bug-copied-payment.md
 fn under_rules_1_a_copied_payment_is_credited_once_too() {
     assert_eq!(credited_after_a_restore(Rules::ONE), 507, "credited twice");
 }
 
+/// Like [`credited_after_a_restore`], with no restore: a second forger sends its `announcement`.
+fn credited_after_a_forged(announcement: Bytes, rules: Rules) -> u128 {
+    let (mut net, mut source) = network(rules);
+    let mut forger = source.clone();
+    send(&mut forger, &[Bytes::new(), payment(1, 500)]);
+    forge_and_recover(&mut net, forger, &mut source);
+    let mut forger = source.clone();
+    send(&mut source, &[payment(0, 7), payment(1, 500)]);
+    send(&mut forger, &[announcement]);
+    forge_and_recover(&mut net, forger, &mut source);
+    deliver(&mut net, &mut source);
+    net.balance(B, BOB) - OPENING
+}
+
 #[test]
 fn a_forged_announcement_of_a_restore_has_no_copied_payment_credited_again() {
-    for announcement in [as_sent(0, restored()), restored().to_bytes()] {
-        let (mut net, mut source) = network(Rules::TWO);
-        let mut forger = source.clone();
-        send(&mut forger, &[Bytes::new(), payment(1, 500)]);
-        forge_and_recover(&mut net, forger, &mut source);
-        let mut forger = source.clone();
-        send(&mut source, &[payment(0, 7), payment(1, 500)]);
-        send(&mut forger, &[announcement]);
-        forge_and_recover(&mut net, forger, &mut source);
-        deliver(&mut net, &mut source);
-        assert_eq!(net.balance(B, BOB), OPENING + 507);
-    }
+    assert_eq!(credited_after_a_forged(as_sent(0, restored()), Rules::ONE), 507);
+    assert_eq!(credited_after_a_forged(as_sent(0, restored()), Rules::TWO), 507);
+    assert_eq!(credited_after_a_forged(restored().to_bytes(), Rules::TWO), 507);
+}
+
+#[test]
+#[should_panic(expected = "credited twice")] // Known issue: journal/bugs/bug-copied-payment.md
+fn under_rules_1_a_forged_announcement_without_a_stamp_has_nothing_credited_again() {
+    assert_eq!(credited_after_a_forged(restored().to_bytes(), Rules::ONE), 507, "credited twice");
 }
 
 #[test]
