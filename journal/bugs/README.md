@@ -361,6 +361,8 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [uops-1: a refund that had been paid out was credited again (partly open)](bug-uops-1.md)
 - [ucore-1, ucore-2: a restore repeated a contract's call to a third ledger (partly open)](bug-ucore-1.md)
 - [uops-4: a lost credit was listed under another message's id](bug-uops-4.md)
+- [vops-1: a restore kept a contract's writes without its call](bug-vops-1.md)
+- [vops-3: the rest of a lost credit was listed under another message's id](bug-vops-3.md)
 - [uops-2: a statement about two restores debited a payment twice](bug-uops-2.md)
 - [uops-3: a second restore from one backup paid a claim twice](bug-uops-3.md)
 - [ops-13: an old plan abandoned a later loss](bug-ops-13.md)

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_host::{Applied, Body, Content, Event, Loss, MessageError};
+use tidewater_host::{Applied, Body, Content, Event, Loss, MAX_HOPS, MessageError};
 use tidewater_protocol::{
     AccountAddress, Bytes, Committee, Delivery, Digest, Encode, Era, Header, Lane, LimitChange,
     LostSend, LostTransfer, Sequence,
@@ -117,8 +117,8 @@ pub(crate) fn tag(reason: MessageError) -> u8 {
     reason.to_bytes()[0]
 }
 
-/// The transfers and notices from number `first` on that `event` applied from `delivery`, whose range
-/// proof has been verified.
+/// The transfers, notices and contracts' calls from number `first` on that `event` applied from
+/// `delivery`, whose range proof has been verified.
 fn lost_sends(
     event: &Applied,
     delivery: &Delivery,
@@ -131,16 +131,17 @@ fn lost_sends(
             frontier.append(leaf);
             (sequence >= first && event.sequences.contains(&sequence)).then_some(())?;
             let body = Body::parse(bytes)?;
-            matches!(body.content, Content::Transfer { .. } | Content::Notice { .. })
-                .then_some(())?;
+            let is_onward = matches!(body.content, Content::Call { hops, .. } if hops < MAX_HOPS);
+            (is_onward
+                || matches!(body.content, Content::Transfer { .. } | Content::Notice { .. }))
+            .then_some(())?;
             // A failure with no refusal is a delivery to the sender: a restored ledger holds it as a claim.
             let refused = event.failure(sequence).filter(|it| it.refusal.is_some());
             let send = LostSend {
                 era: delivery.certificate.checkpoint.era,
                 to: AccountAddress::new(body.to).ok()?,
                 sequence,
-                // Without the stamp, which a send that waits in the backup does not have yet.
-                body: Digest::of(&body.to_bytes()),
+                body: body.lost_digest(),
                 from: AccountAddress::new(body.from).ok()?,
                 value: body.content.value(),
                 refusal: refused.map(|it| tag(it.reason)),

@@ -120,6 +120,16 @@ impl<'a> Body<'a> {
         }
     }
 
+    /// The digest by which a reconciliation lists this body. It leaves out the stamp, which a send that
+    /// waits in the backup does not have yet, and a call's fuel and hops, which may differ in a second run.
+    pub fn lost_digest(&self) -> Digest {
+        let content = match self.content {
+            Content::Call { input, .. } => Content::Call { fuel: 0, hops: 0, input },
+            other => other,
+        };
+        Digest::of(&Self { content, ..*self }.to_bytes())
+    }
+
     /// The stamp with which `bytes` begin, if any. The rest of them may be malformed.
     pub fn stamp(bytes: &[u8]) -> Option<Stamp> {
         Fields(bytes.strip_prefix(&[STAMPED])?).stamp()

@@ -8,7 +8,9 @@ use bytes::Bytes;
 use tidewater_protocol::MessageId;
 
 use super::BlockExecution;
-use crate::{Body, Call, CallOutput, Content, Ledger, MAX_HOPS, MessageError, Outgoing};
+use crate::{
+    Body, Call, CallOutput, Content, Ledger, LostSends, MAX_HOPS, MessageError, Outgoing, Recipient,
+};
 
 /// The result of a successful call.
 pub(super) struct Called {
@@ -18,7 +20,7 @@ pub(super) struct Called {
 
 impl<T> BlockExecution<'_, T> {
     /// Runs the contract that `body` is addressed to. If `is_answered`, a lost history has run this
-    /// call, and has sent its outgoing message.
+    /// call, and its source has the outcome.
     pub(super) fn call(
         &mut self,
         id: MessageId,
@@ -35,17 +37,15 @@ impl<T> BlockExecution<'_, T> {
         self.burned.add(source, burned.into());
         let CallOutput { writes, outgoing } = output?;
 
-        // protocol.md, section 6, "After a restore": nothing is sent twice. Earlier releases called a
-        // third ledger again.
-        let repeats_onward_calls = self.is_of_earlier_release();
-        let is_sent = |it: &Outgoing| match it {
-            Outgoing::Call { ledger, .. } if repeats_onward_calls && *ledger != source => false,
-            _ => is_answered,
-        };
-        let sent = outgoing.filter(|it| !is_sent(it)).map(|outgoing| {
+        let sent = outgoing.map(|outgoing| {
             let (Outgoing::Reply(data) | Outgoing::Call { input: data, .. }) = &outgoing;
             let destination =
                 if let Outgoing::Call { ledger, .. } = outgoing { ledger } else { source };
+            // protocol.md, section 6, "After a restore": a source that has the outcome has the answer too.
+            let is_applied = is_answered && destination == source;
+            if self.take_lost_call(id, body, &outgoing) || is_applied {
+                return Ok(None);
+            }
             let entry = self.host.register().ledger(destination).ok_or(MessageError::Trapped)?;
             // protocol-2.md, section 4: a contract too keeps to the limits in its destination's entry.
             if data.len() > entry.max_payload as usize {
@@ -72,6 +72,12 @@ impl<T> BlockExecution<'_, T> {
             {
                 return Err(MessageError::Trapped);
             }
+            let message = Body { from: body.to, to, expires_ms: None, content };
+            // Section 6, "After a restore": only the lane's reconciliation says whether this call has left.
+            if self.may_have_run(id) && self.loss(destination).is_some() {
+                self.host.relay_state.lost_calls().wait(destination, &message);
+                return Ok(None);
+            }
             // A full lane or budget is not the contract's fault, and passes. The call cannot wait for
             // it, or one contract could hold up its whole lane.
             if !self.has_room(destination, 1)
@@ -79,16 +85,45 @@ impl<T> BlockExecution<'_, T> {
             {
                 return Err(MessageError::SendOverLimit);
             }
-            if matches!(content, Content::Call { .. }) {
+            // A lost history has paid for the call of a message that it delivered.
+            if matches!(content, Content::Call { .. }) && !(is_answered && self.may_have_run(id)) {
                 // A new call is charged to this ledger's budget too, since its reply runs here.
                 let costs =
                     [self.host.config.ledger, destination].map(|it| (it, content.cost().total));
                 self.admit(ledger.sponsor(body.to), &costs).or(Err(MessageError::SendOverLimit))?;
             }
-            Ok(self.append(destination, &Body { from: body.to, to, expires_ms: None, content }))
+            Ok(Some(self.append(destination, &message)))
         });
-        let sent = sent.transpose()?;
+        let sent = sent.transpose()?.flatten();
         ledger.commit_call(body.to, writes);
         Ok(Called { burned, sent })
+    }
+
+    /// Whether a lost history may have run message `id`. Earlier releases sent its call again.
+    fn may_have_run(&self, id: MessageId) -> bool {
+        self.host.relay_state.restores().may_have_applied(id) && !self.is_of_earlier_release()
+    }
+
+    /// Whether message `id`, with this `body`, has caused a call that its destination has applied already.
+    fn take_lost_call(&mut self, id: MessageId, body: &Body, outgoing: &Outgoing) -> bool {
+        let Outgoing::Call { ledger, contract, input } = outgoing else { return false };
+        let content = Content::Call { fuel: 0, hops: 0, input };
+        let call = Body { from: body.to, to: contract, expires_ms: None, content };
+        self.may_have_run(id) && self.host.relay_state.lost_calls().take_applied(*ledger, &call)
+    }
+
+    /// Records the calls that a reconciliation lists, and sends the waiting ones that it does not.
+    pub(super) fn reconcile_calls(&mut self, lost: &LostSends, ledger: &impl Ledger) {
+        let (calls, destination) = (self.host.relay_state.lost_calls(), lost.destination);
+        for send in &lost.sends {
+            if matches!(ledger.recipient(&send.from), Some(Recipient::Contract)) {
+                calls.on_listed(destination, send.body);
+            }
+        }
+        for call in calls.take_waiting(destination).iter().filter_map(|it| Body::parse(it)) {
+            if !self.host.relay_state.lost_calls().take_applied(destination, &call) {
+                self.append(destination, &call);
+            }
+        }
     }
 }

@@ -35,6 +35,7 @@ impl<T> BlockExecution<'_, T> {
         order: &Reconciliation,
         index: u32,
         page: &ReconciliationPage,
+        ledger: &impl Ledger,
     ) -> Result<bool, VerifyError> {
         let (is_new, lost) = self.host.relay_state.reconcile(order, index, page)?;
         let Some(mut lost) = lost else { return Ok(is_new) };
@@ -48,6 +49,7 @@ impl<T> BlockExecution<'_, T> {
             let restored = Announcement::Restored { era: order.era };
             self.append(lost.destination, &Body::announcing(restored));
             self.announce_limits(lost.destination);
+            self.reconcile_calls(&lost, ledger);
         }
         self.debit(lost);
         Ok(true)

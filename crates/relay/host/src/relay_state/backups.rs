@@ -11,7 +11,7 @@ use tidewater_protocol::{
 
 use super::RelayState;
 use crate::limits::Cause;
-use crate::restore::{EarlierLoss, LostTransfersPage};
+use crate::restore::{EarlierLoss, LostCalls, LostTransfersPage};
 
 /// What may be pruned and what was lost between this ledger and another, as a ledger reports it to clients.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,10 +45,12 @@ pub(super) struct Backups {
     earlier_losses: BTreeMap<LedgerId, Vec<EarlierLoss>>,
     /// The size of each outbound lane before the first block that recorded its resolved refunds.
     unrecorded: Option<Vec<u64>>,
+    pub lost_calls: LostCalls,
 }
 
 canonical!(struct Backups {
-    skipped, earlier_holds, claims, resolved_refunds, successors, earlier_losses, unrecorded
+    skipped, earlier_holds, claims, resolved_refunds, successors, earlier_losses, unrecorded,
+    lost_calls
 });
 
 impl Backups {

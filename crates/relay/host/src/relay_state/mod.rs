@@ -295,6 +295,7 @@ impl RelayState {
         self.epochs.record(header);
         self.remember_heads(header);
         self.log_newest_eras(header);
+        self.forget_lost_calls();
         self.time_own_revisions(header);
         if std::mem::take(&mut self.extends_retention) {
             self.disputed_ms = Some(header.time_ms);

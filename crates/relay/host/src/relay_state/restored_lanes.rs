@@ -6,7 +6,7 @@ use tidewater_protocol::{
 };
 
 use super::RelayState;
-use crate::restore::{Arrival, Restores};
+use crate::restore::{Arrival, LostCalls, Restores};
 use crate::{EraLog, Event, Loss, LostSends, LostTransfersPage, OutcomeLog};
 
 impl RelayState {
@@ -17,6 +17,36 @@ impl RelayState {
 
     pub(crate) fn restores_mut(&mut self) -> &mut Restores {
         &mut self.epochs.restores
+    }
+
+    pub(crate) fn lost_calls(&mut self) -> &mut LostCalls {
+        &mut self.backups.lost_calls
+    }
+
+    /// Whether the lane from `source` must wait for another's reconciliation, since its next message
+    /// could add a call to those that do so.
+    pub(crate) fn has_too_many_waiting_calls(&self, source: LedgerId) -> bool {
+        self.backups.lost_calls.is_full() && self.may_deliver_again(source)
+    }
+
+    /// Drops the calls that wait for a closed lane, and the listed ones once nothing can repeat them.
+    pub(super) fn forget_lost_calls(&mut self) {
+        if self.backups.lost_calls.is_empty() {
+            return;
+        }
+        let (closed, open): (Vec<_>, Vec<_>) =
+            self.genesis().ledger_ids().partition(|it| self.is_closed(*it));
+        closed.into_iter().for_each(|it| _ = self.lost_calls().take_waiting(it));
+        if !open.into_iter().any(|it| self.may_deliver_again(it)) {
+            self.backups.lost_calls = LostCalls::default();
+        }
+    }
+
+    /// Whether a lost history may have applied the next message from `source`.
+    fn may_deliver_again(&self, source: LedgerId) -> bool {
+        let Some(client) = self.light_client(source) else { return false };
+        let next = MessageId { lane: client.lane(), sequence: client.cursor() };
+        self.loss(source).is_some() || self.restores().may_have_applied(next)
     }
 
     /// Classifies the inbound message `id`, whose body is `bytes`.

@@ -10,6 +10,7 @@
 mod arrival;
 mod era_log;
 mod loss;
+mod lost_calls;
 mod lost_history;
 mod lost_transfers;
 mod outcome_log;
@@ -17,6 +18,7 @@ mod outcome_log;
 pub(crate) use arrival::Arrival;
 pub use era_log::EraLog;
 pub use loss::Loss;
+pub(crate) use lost_calls::LostCalls;
 pub use lost_history::LostSends;
 pub(crate) use lost_history::{LostOutcome, Restores};
 pub use lost_transfers::{EarlierLoss, LostTransfersPage};

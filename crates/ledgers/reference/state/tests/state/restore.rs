@@ -478,3 +478,34 @@ fn a_later_eras_nonce_that_an_earlier_release_took_is_not_taken_again_after_a_re
     net.execute(B, recovery);
     assert!(net.of(B).check_transaction(&transaction).is_err(), "taken again");
 }
+
+#[test]
+fn a_lane_pauses_while_too_many_calls_wait_and_each_then_leaves_once() {
+    let mut net = Network::new();
+    let onward = "(call $call (i32.const 2) (i64.const 1) (i32.const 0) (i32.const 60000))";
+    let contract = crate::contracts::deploy(&mut net, B, onward);
+    let backup = net.back_up(B);
+    net.send(A, (0..8).map(|_| call(B, contract, 50_000, "")));
+    let executed = net.deliver_all(A, B);
+    let (_, first) = executed.sent.last().unwrap().iter().next().unwrap();
+    let body = Body::parse(first).unwrap().lost_digest();
+    let listed = vec![LostSend { body, value: None, ..paid(contract, 0) }; 2];
+
+    let (_, order) = restore(&mut net, backup);
+    net.execute(B, order);
+    let delivered = |it: &mut Reconciliation| {
+        (it.decided, it.answers_end) = (Sequence(8), Sequence(8));
+    };
+    net.execute(B, amended_reconciliation(&net, 2, &[], delivered));
+    assert_eq!(reasons(&net.deliver_all(A, B)), []);
+    assert_eq!(net.deliver_all(A, B).events, []);
+    assert_eq!(net.cursor(A, B), 5);
+
+    let calls = |executed: ExecutedBlock| {
+        let messages = executed.sent.iter().flat_map(|batch| batch.iter());
+        messages.filter(|it| Body::parse(it.1).unwrap().lost_digest() == body).count()
+    };
+    let order = amended_reconciliation(&net, 2, &listed, |it| it.lane.source = C);
+    assert_eq!(calls(net.execute(B, order)), 5 - 2);
+    assert_eq!(calls(net.deliver_all(A, B)), 3);
+}
