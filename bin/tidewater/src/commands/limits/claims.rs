@@ -123,8 +123,9 @@ impl LaneEras {
             return self.starts.iter().all(|(era, _)| *era <= Era(1)).then_some(Era(0));
         }
         let from = self.debited.partition_point(|it| it.sequence < sequence);
+        // A claim that was paid in part has only the rest of its transfer's amount.
         let mut lost = (self.debited[from..].iter().take_while(|it| it.sequence == sequence))
-            .filter(|it| (it.to, it.amount) == (claim.account, claim.amount));
+            .filter(|it| it.to == claim.account && it.amount >= claim.amount);
         let Some(&LostTransfer { era, .. }) = lost.next() else {
             let begun = self.starts.iter().take_while(|(_, head)| head.size <= sequence.0);
             return Some(begun.last().map_or(Era(0), |(era, _)| *era));
