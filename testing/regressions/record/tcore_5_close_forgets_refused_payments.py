@@ -37,7 +37,7 @@ def play(net):
         claims = net.json("limits", "claims", "frankfurt/london")["claims"]
         return opening - books.balance(0, 1) - sum(Decimal(it["amount"]) for it in claims)
 
-    if not until(lambda: lost() == 0, 60):
+    if not until(lambda: lost() == 0, 10):
         yield f"refused payments are neither refunded nor claims: {lost()} EUR"
 
 
