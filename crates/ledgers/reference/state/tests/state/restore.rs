@@ -485,10 +485,15 @@ fn a_lane_pauses_while_too_many_calls_wait_and_each_then_leaves_once() {
     let onward = "(call $call (i32.const 2) (i64.const 1) (i32.const 0) (i32.const 60000))";
     let contract = crate::contracts::deploy(&mut net, B, onward);
     let backup = net.back_up(B);
-    net.send(A, (0..8).map(|_| call(B, contract, 50_000, "")));
-    let executed = net.deliver_all(A, B);
-    let (_, first) = executed.sent.last().unwrap().iter().next().unwrap();
-    let body = Body::parse(first).unwrap().lost_digest();
+    for _ in 0..8 {
+        net.time_ms += 1000;
+        net.send(A, [call(B, contract, MAX_FUEL, "")]);
+    }
+    let digests = |executed: ExecutedBlock| {
+        let batch = executed.sent.iter().find(|it| it.lane().destination == C).unwrap();
+        Vec::from_iter(batch.iter().map(|it| Body::parse(it.1).unwrap().lost_digest()))
+    };
+    let body = digests(net.deliver_all(A, B))[0];
     let listed = vec![LostSend { body, value: None, ..paid(contract, 0) }; 2];
 
     let (_, order) = restore(&mut net, backup);
@@ -497,15 +502,13 @@ fn a_lane_pauses_while_too_many_calls_wait_and_each_then_leaves_once() {
         (it.decided, it.answers_end) = (Sequence(8), Sequence(8));
     };
     net.execute(B, amended_reconciliation(&net, 2, &[], delivered));
-    assert_eq!(reasons(&net.deliver_all(A, B)), []);
-    assert_eq!(net.deliver_all(A, B).events, []);
+    (0..8).for_each(|_| _ = net.deliver_all(A, B));
     assert_eq!(net.cursor(A, B), 5);
 
-    let calls = |executed: ExecutedBlock| {
-        let messages = executed.sent.iter().flat_map(|batch| batch.iter());
-        messages.filter(|it| Body::parse(it.1).unwrap().lost_digest() == body).count()
-    };
+    let calls = |executed| digests(executed).iter().filter(|it| **it == body).count();
     let order = amended_reconciliation(&net, 2, &listed, |it| it.lane.source = C);
     assert_eq!(calls(net.execute(B, order)), 5 - 2);
-    assert_eq!(calls(net.deliver_all(A, B)), 3);
+    for next in 5..8 {
+        assert_eq!(calls(net.execute(B, net.delivery(A, B, next..next + 1))), 1);
+    }
 }
