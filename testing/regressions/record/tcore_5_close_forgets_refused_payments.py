@@ -1,3 +1,5 @@
+# test: heavy::closing_a_paused_lane_makes_claims_of_its_refused_payments
+#   bug: tcore-5
 """tcore-5: closing a lane must refund, or make claims of, the payments that the peer refused.
 
 london pauses its lane from frankfurt, so three refunds wait there. It prunes those payments,

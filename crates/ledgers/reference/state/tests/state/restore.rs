@@ -478,3 +478,37 @@ fn a_later_eras_nonce_that_an_earlier_release_took_is_not_taken_again_after_a_re
     net.execute(B, recovery);
     assert!(net.of(B).check_transaction(&transaction).is_err(), "taken again");
 }
+
+#[test]
+fn a_lane_pauses_while_too_many_calls_wait_and_each_then_leaves_once() {
+    let mut net = Network::new();
+    let onward = "(call $call (i32.const 2) (i64.const 1) (i32.const 0) (i32.const 60000))";
+    let contract = crate::contracts::deploy(&mut net, B, onward);
+    let backup = net.back_up(B);
+    for _ in 0..8 {
+        net.time_ms += 1000;
+        net.send(A, [call(B, contract, MAX_FUEL, "")]);
+    }
+    let digests = |executed: ExecutedBlock| {
+        let batch = executed.sent.iter().find(|it| it.lane().destination == C).unwrap();
+        Vec::from_iter(batch.iter().map(|it| Body::parse(it.1).unwrap().lost_digest()))
+    };
+    let body = digests(net.deliver_all(A, B))[0];
+    let listed = vec![LostSend { body, value: None, ..paid(contract, 0) }; 2];
+
+    let (_, order) = restore(&mut net, backup);
+    net.execute(B, order);
+    let delivered = |it: &mut Reconciliation| {
+        (it.decided, it.answers_end) = (Sequence(8), Sequence(8));
+    };
+    net.execute(B, amended_reconciliation(&net, 2, &[], delivered));
+    (0..8).for_each(|_| _ = net.deliver_all(A, B));
+    assert_eq!(net.cursor(A, B), 5);
+
+    let calls = |executed| digests(executed).iter().filter(|it| **it == body).count();
+    let order = amended_reconciliation(&net, 2, &listed, |it| it.lane.source = C);
+    assert_eq!(calls(net.execute(B, order)), 5 - 2);
+    for next in 5..8 {
+        assert_eq!(calls(net.execute(B, net.delivery(A, B, next..next + 1))), 1);
+    }
+}
