@@ -20,6 +20,10 @@ Letting one current store suffice would have kept more restores free of orders, 
 **Tests.** `testing/regressions/ops/ops_6_quiet_restore_reuses_account.py`, `restored_replicas_do_not_take_silence_for_proof_that_nothing_is_lost`, `an_operators_word_does_not_fork_a_ledger_that_has_one_current_store`,
 and `a_ledger_of_one_replica_moves_with_no_order_but_does_not_go_back_without_one`. `ops_5_quiet_restore_forks.py` had begun to pass because nobody proved its fork any more, so it now also requires the refusal.
 
+The checker's `repairs` play then stood, since it brings back three old disks and one current store. The replicas cannot tell that from the same play with the current one dead for the last blocks, so the order is needed.
+The play keeps its faults, and now follows the runbook. It still finds every earlier receipt again, and also checks that no nonce from before the restore counts after it. Its load is not expected of that ledger once its nonces are void.
+Three logs that are rolled back with their disks are found out only if a peer shows a later vote of each, so `abandoned_unseen.py` and `repeat_abandons_blocks.py` order a recovery only if `health` asks for one.
+
 **Cost.** A ledger that loses three disks of four needs an order and a reconciliation, even if it has lost no block. A replica's status has one more field.
 
 **What remains.** A rollback of whole disks, or of a host's whole directory with its marks, passes for current. A ledger with no block on any replica passes for new if no validator or other ledger remembers it.

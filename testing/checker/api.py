@@ -23,7 +23,7 @@ from h2.exceptions import H2Error
 
 ROOT = Path(__file__).resolve().parents[2]
 UNREACHABLE = (OSError, GRPCError, ProtocolError, StreamTerminatedError, H2Error)
-NOT_YET, HERE = 0, 1
+NOT_YET, HERE, TOO_OLD = 0, 1, 2
 TAKEN, REFUSED = 1, 4
 
 

@@ -12,6 +12,7 @@ import subprocess
 import sys
 import tomllib
 from pathlib import Path
+from urllib.request import urlopen
 
 from . import genesis
 from .api import ROOT
@@ -82,6 +83,16 @@ class Network:
 
     def config(self, name):
         return next(self.folder.glob(f"net/**/{stem(name)}.toml"))
+
+    async def metric(self, name, metric):
+        """A node's gauge, or None if the node does not answer."""
+        address = tomllib.loads(self.config(name).read_text())["metrics"]
+        try:
+            text = await asyncio.to_thread(lambda: urlopen(f"http://{address}/metrics", timeout=5).read().decode())
+        except OSError:
+            return None
+        found = re.search(rf"(?m)^\w*{metric} (\S+)", text)
+        return found and float(found[1])
 
     def spawn(self, name, *command):
         with open(self.folder / f"logs/{stem(name)}.log", "ab") as log:

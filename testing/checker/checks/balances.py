@@ -18,6 +18,7 @@ from ..formats import (
     Settled,
     balances_of,
     body_bytes,
+    first_nonce,
     read,
     refuses,
     unstamped,
@@ -32,20 +33,23 @@ def transactions_count_once_and_only_if_signed(history, tally):
     sent = {id: read("transaction", data) for id, data in history.sent.items()}
     opened = [(ledger, outcome) for ledger, outcome in history.outcomes if outcome.verdict == OPENED]
     keys = {(ledger, outcome.detail): history.sent[outcome.id][-96:-64] for ledger, outcome in opened}
+    voided = {tuple(name) for _, *name in history.notes["voided"]}
     for ledger, chain in history.chains.items():
         used = set()
-        entries = ((entry, block.finality.header.time_ms) for block in chain for entry in block.entries)
-        for outcome, time_ms in (pair for pair in entries if isinstance(pair[0], Outcome)):
+        entries = ((entry, block.finality.header) for block in chain for entry in block.entries)
+        for outcome, header in (pair for pair in entries if isinstance(pair[0], Outcome)):
             name = ledger, outcome.account, outcome.nonce
             tally.expect(name not in used, "the nonce of", name, "worked twice")
             used.add(name)
+            is_void = name in voided or outcome.nonce < first_nonce(history.restored_era(header))
+            tally.expect(not is_void, name, "counted, though a restore voided it")
             if name[:2] in history.accounts and tally.expect(outcome.id in sent, name, "was never sent"):
                 ours, data = sent[outcome.id], history.sent[outcome.id]
                 message = b"\0" + tagged("transaction", history.genesis.network + data[:-64], version=2)
                 signed = ours[:3] == name and verification.signed_by(keys[name[:2]], message, ours.signature)
                 tally.expect(signed, name, "counted, though its account did not sign it")
                 overdrawn = any(order.amount >= 1 << 60 for order in ours.orders)
-                late = ours.deadline_ms is not None and time_ms > ours.deadline_ms
+                late = ours.deadline_ms is not None and header.time_ms > ours.deadline_ms
                 is_rejected = outcome.verdict == REJECTED
                 capped = is_rejected and outcome.detail[:1] == BEYOND_ROOM  # The check of limits judges this.
                 tally.expect(is_rejected == (overdrawn or late or capped), name, "has the verdict", outcome.verdict)

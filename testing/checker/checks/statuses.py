@@ -3,7 +3,7 @@
 from collections import namedtuple
 
 from .. import verification
-from ..formats import DISMISS, PAY_OUT, SUSPENDED, Acknowledged, Applied, LimitsChanged, Outcome, read
+from ..formats import DISMISS, PAY_OUT, SUSPENDED, Acknowledged, Applied, LimitsChanged, Outcome, message_id, read
 from ..genesis import decimal
 from ..rows import NUMBERS_IN_AN_ERA
 from .fault_model import out_between, times
@@ -145,7 +145,8 @@ def a_messages_stages_are_its_blocks(history, tally):
         if stage == "suspended" and (decided := resolution(history, holder, sender, held)):
             stage, bound_ms = "resolved", max(status["timeline"][-1]["time_ms"], decided.time_ms - SLACK_MS)
             due.append(dict(stage=stage, ledger=holder, height=None, time_ms=bound_ms, clock="bound"))
-        true = dict(message=name, transaction=id and f"{source}/{id.hex()}", stage=stage, acknowledged=True)
+        message = message_id(*answer.subject, history.restored_era(header))
+        true = dict(message=message, transaction=id and f"{source}/{id.hex()}", stage=stage, acknowledged=True)
         for field, value in (true | dict(body=body_as_told(history.genesis, source, destination, body))).items():
             tally.expect(status[field] == value, name, f"has the {field}", status[field], "and not", value)
         check_message_receipt(history, tally, status["receipt"], run)
