@@ -55,9 +55,12 @@ fn restore_an_old_backup(workspace: &Workspace) {
     copy(workspace, REPLICAS[3], "", "new");
     REPLICAS.iter().for_each(|it| copy(workspace, it, "old", ""));
     workspace.run("nodes start ledger/0/0..3 validator/0..3");
-    for replica in REPLICAS {
-        eventually(|| workspace.metric(replica, "ledger_blocks_lost") == Some(1));
-    }
+    await_refusals(workspace);
+}
+
+/// `health` speaks at the first replica's word, but an order needs a quorum's.
+fn await_refusals(workspace: &Workspace) {
+    eventually(|| REPLICAS.iter().all(|it| workspace.metric(it, "ledger_blocks_lost") == Some(1)));
 }
 
 fn recover(workspace: &Workspace) {
@@ -91,6 +94,7 @@ fn a_restored_ledger_refuses_to_sign_says_why_and_goes_on_with_one_replicas_newe
         health.contains("too few replicas have their own data")
             && !health.contains("it made height")
     });
+    await_refusals(workspace);
     recover(workspace);
     pay(workspace, 1000);
     workspace.wait_for("balance 0/1", "/balances/EUR", eur(OPENING_BALANCE - 1011));

@@ -26,11 +26,7 @@ def play(net):
         done = net.show("recovery", "order", "plan.toml", "--key", net.key(0, governor), "--timeout", 20, "--json")
         seen += done.stdout + done.stderr
     net.run("nodes", "start", "ledger/0/3")
-    # One current store is too few, so its blocks are kept by a new plan.
-    need(until(lambda: "too few replicas have their own" in net.run("health", check=False).stdout, 40), "the others did not catch up")
-    net.run("recovery", "propose", "later.toml")
-    net.order("later.toml", 0)
-    need(until(lambda: net.run("balance", "london/1", check=False).returncode == 0, 40), "london did not come back")
+    net.resume_after_roll_back()
     say("london/1 had", balance, "and has", now := net.money("london/1"))
     return ["repeating an ordinary order abandoned final blocks, and neither `recovery show` nor the order said so"] * (now != balance and "abandon" not in seen and "lost" not in seen)
 

@@ -26,7 +26,7 @@ def play(net):
     if not CONTROL:
         net.show("recovery", "order", "plan.toml", "--key", net.key(0, 0), "--timeout", 20)
     net.run("nodes", "start", "ledger/0/3")
-    need(until(lambda: net.run("balance", "london/1", check=False).returncode == 0, 40), "london did not come back")
+    net.resume_after_roll_back()
     say("london/1 had", balance, "and has", now := net.money("london/1"))
     return ["one governor's repeat of an ordinary order abandoned final blocks, and a delivered payment's debit is undone"] * (now != balance)
 

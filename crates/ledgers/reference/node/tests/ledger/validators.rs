@@ -128,9 +128,14 @@ fn a_ledger_that_was_restored_or_wiped_signs_nothing_until_one_replica_brings_th
                         replica.store().committed() >= newest && replica.loss_statement().is_some()
                     );
                 }
-            } else {
-                cluster.pay_through(3).await;
+                // The operator vouches for it, as with `skip_validator_checks`.
+                cluster.committee = None;
+                for index in 0..4 {
+                    cluster.crash(index).await;
+                }
+                start_all(cluster).await;
             }
+            cluster.pay_through(3).await;
         });
     }
 }
