@@ -23,10 +23,11 @@ use super::plan::Plan;
 use super::report::Report;
 use super::survey::{self, SILENCE_TIMEOUT};
 use super::{REPEAT_ADVICE, SigningArgs, abandoned};
-use crate::connection::while_answering;
+use crate::connection::{retry, while_answering};
 use crate::consent::ask_to_sign;
 use crate::governance::GovernanceClient;
 use crate::names;
+use crate::sender::is_transient;
 use crate::table::comma_separated;
 
 #[derive(Serialize)]
@@ -65,7 +66,7 @@ pub async fn run(
     out: Output,
 ) -> Result<ExitCode> {
     let (mut plan, governor) = signing.open(&governance.genesis)?;
-    let destination = governor.ledger;
+    let (destination, timeout) = (governor.ledger, signing.wait.timeout);
     let (committee, _) = plan.committee(&governance.genesis)?;
     let (mut outcomes, mut open) = (Vec::new(), Vec::new());
     ensure!(
@@ -102,8 +103,8 @@ pub async fn run(
     let examinations = if open.is_empty() {
         Vec::new()
     } else {
-        let diffs = client.diff_lanes(destination, &sources);
-        while_answering(client, destination, signing.wait.timeout, diffs).await?
+        let diffs = async || client.diff_lanes(destination, &sources).await;
+        while_answering(client, destination, timeout, retry(timeout, is_transient, diffs)).await?
     };
     for ((mut adoption, _), examination) in open.into_iter().zip(examinations) {
         match abandoned::check(examination.lane, signing, client).await {
@@ -115,7 +116,9 @@ pub async fn run(
                 continue;
             }
         }
-        let pages = client.resumption(&examination, &adoption.proof.signed_header.header).await?;
+        let began = &adoption.proof.signed_header.header;
+        let pages = async || client.resumption(&examination, began).await;
+        let pages = retry(timeout, is_transient, pages).await?;
         adoption.resumption = pages[0].clone();
         let unlisted = adoption.resumption.list_from.0 - adoption.resumption.from.size;
         let report =

@@ -29,21 +29,21 @@ pub async fn run(
     let (source, (committee, addresses)) = (governor.ledger, plan.committee(&governance.genesis)?);
     let name = names::ledger(source);
 
-    let running = async {
+    let running = async || {
         let history = governance.history(source).await?;
         let scheduled = client.scheduled_recovery(source).await?;
         // The history may come from stale replicas, and an era must not look as if it skipped one.
         let newest = client.newest(source).await.map_or(history.era(), |it| it.header().era);
         anyhow::Ok(EraState::running(newest.max(history.era()), scheduled))
     };
-    let state = match running.await {
-        Ok(state) => state,
+    let observer = Observer::new(&governance.network, &governance.dialer);
+    let state = async || match running().await {
+        Ok(state) => Ok(state),
         Err(error) => {
-            let observer = Observer::new(&governance.network, &governance.dialer);
-            let lost = governance.lost_header(source, &observer).await;
-            EraState::after_loss(lost.ok_or(error)?)
+            governance.lost_header(source, &observer).await.map(EraState::after_loss).ok_or(error)
         }
     };
+    let state = retry(SILENCE_TIMEOUT.min(signing.wait.timeout), |_| true, state).await?;
     let (era, epoch) = (plan.fix_era(source, state.next_era()), plan.epoch);
     let mut recovery = Recovery::new(source, era, epoch, committee, addresses);
     recovery.jumped = plan.jumped()?;
