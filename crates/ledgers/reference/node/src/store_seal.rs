@@ -82,7 +82,8 @@ pub fn accept_move(
         }
         None => true,
     };
-    match has_voted_block && folders.iter().any(|it| named_stamp(it, store).is_some()) {
+    let was_sealed = folders.iter().any(|it| named_stamp(it, store).is_some());
+    match has_voted_block && was_sealed && wal.vouches_for_store(store.committed()) {
         true => renew(folders, key, store.committed()),
         false => Ok(()),
     }

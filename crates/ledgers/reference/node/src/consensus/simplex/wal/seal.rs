@@ -6,11 +6,12 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use tidewater_net::durable_file::seal::{self, Stamp};
-use tidewater_protocol::{Decode, Encode};
+use tidewater_protocol::{Decode, Encode, Height};
 
 use super::{ConsensusWal, Key};
 
 const KEY: Key = (Bytes::from_static(b"replica"), Bytes::from_static(b"seal"));
+const STORE: Key = (Bytes::from_static(b"replica"), Bytes::from_static(b"current-store"));
 
 impl ConsensusWal {
     /// Seals the log, which is in `folder`. It is first marked as incomplete if it is a copy, or if
@@ -28,13 +29,24 @@ impl ConsensusWal {
         self.renew_seal(folder)
     }
 
-    /// Whether the log in `folder` is a complete copy that ends exactly where the replica's last run
+    /// Whether the log in `folder` is a copy that ends exactly where the replica's last run
     /// did. The high-water mark beside `marker` shows that: it moves with the keys, and is in no backup.
     pub(crate) fn has_moved(&self, folder: &Path, marker: &Path) -> io::Result<bool> {
         let is_newest = self.log.lock().ends_at_mark(&seal::high_water_mark(marker));
-        Ok(is_newest
-            && self.complete_after().is_some()
-            && seal::is_copied_log(folder, self.stamp())?)
+        Ok(is_newest && seal::is_copied_log(folder, self.stamp())?)
+    }
+
+    /// Durably records the height of the store with which this run starts, or that it is not current.
+    pub(crate) fn set_current_store(&self, height: Option<Height>) -> io::Result<()> {
+        self.put(STORE, height.to_bytes().into())
+    }
+
+    /// Whether a store of this height may be the current one with which the log was last used. A move
+    /// leaves the log incomplete until the replica has rejoined, and its store current.
+    pub(crate) fn vouches_for_store(&self, height: Height) -> bool {
+        let record = self.blobs.lock().contents.get(&STORE).map(|it| Bytes::copy_from_slice(it));
+        let recorded = record.and_then(|it| Option::<Height>::from_bytes(it).ok()).flatten();
+        self.complete_after().is_some() || recorded.is_some_and(|it| it <= height)
     }
 
     /// Renews the seal whenever that is due. It returns only on an error.
