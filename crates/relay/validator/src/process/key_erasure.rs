@@ -41,19 +41,30 @@ pub(super) fn has_happened(config: &Config) -> io::Result<bool> {
 /// default, goes by its own clock.
 const UNHEARD_SHARE: u32 = 7;
 
+/// The file with the ledgers' time at which the validator learnt that it has left.
+fn departure(config: &Config) -> PathBuf {
+    config.vote_key.with_added_extension("left-at")
+}
+
 /// Waits until the handover deadline has passed. The wall clock decides that alone only as a last
 /// resort, because it can leap, and an erasure cannot be undone.
-async fn await_deadline(node: &Node) {
+async fn await_deadline(node: &Node, config: &Config) -> io::Result<()> {
     let deadline = Duration::from_millis(node.genesis.handover_deadline_ms);
     // Whether it had left before this start, and when this process first knew that it has left.
     let (mut is_from_earlier_run, mut known_since) = (true, None);
     // The ledgers' newest time, and when this process first saw it.
     let (mut ledgers_ms, mut heard_at) = (node.latest.time_ms(), Instant::now());
+    let noted = std::fs::read_to_string(departure(config)).ok();
+    let left_at_ms: u64 = noted.and_then(|it| it.parse().ok()).unwrap_or(0);
     let mut synced = node.rotation.synced.subscribe();
     synced.wait_for(Option::is_some).await.ok();
     loop {
         let left = synced.borrow().clone().filter(|it| it.has_left());
         if let Some(state) = left {
+            if !is_from_earlier_run && known_since.is_none() {
+                let time = node.latest.time_ms().to_string();
+                durable_file::create(&departure(config), time.as_bytes())?;
+            }
             let running = known_since.get_or_insert_with(Instant::now).elapsed();
             // Restarts must not keep a key alive, so then a ledger's time can confirm the clock. A
             // ledger may no longer serve a leaver, so the wait for that is bounded.
@@ -62,9 +73,13 @@ async fn await_deadline(node: &Node) {
             }
             let is_unheard = running.min(heard_at.elapsed()) >= deadline / UNHEARD_SHARE;
             let confirmed_ms = if is_unheard { now_ms() } else { now_ms().min(ledgers_ms) };
-            if running >= deadline || (is_from_earlier_run && state.is_past_deadline(confirmed_ms))
+            // The clock may have been slow when it left, so the ledgers' time must have run as long.
+            let is_confirmed = is_unheard
+                || Duration::from_millis(ledgers_ms.saturating_sub(left_at_ms)) >= deadline;
+            if running >= deadline
+                || (is_from_earlier_run && is_confirmed && state.is_past_deadline(confirmed_ms))
             {
-                return;
+                return Ok(());
             }
         } else {
             (is_from_earlier_run, known_since) = (false, None);
@@ -85,9 +100,12 @@ pub(super) async fn await_and_erase(node: &Node, config: &Config) -> io::Result<
     };
     tokio::select! {
         () = confirmed => {}
-        () = await_deadline(node) => tracing::warn!(
-            "the handover deadline has passed: a ledger that has not handed over now needs a governance recovery"
-        ),
+        waited = await_deadline(node, config) => {
+            waited?;
+            tracing::warn!(
+                "the handover deadline has passed: a ledger that has not handed over now needs a governance recovery"
+            );
+        }
     }
     node.voter.forget_key();
     durable_file::create(&marker(config), public_key.to_string().as_bytes())?;
