@@ -361,6 +361,10 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [uops-2: a statement about two restores debited a payment twice](bug-uops-2.md)
 - [uops-3: a second restore from one backup paid a claim twice](bug-uops-3.md)
 - [ops-13: an old plan abandoned a later loss](bug-ops-13.md)
+- [vops-2: a second move counted as a restore](bug-vops-2.md)
+- [vops-4: an old archive with the keys passes for a move (open)](bug-vops-4.md)
+- [ucore-3: a leaver erased its key when its clock was set](bug-ucore-3.md)
+- [recovery-gives-up: a recovery's commands ended at one silent read](bug-recovery-gives-up.md)
 - [ufix-1: send ids are used again after a restore that lost no step (open)](bug-ufix-1.md)
 - [ufix-2: a listener misses an outcome from between a restore and its era (open)](bug-ufix-2.md)
 - [ufix-3: `RESET ALL` hid a widened column](bug-ufix-3.md)

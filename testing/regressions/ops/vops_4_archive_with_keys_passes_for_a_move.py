@@ -1,0 +1,45 @@
+# test: an_old_archive_of_data_and_keys_is_not_taken_for_a_move
+#   fails with: BUG: Alice and Bob were both given
+#   bug: vops-4
+"""ops-6 again: an old `tar` of a replica's data and keys has its own mark, and so counts as a move.
+
+--control: the archive has only the data.
+"""
+
+import re
+import subprocess
+import time
+
+from common import CONTROL, main, need, until
+
+FILES = "data/ledger-0-*" + " keys/ledger-0-*" * (not CONTROL)
+
+
+def play(net):
+    def sh(script):
+        subprocess.run(["sh", "-ec", script], cwd=net.host, check=True, timeout=60)
+
+    def open_account(owner):
+        public = re.search(r"[0-9a-f]{64}", net.run("keys", "new", f"{owner}.key").stdout)[0]
+        opened = net.run("keys", "open", public, "--from", "london/0")
+        return re.search(r"london/\d+", opened.stdout)[0]
+
+    def is_lost():
+        return "was restored from an old backup" in net.run("health", check=False).text
+
+    net.start(replicas=(1, 1))
+    need(net.pays("london", "frankfurt", 60), "a payment")
+    time.sleep(6)
+    sh(f"until tar cf copy.tar {FILES}; do :; done")
+    alice = open_account("alice")
+    net.run("nodes", "stop", "ledger/0/0", "relayer/0")
+    sh(f"rm -r {FILES}; tar xf copy.tar")
+    net.show("restore", "--ledger", "london")
+    net.run("nodes", "start", "ledger/0/0", "relayer/0")
+    need(until(lambda: net.is_ready("ledger/0/0") or is_lost(), 60), "neither runs nor refuses")
+    if is_lost():
+        net.recover(0, "plan.toml", [1])
+    return [f"Alice and Bob were both given {alice}"] * (open_account("bob") == alice)
+
+
+main(play)
