@@ -367,4 +367,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [ufix-4: `limits pay-out` paid an address with a wrong checksum](bug-ufix-4.md)
 - [ufix-5: an `integer` column for steps overflows after a restore (open)](bug-ufix-5.md)
 - [ufix-6: a lost message is "not yet" until its source's recovery is ordered (open)](bug-ufix-6.md)
+- [vdb-1: the stream of a killed base backup passed for a standby](bug-vdb-1.md)
+- [vdb-3: `RESET ALL` let one statement pay twice](bug-vdb-3.md)
+- [vdb-5: a ledger stood if its owner was `NOINHERIT`](bug-vdb-5.md)
 - [clock-noise: late answers moved a ledger's time](bug-clock-noise.md)

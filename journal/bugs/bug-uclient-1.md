@@ -10,5 +10,4 @@
 
 **Tests.** `uclient_1_base_backup_as_second_copy.py`, `uclient_2_unlisted_feed_stops_ledger.py`, `uclient_7_unapplied_list_of_standbys.py` and `hidden_standby.py`. The hidden case of `use_2_change_feed_as_second_copy.py` now gives its standby a slot.
 
-**Cost and limits.** A ledger with neither a slot nor the grant waits until it has one. The grant shows the owner other sessions' queries. A standby that shares a running backup's name and login may not count until that ends.
-By reading, two windows remain, both only after a commit has returned without its standby. A backup on a permanent slot counts between its last file and its exit. Without the grant, a slot that is created and used after a checkpoint, within the five seconds of a check, shows that checkpoint as flushed.
+**Cost and limits.** A ledger with neither a slot nor the grant waits until it has one. The grant shows the owner other sessions' queries. The rule for base backups missed a killed one, and [vdb-1](bug-vdb-1.md) has replaced it.

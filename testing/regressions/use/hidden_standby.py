@@ -1,12 +1,22 @@
 # test: a_standby_counts_only_while_its_position_is_shown
 #   bug: uclient-1
+# test: a_standby_counts_although_the_owner_inherits_no_role
+#   arguments: --noinherit
+#   bug: vdb-5
 """An agent that cannot see its standby's position signs nothing, and names the grant it lacks."""
 
+import sys
+
 from common import Bug, Network, Server, main, until
+
+NOINHERIT = "--noinherit" in sys.argv
+READER = "tidewater_agent" if NOINHERIT else "owner"
 
 
 def check(folder):
     primary = Server(folder / "primary")
+    if NOINHERIT:
+        primary.sql("alter role owner noinherit", "postgres")
     primary.set_up_ledger()
     Server(folder / "standby", standby_of=primary)
     primary.set("synchronous_standby_names", "standby")
@@ -20,14 +30,14 @@ def check(folder):
         logs = network.host.rglob("*ledger-0*.log")
         return any("hides its receivers" in it.read_text() for it in logs)
 
-    primary.sql("revoke pg_read_all_stats from owner", "postgres")
+    primary.sql(f"revoke pg_read_all_stats from {READER}", "postgres")
     assert primary.pay("after").returncode == 0
     until("the agent's next step", lambda: has_left() or names_the_grant())
     if has_left():
         raise Bug("a payment left although no copy was seen to have it")
-    if "GRANT pg_read_all_stats TO owner" not in primary.install().stderr:
+    if f"GRANT pg_read_all_stats TO {READER}" not in primary.install().stderr:
         raise Bug("install does not name the grant")
-    primary.sql("grant pg_read_all_stats to owner", "postgres")
+    primary.sql(f"grant pg_read_all_stats to {READER}", "postgres")
     until("the delivery", lambda: primary.status("after") == "delivered")
 
 

@@ -69,7 +69,8 @@ def check(folder):
     if not CONTROL:
         source = primary.url("postgres") + ("?application_name=standby" if NAMED else "")
         command = [postgres_program("pg_basebackup"), "-d", source, "-D", copy, "-R"]
-        command += ["--slot=standby"] * SLOT
+        # A payment needs several of the stream's reports, which by default are 10 s apart.
+        command += ["--status-interval=1"] + ["--slot=standby"] * SLOT
         # The rate stands for a database that takes more than a minute to copy.
         backup = spawn(
             [*command, "--checkpoint=fast", "--max-rate=256k"],

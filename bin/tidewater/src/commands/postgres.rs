@@ -126,12 +126,12 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
                     confine_apps,
                     is_checked: checked,
                 };
-                let Installation { previous_version: found, role_prefix, owner_without_stats } =
+                let Installation { previous_version: found, role_prefix, role_without_stats } =
                     tidewater_postgres::install(&database, options).await?;
-                if let Some(owner) = owner_without_stats {
+                if let Some(role) = role_without_stats {
                     tracing::warn!(
                         "a standby without a replication slot counts as the second copy only after \
-                         an administrator has run: GRANT pg_read_all_stats TO {owner}"
+                         an administrator has run: GRANT pg_read_all_stats TO {role}"
                     );
                 }
                 let verb = if found == SCHEMA_VERSION { "Found" } else { "Installed" };

@@ -54,6 +54,7 @@ declare
     raised constant text := E'^(?=[^"\n]*PL/pgSQL)(?:[^"\n]|"[^"]*")*RAISE[^"\n]*(?:\n|$)';
     raises constant text := nullif(current_setting('tidewater.raises', true), '');
     types constant text := current_setting('tidewater.column_types', true);
+    shown_step constant text := current_setting('tidewater.step', true);
     relations oid[];
     definitions text[];
     changed regclass;
@@ -75,7 +76,8 @@ begin
         raise sqlstate 'TW000';
     end if;
     -- This call is kept, and with it any RESET ALL in the owner's code.
-    perform set_config('tidewater.raises', raises, true), set_config('tidewater.column_types', types, false);
+    perform set_config('tidewater.raises', raises, true), set_config('tidewater.column_types', types, false),
+            set_config('tidewater.step', shown_step, true);
     fetch earlier into relations, definitions;
     close earlier;
     select relation into changed from unnest(relations, definitions) used (relation, definition)

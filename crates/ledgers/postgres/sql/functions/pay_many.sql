@@ -50,6 +50,7 @@ set plan_cache_mode = force_generic_plan as $$
 declare
     -- This comes before anything is read.
     has_passed boolean := current_setting('transaction_isolation') <> 'serializable' or tidewater_private.check_isolation();
+    had_written constant boolean := pg_current_xact_id_if_assigned() is not null;
     max_requests constant integer := 100000;
     respelled text[] collate "C";
     ids bigint[];
@@ -91,7 +92,7 @@ begin
         payments := array(select p from unnest(payments) p where send not in (select unnest(undone)));
     end if;
     if payments <> '{}' then
-        has_passed := tidewater_private.require_first_send();
+        has_passed := tidewater_private.require_first_send(ids[1], had_written);
         failures := tidewater_private.debit_each(payments);
     end if;
     if failures <> '{}' or undone <> '{}' then
