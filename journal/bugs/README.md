@@ -334,6 +334,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [users-7 and known-16: lanes into a database held more than it could apply in ten seconds](bug-users-7.md)
 - [users-8: one user's transfer in flight made honest payments fail for good](bug-users-8.md)
 - [Queued calls delayed a drain, and calls and certificates delayed a restart (users-9, users-10, load-3)](bug-users-9.md)
+- [queued-calls: at the default budget, an outage's calls could delay a payment by over ten seconds](bug-queued-calls.md)
 - [A relayer on a narrow link never delivered large notices (users-20)](bug-users-20.md)
 - [Five failures when keys, leaving and the EVM first met the whole suite](bug-checks-after-keys.md)
 - [Tests that failed when the fixes for mirrors, upgrades and clients met](bug-checks-after-merging.md)

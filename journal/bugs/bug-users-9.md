@@ -14,7 +14,7 @@ An agent returns such a call as `try_later`, since it would hold up the payments
 **Why the bound has two parts.** A source sees only the fuel that a call grants, so it cannot tell honest calls from costly ones. The busiest lane of `outage.toml` queues 2,630 million, and five such lanes of costly calls take 20 s or more.
 So no one figure both admits that scenario and keeps the promise against hostile users. The default budget keeps the promise. The scenario's governors grant 17.5 million a second, which queues 3,550 million.
 
-**Tests.** `an_outage_queues_only_a_minute_of_fuel_and_payments_still_leave` and `a_budget_of_four_times_the_calls_of_the_full_load_queues_ten_minutes_of_them` in the state's tests,
+**Tests.** `an_outage_queues_only_seconds_of_fuel_and_payments_still_leave` and `a_budget_of_four_times_the_calls_of_the_full_load_queues_ten_minutes_of_them` in the state's tests,
 `lanes_with_costly_calls_share_a_blocks_fuel_equally` in the mempool, and `calls_that_queued_in_an_outage_do_not_delay_a_payment_after_the_heal` on real processes. `outage.toml` [had none of its load refused](../measurements/cost-of-the-fixes.md#the-long-outage).
 
 **Cost.** Execution has changed. In an outage, hostile users can have honest calls told to try later after a minute, and a contract's own call is then refused as `SendOverLimit`. With the default budget, the full load's calls reach the bound after two to four minutes.

@@ -11,8 +11,9 @@ use super::{Cost, Window, fair_queue::burst};
 pub const BACKLOG_S: u64 = 2048;
 /// Calls may queue for this many seconds of a fuel budget, up to [`USUAL_CALLS`].
 const CALLS_S: u64 = 64;
-/// Payments wait behind calls, and a destination burns this much for each of five lanes in 4 to 8 s.
-const USUAL_CALLS: u64 = 480_000_000;
+/// Payments wait behind calls, and a destination burns this much for each of five lanes in 1.3 to 2.6 s
+/// of processor time. The rest of the promised ten seconds is slack for a slow or busy machine.
+const USUAL_CALLS: u64 = 160_000_000;
 /// The seconds for the fuel that governors grant beyond the default, which they do for honest calls.
 const RAISED_CALLS_S: u64 = 600;
 /// A full backlog is counted in about this many chunks.
@@ -110,7 +111,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_calls_of_ordinary_traffic_queue_for_hours_and_calls_alone_for_under_a_minute() {
+    fn the_calls_of_ordinary_traffic_queue_for_hours_and_calls_alone_for_fifteen_seconds() {
         let seconds_until_full = |each: Cost| {
             let mut backlog = Backlog::default();
             (1..36_000).find(|second| {
@@ -119,7 +120,7 @@ mod tests {
             })
         };
         assert_eq!(seconds_until_full(Cost { bytes: 10_900_000, fuel: 10_000_000 }), None);
-        assert_eq!(seconds_until_full(Cost { bytes: 750_000, fuel: 12_000_000 }), Some(43));
+        assert_eq!(seconds_until_full(Cost { bytes: 750_000, fuel: 12_000_000 }), Some(15));
     }
 
     #[test]

@@ -26,6 +26,10 @@ pub struct BlockFuel {
 }
 
 impl BlockFuel {
+    /// The fuel from which a block counts as part of a backlog. Fair shares are rounded down to whole
+    /// calls, so a full block grants less than all the shared fuel.
+    pub const BACKLOG: u64 = SHARED_FUEL / 2;
+
     /// The count for an empty block, in a network of this many ledgers.
     pub fn new(ledgers: usize) -> Self {
         Self { by_source: vec![0; ledgers], total: 0, most: MOST_FUEL }

@@ -218,10 +218,10 @@ fn queue_calls(net: &mut Network, calls: usize) -> u64 {
 }
 
 #[test]
-fn an_outage_queues_only_a_minute_of_fuel_and_payments_still_leave() {
+fn an_outage_queues_only_seconds_of_fuel_and_payments_still_leave() {
     let mut net = Network::new();
     let queued = queue_calls(&mut net, 16);
-    assert_eq!(queued, 64 * 8 + 16);
+    assert_eq!(queued, 160 + 16);
     assert_eq!(queue_calls(&mut with_default_limits(), 16), queued);
     let deferred = next(&net, ALICE, Action::Send(vec![call(B, NETTING, 1, "")]));
     let told = net.of(A).check_transaction(&deferred);

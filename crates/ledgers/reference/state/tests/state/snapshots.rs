@@ -55,7 +55,9 @@ fn a_restart_burns_no_more_than_200_million_fuel_again_even_of_calls_that_failed
     let burner = deploy(&mut net, B, "(loop br 0)");
     let steps = steps_until_snapshot(&mut net, |net| {
         net.send(A, vec![call(B, burner, MAX_FUEL, ""); 8]);
-        net.deliver_all(A, B)
+        let executed = net.deliver_all(A, B);
+        net.execute(A, Submission::Acknowledgement(net.certificate(B)));
+        executed
     });
     assert_eq!(steps, Some(24));
 }
