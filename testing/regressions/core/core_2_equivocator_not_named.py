@@ -1,5 +1,4 @@
 # test: heavy::an_equivocator_is_named_after_an_invalid_vote
-#   fails with: BUG: the relayer was sent two conflicting votes
 #   bug: core-2
 """A validator that has sent an invalid vote can then sign two checkpoints at every height, and is
 not named.

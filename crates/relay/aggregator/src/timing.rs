@@ -11,6 +11,9 @@ pub struct Timers {
     pub vote_patience: Duration,
     /// How long after a validator's invalid vote none of its BLS votes is checked.
     pub offender_pause: Duration,
+    /// For each ledger of the network, how long a validator's two votes for one height wait for
+    /// their check, after such a pair on the same source has proved invalid.
+    pub dispute_pause: Duration,
     /// How long a vote waits for the checkpoint that it names, before its sender is asked for that.
     pub unknown_digest: Duration,
     /// How often a source is polled for handovers when no vote hints at one.
@@ -49,6 +52,7 @@ pub const TIMERS: Timers = Timers {
     certificate_timeout: Duration::from_millis(250),
     vote_patience: Duration::from_millis(25),
     offender_pause: Duration::from_secs(2),
+    dispute_pause: Duration::from_millis(250),
     unknown_digest: Duration::from_millis(250),
     handover_poll: Duration::from_secs(2),
     handover_poll_spacing: Duration::from_millis(200),

@@ -45,14 +45,17 @@ struct ValidatorState {
     was_suspect: bool,
     /// Whether its BLS votes are not worth a pairing for now.
     is_shunned: bool,
-    /// A height at which it sent two different votes, not yet verified.
-    disputed: Option<Height>,
+    /// Two different votes that it sent for one height, not yet verified. They are copies, so its
+    /// later votes cannot evict them.
+    disputed: Option<Box<[Vote; 2]>>,
+    /// Until when no such pair is verified, because the last was invalid.
+    paused_until: Option<Duration>,
     accused: bool,
 }
 
 impl ValidatorState {
     fn has_open_dispute(&self) -> bool {
-        self.disputed.is_some() && !self.accused && !self.suspect
+        self.disputed.is_some() && self.paused_until.is_none()
     }
 }
 
@@ -116,8 +119,9 @@ impl VoteAggregator {
         let Some(id @ (height, _)) = self.buffer.insert(vote, certified) else { return };
         self.ahead += usize::from(state.highest <= certified && Some(height) > certified);
         state.highest = state.highest.max(Some(height));
-        if self.buffer.votes_by(from, height).count() > 1 {
-            state.disputed = Some(height);
+        let mut votes = self.buffer.votes_by(from, height);
+        if let (Some(one), Some(other), false) = (votes.next(), votes.next(), state.accused) {
+            state.disputed.get_or_insert_with(|| Box::new([one.clone(), other.clone()]));
             self.has_dispute |= state.has_open_dispute();
         }
         // A quorum that a certificate covers can only show a fork.
@@ -137,7 +141,7 @@ impl VoteAggregator {
     /// heights, and is cheaper.
     pub fn poll(&mut self, now: Duration) -> Vec<AggregationOutcome> {
         let mut outcomes = Vec::new();
-        let overdue = self.deadline().is_some_and(|deadline| deadline <= now);
+        let overdue = self.certificate_deadline().is_some_and(|deadline| deadline <= now);
         if overdue {
             self.recheck_suspects();
         }
@@ -148,7 +152,7 @@ impl VoteAggregator {
             }
             outcomes.extend(self.fork_at(id.0));
         }
-        outcomes.extend(self.check_one_equivocation());
+        outcomes.extend(self.check_one_equivocation(now));
 
         let advanced = self.height() > before;
         if overdue && !advanced {
@@ -163,6 +167,11 @@ impl VoteAggregator {
 
     /// When to poll again even if no vote arrives.
     pub fn deadline(&self) -> Option<Duration> {
+        let pauses = self.validators.values().filter_map(|state| state.paused_until);
+        pauses.chain(self.certificate_deadline()).min()
+    }
+
+    fn certificate_deadline(&self) -> Option<Duration> {
         self.waiting_since.map(|since| since + TIMERS.certificate_timeout)
     }
 
@@ -239,21 +248,25 @@ impl VoteAggregator {
         }
     }
 
-    /// Verifies each of these signers' votes individually, and marks each signer as a suspect or
-    /// clears it.
+    /// Verifies one vote, and marks its signer as a suspect or clears it.
+    fn check_vote(&mut self, vote: &Vote) -> bool {
+        let (signer, verified) = (vote.signer, vote.verify(&self.committee));
+        let state = self.validators.entry(signer).or_default();
+        state.suspect = verified.is_err();
+        if let Err(error) = &verified {
+            tracing::debug!(%signer, %error, "invalid vote");
+            state.was_suspect = true;
+            self.caught.extend(self.committee.member(signer).map(|it| it.identity));
+        }
+        verified.is_ok()
+    }
+
+    /// Verifies each of these signers' votes individually, and drops the invalid ones.
     fn all_valid(&mut self, id: CheckpointId, signers: Vec<ValidatorIndex>) -> bool {
         let mut all_valid = true;
         for signer in signers {
-            let Some(vote) = self.buffer.vote(id, signer) else { continue };
-            let verified = vote.verify(&self.committee);
-            let valid = verified
-                .inspect_err(|error| tracing::debug!(%signer, %error, "invalid vote"))
-                .is_ok();
-            let state = self.validators.entry(signer).or_default();
-            state.suspect = !valid;
-            if !valid {
-                state.was_suspect = true;
-                self.caught.extend(self.committee.member(signer).map(|it| it.identity));
+            let Some(vote) = self.buffer.vote(id, signer).cloned() else { continue };
+            if !self.check_vote(&vote) {
                 self.buffer.remove(id, signer);
                 all_valid = false;
             }
@@ -287,19 +300,23 @@ impl VoteAggregator {
     }
 
     /// Verifies at most one suspected equivocation, so that these checks never delay certificates
-    /// for long.
-    fn check_one_equivocation(&mut self) -> Option<AggregationOutcome> {
-        let mut open = self.validators.iter_mut().filter(|(_, it)| it.has_open_dispute());
-        let (signer, height) =
-            open.find_map(|(signer, it)| Some((*signer, it.disputed.take()?)))?;
-        let buffer: Vec<_> = self.buffer.at(height).collect();
-        if !buffer.into_iter().all(|id| self.all_valid(id, vec![signer])) {
+    /// for long. A suspect's is verified too. Invalid pairs are rate-limited for each validator.
+    fn check_one_equivocation(&mut self, now: Duration) -> Option<AggregationOutcome> {
+        for state in self.validators.values_mut() {
+            state.paused_until.take_if(|until| *until <= now);
+        }
+        let state = self.validators.values_mut().find(|it| it.has_open_dispute())?;
+        let (is_suspect, pair) = (state.suspect, *state.disputed.take()?);
+        let invalid = pair.iter().find(|vote| !self.check_vote(vote));
+        let state = self.validators.entry(pair[0].signer).or_default();
+        if let Some(Vote { checkpoint, signer, .. }) = invalid {
+            state.paused_until = Some(now + TIMERS.dispute_pause * self.ledgers as u32);
+            self.buffer.remove((checkpoint.height, checkpoint.digest()), *signer);
             return None;
         }
-        let mut votes = self.buffer.votes_by(signer, height).cloned();
-        let outcome = AggregationOutcome::Equivocation(votes.next()?, votes.next()?);
-        self.validators.entry(signer).or_default().accused = true;
-        Some(outcome)
+        (state.suspect, state.accused) = (is_suspect, true);
+        let [one, other] = pair;
+        Some(AggregationOutcome::Equivocation(one, other))
     }
 }
 

@@ -198,6 +198,26 @@ fn a_second_vote_with_a_bad_signature_accuses_nobody() {
 }
 
 #[test]
+fn an_invalid_pair_only_delays_the_check_of_the_next_even_if_a_flood_follows() {
+    let (mut history, mut aggregator) = start();
+    let (first, second) = (next(&mut history), next(&mut history));
+    insert(&mut aggregator, &first, 0..1);
+    aggregator.on_vote(ValidatorIndex(0), garbage(&falsify(&first), 0));
+    assert!(aggregator.poll(START).is_empty());
+
+    insert(&mut aggregator, &second, 0..1);
+    insert(&mut aggregator, &falsify(&second), 0..1);
+    let mut flood = vote(&second, 0);
+    for height in 1000..2000 {
+        flood.checkpoint.height = Height(height);
+        aggregator.on_vote(ValidatorIndex(0), flood.clone());
+    }
+    assert!(!aggregator.needs_poll() && aggregator.poll(START).is_empty());
+    let outcomes = aggregator.poll(aggregator.deadline().unwrap());
+    assert!(matches!(outcomes[..], [AggregationOutcome::Equivocation(..)]), "{outcomes:?}");
+}
+
+#[test]
 fn fourteen_twins_yield_two_certificates_that_share_exactly_them() {
     let (mut history, mut aggregator) = start();
     let checkpoint = next(&mut history);
