@@ -44,8 +44,10 @@ pub async fn read_committees(
             committees
         });
         committees = update.await.map_err(|error| LedgerError::Unavailable(error.to_string()))?;
-        // The changes of a source's earlier eras may bring the chain up to its recovery's committee.
-        let next = committees.next_to_read().unwrap_or(committees.committee_chain().epoch());
+        // The changes of a source's earlier eras may bring the chain up to its recovery's committee,
+        // or to the keys that sign its proof. So they are read even if its handovers do not advance.
+        let wanted = committees.next_to_read().filter(|it| *it > from || committees.era() != era);
+        let next = wanted.unwrap_or(committees.committee_chain().epoch());
         let reads_on = if committees.era() == era { is_full && next > from } else { is_first };
         if !reads_on {
             return Ok(committees);
