@@ -23,7 +23,7 @@ The entries that [the index](README.md) marks as open have pages of their own.
 These scripts declare no test yet, because they hang on a race, a quick machine or a mount namespace, repeat another, or have not run twice: api-1, api-16, api-17, core-3, core-5, lead-10, lead-12, lead-18, ops-5, ops-6, ops-7, ops-14, record-3, record-5, record-8, sql-14, store-4, store-6, store-9, store-10.
 
 - ops-5 now passes, and that shows no fix: the restored ledger goes on with no recovery, and nobody proves a fork.
-- core-5 passes too. Its forced pause did not cause the delay, although the code still charges wall time.
+- core-5 passes with and without [its fix](bug-core-5.md), since its forced pause misses the window.
 
 Nor do the scripts of the entries that are marked as open, except that of the checksum. tcore-5 and tcore-7 depend on the timing of a pruning and of two restarts. tcore-8 and tops-12 have run only once in their present form. The other two have not run since the last fixes.
 

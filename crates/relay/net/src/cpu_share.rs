@@ -203,7 +203,7 @@ impl CpuShare {
             has_shared_thread: account.pool.duty_cycle.is_some(),
             elsewhere: Duration::ZERO,
         }));
-        let (result, cost) = timed(work);
+        let (result, cost) = cpu_timed(work);
         let elsewhere = STEP.replace(outer).map_or(Duration::ZERO, |it| it.elsewhere);
         account.charge(cost + elsewhere);
         if let Some(duty_cycle) = &account.pool.duty_cycle {
@@ -219,9 +219,9 @@ impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for CpuSha
     }
 }
 
-/// Returns the result of `work` and its processor time, which is at most [`CLOCK_ERROR`] too long.
+/// Returns the result of `work` and its processor time, which is at most 200 µs too long.
 /// The wall clock alone would charge for all the time in which the thread was descheduled.
-fn timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {
+pub fn cpu_timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {
     let began = std::time::Instant::now();
     let recent = LAST_READING.get().filter(|(at, _)| began - *at < CLOCK_ERROR);
     let (before, result) = (recent.map_or_else(thread_time, |(_, time)| time), work());

@@ -51,7 +51,7 @@ pub mod versioned_toml;
 pub use async_trait::async_trait;
 pub use channel::Channel;
 pub use codec::{Codec, MAX_ITEMS};
-pub use cpu_share::{CpuPool, CpuShare};
+pub use cpu_share::{CpuPool, CpuShare, cpu_timed};
 pub use cpu_throttle::CpuThrottle;
 pub use dialer::{Dialer, Proxy};
 pub use disk_share::default_keep_bytes;

@@ -6,6 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use tidewater_net::cpu_timed;
 use tidewater_protocol::{
     Chain, Checkpoint, Committee, CommitteeChange, Decode, Epoch, Era, Handover, Recovery,
     RecoveryProof, SignedHeader,
@@ -91,10 +92,9 @@ impl GrpcLedger {
         let (handover_limit, recovery) = (self.handover_limit.clone(), self.recovery.clone());
         let ledger = Self { handover_limit, recovery, ..Self::new(self.replicas.clone()) };
         let filtered = tokio::task::spawn_blocking(move || {
-            let began = Instant::now();
-            let handovers = ledger.filter_replies(replies, era, from);
+            let (handovers, took) = cpu_timed(|| ledger.filter_replies(replies, era, from));
             let proofs = handovers.certified.len() + handovers.changes.len();
-            let cost = began.elapsed() + SIGNATURE_CHECK * proofs as u32;
+            let cost = took + SIGNATURE_CHECK * proofs as u32;
             ledger.handover_limit.lock().charge(Instant::now(), cost * TIME_SHARE);
             handovers
         });

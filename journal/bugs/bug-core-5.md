@@ -1,0 +1,13 @@
+# core-5: a relayer's pause was charged fourfold
+
+**Found by.** An outside check of `5a7d5a61`.
+
+**How it showed.** A relayer that was paused for 15 s while it decoded handovers delivered nothing from that source for 54 s more.
+
+**Cause.** The decoding of handovers was charged to a rate limit by the wall clock, so a pause of the process counted as work.
+
+**Fix.** It is charged by the thread's processor time.
+
+**Test.** None fails without the fix: `core_5_pause_is_charged_fourfold.py` no longer hits the window of a few milliseconds, and is not declared.
+
+**Cost, and what remains.** The pauses between a relayer's confirmations, readings of evidence and pages of its scan are still multiples of wall time, since they measure a ledger's slowness.
