@@ -1,5 +1,4 @@
 # test: a_standby_takes_over_from_an_agent_whose_disk_hangs
-#   fails with: BUG: the standby did not take over
 #   bug: sql-6
 """No standby takes over from an agent whose disk hangs, and that agent's /readyz goes on
 succeeding.

@@ -47,6 +47,7 @@ mod state;
 mod step_size;
 mod stored_history;
 mod usage;
+mod watchdog;
 
 pub use config::Config;
 pub use error::AgentError;

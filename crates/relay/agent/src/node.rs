@@ -13,7 +13,7 @@ use tidewater_connector::pb::diagnostics_server::DiagnosticsServer;
 use tidewater_connector::pb::history_server::HistoryServer;
 use tidewater_connector::pb::relay_server::RelayServer;
 use tidewater_host::{HostConfig, budget::Cost, limits::LimitsConfig};
-use tidewater_net::tonic::service::Routes;
+use tidewater_net::tonic::service::{Routes, interceptor::InterceptedService};
 use tidewater_net::{
     Access, Contact, Dialer, Limits, Listing, MAX_MESSAGE, Network, RuntimeThread, Runtimes,
     keyfile, listen, serve_on,
@@ -34,6 +34,7 @@ use crate::records::Records;
 use crate::restore::RestoreGate;
 use crate::retention::DEFAULT_RETENTION_S;
 use crate::seals::Seals;
+use crate::watchdog::Watchdog;
 use crate::{AgentError, Config};
 
 /// The pause between two restore checks without validators.
@@ -211,6 +212,8 @@ impl<'a> Node<'a> {
         threads: &Threads,
     ) -> impl Future<Output = std::io::Result<Infallible>> + use<> {
         let (nodes, clients) = (threads.nodes.runtime().clone(), threads.clients.runtime().clone());
+        let watchdog = Watchdog(self.agent.metrics.registry.clone());
+        nodes.spawn(watchdog.clone().run(tokio::runtime::Handle::current()));
         let _there = threads.nodes.runtime().enter();
         tokio::spawn(submit_handover_proofs(ledger.clone()));
         tokio::spawn(submit_conflicts(ledger.clone()));
@@ -242,7 +245,10 @@ impl<'a> Node<'a> {
             .add_service(RelayServer::new(relay).max_decoding_message_size(MAX_MESSAGE))
             .add_service(ArchiveService::start(frontend.clone()))
             .add_service(HistoryServer::new(HistoryService(frontend)))
-            .add_service(DiagnosticsServer::from_arc(gate.clone()));
+            .add_service(InterceptedService::new(
+                DiagnosticsServer::from_arc(gate.clone()),
+                watchdog,
+            ));
 
         let (network, ledger, key) = (self.network.clone(), ledger.clone(), self.agent.key.clone());
         let listing = move |identity: &_| {

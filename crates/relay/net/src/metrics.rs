@@ -34,6 +34,7 @@ pub type Labelled<M> = Family<Vec<(&'static str, String)>, M>;
 pub struct Metrics {
     registry: Arc<Mutex<Registry>>,
     ready: Arc<AtomicBool>,
+    hung: Arc<AtomicBool>,
     problem: Arc<Mutex<Option<String>>>,
 }
 
@@ -51,6 +52,7 @@ impl Default for Metrics {
         Self {
             registry: Arc::new(Mutex::new(registry)),
             ready: Arc::default(),
+            hung: Arc::default(),
             problem: Arc::default(),
         }
     }
@@ -91,6 +93,16 @@ impl Metrics {
         self.ready.store(ready, Ordering::Relaxed);
     }
 
+    /// Sets whether the process's main thread is blocked. While it is, the process is not ready.
+    pub fn set_hung(&self, hung: bool) {
+        self.hung.store(hung, Ordering::Relaxed);
+    }
+
+    /// See [`Self::set_hung`].
+    pub fn is_hung(&self) -> bool {
+        self.hung.load(Ordering::Relaxed)
+    }
+
     /// Sets the reason that `/readyz` gives while the process is not ready.
     pub fn set_problem(&self, problem: Option<String>) {
         *self.problem.lock() = problem;
@@ -107,6 +119,9 @@ impl Metrics {
 
     fn readiness(&self) -> (StatusCode, String) {
         match (self.ready.load(Ordering::Relaxed), &*self.problem.lock()) {
+            _ if self.is_hung() => {
+                (StatusCode::SERVICE_UNAVAILABLE, "not ready: its main thread hangs\n".into())
+            }
             (true, _) => (StatusCode::OK, "ready\n".into()),
             (_, Some(why)) => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {why}\n")),
             (_, None) => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n".into()),
