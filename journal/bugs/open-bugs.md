@@ -20,7 +20,7 @@ The entries that [the index](README.md) marks as open have pages of their own.
 
 `git grep -e 'fails with:' -e should_panic` finds the tests that are expected to fail. The script of a find such as ops-10 is `testing/regressions/ops/ops_10_*.py`.
 
-These scripts declare no test yet, because they hang on a race, a quick machine or a mount namespace, repeat another, or have not run twice: api-1, api-16, api-17, core-3, core-5, lead-10, lead-12, lead-18, ops-5, ops-6, ops-7, ops-14, record-3, record-5, record-8, sql-14, store-4, store-6, store-9, store-10.
+These scripts declare no test yet, because they hang on a race, a quick machine or a mount namespace, repeat another, or have not run twice: api-1, core-3, core-5, lead-10, lead-12, lead-18, ops-5, ops-6, ops-7, ops-14, record-3, record-5, record-8, sql-14, store-4, store-6, store-9, store-10.
 
 - ops-5 now passes, and that shows no fix: the restored ledger goes on with no recovery, and nobody proves a fork.
 - core-5 passes with and without [its fix](bug-core-5.md), since its forced pause misses the window.

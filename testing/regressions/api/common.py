@@ -22,13 +22,6 @@ from pathlib import Path
 
 BIN = os.path.abspath(os.environ["TIDEWATER_BIN"])
 CONTROL = "--control" in sys.argv
-SOURCE = Path(os.environ.get("TIDEWATER_SOURCE") or Path(__file__).resolve().parents[3])
-CRATES = {
-    "ledger-client": "ledgers/reference/client",
-    "ledger-state": "ledgers/reference/state",
-    "net": "support/net",
-    "protocol": "relay/protocol",
-}
 
 
 def _failed(kind, error, trace):
@@ -178,29 +171,6 @@ class Net:
             self.run("recovery", "reconcile", plan, "--key", key)
         for key in (key for other in others for key in self.governors(other)):
             self.run("recovery", "adopt", plan, "--from", name, "--key", key)
-
-
-def rust(net, source):
-    """Builds a program against the checkout's SDK, in $CARGO_TARGET_DIR if that is set.
-
-    The first build takes minutes.
-    """
-    (crate := net.root / "payer").mkdir()
-    paths = "".join(
-        f'tidewater-{name} = {{ path = "{SOURCE}/crates/{path}" }}\n'
-        for name, path in CRATES.items()
-    )
-    (crate / "Cargo.toml").write_text(
-        '[package]\nname = "payer"\nedition = "2024"\n[[bin]]\nname = "payer"\npath = "main.rs"\n'
-        "[workspace]\n[profile.dev]\ndebug = false\n"
-        "[profile.dev.package.curve25519-dalek]\nopt-level = 3\n[dependencies]\n"
-        f'tokio = {{ version = "1", features = ["full"] }}\n{paths}'
-    )
-    (crate / "main.rs").write_text(source)
-    shutil.copy(SOURCE / "Cargo.lock", crate)
-    target = Path(os.environ.get("CARGO_TARGET_DIR", crate / "target")).resolve()
-    subprocess.run(["cargo", "build", "--quiet", "--target-dir", target], cwd=crate, check=True)
-    return shutil.copy(target / "debug/payer", crate)
 
 
 def is_ready(address):

@@ -2,6 +2,8 @@
 //!
 //! Calls that wait have no deadline, because an outage can last any time. Wrap them in a timeout.
 
+mod waiters;
+
 use std::{
     slice,
     sync::{Arc, OnceLock},
@@ -17,6 +19,7 @@ use tidewater_net::{Dialer, Network};
 use tidewater_protocol::{Era, Height, LedgerId, MAX_LEDGERS, Message, SigningKey, VerifiedHeader};
 use tokio::sync::mpsc::Receiver;
 
+use self::waiters::Waiters;
 use crate::{
     Error, Event, Events, FinalBlock, Session, SessionOptions, TransactionId, Wallet,
     blocks::{REFUSAL_CHECK_DELAY, blocks, check_readable, kept_header},
@@ -52,6 +55,8 @@ pub struct Client {
     is_exhaustive: bool,
     /// The connections by ledger id, with a place for every ledger that may ever join.
     ledgers: Arc<[OnceLock<Arc<Replicas>>]>,
+    /// What the waiting calls share, by ledger id.
+    waiters: Arc<[Waiters]>,
 }
 
 impl Client {
@@ -60,7 +65,8 @@ impl Client {
         tidewater_aggregator::follow_keys(network, dialer);
         let ledgers = vec![OnceLock::new(); MAX_LEDGERS].into();
         let (network, dialer) = (network.clone(), dialer.clone());
-        Self { network, dialer, salt: rand::random(), is_exhaustive: false, ledgers }
+        let waiters = (0..MAX_LEDGERS).map(|_| Waiters::default()).collect();
+        Self { network, dialer, salt: rand::random(), is_exhaustive: false, ledgers, waiters }
     }
 
     /// Returns a client that waits for every replica before it takes something for pruned.
@@ -80,6 +86,10 @@ impl Client {
             replicas.is_exhaustive = self.is_exhaustive;
             Arc::new(replicas)
         }))
+    }
+
+    pub(crate) fn waiters(&self, ledger: LedgerId) -> Result<&Waiters, Error> {
+        self.waiters.get(ledger.index()).ok_or(Error::UnknownLedger(ledger))
     }
 
     /// Like [`ledger`](Self::ledger), for the calls of `ledger.proto`.
@@ -131,21 +141,27 @@ impl Client {
         transaction: Transaction,
         mut note: impl FnMut(String),
     ) -> Result<Accepted, Error> {
-        let (session, mut events) = self.session(transaction.ledger())?;
         let failed = |why: String| Error::from(LedgerError::Unavailable(why));
-        session.submit(transaction.clone(), 0).map_err(|busy| failed(busy.to_string()))?;
-        let mut outcome = None;
-        while outcome.is_none()
-            && let Some(batch) = events.recv().await
-        {
-            for event in batch.events {
-                match event {
-                    Event::Deferred { detail, .. } => note(detail),
-                    Event::Unreadable { reason, .. } => return Err(reason.into()),
-                    event => outcome = outcome.or(Some(event)),
+        let mut turn = self.waiters(transaction.ledger())?.turn();
+        let outcome = 'sessions: loop {
+            let (session, mut events) = self.session(transaction.ledger())?;
+            session.submit(transaction.clone(), 0).map_err(|busy| failed(busy.to_string()))?;
+            while let Some(batch) = turn.run(events.recv()).await {
+                let Some(batch) = batch else { break 'sessions None };
+                for event in batch.events {
+                    match event {
+                        Event::Deferred { detail, .. } => {
+                            turn.on_deferred();
+                            note(detail);
+                        }
+                        Event::Unreadable { reason, .. } => return Err(reason.into()),
+                        event => break 'sessions Some(event),
+                    }
                 }
             }
-        }
+            drop((session, events));
+            turn.await_next().await;
+        };
         match outcome {
             Some(Event::Accepted { height, messages, era, verdict, .. }) => {
                 Ok(Accepted { height, messages: transaction.messages(&messages, era), verdict })

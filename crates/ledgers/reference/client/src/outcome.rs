@@ -78,7 +78,7 @@ impl Client {
         let (source, destination) =
             (self.ledger(id.lane.source)?, self.ledger(id.lane.destination)?);
         let covers = |block: &VerifiedHeader| block.header().cursor(id.lane.source) > id.sequence.0;
-        let checkpoints = GrpcLedger::new(destination.clone()).checkpoints(false);
+        let waiters = self.waiters(id.lane.destination)?;
         let lost = async {
             loop {
                 tokio::time::sleep(LOSS_CHECK_INTERVAL).await;
@@ -88,7 +88,7 @@ impl Client {
             }
         };
         tokio::select! {
-            _ = checkpoints.any(async |next| covers(&next.finality)) => {}
+            () = waiters.await_header(GrpcLedger::new(destination.clone()), covers) => {}
             () = lost => {}
         }
         loop {
