@@ -1,5 +1,4 @@
 # test: up_restarts_a_node_while_nobody_reads_its_output
-#   fails with: BUG: the dead relayer was not started again
 #   bug: use-8
 """The terminal of `up` is paused with Ctrl-S, and then a node dies.
 

@@ -3,6 +3,7 @@
 //! Results go to standard output, and everything else to standard error. The exit code is 0 only if
 //! the command succeeded. A binary that links this crate uses mimalloc as its allocator.
 
+mod log_queue;
 mod logging;
 mod output;
 mod process;

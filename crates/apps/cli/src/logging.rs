@@ -16,6 +16,8 @@ use tracing::{Event, Level, Subscriber, callsite::Identifier};
 use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
 use tracing_subscriber::{EnvFilter, util::SubscriberInitExt};
 
+use crate::log_queue::LogQueue;
+
 /// Libraries log only warnings and errors, unless `TIDEWATER_LOG` sets another filter.
 const DEFAULT_FILTER: &str = "warn,tidewater=info";
 /// A statement may log this many lines at once.
@@ -27,7 +29,7 @@ const LINE_BYTES: usize = 4096;
 
 pub fn log_to_stderr(json: bool) {
     let filter = EnvFilter::try_from_env("TIDEWATER_LOG").unwrap_or_else(|_| DEFAULT_FILTER.into());
-    let writer = move || LineWriter { sink: stderr(), json };
+    let writer = move || LineWriter { sink: LogQueue, json };
     let limit = RateLimit { statements: Mutex::default(), writer };
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer);
     let log = log.log_internal_errors(false);

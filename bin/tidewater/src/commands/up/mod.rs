@@ -224,7 +224,8 @@ impl Up {
         text.extend(tips.iter().map(|tip| format!("  {}\n", self.args.dir_arg.suggest(tip))));
         text += "Ctrl-C stops every node.";
         let result = json!({ "network": id, "dir": self.dir.folder(), "logs": logs, "pids": pids, "http": url, "ledgers": external });
-        self.display.print_above(|| self.out.announce(&result, text));
+        let out = self.out;
+        self.display.print_above(move || out.announce(&result, text));
         Ok(())
     }
 }
