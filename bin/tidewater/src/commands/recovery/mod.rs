@@ -39,7 +39,7 @@ use self::plan::{Governor, Plan};
 use self::report::Report;
 use self::survey::{OverrideArg, SILENCE_TIMEOUT};
 use crate::committee_change::{ChangeArgs, CommitteeDiff};
-use crate::connection::{retry, with_client};
+use crate::connection::{retry, while_answering, with_client};
 use crate::governance::{GovernanceClient, TimeoutArg};
 use crate::names;
 use crate::network_dir::NetworkDirArg;
@@ -219,8 +219,10 @@ async fn examine(
     client: &Client,
     out: Output,
 ) -> Result<()> {
+    const PATIENCE: Duration = Duration::from_secs(30);
     let sources = Vec::from_iter(sources.iter().copied().filter(|id| *id != destination));
-    let examinations = client.diff_lanes(destination, &sources).await?;
+    let diffs = client.diff_lanes(destination, &sources);
+    let examinations = while_answering(client, destination, PATIENCE, diffs).await?;
     let reports = Vec::from_iter(examinations.iter().map(Report::of));
     let text = Vec::from_iter(reports.iter().map(Report::to_string)).join("\n");
     out.result(&json!({ "lanes": reports }), text)
