@@ -338,6 +338,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [api-16: a Rust client's waiting calls stopped its other lanes (with api-17)](bug-api-16.md)
 - [use-8: unread output stopped `up` from restarting nodes](bug-use-8.md)
 - [examine-hangs: `recovery examine` hung if its ledger stopped](bug-examine-hangs.md)
+- [lead-16: a database's keepalive options were ignored](bug-lead-16.md)
 - [Bugs that were found, and how](bugs.md)
 - [A faster relayer stopped every outcome (the first half of safety-5)](faster-relayer.md)
 - [tcore-5: closing a lane forgets refused payments (open)](bug-tcore-5.md)

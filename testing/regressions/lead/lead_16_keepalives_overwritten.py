@@ -1,5 +1,4 @@
 # test: a_databases_keepalive_options_are_obeyed
-#   fails with: BUG: with keepalives_idle=600
 #   bug: lead-16
 """postgres.md lists the `keepalives…` options as working, but they are overwritten.
 

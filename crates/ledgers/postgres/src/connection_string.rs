@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use percent_encoding::percent_decode_str;
 use tokio_postgres::Config;
 
+use crate::database::SILENCE_TIMEOUT;
 use crate::error::Error;
 
 /// The TLS options that a [`Config`] cannot hold.
@@ -23,7 +24,12 @@ pub(crate) fn parse(text: &str) -> Result<(Config, TlsOptions), Error> {
     // Some editors begin a file with a byte order mark.
     let text = text.trim_start_matches('\u{feff}').trim_start();
     let is_url = text.starts_with("postgresql://") || text.starts_with("postgres://");
-    let (mut kept, mut tls) = (Vec::new(), TlsOptions::default());
+    // These defaults come first, so that the string's own options replace them.
+    let mut kept = vec![
+        format!("keepalives_idle={}", SILENCE_TIMEOUT.as_secs() / 2),
+        format!("keepalives_interval={}", SILENCE_TIMEOUT.as_secs() / 4),
+    ];
+    let mut tls = TlsOptions::default();
     let mut add = |written: &str, name: &str, value: &str| {
         translate(written, name, value, &mut tls).map(|option| kept.extend(option))
     };

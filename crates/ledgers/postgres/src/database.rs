@@ -13,7 +13,7 @@ use crate::{connection_string, error::Error, tls::Tls};
 /// The default limit on reaching one host, after which the next host is tried.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The default time after which a host that acknowledges no packet counts as lost.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
+pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 /// The limit on a whole attempt to connect, which also covers a server that accepts and then hangs.
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -43,7 +43,6 @@ impl Database {
         }
         if config.get_tcp_user_timeout().is_none() {
             config.tcp_user_timeout(SILENCE_TIMEOUT);
-            config.keepalives_idle(SILENCE_TIMEOUT / 2).keepalives_interval(SILENCE_TIMEOUT / 4);
         }
         if config.get_application_name().is_none() {
             config.application_name("tidewater");
