@@ -339,6 +339,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [use-8: unread output stopped `up` from restarting nodes](bug-use-8.md)
 - [examine-hangs: `recovery examine` hung if its ledger stopped](bug-examine-hangs.md)
 - [lead-16: a database's keepalive options were ignored](bug-lead-16.md)
+- [store-6: blocks took nearly four times `keep_bytes`](bug-store-6.md)
 - [Bugs that were found, and how](bugs.md)
 - [A faster relayer stopped every outcome (the first half of safety-5)](faster-relayer.md)
 - [tcore-5: closing a lane forgets refused payments (open)](bug-tcore-5.md)

@@ -27,7 +27,7 @@ const PREFIX_BYTES: usize = 8 + 32;
 /// The location of a block in the block log.
 #[derive(Clone, Copy, Debug)]
 pub struct BlockLocation {
-    segment: u64,
+    pub(crate) segment: u64,
     offset: u64,
 }
 

@@ -45,6 +45,8 @@ struct Active {
     log: Log,
     segment: Arc<Segment>,
     began_ms: u64,
+    /// The segment of the block log that has its first block.
+    block_segment: Option<u64>,
 }
 
 /// A sealed block from a peer, after verification.
@@ -66,11 +68,15 @@ impl History {
         batch: &[(&ExecutedBlock, BlockLocation)],
         decision: &Bytes,
     ) -> Result<()> {
-        let (Some((first, _)), Some((last, _))) = (batch.first(), batch.last()) else {
+        let (Some((first, location)), Some((last, _))) = (batch.first(), batch.last()) else {
             return Ok(());
         };
         let mut active = self.active.lock();
-        let is_new = !active.as_ref().is_some_and(|now| self.has_room(now, first.header.time_ms));
+        let (began_ms, block_segment) = (first.header.time_ms, Some(location.segment));
+        // Blocks are pruned only with their history, so a segment ends with that of its blocks.
+        let is_new = !active
+            .as_ref()
+            .is_some_and(|now| block_segment <= now.block_segment && self.has_room(now, began_ms));
         let active = match &mut *active {
             Some(active) if !is_new => active,
             full => {
@@ -78,7 +84,7 @@ impl History {
                 let index = Index::Memory(Default::default());
                 let segment = Arc::new(Segment::new(&self.volume, first.header.height, index));
                 let log = Log::create(&self.volume, &segment.name)?;
-                full.insert(Active { log, segment, began_ms: first.header.time_ms })
+                full.insert(Active { log, segment, began_ms, block_segment })
             }
         };
         let first_unsealed = self.view.read().first_unsealed;

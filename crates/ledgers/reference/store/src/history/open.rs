@@ -98,6 +98,7 @@ fn recover(volume: &Volume, first: Height) -> Result<(Active, Commit)> {
     let log = Log::recover(file.clone(), |offset, payload| scan.visit(&file, offset, payload))?;
     let newest = scan.newest.ok_or_else(|| file.damaged(0))?;
     let segment = Arc::new(Segment::new(volume, first, Index::Memory(scan.rows)));
-    let began_ms = segment.stored(first)?.commit.header.time_ms;
-    Ok((Active { log, segment, began_ms }, newest))
+    let Commit { header, location, .. } = &segment.stored(first)?.commit;
+    let (began_ms, block_segment) = (header.time_ms, location.map(|it| it.segment));
+    Ok((Active { log, segment, began_ms, block_segment }, newest))
 }

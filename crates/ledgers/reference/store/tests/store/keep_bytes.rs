@@ -1,9 +1,10 @@
 //! Tests that the newest `keep_bytes` outlast the retention, a restart and a new disk.
 
 use futures::executor::block_on;
+use tidewater_ledger_state::{AccountId, Action, Block, Item, Payload, SendRequest, Transaction};
 use tidewater_ledger_store::state_sync::{Backfill, restore};
 use tidewater_ledger_store::{Disk, MemoryDisk, Options, Scrubber, Store};
-use tidewater_protocol::Height;
+use tidewater_protocol::{Height, LedgerId, SigningKey};
 
 use crate::acknowledged::{oldest_message, recover};
 use crate::audit::audit;
@@ -40,6 +41,26 @@ fn only_what_is_outside_the_newest_bytes_is_pruned() {
     assert!((all / 2..all * 3 / 4).contains(&stored(&disk)), "{} of {all}", stored(&disk));
     assert!(Height(1) < half.oldest() && half.oldest() < keeping(0, HEIGHTS).1.oldest());
     audit(&half).unwrap();
+}
+
+#[test]
+fn large_blocks_are_pruned_although_their_history_is_small() {
+    let options = Options { keep_bytes: 16 << 20, segment_bytes: 1 << 20, ..options() };
+    let disk = MemoryDisk::new();
+    let store = start_with(&disk, options).unwrap();
+    let (payload, account) = (Payload::Notice { text: vec![1; 1 << 20].into() }, AccountId(0));
+    let request =
+        SendRequest { destination: PARTNER, to: account.into(), expires_ms: None, payload };
+    let (action, key) = (Action::Send(vec![request]), SigningKey::from_seed([9; 32]));
+    let large = Transaction::sign(GENESIS.network, LedgerId(0), account, 0, action, &key).unwrap();
+    for height in 1..=HEIGHTS {
+        // A proposal that is not decided fills the block log as well as any.
+        let items = vec![Item::Transaction(large.clone())];
+        store.persist_block(&Block { items, ..step(height).block.clone() }).unwrap();
+        play(&store, height).unwrap();
+    }
+    store.prune(u64::MAX, &[]).unwrap();
+    assert!(stored(&disk) < 20 << 20, "{}", stored(&disk));
 }
 
 #[test]
