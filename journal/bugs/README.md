@@ -340,10 +340,10 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [examine-hangs: `recovery examine` hung if its ledger stopped](bug-examine-hangs.md)
 - [lead-16: a database's keepalive options were ignored](bug-lead-16.md)
 - [store-6: blocks took nearly four times `keep_bytes`](bug-store-6.md)
+- [tcore-7: a starting ledger waited for one that was gone](bug-tcore-7.md)
 - [Bugs that were found, and how](bugs.md)
 - [A faster relayer stopped every outcome (the first half of safety-5)](faster-relayer.md)
 - [tcore-5: closing a lane forgets refused payments (open)](bug-tcore-5.md)
-- [tcore-7: a starting ledger waits for one that is gone (open)](bug-tcore-7.md)
 - [tcore-8: a gone ledger cannot start again after changes of committee (open)](bug-tcore-8.md)
 - [tops-12: two damaged copies do not always repair each other (open)](bug-tops-12.md)
 - [Python and the faucet paid an address whose checksum is wrong](bug-evm-checksum.md)

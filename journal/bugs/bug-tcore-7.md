@@ -1,9 +1,13 @@
-# tcore-7: a starting ledger waits for one that is gone (open)
+# tcore-7: a starting ledger waited for one that was gone
 
-**How it showed.** In [an outside check of the runbooks](../reviews/runbook-check.md), a ledger joined after another had gone. It did not start again once two of four validators had new disks. Nor did a founder, after a newcomer whose lanes were never opened had been marked as gone.
+**Found by.** [An outside check of the runbooks](../reviews/runbook-check.md).
 
-**Cause.** The start waits for each peer that is not gone as a witness. `is_gone` in `closures.rs` requires closed lanes, and those that were never opened do not close.
+**How it showed.** A ledger joined after another had gone, and did not start again once two of four validators had new disks. Nor did a founder, after a newcomer whose lanes were never opened had been marked as gone.
 
-**Fix to try.** Count a lane with a gone peer as closed if it was never opened. No fix was attempted, for lack of time.
+**Cause.** A start excused a gone witness only if its lanes were closed, and lanes that were never opened do not close.
 
-**Script.** `testing/regressions/record/tcore_7_start_waits_for_gone_ledger.py`, with and without `--founder`.
+**Fix.** It also excuses a gone ledger whose lane is paused by the governors, with no message in either direction. That is the commands' own condition for the mark.
+
+**Test.** `a_newcomer_starts_without_a_ledger_that_was_gone_before_it` and `a_founder_starts_without_a_gone_ledger_that_it_never_opened`.
+
+**Cost, and what remains.** If governors open lanes with a ledger that is already marked as gone, it is no witness for a backup from between the mark and the opening.

@@ -25,7 +25,7 @@ These scripts declare no test yet, because they hang on a race, a quick machine 
 - ops-5 now passes, and that shows no fix: the restored ledger goes on with no recovery, and nobody proves a fork.
 - core-5 passes with and without [its fix](bug-core-5.md), since its forced pause misses the window.
 
-Nor do the scripts of the entries that are marked as open, except that of the checksum. tcore-5 and tcore-7 depend on the timing of a pruning and of two restarts. tcore-8 and tops-12 have run only once in their present form. The other two have not run since the last fixes.
+Nor do the scripts of the entries that are marked as open, except that of the checksum. tcore-5 depends on the timing of a pruning. tcore-8 and tops-12 have run only once in their present form. The other two have not run since the last fixes.
 
 A known issue with neither a mark nor one of these scripts has no test.
 

@@ -39,6 +39,6 @@ From final to applied, the p99 that the checker counted was between 0.09 and 1.6
 
 ## What its scripts found
 
-Open: [tcore-5](../bugs/bug-tcore-5.md), [tcore-7](../bugs/bug-tcore-7.md) and [tcore-8](../bugs/bug-tcore-8.md).
+Open: [tcore-5](../bugs/bug-tcore-5.md) and [tcore-8](../bugs/bug-tcore-8.md).
 They also found [a claim under another payment's id](../bugs/bug-claims-era.md), and that closing a lane before `reconcile` debited a database's waiting send twice.
 The fix of [api-10](../bugs/bug-api-10.md) held for reserved nonces and nanoseconds, with and without deadlines, through two restores.

@@ -1,3 +1,8 @@
+# test: heavy::a_newcomer_starts_without_a_ledger_that_was_gone_before_it
+#   bug: tcore-7
+# test: heavy::a_founder_starts_without_a_gone_ledger_that_it_never_opened
+#   arguments: --founder
+#   bug: tcore-7
 """tcore-7: no starting ledger may wait for a gone one, even if their lanes were never opened.
 
 frankfurt leaves, new-york joins, and then restarts while two validators have new disks.

@@ -12,10 +12,10 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use tidewater_connector::pb;
-use tidewater_host::RelayState;
+use tidewater_host::{Host, RelayState};
 use tidewater_net::{Contact, NodeName};
 use tidewater_protocol::{
-    Committee, Decode, Encode, Epoch, Era, Genesis, LedgerId, LightClient, LossProof, quorum,
+    Committee, Decode, Encode, Epoch, Era, Genesis, LedgerId, LightClient, LossProof, Pause, quorum,
 };
 
 use crate::ledger::LiveState;
@@ -139,6 +139,14 @@ struct Answer {
     is_complete: bool,
 }
 
+/// Whether a start need not hear from `peer`: it is gone, and its lanes are closed or were never opened.
+fn is_excused(host: &Host, peer: LedgerId) -> bool {
+    let (state, header) = (host.relay_state(), host.header());
+    let is_unused = host.pause(peer) == Some(Pause::Governors)
+        && (header.cursor(peer), header.lane_head(peer).size) == (0, 0);
+    state.is_gone(peer) || is_unused && state.committee().is_gone(peer)
+}
+
 /// The questions of one starting ledger to every replica of the others.
 pub(crate) struct WitnessPoll<'a, L> {
     ledger: &'a L,
@@ -152,7 +160,7 @@ impl<'a, L: LiveState> WitnessPoll<'a, L> {
     pub fn new(ledger: &'a L, transport: Option<&'a dyn Witnesses>, later: &Newcomers) -> Self {
         let registered: Vec<_> = ledger.with_host(|host| {
             let state = host.relay_state();
-            let others = |it: &LedgerId| *it != ledger.id() && !state.is_gone(*it);
+            let others = |it: &LedgerId| *it != ledger.id() && !is_excused(host, *it);
             state
                 .genesis()
                 .ledger_ids()
@@ -168,7 +176,7 @@ impl<'a, L: LiveState> WitnessPoll<'a, L> {
     pub fn lacks_a_registered_ledger(&self) -> bool {
         let is_lacking = |it: LedgerId| it != self.ledger.id() && !self.replicas.contains_key(&it);
         self.ledger.with_host(|host| {
-            host.register().ledger_ids().any(|it| is_lacking(it) && !host.relay_state().is_gone(it))
+            host.register().ledger_ids().any(|it| is_lacking(it) && !is_excused(host, it))
         })
     }
 
