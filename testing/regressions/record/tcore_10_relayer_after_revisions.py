@@ -1,5 +1,3 @@
-# test: heavy::a_restarted_relayer_finds_keys_that_were_revised_after_many_changes
-#   bug: tcore-10
 """tcore-10: a restarted relayer must deliver, however many changes come before a revision of keys.
 
 The founding validators are replaced. Then each ledger has a recovery, and new keys.

@@ -6,8 +6,10 @@ use std::path::PathBuf;
 use percent_encoding::percent_decode_str;
 use tokio_postgres::Config;
 
-use crate::database::SILENCE_TIMEOUT;
 use crate::error::Error;
+
+/// The default time after which a host that acknowledges no packet counts as lost.
+pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The TLS options that a [`Config`] cannot hold.
 #[derive(Debug, Default, PartialEq)]

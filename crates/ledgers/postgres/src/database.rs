@@ -12,8 +12,6 @@ use crate::{connection_string, error::Error, tls::Tls};
 
 /// The default limit on reaching one host, after which the next host is tried.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// The default time after which a host that acknowledges no packet counts as lost.
-pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 /// The limit on a whole attempt to connect, which also covers a server that accepts and then hangs.
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -42,7 +40,7 @@ impl Database {
             config.connect_timeout(CONNECT_TIMEOUT);
         }
         if config.get_tcp_user_timeout().is_none() {
-            config.tcp_user_timeout(SILENCE_TIMEOUT);
+            config.tcp_user_timeout(connection_string::SILENCE_TIMEOUT);
         }
         if config.get_application_name().is_none() {
             config.application_name("tidewater");

@@ -167,8 +167,8 @@ impl VoteAggregator {
 
     /// When to poll again even if no vote arrives.
     pub fn deadline(&self) -> Option<Duration> {
-        let pauses = self.validators.values().filter_map(|state| state.paused_until);
-        pauses.chain(self.certificate_deadline()).min()
+        let disputed = self.validators.values().filter(|state| state.disputed.is_some());
+        disputed.filter_map(|state| state.paused_until).chain(self.certificate_deadline()).min()
     }
 
     fn certificate_deadline(&self) -> Option<Duration> {
