@@ -2,6 +2,7 @@
 //! so this module first takes those out or translates them.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use percent_encoding::percent_decode_str;
 use tokio_postgres::Config;
