@@ -8,6 +8,6 @@
 
 **Fix.** `read_committees` goes on from the chain's newest epoch when the handovers do not advance. A further page still needs a verified change.
 
-**Test.** None is declared. The check's own script failed without the fix and passed with it. Its port, `testing/regressions/record/tcore_10_relayer_after_revisions.py`, also waits for each revision to settle, and stops there with and without the fix: after the recoveries, `committee show` does not report london's revision as settled in 90 s. That cause is not known.
+**Test.** `a_restarted_relayer_finds_keys_that_were_revised_after_many_changes`. Its first form never settled, because it ran `recovery adopt` before the new era had begun.
 
 **Cost, and what remains.** One more read in each poll of a source whose handovers stand four epochs behind.

@@ -10,4 +10,4 @@
 
 **Test.** `a_newcomer_starts_without_a_ledger_that_was_gone_before_it` and `a_founder_starts_without_a_gone_ledger_that_it_never_opened`.
 
-**Cost, and what remains.** If governors open lanes with a ledger that is already marked as gone, it is no witness for a backup from between the mark and the opening.
+**Cost, and what remains.** If governors open lanes with a ledger that is already marked as gone, it is no witness for a backup from between the mark and the opening. Such a backup still needs an order, since [silence is no proof](bug-ops-5.md).

@@ -1,3 +1,5 @@
+# test: heavy::a_restarted_relayer_finds_keys_that_were_revised_after_many_changes
+#   bug: tcore-10
 """tcore-10: a restarted relayer must deliver, however many changes come before a revision of keys.
 
 The founding validators are replaced. Then each ledger has a recovery, and new keys.
@@ -27,11 +29,15 @@ def play(net):
         books.settle()
         need(until(lambda: not any(it.exists() for it in keys), 90), "the keys were not taken up")
 
+    def awaits_adoption():
+        return any(it["unadopted_era"] for it in net.json("health", check=False).get("lanes", []))
+
     def recover(ledger):
         plan, peer = f"plan-{ledger}.toml", 1 - ledger
         books.do("recovery", "propose", plan)
         for it in 0, 1:
             books.do("recovery", "order", plan, "--key", net.key(ledger, it))
+        need(until(awaits_adoption, 90), "the new era did not begin")
         for it in 0, 1:
             books.do("recovery", "adopt", plan, "--from", NAMES[ledger], "--key", net.key(peer, it))
         books.deliver(ledger, peer)
