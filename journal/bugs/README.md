@@ -314,6 +314,9 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [store-2: a mirror's damage was copied onto the intact store](bug-store-2.md)
 - [tops-11: damage to the inbox archive's last record was copied onto the mirror](bug-tops-11.md)
 - [store-5: a slow mirror was called corrupt](bug-store-5.md)
+- [store-9: under load the scrubber never ended a pass](bug-store-9.md)
+- [ops-10, store-4: a mirror was never scrubbed](bug-ops-10.md)
+- [ops-12, lead-8: `restore` failed for a joined ledger, and beside a candidate](bug-ops-12.md)
 - [store-7: the scrubber and `backup` passed a zeroed sector](bug-store-7.md)
 - [store-8: new disks were ready without the kept messages](bug-store-8.md)
 - [tops-5: `restore` no longer helped a ledger's only, damaged store](bug-tops-5.md)
@@ -352,13 +355,13 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [tcore-7: a starting ledger waited for one that was gone](bug-tcore-7.md)
 - [Bugs that were found, and how](bugs.md)
 - [A faster relayer stopped every outcome (the first half of safety-5)](faster-relayer.md)
-- [tcore-5: closing a lane forgets refused payments (open)](bug-tcore-5.md)
+- [tcore-5: closing a lane forgot refused payments](bug-tcore-5.md)
 - [tcore-8: a gone ledger cannot start again after changes of committee (open)](bug-tcore-8.md)
-- [tops-12: two damaged copies do not always repair each other (open)](bug-tops-12.md)
+- [tops-12: two damaged copies did not always repair each other](bug-tops-12.md)
 - [Python and the faucet paid an address whose checksum is wrong](bug-evm-checksum.md)
 - [Within one set, a failed row's key cannot be used again (open)](bug-key-of-a-failed-row.md)
 - [A lane stood after a recovery and a revision of its source (open, seen once)](bug-lane-stood-once.md)
-- [`backup --ledger` does not know a joined ledger's name (open)](bug-backup-by-name.md)
+- [`backup --ledger` did not know a joined ledger's name](bug-backup-by-name.md)
 - [What we know of the open bugs that the first fixes left or caused](open-bugs.md)
 - [refused-1: Byzantine readers of an agent's store stopped a backlog](bug-refused-1.md)
 - [upgrade-1: a network of `5a7d5a61` did not start after its upgrade](bug-upgrade-1.md)
@@ -368,13 +371,22 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [uops-1: a refund that had been paid out was credited again (partly open)](bug-uops-1.md)
 - [ucore-1, ucore-2: a restore repeated a contract's call to a third ledger (partly open)](bug-ucore-1.md)
 - [uops-4: a lost credit was listed under another message's id](bug-uops-4.md)
+- [vops-1: a restore kept a contract's writes without its call](bug-vops-1.md)
+- [vops-3: the rest of a lost credit was listed under another message's id](bug-vops-3.md)
 - [uops-2: a statement about two restores debited a payment twice](bug-uops-2.md)
 - [uops-3: a second restore from one backup paid a claim twice](bug-uops-3.md)
 - [ops-13: an old plan abandoned a later loss](bug-ops-13.md)
+- [vops-2: a second move counted as a restore](bug-vops-2.md)
+- [vops-4: an old archive with the keys passes for a move (open)](bug-vops-4.md)
+- [ucore-3: a leaver erased its key when its clock was set](bug-ucore-3.md)
+- [recovery-gives-up: a recovery's commands ended at one silent read](bug-recovery-gives-up.md)
 - [ufix-1: send ids are used again after a restore that lost no step (open)](bug-ufix-1.md)
 - [ufix-2: a listener misses an outcome from between a restore and its era (open)](bug-ufix-2.md)
 - [ufix-3: `RESET ALL` hid a widened column](bug-ufix-3.md)
 - [ufix-4: `limits pay-out` paid an address with a wrong checksum](bug-ufix-4.md)
 - [ufix-5: an `integer` column for steps overflows after a restore (open)](bug-ufix-5.md)
 - [ufix-6: a lost message is "not yet" until its source's recovery is ordered (open)](bug-ufix-6.md)
+- [vdb-1: the stream of a killed base backup passed for a standby](bug-vdb-1.md)
+- [vdb-3: `RESET ALL` let one statement pay twice](bug-vdb-3.md)
+- [vdb-5: a ledger stood if its owner was `NOINHERIT`](bug-vdb-5.md)
 - [clock-noise: late answers moved a ledger's time](bug-clock-noise.md)

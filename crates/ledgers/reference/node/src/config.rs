@@ -109,7 +109,8 @@ impl Config {
         self.data.join("revisions")
     }
 
-    pub(crate) fn admission_file(&self) -> PathBuf {
+    /// The file in which the replica of a ledger that has joined keeps its admission.
+    pub fn admission_file(&self) -> PathBuf {
         self.data.join("admission")
     }
 

@@ -6,7 +6,7 @@ use tidewater_protocol::{
 };
 
 use super::RelayState;
-use crate::restore::{Arrival, Restores};
+use crate::restore::{Arrival, LostCalls, Restores};
 use crate::{EraLog, Event, Loss, LostSends, LostTransfersPage, OutcomeLog};
 
 impl RelayState {
@@ -17,6 +17,36 @@ impl RelayState {
 
     pub(crate) fn restores_mut(&mut self) -> &mut Restores {
         &mut self.epochs.restores
+    }
+
+    pub(crate) fn lost_calls(&mut self) -> &mut LostCalls {
+        &mut self.backups.lost_calls
+    }
+
+    /// Whether the lane from `source` must wait for another's reconciliation, since its next message
+    /// could add a call to those that do so.
+    pub(crate) fn has_too_many_waiting_calls(&self, source: LedgerId) -> bool {
+        self.backups.lost_calls.is_full() && self.may_deliver_again(source)
+    }
+
+    /// Drops the calls that wait for a closed lane, and the listed ones once nothing can repeat them.
+    pub(super) fn forget_lost_calls(&mut self) {
+        if self.backups.lost_calls.is_empty() {
+            return;
+        }
+        let (closed, open): (Vec<_>, Vec<_>) =
+            self.genesis().ledger_ids().partition(|it| self.is_closed(*it));
+        closed.into_iter().for_each(|it| _ = self.lost_calls().take_waiting(it));
+        if !open.into_iter().any(|it| self.may_deliver_again(it)) {
+            self.backups.lost_calls = LostCalls::default();
+        }
+    }
+
+    /// Whether a lost history may have applied the next message from `source`.
+    fn may_deliver_again(&self, source: LedgerId) -> bool {
+        let Some(client) = self.light_client(source) else { return false };
+        let next = MessageId { lane: client.lane(), sequence: client.cursor() };
+        self.loss(source).is_some() || self.restores().may_have_applied(next)
     }
 
     /// Classifies the inbound message `id`, whose body is `bytes`.
@@ -52,9 +82,9 @@ impl RelayState {
         self.restores().outcome_log(destination, header)
     }
 
-    /// Notes that message `id` announces the restore that began `era`.
-    pub(crate) fn on_source_restored(&mut self, id: MessageId, era: Era) {
-        let client = &mut self.clients[id.lane.source.index()];
+    /// Lets a restored `source` of an earlier release send its lost messages' bytes again.
+    pub(crate) fn allow_equal_bodies(&mut self, source: LedgerId) {
+        let client = &mut self.clients[source.index()];
         // Section 6, "After a restore": a source that recovered under rules 1 may have sent bodies with no
         // stamp, which can equal lost ones. Any other's reopened leaves stay, since a forger may have
         // copied the messages that follow.
@@ -62,6 +92,10 @@ impl RelayState {
         if adopted.unwrap_or(client.committee()).rules() == Rules::ONE {
             client.forget_reopened(Sequence(u64::MAX));
         }
+    }
+
+    /// Notes that message `id` announces the restore that began `era`.
+    pub(crate) fn on_source_restored(&mut self, id: MessageId, era: Era) {
         self.log_beginning(id.lane.source, era, id.sequence);
         // An adoption that skipped this era knew only where a later one began.
         if self.light_client(id.lane.source).is_some_and(|it| era <= it.era()) {
