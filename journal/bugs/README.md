@@ -343,10 +343,20 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [Tests that failed when the fixes for mirrors, upgrades and clients met](bug-checks-after-merging.md)
 - [A command did not keep a revision that only the validators could show it](bug-unsaved-revisions.md)
 - [A session without receipts, a stream that stays behind, and a measure that blamed a validator](bug-sessions-and-streams.md)
+- [core-2: an invalid vote shielded an equivocator](bug-core-2.md)
+- [core-4: lanes between newcomers depended on a founder](bug-core-4.md)
+- [tcore-10: a restarted relayer did not find revised keys](bug-tcore-10.md)
+- [core-5: a relayer's pause was charged fourfold](bug-core-5.md)
+- [sql-6: no standby took over from an agent whose disk hung](bug-sql-6.md)
+- [api-16: a Rust client's waiting calls stopped its other lanes (with api-17)](bug-api-16.md)
+- [use-8: unread output stopped `up` from restarting nodes](bug-use-8.md)
+- [examine-hangs: `recovery examine` hung if its ledger stopped](bug-examine-hangs.md)
+- [lead-16: a database's keepalive options were ignored](bug-lead-16.md)
+- [store-6: blocks took nearly four times `keep_bytes`](bug-store-6.md)
+- [tcore-7: a starting ledger waited for one that was gone](bug-tcore-7.md)
 - [Bugs that were found, and how](bugs.md)
 - [A faster relayer stopped every outcome (the first half of safety-5)](faster-relayer.md)
 - [tcore-5: closing a lane forgot refused payments](bug-tcore-5.md)
-- [tcore-7: a starting ledger waits for one that is gone (open)](bug-tcore-7.md)
 - [tcore-8: a gone ledger cannot start again after changes of committee (open)](bug-tcore-8.md)
 - [tops-12: two damaged copies did not always repair each other](bug-tops-12.md)
 - [Python and the faucet paid an address whose checksum is wrong](bug-evm-checksum.md)
