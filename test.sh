@@ -20,7 +20,7 @@ fi
 missing=()
 command -v cc >/dev/null || missing+=(build-essential)
 command -v ps >/dev/null || missing+=(procps)
-for program in curl faketime jq openssl; do command -v $program >/dev/null || missing+=("$program"); done
+for program in curl jq openssl; do command -v $program >/dev/null || missing+=("$program"); done
 PATH=$PATH:/usr/sbin:/sbin command -v ip >/dev/null || missing+=(iproute2)
 python3 -c 'import ensurepip' 2>/dev/null || missing+=(python3-venv)
 command -v "${TIDEWATER_POSTGRES_BIN:+$TIDEWATER_POSTGRES_BIN/}initdb" >/dev/null ||

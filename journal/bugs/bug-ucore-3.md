@@ -8,6 +8,6 @@
 
 **What was rejected.** Beginning the deadline at the later of the two times would let one ledger that is far ahead keep the key alive across restarts.
 
-**Test.** `a_corrected_clock_erases_no_leavers_key`, which needs `faketime`.
+**Test.** `a_corrected_clock_erases_no_leavers_key`.
 
 **What remains.** A leaver still goes by its own clock if it stops before it has written that file, or hears from no ledger for a seventh of the deadline.

@@ -6,25 +6,30 @@ sets the clock and restarts it. With another validator down, frankfurt's handove
 
 import os
 import subprocess
-from pathlib import Path
 
 from ops import BIN, main, need, stop, until
 
-SLOW_CLOCK = {
-    "LD_PRELOAD": str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))),
-    "FAKETIME": "-8d",
-    "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-    "NO_FAKE_STAT": "1",
-}
+SLOW_CLOCK = b"""#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int result = syscall(SYS_clock_gettime, clock, time);
+    if (clock == CLOCK_REALTIME) time->tv_sec -= 8 * 86400;
+    return result;
+}"""
 
 
 def play(net):
     net.start("--replicas", 1)
     net.run("nodes", "stop", "validator/0")
-    log = net.root / "slow.log"
+    log, library = net.root / "slow.log", str(net.root / "clock.so")
+    subprocess.run(
+        [*["cc", "-shared", "-fPIC", "-x", "c", "-", "-o"], library], input=SLOW_CLOCK, check=True
+    )
+    env = os.environ | {"LD_PRELOAD": library}
     with log.open("w") as out:
         command = [BIN, "validator", "--config", net.host / "validator-0.toml"]
-        slow = subprocess.Popen(command, env=os.environ | SLOW_CLOCK, stdout=out, stderr=out)
+        slow = subprocess.Popen(command, env=env, stdout=out, stderr=out)
     try:
         net.run("nodes", "stop", "validator/1")
         need(net.pays("frankfurt", "london", 90), "a payment with the slow validator's vote")
