@@ -7,13 +7,13 @@
 
 **Cause.** `Restored` emptied the reopened leaves, which are the only record that the copy was applied. The rule dates from when a restored source's new payment could have the number and the bytes of a lost one. [Stamps](../decisions/stamped-bodies.md) made that impossible, and the rule stayed.
 
-**Fix.** The contracts no longer have the rule. The host, which serves reference ledgers, agents and sealers, keeps it only if the adopted recovery is of rules 1, and either the announcement has no stamp or the block is an earlier release's, which its encoding shows.
+**Fix.** The contracts no longer have the rule. The host, which serves reference ledgers, agents and sealers, keeps it only if the adopted recovery is of rules 1, and the block is an earlier release's, which its encoding shows. In a new block, an announcement without a stamp voids the leaves only for bodies that have none either.
 
 **What was rejected.** Deleting the rule for stored blocks would change the state that they lead to. Deleting it for all new blocks would lose a payment without a stamp that equals a lost one, and is in flight during the upgrade.
 
-**What remains.** Under rules 1 the second sequence is open, since a forger can leave out the stamp. A fix to try is to record the announcement beside the leaves, and let it void them only for bodies without a stamp. That changes the stored state.
+**What remains.** Under rules 1 both sequences are open for a true payment without a stamp. Its copy has the very bytes of a lost payment that a restored source has sent again, and that one must be credited.
 
 **Tests.** `copied_payments.rs` in the host's tests has both sequences, and the earlier release's case. `Adoption.t.sol` has the first. It replaces a test which required the very same bytes to be credited twice: its successor gives the second payment the era of the restore, as a source does. No test shows the bug on real processes.
-Without the fix, and on the code of `5a7d5a61`, both sequences credit 1,007 for payments of 507. `under_rules_1_a_forged_announcement_without_a_stamp_has_nothing_credited_again` is expected to fail.
+Without the fix, and on the code of `5a7d5a61`, both sequences credit 1,007 for payments of 507.
 
 **Cost.** A lost history's leaves stay in the state until the source has confirmed as many messages, and on a chain for good.

@@ -53,7 +53,7 @@ impl<T> BlockExecution<'_, T> {
             (Content::Announcement(Announcement::Restored { era }), _) => {
                 // Earlier releases did this for an announcement with a stamp too.
                 if self.host.is_replaying {
-                    self.host.relay_state.allow_equal_bodies(source);
+                    self.host.relay_state.allow_equal_bodies(source, true);
                 }
                 self.host.relay_state.on_source_restored(id, era);
             }

@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    AssetId, Confirmation, DecodeError, Lane, LedgerId, Reader, Sequence, TreeHead, VerifyError,
-    Versioned, canonical,
+    AssetId, Confirmation, DecodeError, Digest, Lane, LedgerId, Reader, Sequence, TreeHead,
+    VerifyError, Versioned, canonical,
 };
 
 use super::RelayState;
@@ -46,11 +46,13 @@ pub(super) struct Backups {
     /// The size of each outbound lane before the first block that recorded its resolved refunds.
     unrecorded: Option<Vec<u64>>,
     pub lost_calls: LostCalls,
+    /// By source, the reopened leaves that count only for a body with a stamp, and a bound on their numbers.
+    pub stamped_only: BTreeMap<LedgerId, (Arc<BTreeSet<Digest>>, Sequence)>,
 }
 
 canonical!(struct Backups {
     skipped, earlier_holds, claims, resolved_refunds, successors, earlier_losses, unrecorded,
-    lost_calls
+    lost_calls, stamped_only
 });
 
 impl Backups {

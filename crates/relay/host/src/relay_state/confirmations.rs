@@ -218,7 +218,7 @@ impl RelayState {
         }
         // Section 4: a quorum of the other ledger's replicas signed the header.
         signed_header.verify_narrowed(self.genesis())?;
-        self.clients[other.index()].forget_reopened(Sequence(lanes.applied));
+        self.forget_reopened(other, Sequence(lanes.applied));
         self.confirmations.insert(other, lanes);
         Ok(true)
     }

@@ -1,5 +1,7 @@
 //! The queries on restores, and the steps in which [their rules](crate::restore) need a lane's light client.
 
+use std::sync::Arc;
+
 use tidewater_protocol::{
     Era, Header, LedgerId, MessageId, Reconciliation, ReconciliationPage, Rules, Sequence,
     VerifyError,
@@ -7,7 +9,7 @@ use tidewater_protocol::{
 
 use super::RelayState;
 use crate::restore::{Arrival, LostCalls, Restores};
-use crate::{EraLog, Event, Loss, LostSends, LostTransfersPage, OutcomeLog};
+use crate::{Body, EraLog, Event, Loss, LostSends, LostTransfersPage, OutcomeLog};
 
 impl RelayState {
     #[inline]
@@ -52,6 +54,14 @@ impl RelayState {
     /// Classifies the inbound message `id`, whose body is `bytes`.
     #[inline]
     pub(crate) fn classify(&self, id: MessageId, bytes: &[u8]) -> Arrival {
+        // Section 6, "After a restore": no new body with a stamp can equal a lost one.
+        if let Some((leaves, end)) = self.backups.stamped_only.get(&id.lane.source)
+            && id.sequence < *end
+            && Body::stamp(bytes).is_some()
+            && leaves.contains(&id.leaf_hash(bytes))
+        {
+            return Arrival::Reopened;
+        }
         Arrival::of(id.sequence, bytes, &self.clients[id.lane.source.index()], self.restores())
     }
 
@@ -82,16 +92,28 @@ impl RelayState {
         self.restores().outcome_log(destination, header)
     }
 
-    /// Lets a restored `source` of an earlier release send its lost messages' bytes again.
-    pub(crate) fn allow_equal_bodies(&mut self, source: LedgerId) {
+    /// Lets a restored `source` of an earlier release send its lost messages' bytes again. That is only
+    /// for bodies without a stamp, unless the block `is_of_earlier_release`.
+    pub(crate) fn allow_equal_bodies(&mut self, source: LedgerId, is_of_earlier_release: bool) {
         let client = &mut self.clients[source.index()];
         // Section 6, "After a restore": a source that recovered under rules 1 may have sent bodies with no
         // stamp, which can equal lost ones. Any other's reopened leaves stay, since a forger may have
         // copied the messages that follow.
         let adopted = client.chain().recovery.as_ref().map(|it| &it.recovery.committee);
         if adopted.unwrap_or(client.committee()).rules() == Rules::ONE {
-            client.forget_reopened(Sequence(u64::MAX));
+            let (leaves, end) = client.take_reopened();
+            if !leaves.is_empty() && !is_of_earlier_release {
+                let kept = self.backups.stamped_only.entry(source).or_default();
+                Arc::make_mut(&mut kept.0).extend(leaves.iter());
+                kept.1 = kept.1.max(end);
+            }
         }
+    }
+
+    /// Drops the reopened leaves of `source` once its `confirmed` messages have taken all their numbers.
+    pub(super) fn forget_reopened(&mut self, source: LedgerId, confirmed: Sequence) {
+        self.clients[source.index()].forget_reopened(confirmed);
+        self.backups.stamped_only.retain(|it, (_, end)| *it != source || confirmed < *end);
     }
 
     /// Notes that message `id` announces the restore that began `era`.

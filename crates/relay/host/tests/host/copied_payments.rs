@@ -82,7 +82,6 @@ fn a_forged_announcement_of_a_restore_has_no_copied_payment_credited_again() {
 }
 
 #[test]
-#[should_panic(expected = "credited twice")] // Known issue: journal/bugs/bug-copied-payment.md
 fn under_rules_1_a_forged_announcement_without_a_stamp_has_nothing_credited_again() {
     assert_eq!(credited_after_a_forged(restored().to_bytes(), Rules::ONE), 507, "credited twice");
 }
