@@ -270,7 +270,7 @@ impl Accounts {
         let mut gap_times_ms = reader.read::<Vec<u64>>()?.into_iter();
         for (account, used) in reader.read::<Vec<(AccountId, Range<u64>)>>()? {
             let nonces = accounts.nonces.get_mut(account.index());
-            let ascends = |nonces: &&mut Nonces| nonces.next() <= used.start && !used.is_empty();
+            let ascends = |nonces: &&mut Nonces| nonces.end() <= used.start && !used.is_empty();
             let time_ms = if used.start == 0 { 0 } else { gap_times_ms.next().ok_or(INVALID)? };
             nonces.filter(ascends).ok_or(INVALID)?.mark(used, MAX_GAPS, time_ms);
         }

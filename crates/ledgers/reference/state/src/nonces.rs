@@ -67,6 +67,12 @@ impl Nonces {
         nonce < self.floor || nonce == u64::MAX || below.is_some_and(|(_, it)| nonce < it.end)
     }
 
+    /// The nonce after the greatest used one, whether or not it may be suggested.
+    pub fn end(&self) -> u64 {
+        let last = self.ranges.as_ref().and_then(|ranges| ranges.last_key_value());
+        last.map_or(self.floor, |(_, it)| it.end)
+    }
+
     /// The nonce after the greatest used one below [`NEXT_NONCE_LIMIT`], on a ledger that was never
     /// restored. It is not among the [`RESERVED_NONCES`], which an earlier release's blocks may have used.
     pub fn next(&self) -> u64 {
