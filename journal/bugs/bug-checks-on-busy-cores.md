@@ -7,7 +7,7 @@
 | `every_answer::is_true_during_a_backfill`: "no state sync" | The set-up took a 410 to mean that a ledger had pruned, but two replicas suffice for that answer. A third still had the first block, so the empty disk downloaded the blocks. That repeated in 2 of 12 runs. | This test and two others wait until every replica has pruned. 24 of 24 runs passed. |
 | `honest_payments_are_all_delivered_while_users_attack_in_every_way`: two attackers did nothing | Hostile users deployed their contracts within their episode. That usually took 0.4 to 2 s of its 11, and here about 10. | They deploy before the scenario's clock starts, so the attack lasts the whole episode. |
 | `the_runbook_restores_a_database_from_before_a_join_and_then_a_switch` | `recovery order` asked the restored ledger once, and gave up on "catching up". | It asks again for a while. |
-| `governors_abandon_no_block_unseen` | Its set-up waited for words of `health` that need not appear. | It was mended with [the other tests of ops-5](bug-ops-5.md). |
-| `ten_thousand_long_polls_leave_room_for_everything_else_and_are_all_answered`: 503 | Each long poll makes its own lookups, which take about 20 s of processor time in all, and none may queue for over 32 s. On two cores the test took 19.5 s. | None. It needs two thirds of a core. |
+| `governors_abandon_no_block_unseen` | Its set-up waited for words of `health` that need not appear. | `resume_after_roll_back` orders a recovery only if the ledger asks for one. |
+| `ten_thousand_long_polls_leave_room_for_everything_else_and_are_all_answered`: 503 | Each long poll made its own lookups, which took about 20 s of processor time in all, and none may queue for over 32 s. On two cores the test took 19.5 s, and once in CI 36 s. | Polls for one message share the result of any lookup that began after they arrived. |
 | `a_leader_whose_blocks_seem_to_deliver_the_next_messages_stops_no_lane`: 4.2 s | Its whole network got 1.1 cores. | None. |
 | `metrics_call_no_healthy_ledger_down` | The ledger was starved, and `health` failed too. | None. |

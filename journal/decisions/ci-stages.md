@@ -53,3 +53,5 @@ In the same minutes `runbook_restore.py` failed for a database, because `health`
 Two more runs left the deadlines on disk. In one, `lost_races.py` missed its 10 s with 13.3, while the disk wrote 130 MB and 9,000 requests a second, and some task waited for it 94% of the time.
 In the other the queued calls took 12.0 s, of which 6.2 s were each replica's processor time, so that test has little margin.
 That stage's tests also share the disk, so they are in memory too, and their times no longer include a device's syncs. The drains and the outside checker stay on disk.
+
+That stage is less quiet than its weights say. In one run on 32 cores, 190 to 470 threads were runnable for three minutes, and the cores were 76 to 85% busy.

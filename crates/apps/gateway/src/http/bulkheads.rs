@@ -9,7 +9,7 @@ use std::{
     collections::HashMap,
     fmt,
     net::{IpAddr, Ipv4Addr},
-    sync::{Arc, Weak},
+    sync::Arc,
     time::Duration,
 };
 
@@ -22,7 +22,10 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use super::problem::{HttpResult, ProblemKind};
+use super::{
+    problem::{HttpResult, ProblemKind},
+    weak_map::WeakMap,
+};
 
 /// A waiting transaction takes one more permit for every this many bytes.
 pub const BYTES_PER_PERMIT: usize = 16 << 10;
@@ -156,11 +159,9 @@ impl Drop for Permits {
 #[derive(Default)]
 pub struct Bulkheads {
     usage: Mutex<HashMap<Bulkhead, Arc<Mutex<Usage>>>>,
-    queues: Mutex<Queues>,
+    /// The semaphores of each bulkhead that queues: a shared one, and one for each of its callers.
+    queues: WeakMap<(Bulkhead, Option<Caller>), Semaphore>,
 }
-
-/// The semaphores of each bulkhead that queues: a shared one, and one for each of its callers.
-type Queues = HashMap<(Bulkhead, Option<Caller>), Weak<Semaphore>>;
 
 impl Bulkheads {
     /// Takes permits, or fails at once if too few are free.
@@ -203,19 +204,7 @@ impl Bulkheads {
     }
 
     fn semaphore(&self, bulkhead: Bulkhead, caller: Option<Caller>) -> Arc<Semaphore> {
-        let mut queues = self.queues.lock();
-        // Those that nobody uses are removed before the table would grow.
-        if queues.len() == queues.capacity() {
-            queues.retain(|_, it| it.strong_count() > 0);
-            let used = queues.len();
-            queues.reserve(used);
-        }
-        let known = queues.entry((bulkhead, caller)).or_default();
-        known.upgrade().unwrap_or_else(|| {
-            let new = Arc::new(Semaphore::new(bulkhead.permits()));
-            *known = Arc::downgrade(&new);
-            new
-        })
+        self.queues.share((bulkhead, caller), || Semaphore::new(bulkhead.permits()))
     }
 }
 

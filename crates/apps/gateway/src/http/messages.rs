@@ -21,12 +21,17 @@ use super::{
     bulkheads::{Bulkhead, Caller, LONGEST_QUEUEING, before},
     extractors::{MessagePath, Path, Query},
     problem::{HttpResult, Problem, ProblemKind},
+    shared_lookup::SharedLookup,
+    weak_map::WeakMap,
 };
 use crate::{MessageReceipt, Status, observer::applied};
 
 /// The interval at which a waiting request polls the ledger.
 pub const POLL: Duration = Duration::from_millis(25);
 const LONGEST_WAIT_MS: u64 = 30_000;
+
+/// The receipts for which long polls wait.
+pub type AwaitedReceipts = WeakMap<(MessageName, SourceCheck), SharedLookup<MessageReceipt>>;
 
 /// How far a message has come, and what it waits for.
 #[utoipa::path(
@@ -99,6 +104,9 @@ pub async fn receipt(
         return Ok(Json(Box::pin(look()).await?));
     }
     let _permit = gateway.bulkheads.take(Bulkhead::Waiting(id.lane.destination), caller, 1)?;
+    let arrived = Instant::now();
+    let shared = gateway.awaited_receipts.share((name, check), SharedLookup::empty);
+    let look = || shared.get(arrived, Box::pin(look()));
     Ok(Json(gateway.once_applied(caller, id, Bulkhead::Wakeups, Some(wait), look).await?))
 }
 

@@ -21,7 +21,7 @@ const SOURCE_TIMEOUT: Duration = Duration::from_secs(3);
 const ERA_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How the applied bytes are compared with those that the source sent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum SourceCheck {
     /// Not at all. The caller compares them with its own.
     Skipped,
