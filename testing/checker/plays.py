@@ -372,12 +372,14 @@ class Repairs(Play):
 
     async def awaits_order(self, ledger):
         """Whether every replica refuses to sign, at one height, and none knows of a block that it lacks."""
-        _, out, _ = await self.network.attempt("health", "--json", "--dir", self.network.folder / "net")
-        own = [it for it in json.loads(out)["conditions"] if it["ledger"] == ledger]
-        waits = ("lost_height", "awaits_validators", "awaits_ledgers", "awaits_operator")
-        if len(own) < 4 or len({it["height"] for it in own}) > 1 or any(it[cause] for it in own for cause in waits):
+        if not all([await self.network.metric(name, "ledger_blocks_lost") for name in replicas(ledger)]):
             return False
-        return all([await self.network.metric(name, "ledger_blocks_lost") for name in replicas(ledger)])
+        _, out, _ = await self.network.attempt("health", "--json", "--dir", self.network.folder / "net")
+        # It gives only an error if no ledger answers in time.
+        own = [it for it in json.loads(out).get("conditions", ()) if it["ledger"] == ledger]
+        waits = ("lost_height", "awaits_validators", "awaits_ledgers", "awaits_operator")
+        is_level = len(own) == 4 and len({it["height"] for it in own}) == 1
+        return is_level and not any(it[cause] for it in own for cause in waits)
 
     async def blocks(self, ledger, count):
         height = (await self.customers.header(ledger)).height
