@@ -345,7 +345,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [A command did not keep a revision that only the validators could show it](bug-unsaved-revisions.md)
 - [A session without receipts, a stream that stays behind, and a measure that blamed a validator](bug-sessions-and-streams.md)
 - [core-2: an invalid vote shielded an equivocator](bug-core-2.md)
-- [core-4: lanes between newcomers depended on a founder](bug-core-4.md)
+- [core-4: lanes between newcomers depend on a founder (open)](bug-core-4.md)
 - [tcore-10: a restarted relayer did not find revised keys](bug-tcore-10.md)
 - [core-5: a relayer's pause was charged fourfold](bug-core-5.md)
 - [sql-6: no standby took over from an agent whose disk hung](bug-sql-6.md)

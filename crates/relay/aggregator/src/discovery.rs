@@ -4,8 +4,7 @@
 //! It asks the ledgers for the committee changes that they have carried out, and verifies each
 //! along its own chain. So a ledger can withhold a change but cannot invent one, and one honest
 //! ledger is enough. A ledger lacks the changes that its recovery skipped, so those come from the
-//! validators, as all do if no ledger answers. The result reaches the rest of the process through
-//! [`Network::latest`].
+//! validators. The result reaches the rest of the process through [`Network::latest`].
 
 use std::{convert::Infallible, io, path::Path, sync::Arc, time::Duration};
 
@@ -17,7 +16,6 @@ use tidewater_connector::{
 use tidewater_net::{Dialer, Network};
 use tidewater_protocol::{Admission, AppliedChange, Decode, Encode, Epoch, LedgerId};
 use tokio::{
-    sync::Notify,
     task::spawn_blocking,
     time::{Instant, sleep, timeout, timeout_at},
 };
@@ -45,21 +43,7 @@ pub async fn discover(network: &Network, dialer: &Dialer) -> Network {
             deadline = deadline.min(Instant::now() + TIMERS.certificate_timeout);
         }
     }
-    if answers == 0 {
-        follow_validators(network, dialer, &chain).await;
-    }
     network.latest()
-}
-
-/// Extends `chain` by each change that the validators have decided, and returns their last answer.
-async fn follow_validators(network: &Network, dialer: &Dialer, chain: &SharedChain) -> Successor {
-    let mut decided = chain.get();
-    loop {
-        match ask_for_successor(network.genesis(), dialer, &mut decided, DEADLINE).await {
-            Successor::Decided => chain.merge(&decided),
-            last => return last,
-        }
-    }
 }
 
 /// Returns `network` with every ledger and asset whose admission is decided. It fails unless a quorum
@@ -78,11 +62,17 @@ pub async fn confirm_register(network: &Network, dialer: &Dialer) -> Result<Netw
         .filter(|(ledger, _)| !network.is_gone(*ledger))
         .try_for_each(|(_, read)| read)?;
     // The validators know of a decision before any relayer has carried it to a ledger.
-    if follow_validators(network, dialer, &chain).await == Successor::Unknown {
-        let why = "too few validators show which ledgers and assets have joined";
-        return Err(LedgerError::Unavailable(why.into()));
+    let (mut decided, genesis) = (chain.get(), network.genesis());
+    loop {
+        match ask_for_successor(genesis, dialer, &mut decided, DEADLINE).await {
+            Successor::Decided => chain.merge(&decided),
+            Successor::Undecided => return Ok(network.latest()),
+            Successor::Unknown => {
+                let why = "too few validators show which ledgers and assets have joined";
+                return Err(LedgerError::Unavailable(why.into()));
+            }
+        }
     }
-    Ok(network.latest())
 }
 
 /// Reads a ledger's changes, and succeeds if they reach the epoch of its quorum's newest header.
@@ -107,36 +97,24 @@ async fn read_current(
     }
 }
 
-/// Polls the ledgers for as long as it runs, which keeps [`Network::latest`] up to date. While none
-/// answers, it polls the validators too.
+/// Polls the ledgers for as long as it runs, which keeps [`Network::latest`] up to date.
 pub async fn follow_register(network: &Network, dialer: &Dialer) -> Infallible {
-    let (chain, answered) = (&open_chain(network, dialer), &Notify::new());
+    let chain = &open_chain(network, dialer);
     loop {
         let latest = network.latest();
         let polls = sources(&latest, dialer).into_iter().map(async |source| {
             loop {
                 // A gateway's operator may adopt an anchor at any time.
                 chain.load_anchor().ok();
-                if !network.is_gone(source.ledger()) {
-                    match read_changes(network, dialer, chain, &*source).await {
-                        Ok(()) => answered.notify_one(),
-                        Err(error) => {
-                            tracing::debug!(source = %source.ledger(), %error, "cannot read the changes");
-                        }
-                    }
+                if !network.is_gone(source.ledger())
+                    && let Err(error) = read_changes(network, dialer, chain, &*source).await
+                {
+                    tracing::debug!(source = %source.ledger(), %error, "cannot read the changes");
                 }
                 sleep(TIMERS.change_poll).await;
             }
         });
-        let fallback = async {
-            loop {
-                if timeout(TIMERS.longest_change_poll, answered.notified()).await.is_err() {
-                    follow_validators(network, dialer, chain).await;
-                }
-            }
-        };
         tokio::select! {
-            _ = fallback => {}
             _ = latest.await_growth() => {}
             _ = join_all(polls) => {}
         }

@@ -12,21 +12,13 @@ use tokio::time::sleep;
 use super::context::Context;
 use crate::timing::TIMERS;
 
-/// How many members the chain's committees may have in all, after the newest that a ledger has
-/// reached. A ledger takes as many in a day.
-const MOST_MEMBERS_AHEAD: usize = 16_384;
-
-/// Fetches each decided change from the validators. It reads ahead of the ledgers, since those that
-/// it knows may be down, and a later change may admit others.
+/// Fetches each decided change from the validators, once some ledger has carried out the one before.
 ///
 /// Ledgers limit the rate of changes, so a guilty quorum cannot make the chain grow any faster.
 pub(super) async fn fetch(context: Arc<Context>, dialer: Dialer) {
     loop {
-        let chain = context.chain.get();
-        let reached = context.views.iter().map(|it| it.history.borrow().epoch()).max();
-        let ahead =
-            chain.changes().iter().rev().take_while(|it| Some(it.proposal.epoch) >= reached);
-        if ahead.map(|it| it.committee.len()).sum::<usize>() < MOST_MEMBERS_AHEAD {
+        let newest = context.chain.get().epoch();
+        if context.views.iter().any(|it| it.history.borrow().epoch() >= newest) {
             context.chain.await_change(&dialer).await;
         } else {
             sleep(TIMERS.handover_poll).await;
