@@ -1,6 +1,6 @@
 # Tests that failed when the suite ran on busy cores
 
-**Found by** a run of the end-to-end tests beside five builds and other networks, at load averages of 100 to 660. Its purpose was to force the races that CI meets only now and then. Seven of about 740 tests failed.
+**Found by** two partial runs of the end-to-end tests beside five builds and other networks, at load averages of 100 to 730. Their purpose was to force the races that CI meets only now and then. These failed, among about 1,200.
 
 | failure | cause | fix |
 | --- | --- | --- |
@@ -9,5 +9,6 @@
 | `the_runbook_restores_a_database_from_before_a_join_and_then_a_switch` | `recovery order` asked the restored ledger once, and gave up on "catching up". | It asks again for a while. |
 | `governors_abandon_no_block_unseen` | Its set-up waited for words of `health` that need not appear. | `resume_after_roll_back` orders a recovery only if the ledger asks for one. |
 | `ten_thousand_long_polls_leave_room_for_everything_else_and_are_all_answered`: 503 | Each long poll made its own lookups, which took about 20 s of processor time in all, and none may queue for over 32 s. On two cores the test took 19.5 s, and once in CI 36 s. | Polls for one message share the result of any lookup that began after they arrived. |
+| `a_relayer_that_starts_watches_a_new_era_before_it_has_read_the_old_ones_handovers` | Its set-up polled a ledger that was checking the largest handovers, and gave up at one lost connection. This was not forced. | The read is repeated, as that set-up's others are. |
 | `a_leader_whose_blocks_seem_to_deliver_the_next_messages_stops_no_lane`: 4.2 s | Its whole network got 1.1 cores. | None. |
 | `metrics_call_no_healthy_ledger_down` | The ledger was starved, and `health` failed too. | None. |

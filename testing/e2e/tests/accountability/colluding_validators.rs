@@ -46,9 +46,14 @@ impl ColludingValidators {
         self.header_of(0)
     }
 
-    /// Any ledger's newest header.
+    /// Any ledger's newest header, once it can tell.
     pub fn header_of(&self, ledger: usize) -> Header {
-        self.runtime.block_on(self.sources[ledger].newest()).unwrap().header().clone()
+        let mut newest = None;
+        eventually(|| {
+            newest = self.runtime.block_on(self.sources[ledger].newest()).ok();
+            newest.is_some()
+        });
+        newest.unwrap().header().clone()
     }
 
     /// The certificates that ledger 1 relies on.

@@ -2,7 +2,7 @@
 //! them spends seconds on each.
 //!
 //! These tests cannot be made quick. They fail only if reading the chain takes longer than a timeout,
-//! and eight replicas must each do that same work first. So they run only with `--ignored`.
+//! and eight replicas must each do that same work first.
 
 use std::time::{Duration, Instant};
 
