@@ -4,10 +4,13 @@
 
 **Cause.** The fix of [ops-8](bug-ops-8.md) guards pay-outs, and here no claim was made anew.
 
-**Fix.** A refund that the lost history may have had becomes a claim if a lost account owes its asset, or if any lane still waits for its reconciliation. An earlier release's blocks replay as before.
+**Fix.** A refund that the lost history may have had becomes a claim if a lost account owes its asset, or if a lane is deferred. An earlier release's blocks replay as before.
 
-**Tests.** `a_refund_that_was_paid_out_is_not_credited_again`, `a_refund_that_arrives_between_two_reconciliations_is_not_credited_again` and `a_refund_that_may_be_spent_on_a_deferred_lane_is_not_credited_again`.
+**Tests.** `a_refund_that_was_paid_out_is_not_credited_again` and `a_refund_that_may_be_spent_on_a_deferred_lane_is_not_credited_again`.
 
-**Cost.** In those two cases the governors must pay out refunds that nobody had been paid. Among three ledgers that can be any refund of a payment that was in flight at the backup.
+**Cost.** In those two cases the governors must pay out refunds that nobody had been paid.
 
-**Left.** `a_lost_sends_refund_that_was_paid_out_is_not_kept_too` is expected to fail. A refused send from after the backup is never debited, so there is no refund to hold. Nothing shows which refund the lost account was paid, so a fix would debit every refused sender, and give each a claim with a new cause. It must wait until every lane has caught up, since a lost account's own claims usually cover its debt. That has not been built.
+**Left.** Two cases have tests that are expected to fail.
+
+- `a_refund_that_arrives_between_two_reconciliations_is_not_credited_again`: the debt is not known yet. Holding refunds while any lane waits cured it, and was undone. It left senders without their refunds after an ordinary restore among three ledgers, which `a_chain_logs_no_outcome_again_after_a_peers_restore` found. `an_ordinary_restore_credits_a_refund_that_arrives_between_two_reconciliations` forces that order. What is left to try is to pause a lane at such a refund until all are reconciled or deferred.
+- `a_lost_sends_refund_that_was_paid_out_is_not_kept_too`: a refused send from after the backup is never debited, so there is no refund to hold. While a lost account owes, the reconciliation would have to debit the refused senders too, and give them claims. That has not been built.

@@ -5,6 +5,7 @@
 #   bug: uops-1
 # test: a_refund_that_arrives_between_two_reconciliations_is_not_credited_again
 #   arguments: --between
+#   fails with: BUG: the refund was paid twice
 #   bug: uops-1
 # test: a_lost_sends_refund_that_was_paid_out_is_not_kept_too
 #   arguments: --lost-send

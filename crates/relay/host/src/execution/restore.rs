@@ -167,7 +167,7 @@ impl<T> BlockExecution<'_, T> {
     }
 
     /// Section 6, "After a restore": whether the lost history may have made a claim of the refund `id`, and
-    /// paid that to a lost account which has spent it. A waiting lane's debts are not known yet.
+    /// paid that to a lost account which has spent it. A deferred lane's debts are not known yet.
     pub(super) fn may_be_paid_out(
         &self,
         id: MessageId,
@@ -178,7 +178,7 @@ impl<T> BlockExecution<'_, T> {
         restores.may_have_applied(id)
             && !self.is_of_earlier_release()
             && (ledger.any_lost_account_owes(asset))
-                .is_some_and(|owes| owes || restores.has_unreconciled_lane())
+                .is_some_and(|owes| owes || restores.has_deferred_lane())
     }
 
     /// If `body` repeats a refusal whose refund this ledger has lost in a restore of its own, makes

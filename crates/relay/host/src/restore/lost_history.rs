@@ -283,6 +283,11 @@ impl Restores {
         self.waiting.iter().find(|(_, it)| !it.is_deferred).map(|(other, _)| *other)
     }
 
+    /// Whether the governors have gone on without the reconciliation of any lane.
+    pub fn has_deferred_lane(&self) -> bool {
+        self.waiting.values().any(|it| it.is_deferred)
+    }
+
     /// Whether any lane waits for its reconciliation, even one that has been deferred.
     pub fn has_unreconciled_lane(&self) -> bool {
         !self.waiting.is_empty()
