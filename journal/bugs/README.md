@@ -342,6 +342,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [Five failures when keys, leaving and the EVM first met the whole suite](bug-checks-after-keys.md)
 - [Tests that failed when the fixes for mirrors, upgrades and clients met](bug-checks-after-merging.md)
 - [Tests that failed when the suite ran on busy cores](bug-checks-on-busy-cores.md)
+- [Races in the newer scripts, found by reading](bug-races-in-new-scripts.md)
 - [A command did not keep a revision that only the validators could show it](bug-unsaved-revisions.md)
 - [A session without receipts, a stream that stays behind, and a measure that blamed a validator](bug-sessions-and-streams.md)
 - [core-2: an invalid vote shielded an equivocator](bug-core-2.md)

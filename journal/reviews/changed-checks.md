@@ -277,3 +277,24 @@ That run of `8ec34bf3` had its data in memory, and other work beside it. Of 1,84
 
 A second reader found each of those checks as strict. It noted that the two floods now have less load beside them, after a failure whose cause is unproven, and that they needed their twins' weight.
 It also noted that no deterministic test covers the race of handshakes.
+
+## With rules 2, and with the fixes of the bugs of `5a7d5a61`
+
+Somebody who wrote none of them read each existing test and check that changed between `88870a6b` and `86357392`. The verdicts rest on reading.
+
+| change | verdict |
+| --- | --- |
+| The checker's `repairs` play | **Weaker, and left so.** From its restore on, the restored ledger's sixth of the load is not expected, since the load keeps its void nonces. Only the checker's own customers use that ledger afterwards. Its three replicas count as out until the last adoption, where that was 5 s, so only the play's deadline bounds the recovery. The other ledgers' limits, the faults and every check of safety stand, and void nonces have a new check. |
+| The simulation | **Not covered.** Every store passes for current, so it never plays [the rule of ops-5](../bugs/bug-ops-5.md). |
+| Tests in which three replicas lose their disks, or only copies remain, now order a recovery: `restarts.rs`, `backups.rs`, three of `nemesis`, `last-replica.sh`, `false_recovery_advice.py`, `stores_older_than_logs.py`, `ops_1` and `store_7` | Weaker about availability, by design. Each keeps its check of the data. In `replicas_with_the_lost_history_stop_…` the refusal and the new era now get 10 s each, where all had 10 s. |
+| `abandoned_unseen.py`, `repeat_abandons_blocks.py` | They accept a ledger that goes on with or without a later order, and then allow a second 40 s. Their verdicts are unchanged. The first would excuse blocks that the later order abandons, but the second would not. |
+| `store_8`, two tests of forks, `earlier_network.py` | As strict. Their set-ups get past the new rule, by the operator's override or by seals. |
+| Hostile users deploy before the clock starts | As strict: the attack now lasts its whole episode. Only the deployment of its contracts no longer falls under load. |
+| `tcore_5` | As strict. Its limit had risen to 60 s, and is 10 s again. |
+| `copied_payments.rs` | Stricter. Every case is kept, a cured one must pass, and a narrower one is expected to fail. |
+| The backlog of calls: 176 and not 528, and 15 s and not 43 | As exact, for a smaller bound. The test of snapshots acknowledges its calls to stay within it, and keeps its number. |
+| `each_stage_has_the_time_…` | Stricter: three lower bounds lose their 2 s of slack. They assume that the validators' and the destination's times do not lag the wall clock. |
+| The agent's list of functions, the upgrade of an owner's functions, `core_4`, `ops_5`, `ops_13`, `sql_14`, `use_2`, `quiet-restart.py`, and the waits for pruning | As strict, or stricter. `waiting_calls.rs` replaces two scripts that ran only by hand. |
+
+The same reader went more coarsely through the checker's checks, plays and rules, the audit and `plant-bugs`, from `5a7d5a61` to `a81831cd`, and found none weaker. The checker's decoders and its new files were not read.
+No limit or seed changed, and no planted bug was dropped. The audit expects no outcome of a delivered send only on a chain, which shows none. Only the check of the vectors skips asking whether an accused committee sat.

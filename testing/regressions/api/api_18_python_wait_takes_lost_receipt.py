@@ -30,6 +30,7 @@ with Net() as net:
     relay(
         "sources = [0]\n"
     )  # London does not hear of the outcome before frankfurt loses its disks.
+    net.pay("london/1", "frankfurt/1")  # The relayer's start must not use up the expiry.
     expires_s = time.time() + 4
     message = honest.send(
         alice, "frankfurt", 7, honest.units.transfer("100", "EUR"), expires_ms=int(expires_s * 1000)

@@ -8,7 +8,6 @@
 
 import re
 import subprocess
-import time
 
 from common import CONTROL, main, need, until
 
@@ -29,13 +28,17 @@ def play(net):
 
     net.start(replicas=(1, 1))
     need(net.pays("london", "frankfurt", 60), "a payment")
-    time.sleep(6)
-    sh(f"until tar cf copy.tar {FILES}; do :; done")
+    need(until((net.data(0, 0) / "store/seal").exists, 60), "the store's seal")
+    # The loss would be noticed if a validator saw a later header, or if the mark were copied later
+    # than the log.
+    net.run("nodes", "stop", "validator/0..3", "relayer/0")
+    [pid] = (it["pid"] for it in net.json("nodes")["nodes"] if it["name"] == "ledger/0/0")
+    sh(f"kill -STOP {pid}; until tar cf copy.tar {FILES}; do :; done; kill -CONT {pid}")
     alice = open_account("alice")
-    net.run("nodes", "stop", "ledger/0/0", "relayer/0")
+    net.run("nodes", "stop", "ledger/0/0")
     sh(f"rm -r {FILES}; tar xf copy.tar")
     net.show("restore", "--ledger", "london")
-    net.run("nodes", "start", "ledger/0/0", "relayer/0")
+    net.run("nodes", "start", "validator/0..3", "ledger/0/0", "relayer/0")
     need(until(lambda: net.is_ready("ledger/0/0") or is_lost(), 60), "neither runs nor refuses")
     if is_lost():
         net.recover(0, "plan.toml", [1])

@@ -10,8 +10,6 @@ outcome gets the backup's next step, without the new era's offset.
 The control lowers `last` to the backup's, as the guide of 5a7d5a61 says.
 """
 
-import time
-
 from common import CONTROL, Bank, Server, ended, need, one, pay, sql, status, until, verdict
 
 
@@ -19,6 +17,10 @@ def back_up(name):
     backup = Server(net, name, london.port)
     backup.copy_of(london.root)
     return backup
+
+
+def is_certified():
+    return net.json("status", "london/frankfurt/1", check=False).get("stage") == "certified"
 
 
 def recover(plan):
@@ -37,7 +39,8 @@ with Bank() as net:
     first = back_up("first")
     net.run("nodes", "start", "ledger/0/0")
     need(until(lambda: status(london, "rent") == "sent", 60), "the rent was not sent")
-    time.sleep(1)
+    # A step is committed before it is signed, and only the loss of a signed one is noticed.
+    need(until(is_certified, 60), "the rent was not certified")
     net.run("nodes", "stop", "database/0")
     first.start()
     net.await_loss()

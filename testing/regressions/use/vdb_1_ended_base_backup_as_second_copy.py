@@ -43,7 +43,9 @@ def end_group(process):
 
 def check(folder):
     archiving = "archive_mode = on\narchive_command = 'true'\narchive_timeout = 1"
-    primary = Server(folder / "primary", settings="wal_sender_timeout = 4s" if ASKED else archiving)
+    trigger = "wal_sender_timeout = 4s" if ASKED else archiving
+    # The stream advances the standby's slot, so a checkpoint would drop the WAL that it returns to.
+    primary = Server(folder / "primary", settings=f"{trigger}\nwal_keep_size = 16GB")
     primary.set_up_ledger()
     standby = Server(folder / "standby", standby_of=primary)
     primary.show_only_by_slot(standby)
