@@ -280,7 +280,7 @@ It also noted that no deterministic test covers the race of handshakes.
 
 ## With rules 2, and with the fixes of the bugs of `5a7d5a61`
 
-Somebody who wrote none of them read each existing test and check that changed between `88870a6b` and `86357392`. The verdicts rest on reading.
+Somebody who wrote none of them read each existing test and check that changed between `88870a6b` and `802f8489`. The verdicts rest on reading.
 
 | change | verdict |
 | --- | --- |
@@ -291,10 +291,10 @@ Somebody who wrote none of them read each existing test and check that changed b
 | `store_8`, two tests of forks, `earlier_network.py` | As strict. Their set-ups get past the new rule, by the operator's override or by seals. |
 | Hostile users deploy before the clock starts | As strict: the attack now lasts its whole episode. Only the deployment of its contracts no longer falls under load. |
 | `tcore_5` | As strict. Its limit had risen to 60 s, and is 10 s again. |
-| `copied_payments.rs` | Stricter. Every case is kept, a cured one must pass, and a narrower one is expected to fail. |
+| `copied_payments.rs` | Stricter. Every case is kept, and both that were expected to fail must pass. |
 | The backlog of calls: 176 and not 528, and 15 s and not 43 | As exact, for a smaller bound. The test of snapshots acknowledges its calls to stay within it, and keeps its number. |
 | `each_stage_has_the_time_…` | Stricter: three lower bounds lose their 2 s of slack. They assume that the validators' and the destination's times do not lag the wall clock. |
-| The agent's list of functions, the upgrade of an owner's functions, `core_4`, `ops_5`, `ops_13`, `sql_14`, `use_2`, `quiet-restart.py`, and the waits for pruning | As strict, or stricter. `waiting_calls.rs` replaces two scripts that ran only by hand. |
+| The agent's list of functions, the upgrade of an owner's functions, `core_4`, `ops_5`, `ops_13`, `sql_14`, `use_2`, `quiet-restart.py`, `leaver_with_slow_clock.py`, and the waits for pruning | As strict, or stricter. `waiting_calls.rs` replaces two scripts that ran only by hand. |
 
 The same reader went more coarsely through the checker's checks, plays and rules, the audit and `plant-bugs`, from `5a7d5a61` to `a81831cd`, and found none weaker. The checker's decoders and its new files were not read.
 No limit or seed changed, and no planted bug was dropped. The audit expects no outcome of a delivered send only on a chain, which shows none. Only the check of the vectors skips asking whether an accused committee sat.
