@@ -284,3 +284,32 @@ impl Accounts {
         Ok(accounts)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewater_protocol::testing::Testnet;
+
+    use super::*;
+    use crate::nonces::RESERVED_NONCES;
+
+    #[test]
+    fn an_account_loads_wherever_its_retired_nonces_end() {
+        let genesis = Testnet::new(4, 2).genesis.clone();
+        let config = LedgerConfig::new(genesis, LedgerId(0), vec![0; 32].into());
+        let saved = |accounts: &Accounts| {
+            let mut out = Vec::new();
+            accounts.save(&mut out);
+            out
+        };
+        let edges = [8, RESERVED_NONCES.start, RESERVED_NONCES.end, 1 << 62, u64::MAX - 12];
+        for first in edges.into_iter().flat_map(|edge| edge - 8..edge + 8) {
+            let mut accounts = Accounts::new(&config);
+            // The third gap retires the first.
+            for nonce in [first, first + 2, first + 4] {
+                accounts.use_nonce(AccountId(0), nonce, 2, nonce);
+            }
+            let loaded = Accounts::load(&config, &mut Reader::new(saved(&accounts).into()));
+            assert_eq!(loaded.map(|it| saved(&it)), Ok(saved(&accounts)), "from nonce {first}");
+        }
+    }
+}
