@@ -393,3 +393,6 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [vdb-3: `RESET ALL` let one statement pay twice](bug-vdb-3.md)
 - [vdb-5: a ledger stood if its owner was `NOINHERIT`](bug-vdb-5.md)
 - [clock-noise: late answers moved a ledger's time](bug-clock-noise.md)
+- [wclient-4: a key that was pruned during the upgrade paid again](bug-wclient-4.md)
+- [wclient-5: a snapshot from before the upgrade paid a pruned key again](bug-wclient-5.md)
+- [wcore-4: one account's nonces left a snapshot that no replica could load](bug-wcore-4.md)

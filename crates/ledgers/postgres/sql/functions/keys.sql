@@ -47,6 +47,9 @@ begin
         begin
             perform from tidewater_private.key_pages
             where first_hash = (select first_hash from tidewater_private.key_page(wanted)) for key share;
+            if not found then
+                raise serialization_failure using message = 'the schema was upgraded during this transaction: repeat it';
+            end if;
             raise sqlstate 'TW000';
         exception when sqlstate 'TW000' then
         end;

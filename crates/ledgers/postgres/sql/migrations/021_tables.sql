@@ -30,9 +30,10 @@ end $$;
 update tidewater_private.lease set lease = 0;
 
 -- This is here because every send reads the row anyway. An update of the row would look like a restore.
+-- It is true after every upgrade, since an earlier version's `prune` may still be running.
 do $$ begin
     execute format('alter table tidewater_private.send_gate add has_pruned_keys boolean not null default %L',
-                   exists (select from tidewater_private.pruned_keys));
+                   exists (select from tidewater_private.migrations));
 end $$;
 
 -- Whether an equal send that is in doubt may be this very payment (restores.sql).

@@ -395,3 +395,48 @@ async fn an_upgrade_bypasses_no_pay_that_the_owner_has_given_other_arguments() {
         run(&app, "select ledger.pay('rent', 'approved')").await;
     }
 }
+
+/// Ends every waiting send of version 20, and prunes it.
+const PRUNE_20: &str = "insert into tidewater_private.outcomes (send, step, status)
+                        select send, 0, 'delivered' from tidewater_private.queue;
+                        delete from tidewater_private.queue; select tidewater_private.prune('infinity')";
+
+// wclient-4
+#[tokio::test]
+async fn a_key_that_is_pruned_during_an_upgrade_stays_used() {
+    let ledger = Ledger::start().await;
+    let owner = install_released(&ledger, VERSION_20).await;
+    let app = bank(&ledger, Login::App).connect().await.unwrap();
+    let id = run(&app, &pay("rent", "alice", "5")).await;
+    assert_eq!(run(&owner, &format!("begin; {PRUNE_20}")).await, "1");
+    let commit = async {
+        while run(&owner, "select count(*) from pg_locks where not granted").await == "0" {}
+        run(&owner, "commit").await;
+    };
+    let database = bank(&ledger, Login::Owner);
+    let upgrade = async { install(&database, InstallOptions::default()).await.unwrap() };
+    tokio::join!(upgrade, commit);
+    assert_eq!(run(&app, &pay("rent", "alice", "5")).await, id);
+}
+
+// wclient-5
+#[tokio::test]
+async fn a_snapshot_from_before_an_upgrade_does_not_pay_a_pruned_key_again() {
+    let ledger = Ledger::start().await;
+    let owner = install_released(&ledger, VERSION_20).await;
+    let app = bank(&ledger, Login::App).connect().await.unwrap();
+    let one = pay("rent", "alice", "5");
+    let id = run(&app, &one).await;
+    assert_eq!(run(&owner, PRUNE_20).await, "1");
+    // A session that has the earlier `ledger.pay` in its caches would fail before it looks for the key.
+    let app = bank(&ledger, Login::App).connect().await.unwrap();
+    run(&app, "begin isolation level repeatable read; select 1; savepoint early").await;
+    install(&bank(&ledger, Login::Owner), InstallOptions::default()).await.unwrap();
+    let many = "select ledger.pay_many(array[tidewater.request('rent', 'alice', 'paris', 'carol', 'EUR', 5)])";
+    for repeat in [&one, many] {
+        assert_fails(&app, repeat, "upgraded during this transaction").await;
+        run(&app, "rollback to early").await;
+    }
+    run(&app, "rollback").await;
+    assert_eq!(run(&app, &one).await, id);
+}
