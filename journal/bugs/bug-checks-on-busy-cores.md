@@ -12,3 +12,13 @@
 | `a_relayer_that_starts_watches_a_new_era_before_it_has_read_the_old_ones_handovers` | Its set-up polled a ledger that was checking the largest handovers, and gave up at one lost connection. This was not forced. | The read is repeated, as that set-up's others are. |
 | `a_leader_whose_blocks_seem_to_deliver_the_next_messages_stops_no_lane`: 4.2 s | Its whole network got 1.1 cores. | None. |
 | `metrics_call_no_healthy_ledger_down` | The ledger was starved, and `health` failed too. | None. |
+
+## A set-up's race in CI
+
+`byzantine_nodes_that_read_the_agents_store_over_a_slow_link_stop_no_backlog` delivered none of its 300,000 messages. Its link carries 39 times a second the largest step that follows a stored block without deliveries.
+That block is usually london's own order for a budget, and that step has 1.8 MB. Here the certificate of frankfurt's order came after london's, so the step had 2,382 bytes, and the link carried 93 kB a second.
+The set-up alone repeated that in 1 of 12 runs. It now waits for that certificate before london's order, and asserts that the step has over 1 MB. The test without a slow link shares it, and could pass with such a harmless read.
+
+## A lead
+
+The kernel shares the processor among sessions, and `up` gives each node one if its host has a database. So a test with databases and 40 validators may starve the tests without, which all share one. This was not measured.

@@ -25,3 +25,16 @@ Every run missed its limit of latency. The host was busy during the first run of
 | recovery from a killed database, s | 5.8, 5.1, 5.7 | 6.7, 9.2, 7.8 | 10 |
 
 The recovery was slower in every run, by 0.9 to 4.1 s. The other figures differ less than one commit's runs do.
+
+## The main job after the fixes of hangs and queued calls
+
+`2be84b0c` has all of the above too. The method is the same, and all six audits were clean.
+
+| `main-job.toml` | `cad92025` | `2be84b0c` | limit |
+| --- | --- | --- | --- |
+| applied a second | 19,990, 20,013, 19,961 | 19,992, 19,972, 19,962 | at least 19,800 |
+| p99 from send to receipt, ms | 117, 95, 91 | 89, 154, 82 | 50 |
+| cores | 18.1, 17.8, 17.5 | 18.0, 18.4, 17.3 | 14 |
+| seconds that its processors waited for their host | 40, 29, 8 | 23, 93, 1 | |
+
+The latency follows the last row, and shows no cost.
