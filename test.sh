@@ -37,7 +37,7 @@ crates/ledgers/evm/contracts/tools/install.sh >/dev/null
 rust_cores=$cores
 if has_many_cores; then rust_cores=$((cores * 5 / 8)); fi
 
-# Every test is a process of its own, in a network namespace of its own.
+# Every test is a process of its own, in a session and a network namespace of its own.
 rust_tests() {
   local host profile=default
   host=$(rustc --print host-tuple | tr 'a-z-' 'A-Z_')
@@ -45,7 +45,7 @@ rust_tests() {
     profile=unprivileged
     echo "The tests that need root are left out: those named as_root." >&2
   fi
-  env "CARGO_TARGET_${host}_RUNNER=$PWD/testing/isolate" NEXTEST_TEST_THREADS="${NEXTEST_TEST_THREADS:-$rust_cores}" \
+  env "CARGO_TARGET_${host}_RUNNER=$PWD/testing/own-session $PWD/testing/isolate" NEXTEST_TEST_THREADS="${NEXTEST_TEST_THREADS:-$rust_cores}" \
     cargo nextest run --profile $profile --workspace --all-features --locked "$@"
 }
 
@@ -121,7 +121,8 @@ altered_copies() {
 }
 network_tests() { together rust_networks python_tests simulation altered_copies; }
 
-rust_deadlines() {
+# Nothing else runs meanwhile, and the weights of these never add up to more cores than there are.
+deadline_tests() {
   prefer_memory
   if has_many_cores; then rust_cores=$((cores * 3 / 4)); fi
   rust_tests --filterset "$deadline"
@@ -135,8 +136,7 @@ checker() {
   testing/checker/run --help >/dev/null
   testing/isolate testing/checker/run "${TIDEWATER_BIN:-$target/debug/tidewater}"
 }
-# Nothing else runs meanwhile, and the weights of these never add up to more cores than there are.
-deadline_tests() { together rust_deadlines gateway checker; }
+outside_tests() { together gateway checker; }
 
 rolling_upgrade() {
   prefer_memory
@@ -151,6 +151,7 @@ stage pure_tests
 if [ $# = 0 ]; then
   stage drain_tests
   stage deadline_tests
+  stage outside_tests
   stage network_tests
   stage rolling_upgrade
 fi

@@ -19,6 +19,10 @@
 That block is usually london's own order for a budget, and that step has 1.8 MB. Here the certificate of frankfurt's order came after london's, so the step had 2,382 bytes, and the link carried 93 kB a second.
 The set-up alone repeated that in 1 of 12 runs. It now waits for that certificate before london's order, and asserts that the step has over 1 MB. The test without a slow link shares it, and could pass with such a harmless read.
 
-## A lead
+## Tests starved by their neighbours' sessions
 
-The kernel shares the processor among sessions, and `up` gives each node one if its host has a database. So a test with databases and 40 validators may starve the tests without, which all share one. This was not measured.
+`a_burst_of_lost_races_is_answered_in_time` failed twice in CI, with 31 and 33 s, where it takes 1.6 s alone. In the second run the host took a tenth of the processors.
+Linux shares the processor among sessions first, and `up` gives each node one if its host has a database. So each of a neighbour's 40 validators weighed as much as all tests without a database together.
+
+Beside 24 busy sessions and 200 busy processes in the shared one, the script did not end in 60 s. In a session of its own, at the same time, its burst took 3.6 s. Every Rust test now has its own session.
+The checker and the browser's tests, which would have shared a single one, have a stage of their own. That leaves the deadlines more cores than before, and costs about four minutes. No test's limit or load has changed.

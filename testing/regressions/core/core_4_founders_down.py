@@ -24,8 +24,7 @@ def play(net):
     net.run("limits", "resume", "madrid/lisbon", *net.governors(3))
     send = ["send", "notice", "--from", "madrid/1", "--to", "lisbon/2", "--text", "hello"]
     net.run(*send, "--wait")
-    # Commands cannot find the newcomers without a founder either, so the message is sent first, and
-    # waits for its votes.
+    # The message waits for its votes until the founders are down.
     net.kill("validator-0", "validator-1")
     net.run(*send)
     net.kill(*net.named("ledger-0-"), *net.named("ledger-1-"))
@@ -37,7 +36,8 @@ def play(net):
     is_applied, began = lambda: net.lane("lane_applied", 3, 2) == 2, time.time()
     if until(is_applied, 45):
         say(f"applied after {time.time() - began:.1f} s")
-        return []
+        is_sent = net.run(*send, check=False).returncode == 0
+        return [] if is_sent else ["`send` does not find the newcomers without a founder"]
     net.show(*send)
     net.start(*net.named("ledger-0-"))
     began = time.time()
