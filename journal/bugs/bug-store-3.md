@@ -11,4 +11,15 @@ Keeping the old files as a source for the backfill was the other idea. It saves 
 
 **Cost.** Such a replica takes longer to catch up. A replica's status has one more field.
 
-**What remains.** If the peers have pruned the missed blocks too, only a state sync is left, and it still deletes the older history. Keeping that needs a store that can have a gap.
+## When the peers have pruned the missed blocks too
+
+Only a state sync is left then, and it still deleted the older history: a payment's receipt got 410.
+
+**Fix.** A replica whose `keep_bytes` exceed its peers' keeps the replaced generation, as [a repair keeps its old store](bug-wops-6.md). The file `ends-G` marks it, and holds its lanes' last positions.
+It answers lookups of receipts, and the backfill makes the inbox archive from its blocks.
+
+**Test.** `testing/regressions/store/store_3_peers_prune_missed_blocks.py`.
+
+**Cost.** Up to twice `keep_bytes` of disk, until the new generation has filled its own.
+
+**What remains.** The older messages, notices and streams of blocks are served only once a backup has filled the gap. A replica that differs from its peers only by a longer `retention_s` still loses the older history.

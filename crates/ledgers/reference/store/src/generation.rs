@@ -4,6 +4,7 @@
 //! Each part checks itself when it is opened. This module checks them against each other, because a
 //! backup of a live directory can capture them at different moments.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
@@ -13,7 +14,7 @@ use crate::backfill_progress::Backfilled;
 use crate::history::History;
 use crate::outbox::{self, LaneLog, LanePosition};
 use crate::snapshots::{Manifest, Snapshots, WriteSpeed};
-use crate::volume::{PERMANENT, Volume};
+use crate::volume::{Kind, PERMANENT, Volume};
 use crate::{Error, Lookup, Options, Result};
 
 pub struct Generation {
@@ -72,17 +73,21 @@ impl Generation {
         let history = History::salvage(volume.clone(), options)?;
         let snapshots = Snapshots::salvage(volume.clone())?;
         let open = |position| LaneLog::open(volume.clone(), options.segment_bytes, position);
+        let ends = || volume.open(&volume.name(Kind::Ends, &[]))?.get::<Vec<LanePosition>>(0);
         let lane = |destination: u16| {
-            let newest_first = snapshots.kept().into_iter().rev();
-            let positions = newest_first
-                .filter_map(|it| it.positions().ok()?.into_iter().nth(destination.into()));
+            let lists = snapshots.kept().into_iter().map(|it| it.positions()).chain([ends()]);
+            let mut positions =
+                Vec::from_iter(lists.filter_map(|it| it.ok()?.into_iter().nth(destination.into())));
+            positions.sort_by_key(|it| Reverse(it.batch.end()));
             let lane = Lane { source: options.ledger, destination: LedgerId(destination) };
-            positions
-                .flat_map(open)
-                .next()
-                .map_or_else(|| open(LanePosition::at(lane, Frontier::new())), Ok)
+            // If the pages at those positions are damaged, the lane ends where a segment does.
+            let starts =
+                std::iter::once_with(|| LanePosition::of_segments(&volume, lane)).flatten();
+            let mut opened = positions.into_iter().chain(starts).flat_map(open);
+            opened.next().map_or_else(|| open(LanePosition::at(lane, Frontier::new())), Ok)
         };
-        let counts = snapshots.kept().into_iter().map(|it| it.manifest.acknowledged.len() as u16);
+        let counts = snapshots.kept().into_iter().map(|it| it.manifest.acknowledged.len());
+        let counts = counts.chain(ends().map(|it| it.len())).map(|it| it as u16);
         let ledgers = counts.fold(options.ledgers, u16::max);
         let lanes = (0..ledgers).map(|it| lane(it).map(Arc::new)).collect::<Result<_>>()?;
         Ok(Self {

@@ -13,6 +13,7 @@
 //!
 //! [`state_sync`] brings an empty or old store up to date from peers that it does not trust.
 //! A [`Scrubber`] finds damage, and `quarantine` keeps a damaged store until it has been replaced.
+//! `older_stores` keeps what lies before a gap that neither of them could fill.
 //! Nothing here starts a thread or reads a clock, so a simulation runs it on a [`MemoryDisk`].
 
 mod ages;
@@ -31,6 +32,7 @@ mod inbox_archive;
 mod log;
 mod lookup;
 mod mirrored;
+mod older_stores;
 mod open;
 mod options;
 mod outbox;

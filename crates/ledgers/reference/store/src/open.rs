@@ -24,9 +24,8 @@ impl Store {
         let blocks =
             BlockLog::open(root.with(PERMANENT, identity.salt), options.segment_bytes, committed)?;
         blocks.forget_old(committed);
-        let replaced = root.files_of(PERMANENT + 1..identity.generation)?;
         let store = Self::assemble(options, identity, root, blocks, current);
-        *store.background.lock() = replaced;
+        *store.background.lock() = store.open_earlier(identity)?;
         store.inbox.recover(store.blocks.volume())?;
         // This read detects a block log that is older than the history.
         store.block_at(committed)?.found();

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 use std::{fs, io};
 
@@ -83,10 +84,11 @@ impl PinnedStore {
         }
     }
 
-    /// Like [`Self::read`], for each quarantined store that can be read.
+    /// Like [`Self::read`], for each store that can be read and whose repair has not ended.
     pub fn read_quarantined(&self, options: Options) -> Result<Vec<Store>> {
         let all = Quarantined::open_all(&(Arc::new(self.clone()) as Arc<dyn Disk>), options)?;
-        Ok(all.into_iter().filter_map(|it| Arc::into_inner(it)?.store).collect())
+        let unreplaced = all.into_iter().filter(|it| !it.is_replaced.load(SeqCst));
+        Ok(unreplaced.filter_map(|it| Arc::into_inner(Arc::into_inner(it)?.store?)).collect())
     }
 
     /// A disk with these files, whose changes stay in memory.

@@ -3,10 +3,12 @@
 //! A damaged store is renamed to `damaged-N.*`, and a new one is built beside it by state sync. The
 //! intact frames of the old store are still served, to this replica and to its peers. A ledger
 //! therefore recovers from damage on any number of replicas, as long as each block and snapshot
-//! chunk that it needs is intact on one of them.
+//! chunk that it needs is intact on one of them. If one is not, what lies before it stays as an
+//! [older store](crate::older_stores).
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
 use tidewater_protocol::Height;
@@ -17,12 +19,14 @@ use crate::generation::Generation;
 use crate::identity::Identity;
 use crate::inbox_archive::InboxArchive;
 use crate::mirrored::{copy, is_equal};
-use crate::outbox::LaneLog;
+use crate::older_stores::open_earlier;
 use crate::store::Quarantined;
 use crate::volume::{self, PERMANENT, Volume};
-use crate::{Disk, Error, Lookup, Options, Result, Store};
+use crate::{Disk, Error, Options, Result, Store};
 
 const PREFIX: &str = "damaged-";
+/// The empty file among those of a quarantined store that marks the end of its repair.
+const REPLACED: &str = "replaced";
 
 /// The limit on quarantined stores. A disk that reaches it is failing, and must not be filled up.
 const MAX_QUARANTINED: usize = 4;
@@ -61,34 +65,48 @@ impl Quarantined {
         let open = |number| {
             let root =
                 Volume::new(Arc::new(ReadOnly { disk: disk.clone(), prefix: prefix(number) }));
-            let store =
-                Identity::salvage(&root, &options).and_then(|it| salvage(root, it, options));
-            Arc::new(Self { number, store: store.ok() })
+            let store = Identity::salvage(&root, &options).and_then(|identity| {
+                let store = salvage(root.clone(), identity, options)?;
+                *store.earlier.write() = open_earlier(&root, identity, options)?;
+                Ok(Arc::new(store))
+            });
+            let is_replaced = names.contains(&(prefix(number) + REPLACED)).into();
+            Arc::new(Self { number, store: store.ok(), is_replaced })
         };
         Ok(numbers(&names).into_iter().rev().map(open).collect())
     }
 
-    /// Whether `store` holds everything that this one does, except data beyond the retention
-    /// period.
-    fn is_replaced_by(&self, store: &Store, horizon_ms: u64) -> Result<bool> {
-        let Some(old) = &self.store else { return Ok(true) };
-        let is_old_enough = store.oldest() <= old.oldest()
-            || matches!(store.header(store.oldest())?, Lookup::Found(it) if it.time_ms <= horizon_ms);
-        let old_ms = horizon_ms.saturating_sub(store.options.proof_retention_ms / 2);
-        let has_archive = |(destination, (new, old)): (usize, (Arc<LaneLog>, Arc<LaneLog>))| {
-            new.oldest_archived_page() <= old.oldest_archived_page()
-                || old.size() == 0
-                || new.is_archived_back_to(old_ms)
-                    && new.oldest_archived_page() <= store.first_needed_page(destination)
+    /// Whether `store` is still being rebuilt from this one.
+    fn awaits_repair(&self, store: &Store) -> bool {
+        !self.is_replaced.load(SeqCst)
+            || self.store.as_ref().is_some_and(|old| old.committed() > store.committed())
+    }
+
+    /// Ends the repair, and removes the files that `store` does not need.
+    fn discard(&self, store: &Store, horizon_ms: u64) -> Result<()> {
+        let generations =
+            self.store.iter().flat_map(|it| it.older_stores()).chain(self.store.clone());
+        let lacked = generations
+            .map(|old| Ok((old.generation(), store.lacks(&old, store.keep_bytes(), horizon_ms)?)));
+        let lacked = lacked.collect::<Result<Vec<_>>>()?;
+        let is_needed = |name: &str| {
+            let of = volume::parse(name).map_or(PERMANENT, |(_, generation, _)| generation);
+            lacked.iter().any(|(it, lacked)| [PERMANENT, *it].contains(&of) && lacked.needs(name))
         };
-        let has_archives = store
-            .current()
-            .lanes()
-            .into_iter()
-            .zip(old.current().lanes())
-            .enumerate()
-            .all(has_archive);
-        Ok(is_old_enough && has_archives && store.first_unsealed() > old.committed())
+        let (prefix, root) = (prefix(self.number), &store.root);
+        if !self.is_replaced.load(SeqCst) {
+            // The finality proofs in the new store must be durable before the old ones are removed.
+            store.current().history.sync()?;
+            if is_needed(REPLACED) {
+                let mark = format!("{prefix}{REPLACED}");
+                root.change(&mark, |disk| disk.create(&mark).and_then(|_| disk.sync()))?;
+                self.is_replaced.store(true, SeqCst);
+            }
+        }
+        store.quarantined.write().retain(|it| it.number != self.number || is_needed(REPLACED));
+        let mut names = root.names()?;
+        names.retain(|name| name.strip_prefix(&prefix).is_some_and(|it| !is_needed(it)));
+        names.iter().try_for_each(|name| root.remove(name))
     }
 }
 
@@ -145,18 +163,19 @@ impl Store {
 
     /// What the quarantined stores can supply, or `None` if no repair is under way.
     pub fn salvageable(&self) -> Option<Salvageable> {
-        let quarantined = self.quarantined.read();
+        let mut quarantined = self.quarantined.read().clone();
+        quarantined.retain(|it| it.awaits_repair(self));
         let stores = || quarantined.iter().flat_map(|it| &it.store);
         (!quarantined.is_empty()).then(|| Salvageable {
             sealed: Height(stores().map(|it| it.first_unsealed().0 - 1).max().unwrap_or(0)),
-            snapshot: stores().filter_map(Self::snapshot_height).max().unwrap_or_default(),
+            snapshot: stores().filter_map(|it| it.snapshot_height()).max().unwrap_or_default(),
         })
     }
 
     /// The newest decision that can be read from each quarantined store. A block that was executed
     /// and not yet sealed can be shown to be final in no other way.
     pub fn quarantined_decisions(&self) -> Vec<Bytes> {
-        let newest = |old: &Self| {
+        let newest = |old: &Arc<Self>| {
             let heights = (old.oldest().0..=old.committed().0).rev().take(DECISIONS_TRIED);
             heights
                 .filter_map(|it| old.decision(Height(it)).ok()?.found())
@@ -174,22 +193,18 @@ impl Store {
         Ok(())
     }
 
-    /// Removes the quarantined stores that this one has replaced, and returns whether that
-    /// completed the repair. Call it only once the replica has caught up with its ledger.
+    /// Removes what this store no longer needs of the older ones, and returns whether that completed
+    /// a repair. Call it only once the replica has caught up with its ledger, and has backfilled.
     pub fn discard_replaced(&self, now_ms: u64) -> Result<bool> {
+        let was_repairing = self.salvageable().is_some();
         let quarantined = self.quarantined.read().clone();
-        let now_ms = now_ms.saturating_sub(self.extra_retention_ms());
-        for old in &quarantined {
-            if old.is_replaced_by(self, self.horizon_ms(now_ms))? {
-                // The finality proofs in the new store must be durable before the old store is
-                // removed.
-                self.current().history.sync()?;
-                self.quarantined.write().retain(|it| it.number != old.number);
-                let mut names = self.root.names()?;
-                names.retain(|name| name.starts_with(&prefix(old.number)));
-                names.iter().try_for_each(|name| self.root.remove(name))?;
+        let horizon_ms = self.horizon_ms(now_ms.saturating_sub(self.extra_retention_ms()));
+        for old in quarantined {
+            if old.store.as_ref().is_none_or(|it| self.first_unsealed() > it.committed()) {
+                old.discard(self, horizon_ms)?;
             }
         }
-        Ok(!quarantined.is_empty() && self.quarantined.read().is_empty())
+        self.discard_earlier(horizon_ms)?;
+        Ok(was_repairing && self.salvageable().is_none())
     }
 }

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
@@ -16,9 +17,11 @@ use crate::block_log::BlockLog;
 use crate::generation::Generation;
 use crate::identity::Identity;
 use crate::inbox_archive::InboxArchive;
+use crate::log::Log;
+use crate::older_stores::open_earlier;
 use crate::outbox::Boundaries;
 use crate::snapshots::SnapshotCertificate;
-use crate::volume::{PERMANENT, Volume};
+use crate::volume::{Kind, PERMANENT, Volume};
 use crate::{Error, Lookup, Options, Result};
 
 /// All of a replica's persistent data, except for the consensus write-ahead log.
@@ -44,13 +47,17 @@ pub struct Store {
     pub(crate) restoring: futures::lock::Mutex<()>,
     /// The damaged stores that this one is to replace, newest first.
     pub(crate) quarantined: RwLock<Vec<Arc<Quarantined>>>,
+    /// The generations that state syncs have replaced but kept, newest first.
+    pub(crate) earlier: RwLock<Vec<Arc<Self>>>,
 }
 
 /// The readable remains of one damaged store.
 pub struct Quarantined {
     pub number: u64,
     /// The store, or `None` if it cannot be opened at all.
-    pub store: Option<Store>,
+    pub store: Option<Arc<Store>>,
+    /// Whether its repair has ended, so that it stays only for the data before a gap.
+    pub is_replaced: AtomicBool,
 }
 
 impl Store {
@@ -76,6 +83,7 @@ impl Store {
             segment_sizes: Mutex::default(),
             restoring: futures::lock::Mutex::default(),
             quarantined: RwLock::default(),
+            earlier: RwLock::default(),
         }
     }
 
@@ -209,7 +217,7 @@ impl Store {
             let needed = self.signed_sizes.lock().get(destination).cloned();
             needed.map(|it| lane.bridge_archive(expired_ms, &it)).transpose()?;
         }
-        self.blocks.prune(current.history.view().oldest())?;
+        self.blocks.prune(self.oldest_in_block_log()?)?;
         std::iter::from_fn(|| replaced.pop()).take(2).try_for_each(|name| self.root.remove(&name))
     }
 
@@ -267,18 +275,38 @@ impl Store {
     }
 
     /// Makes a filled volume the current generation, unless the store has reached its height
-    /// meanwhile.
-    pub(crate) fn install(&self, volume: Volume) -> Result<Option<Height>> {
+    /// meanwhile. The present one is removed, unless it `is_kept` as an older store.
+    pub(crate) fn install(&self, volume: Volume, is_kept: bool) -> Result<Option<Height>> {
         let generation = Generation::open(volume, self.options)?;
         let height = generation.history.view().committed;
         let (mut replaced, _committing) = (self.background.lock(), self.committing.lock());
         if height <= self.committed() {
             return self.next_generation().map(|_| None);
         }
-        self.identity.with_generation(generation.volume.generation).save(&self.root)?;
-        *replaced = self.root.files_of(PERMANENT + 1..generation.volume.generation)?;
+        let (old, identity) =
+            (self.current(), self.identity.with_generation(generation.volume.generation));
+        // What a repair has replayed so far is in its quarantined store already.
+        if is_kept && self.committed() > self.salvageable().unwrap_or_default().sealed {
+            let mut ends = Log::create(&old.volume, &old.volume.name(Kind::Ends, &[]))?;
+            ends.push(&old.sync_lanes()?);
+            old.history.sync().and_then(|()| ends.sync())?;
+        }
+        identity.save(&self.root)?;
         *self.current.write() = Arc::new(generation);
+        *replaced = self.open_earlier(identity)?;
         self.blocks.forget_old(height);
         Ok(Some(height))
+    }
+
+    /// Opens the kept generations before that of `identity`, and returns the files of the others.
+    pub(crate) fn open_earlier(&self, identity: Identity) -> Result<Vec<String>> {
+        let kept = open_earlier(&self.read_only_root(), identity, self.options)?;
+        let mut obsolete = self.root.files_of(PERMANENT + 1..identity.generation)?;
+        obsolete.retain(|name| {
+            let generation = crate::volume::parse(name).map(|(_, generation, _)| generation);
+            kept.iter().all(|it| Some(it.generation()) != generation)
+        });
+        *self.earlier.write() = kept;
+        Ok(obsolete)
     }
 }

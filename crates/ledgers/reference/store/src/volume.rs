@@ -31,9 +31,11 @@ pub enum Kind {
     Archive,
     Certificate,
     Inbox,
+    /// The last positions of the lanes of a generation that a state sync has replaced, but kept.
+    Ends,
 }
 
-const KINDS: [&str; 10] = [
+const KINDS: [&str; 11] = [
     "identity",
     "blocks",
     "history",
@@ -44,6 +46,7 @@ const KINDS: [&str; 10] = [
     "archive",
     "certificate",
     "inbox",
+    "ends",
 ];
 
 /// Parses a file name into its kind, its generation and its remaining numbers.
@@ -85,6 +88,10 @@ impl Volume {
 
     pub fn disk(&self) -> &dyn Disk {
         &*self.shared.disk
+    }
+
+    pub fn shared_disk(&self) -> Arc<dyn Disk> {
+        self.shared.disk.clone()
     }
 
     pub fn names(&self) -> Result<Vec<String>> {

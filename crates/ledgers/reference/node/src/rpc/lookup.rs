@@ -11,6 +11,7 @@ use bytes::Bytes;
 
 use tidewater_connector::LedgerError;
 use tidewater_ledger_rpc::pb::{self, ACKNOWLEDGEMENT_BLOCKS, MAX_FOLLOWING, lookup_request};
+use tidewater_ledger_state::inbox_archive::lane_position;
 use tidewater_ledger_state::{
     AccountId, Applied, EventSalt, LedgerEvent, LedgerEvents, Receipt, TransactionEvent,
     TransactionResult,
@@ -101,6 +102,22 @@ fn scan(
         }
     }
     Ok(Lookup::NotYet)
+}
+
+/// The height that applied a message. One from before a gap counts only if the lane has adopted no era
+/// in the gap, since that may have given the number to another message.
+fn find_applied(
+    store: &Store,
+    source: LedgerId,
+    sequence: Sequence,
+) -> tidewater_ledger_store::Result<Lookup<Height>> {
+    let adopted_at = |height| {
+        store.or_older(|it| it.header(height)).map(|it| it.map(|it| lane_position(&it, source).0))
+    };
+    store.or_older(|it| it.find_applied(source, sequence))?.and_then(|height| {
+        let counts = height >= store.oldest() || adopted_at(height)? == adopted_at(store.oldest())?;
+        Ok(if counts { Lookup::Found(height) } else { Lookup::Pruned })
+    })
 }
 
 /// The `Applied` event that `reply` holds, if it has one.
@@ -284,10 +301,12 @@ impl RpcState {
         request: &pb::LookupRequest,
     ) -> RpcResult<Lookup<pb::LookupReply>> {
         let height = self.read_store(|store| match subject {
-            Subject::Nonce(account, nonce) => store.find_transaction(account, nonce),
-            Subject::Transaction(id) => store.find_transaction_id(&id),
-            Subject::Message(source, sequence) => store.find_applied(source, sequence),
-            Subject::Sender(destination, sequence) => store.find_sent(destination, sequence),
+            Subject::Nonce(account, nonce) => {
+                store.or_older(|it| it.find_transaction(account, nonce))
+            }
+            Subject::Transaction(id) => store.or_older(|it| it.find_transaction_id(&id)),
+            Subject::Message(source, sequence) => find_applied(store, source, sequence),
+            Subject::Sender(to, sequence) => store.or_older(|it| it.find_sent(to, sequence)),
             Subject::Acknowledgement(..) => scan(store, subject, request.from_height),
         })?;
         let mut tree = height.and_then(|height| self.tree(height))?;
@@ -345,7 +364,8 @@ impl RpcState {
     }
 
     fn arrived_ms(&self, id: Digest, header: &Header) -> RpcResult<Option<u64>> {
-        let block = self.read_store(|store| store.block_at(header.height))?.found();
+        let block =
+            self.read_store(|store| store.or_older(|it| it.block_at(header.height)))?.found();
         let item = block.and_then(|block| block.items.iter().position(|item| item.id() == id));
         let wait_ms =
             item.and_then(|item| self.replica.mempool.lock().waits.of(header.height, item));
@@ -353,7 +373,7 @@ impl RpcState {
     }
 
     fn certificate(&self, applied: &Applied, height: Height) -> RpcResult<Option<Bytes>> {
-        let block = self.read_store(|store| store.block_at(height))?.found();
+        let block = self.read_store(|store| store.or_older(|it| it.block_at(height)))?.found();
         let trust = self.replica.state().relay_state().clone();
         Ok(block.and_then(|block| {
             trust.certificate_of(applied, block.deliveries()).map(Encode::to_bytes)
@@ -373,7 +393,8 @@ impl RpcState {
         {
             return Ok(Some(prover.clone()));
         }
-        let block = self.read_store(|store| store.block_at(header.height))?.found();
+        let block =
+            self.read_store(|store| store.or_older(|it| it.block_at(header.height)))?.found();
         let prover = block.and_then(|block| {
             let mut carriers =
                 block.deliveries().filter(|it| applied.is_carried_by(it, header.ledger));
@@ -392,7 +413,7 @@ impl RpcState {
         &self,
         height: Height,
     ) -> RpcResult<Lookup<(SignedHeader, LedgerEvents)>> {
-        self.read_store(|store| store.record(height))?.and_then(|record| {
+        self.read_store(|store| store.or_older(|it| it.record(height)))?.and_then(|record| {
             Ok(record.finality.map_or_else(
                 || self.replica.store().missing_proof(height),
                 |finality| Lookup::Found((finality, record.events)),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 use tidewater_protocol::Height;
 
-use super::segment::{Commit, Index, IndexedRecord, Scan, Segment};
+use super::segment::{self, Commit, Index, IndexedRecord, Outcomes, Scan, Segment};
 use super::{Active, History, HistoryView, Key};
 use crate::log::Log;
 use crate::volume::{Kind, Volume};
@@ -59,15 +59,26 @@ impl History {
         Ok(history)
     }
 
-    /// Opens a damaged history for reading by height. It ignores index files, and the result may
+    /// Opens a damaged history for reading. Reads by height need no index file, and the result may
     /// have gaps.
     pub fn salvage(volume: Volume, options: Options) -> Result<Self> {
         let (mut view, mut segments) = (HistoryView::default(), Vec::new());
+        let indexes = volume.list::<2>(Kind::Index)?;
         for first in volume.list::<1>(Kind::History)?.concat() {
+            let index = indexes.iter().find(|it| it[0] == first);
+            let mut unindexed = None;
             let (file, mut rows) =
                 (volume.open(&volume.name(Kind::History, &[first]))?, Vec::new());
             Log::salvage(&file, |offset, payload| match IndexedRecord::read(&file, payload) {
-                Some(IndexedRecord::Commit(height)) => {
+                Some(IndexedRecord::Outcomes(bytes)) => {
+                    unindexed = index.is_none().then_some((offset, bytes));
+                }
+                Some(IndexedRecord::Commit { height, outcomes }) => {
+                    if let Some((_, bytes)) = unindexed.take_if(|(at, _)| *at == outcomes)
+                        && let Ok(Outcomes { events, notices }) = file.decode(bytes)
+                    {
+                        rows.extend(segment::rows(&events, &notices, height));
+                    }
                     view.committed = view.committed.max(height);
                     rows.push((Key::commit(height), offset));
                 }
@@ -77,11 +88,14 @@ impl History {
                 }
                 None => {}
             })?;
-            let segment = Segment::new(&volume, Height(first), Index::Memory(Default::default()));
+            let mut segment =
+                Segment::new(&volume, Height(first), Index::Memory(Default::default()));
+            segment.event_index = index.map(|it| volume.name(Kind::Index, it));
             segment.extend(rows);
             segments.push(Arc::new(segment));
         }
-        let view = RwLock::new(HistoryView { segments: Arc::new(segments), ..view });
+        let view =
+            RwLock::new(HistoryView { segments: Arc::new(segments), is_salvaged: true, ..view });
         Ok(Self { volume, options, active: Mutex::default(), maintenance: Mutex::default(), view })
     }
 }

@@ -53,7 +53,7 @@ pub struct Outcomes {
 canonical!(struct Outcomes { events, notices });
 
 /// The index rows for a height's events and notices.
-fn rows(
+pub fn rows(
     events: &[LedgerEvent],
     notices: &[(AccountId, MessageId)],
     height: Height,
@@ -139,9 +139,14 @@ impl Scan {
     }
 }
 
-/// A record that is indexed by its height.
+/// A record that the index refers to.
 pub enum IndexedRecord {
-    Commit(Height),
+    /// The encoded outcomes of the next commit.
+    Outcomes(Bytes),
+    Commit {
+        height: Height,
+        outcomes: u64,
+    },
     Seal(Height),
 }
 
@@ -149,7 +154,11 @@ impl IndexedRecord {
     pub fn read(file: &FrameFile, payload: Bytes) -> Option<Self> {
         let value = payload.slice(1..);
         match payload[0] {
-            COMMIT => Some(Self::Commit(file.decode::<Commit>(value).ok()?.header.height)),
+            OUTCOMES => Some(Self::Outcomes(value)),
+            COMMIT => {
+                let Commit { header, outcomes, .. } = file.decode(value).ok()?;
+                Some(Self::Commit { height: header.height, outcomes })
+            }
             SEAL => Some(Self::Seal(file.decode::<(Height, Signatures)>(value).ok()?.0)),
             _ => None,
         }
@@ -166,12 +175,14 @@ pub struct Segment {
     pub first: Height,
     pub name: String,
     index: RwLock<Index>,
+    /// The index file of a salvaged segment, in which only events and notices are searched.
+    pub event_index: Option<String>,
 }
 
 impl Segment {
     pub fn new(volume: &Volume, first: Height, index: Index) -> Self {
         let name = volume.name(Kind::History, &[first.0]);
-        Self { volume: volume.clone(), first, name, index: RwLock::new(index) }
+        Self { volume: volume.clone(), first, name, index: RwLock::new(index), event_index: None }
     }
 
     pub fn extend(&self, new: Vec<Row>) {
@@ -209,6 +220,17 @@ impl Segment {
     }
 
     pub fn search(&self, keys: RangeInclusive<Key>, limit: usize) -> Result<Vec<u64>> {
+        match &self.event_index {
+            Some(name) => index::search(&self.volume.open(name)?, keys, limit),
+            None => self.search_own(keys, limit),
+        }
+    }
+
+    fn offset_of(&self, record: Key) -> Result<Option<u64>> {
+        Ok(self.search_own(record..=record, 1)?.pop())
+    }
+
+    fn search_own(&self, keys: RangeInclusive<Key>, limit: usize) -> Result<Vec<u64>> {
         let name = match &*self.index.read() {
             Index::Memory(rows) => return Ok(rows.search(keys, limit)),
             Index::File(name) => name.clone(),
@@ -221,14 +243,14 @@ impl Segment {
     }
 
     pub fn signatures(&self, height: Height) -> Result<Option<Signatures>> {
-        let Some(offset) = self.find(Key::seal(height))? else { return Ok(None) };
+        let Some(offset) = self.offset_of(Key::seal(height))? else { return Ok(None) };
         let (_, (_, signatures)): (u8, (Height, _)) = self.volume.open(&self.name)?.get(offset)?;
         Ok(Some(signatures))
     }
 
     pub fn stored(&self, height: Height) -> Result<StoredCommit> {
         let lost = || Error::corrupt(&self.name, format!("height {height} is missing"));
-        let offset = self.find(Key::commit(height))?.ok_or_else(lost)?;
+        let offset = self.offset_of(Key::commit(height))?.ok_or_else(lost)?;
         let file = self.volume.open(&self.name)?;
         let (payload, next) = file.payload(offset)?;
         let commit: Commit = file.decode(payload.slice(1..))?;

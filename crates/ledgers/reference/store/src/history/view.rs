@@ -23,6 +23,8 @@ pub struct HistoryView {
     pub first_unsealed: Height,
     /// The newest sealed height whose predecessor had no finality proof, or 1 if there is none.
     pub after_gap: Height,
+    /// Whether searches pass over the headers that cannot be read.
+    pub(super) is_salvaged: bool,
 }
 
 impl Default for HistoryView {
@@ -33,6 +35,7 @@ impl Default for HistoryView {
             tip: None,
             first_unsealed: Height(1),
             after_gap: Height(1),
+            is_salvaged: false,
         }
     }
 }
@@ -133,18 +136,24 @@ impl HistoryView {
         start: Height,
         past: impl Fn(&Header) -> bool,
     ) -> Result<Option<Height>> {
-        let before = |height| {
-            Ok(!self.stored(Height(height))?.found().is_some_and(|at| past(&at.commit.header)))
+        let before = |height| match self.stored(Height(height)) {
+            // The search goes on below the damage, and fails only if it ends there.
+            Err(_) if self.is_salvaged => Ok(false),
+            stored => Ok(!stored?.found().is_some_and(|at| past(&at.commit.header))),
+        };
+        let intact = |height| match self.is_salvaged {
+            true => self.stored(height).map(|_| height),
+            false => Ok(height),
         };
         // Most queries concern the last few blocks, so this is an exponential search from the tip.
         let (mut low, mut high) = (self.committed.0, self.committed.0);
         while !before(low)? {
             if low <= start.0 {
-                return Ok(Some(start));
+                return intact(start).map(Some);
             }
             (low, high) = (low.saturating_sub(3 * (self.committed.0 - low) + 1).max(start.0), low);
         }
-        (low < high).then(|| partition_point(low + 1..high, before).map(Height)).transpose()
+        (low < high).then(|| intact(Height(partition_point(low + 1..high, before)?))).transpose()
     }
 
     /// Reports a match at the oldest header as `Pruned`, because its counts include everything that

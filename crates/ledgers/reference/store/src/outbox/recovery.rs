@@ -14,6 +14,19 @@ use crate::log::Log;
 use crate::volume::{Kind, Volume};
 use crate::{Error, Result};
 
+impl LanePosition {
+    /// The positions at which the segments of `lane` begin, as far as they can be read, newest first.
+    pub fn of_segments(volume: &Volume, lane: Lane) -> Vec<Self> {
+        let start = |numbers: [u64; 2]| {
+            let file = volume.open(&volume.name(Kind::Pages, &numbers)).ok()?;
+            let before = tidewater_protocol::Reader::new(file.payload(0).ok()?.0).read().ok()?;
+            Some(Self::at(lane, before))
+        };
+        let segments = volume.list(Kind::Pages).unwrap_or_default().into_iter().rev();
+        segments.filter(|[to, _]| *to == u64::from(lane.destination.0)).filter_map(start).collect()
+    }
+}
+
 impl LaneLog {
     pub fn open(volume: Volume, segment_bytes: u64, position: LanePosition) -> Result<Self> {
         let (lane, start) = (position.batch.lane(), position.before.size());

@@ -53,7 +53,7 @@ pub async fn backfill_messages(
 }
 
 /// The first message of a lane that is known to be within the retention.
-fn first_required(store: &Store, destination: LedgerId, horizon_ms: u64) -> Result<u64> {
+pub fn first_required(store: &Store, destination: LedgerId, horizon_ms: u64) -> Result<u64> {
     store.root.read(|| {
         let view = store.current().history.view();
         let commit = |height| view.stored(Height(height)).map(|it| it.map(|it| it.commit).found());

@@ -23,6 +23,7 @@ pub use historic_block::HistoricBlock;
 pub use inbox::backfill_inbox;
 pub use message::{RESPONSE_BYTES, RESPONSE_HEIGHTS, Request, Response};
 pub use messages::backfill_messages;
+pub(crate) use messages::first_required;
 pub use peer_set::Peers;
 pub use restore::restore;
 pub use serve::{serve, serve_ancestors, serve_quarantined};

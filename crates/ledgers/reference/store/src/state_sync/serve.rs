@@ -48,14 +48,12 @@ pub fn serve_ancestors(
     Ok(blocks)
 }
 
-/// Answers a request from the quarantined stores only.
+/// Answers a request from the quarantined stores and the kept generations only.
 pub fn serve_quarantined(store: &Store, request: &Request) -> Response {
     if *request == Request::Manifests {
         return newest_manifests(store, Vec::new());
     }
-    let quarantined = store.quarantined.read().clone();
-    let mut answers =
-        quarantined.iter().flat_map(|it| &it.store).flat_map(|it| answer(it, request));
+    let mut answers = store.older_stores().into_iter().flat_map(|it| answer(&it, request));
     answers
         .find(|it| !matches!(it, Response::Pruned | Response::NotYet))
         .unwrap_or(Response::Damaged)

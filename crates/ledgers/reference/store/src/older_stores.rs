@@ -1,0 +1,151 @@
+//! The data from before a gap in a store's history or messages.
+//!
+//! A store's own blocks and messages are consecutive. If a repair or a state sync leaves a gap that no
+//! peer can fill, the data before it stays where it was: in a quarantined store, or in an earlier
+//! generation. Such an *older store* is read-only. It answers lookups, and is a source for the backfill
+//! once a backup has filled the gap. Its blocks, and each of its lanes, are removed when the store has
+//! fetched them, or would prune them.
+
+use std::sync::Arc;
+
+use tidewater_protocol::{Header, Height, LedgerId};
+
+use crate::disk::ReadOnly;
+use crate::identity::Identity;
+use crate::quarantine::salvage;
+use crate::state_sync::first_required;
+use crate::volume::{self, PERMANENT, Volume};
+use crate::{Lookup, Options, Result, Store};
+
+/// The parts of an older store that must stay.
+pub struct Lacked {
+    pub blocks: bool,
+    pub lanes: Vec<LedgerId>,
+}
+
+impl Lacked {
+    pub fn is_empty(&self) -> bool {
+        !self.blocks && self.lanes.is_empty()
+    }
+
+    /// Whether those parts need the older store's file with this name.
+    pub fn needs(&self, name: &str) -> bool {
+        match volume::parse(name) {
+            Some(("blocks" | "history" | "index", ..)) => self.blocks,
+            Some(("pages" | "offsets" | "archive", _, numbers)) => {
+                self.lanes.iter().any(|it| numbers.first() == Some(&it.0.into()))
+            }
+            _ => !self.is_empty(),
+        }
+    }
+}
+
+/// Opens the generations that state syncs have kept on a read-only volume, newest first.
+pub fn open_earlier(
+    root: &Volume,
+    identity: Identity,
+    options: Options,
+) -> Result<Vec<Arc<Store>>> {
+    let mut kept = Vec::new();
+    for name in root.files_of(PERMANENT + 1..identity.generation)? {
+        if let Some(("ends", generation, _)) = volume::parse(&name) {
+            let identity = identity.with_generation(generation);
+            kept.push(Arc::new(salvage(root.clone(), identity, options)?));
+        }
+    }
+    kept.sort_by_key(|it| std::cmp::Reverse(it.generation()));
+    Ok(kept)
+}
+
+impl Store {
+    /// Runs a query for one block or receipt. If that is pruned, the older stores are asked too.
+    /// Ranges must not be read so, because clients take the kept blocks and messages to be consecutive.
+    pub fn or_older<T>(&self, query: impl Fn(&Self) -> Result<Lookup<T>>) -> Result<Lookup<T>> {
+        match query(self)? {
+            Lookup::Pruned => {}
+            answer => return Ok(answer),
+        }
+        let mut ancestors = self.older_stores().into_iter().filter(|it| self.descends_from(it));
+        Ok(ancestors.find_map(|it| query(&it).ok()?.found()).map_or(Lookup::Pruned, Lookup::Found))
+    }
+
+    /// Whether the newest block of `old` is of this store's past, and was not abandoned in a recovery.
+    pub(crate) fn descends_from(&self, old: &Self) -> bool {
+        let header = |store: &Self, height| store.header(height).ok()?.found();
+        let (theirs, ours) = (old.committed(), old.committed().max(self.oldest()));
+        header(old, theirs).zip(header(self, ours)).is_some_and(|(tip, own)| match ours == theirs {
+            true => tip == own,
+            false => tip.era == own.era,
+        })
+    }
+
+    /// The quarantined stores, and the generations that they and this store have kept.
+    pub(crate) fn older_stores(&self) -> Vec<Arc<Self>> {
+        let mut all = self.earlier.read().clone();
+        for old in self.quarantined.read().iter().flat_map(|it| &it.store) {
+            all.push(old.clone());
+            all.extend(old.older_stores());
+        }
+        all
+    }
+
+    pub(crate) fn generation(&self) -> u64 {
+        self.current().volume.generation
+    }
+
+    pub(crate) fn read_only_root(&self) -> Volume {
+        Volume::new(Arc::new(ReadOnly { disk: self.root.shared_disk(), prefix: String::new() }))
+    }
+
+    /// What only `old` has, of the data within the retention or within `keep_bytes`.
+    pub(crate) fn lacks(&self, old: &Self, keep_bytes: u64, horizon_ms: u64) -> Result<Lacked> {
+        let usage = self.usage()?;
+        let is_retained = |header: Header| header.time_ms > horizon_ms;
+        let blocks = old.oldest() < self.oldest().min(old.committed().next())
+            && (self.header(self.oldest())?.found().is_none_or(is_retained)
+                || usage.room_for_blocks(keep_bytes) > 0);
+        let first_kept = usage.first_kept_messages(keep_bytes);
+        let old_ms = horizon_ms.saturating_sub(self.options.proof_retention_ms / 2);
+        let (pairs, mut lanes) =
+            (self.current().lanes().into_iter().zip(old.current().lanes()), vec![]);
+        for (((new, old), first_kept), to) in pairs.zip(first_kept).zip((0..).map(LedgerId)) {
+            let lacks_messages = old.oldest() < new.oldest()
+                && first_kept.min(first_required(self, to, horizon_ms)?) < new.oldest();
+            let lacks_proofs = old.oldest_archived_page() < new.oldest_archived_page()
+                && (!new.is_archived_back_to(old_ms)
+                    || self.first_needed_page(to.index()) < new.oldest_archived_page());
+            lanes.extend((old.size() > 0 && (lacks_messages || lacks_proofs)).then_some(to));
+        }
+        Ok(Lacked { blocks, lanes })
+    }
+
+    /// The oldest block that this generation or an earlier one has in the block log, which they share.
+    pub(crate) fn oldest_in_block_log(&self) -> Result<Height> {
+        let mut oldest = self.oldest();
+        for old in self.earlier.read().iter() {
+            let firsts = old.current().volume.list::<1>(volume::Kind::History)?;
+            oldest = firsts.first().map_or(oldest, |[first]| oldest.min(Height(*first)));
+        }
+        Ok(oldest)
+    }
+
+    /// Removes the parts of earlier generations that this one does not lack. Each has only the share
+    /// of [`Options::keep_bytes`] that the later ones leave, so that many cannot fill the disk.
+    pub(crate) fn discard_earlier(&self, horizon_ms: u64) -> Result<()> {
+        let (_background, mut keep_bytes) = (self.background.lock(), self.options.keep_bytes);
+        let earlier = self.earlier.read().clone();
+        // The inbox archive is made from their blocks.
+        for (index, old) in earlier.iter().enumerate().filter(|_| !self.awaits_inbox()) {
+            let lacked = self.lacks(old, keep_bytes, horizon_ms)?;
+            for name in self.root.files_of(old.generation()..old.generation() + 1)? {
+                if !lacked.needs(&name) {
+                    self.root.remove(&name)?;
+                } else if index + 1 < earlier.len() {
+                    keep_bytes = keep_bytes.saturating_sub(self.root.open(&name)?.size()?);
+                }
+            }
+            self.earlier.write().retain(|it| !(Arc::ptr_eq(it, old) && lacked.is_empty()));
+        }
+        Ok(())
+    }
+}
