@@ -12,10 +12,11 @@ use tidewater_protocol::{Header, Height, LedgerId};
 
 use crate::disk::ReadOnly;
 use crate::identity::Identity;
-use crate::quarantine::salvage;
+use crate::outbox::LaneLog;
+use crate::quarantine::{add_copy, salvage};
 use crate::state_sync::first_required;
 use crate::volume::{self, PERMANENT, Volume};
-use crate::{Lookup, Options, Result, Store};
+use crate::{Disk, Lookup, Options, Result, Store};
 
 /// The parts of an older store that must stay.
 pub struct Lacked {
@@ -67,6 +68,30 @@ impl Store {
         }
         let mut ancestors = self.older_stores().into_iter().filter(|it| self.descends_from(it));
         Ok(ancestors.find_map(|it| query(&it).ok()?.found()).map_or(Lookup::Pruned, Lookup::Found))
+    }
+
+    /// Whether `copy` is of this store's past, and has the block or a message just before its oldest.
+    pub fn is_extended_by(&self, copy: &Self) -> bool {
+        let has_block = copy.oldest() < self.oldest() && self.oldest() <= copy.committed().next();
+        self.descends_from(copy) && (has_block || self.lanes_extended_by(copy).next().is_some())
+    }
+
+    /// Adds the verified `copy`, which has these `files`, to the older stores of the next start.
+    pub fn add_older(self, copy: &Self, files: &dyn Disk) -> Result<()> {
+        self.root.change("the folder", |disk| add_copy(files, disk, true))?;
+        // No message can be put before an archive, so the backfill must fetch that again.
+        let mut lanes = self.lanes_extended_by(copy);
+        lanes.try_for_each(|lane| lane.remove_archive())
+    }
+
+    /// The lanes of which `copy` has the message before the oldest, and all that is archived.
+    fn lanes_extended_by(&self, copy: &Self) -> impl Iterator<Item = Arc<LaneLog>> {
+        let pairs = self.current().lanes().into_iter().zip(copy.current().lanes());
+        pairs.filter_map(|(own, theirs)| {
+            let has_message = theirs.oldest() < own.oldest() && own.oldest() <= theirs.size();
+            (has_message && theirs.oldest_archived_page() <= own.oldest_archived_page())
+                .then_some(own)
+        })
     }
 
     /// Whether the newest block of `old` is of this store's past, and was not abandoned in a recovery.

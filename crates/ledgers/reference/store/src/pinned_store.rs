@@ -14,13 +14,14 @@ use std::{fs, io};
 use crate::disk::{CopyOnWrite, ReadOnly};
 use crate::identity::Identity;
 use crate::log::TEMP_SUFFIX;
-use crate::mirrored::is_equal;
+use crate::mirrored::{copy, is_equal};
 use crate::store::Quarantined;
 use crate::volume::{self, Volume};
 use crate::{Disk, EarlierStore, Error, File, Options, Result, Store, ages, quarantine};
 
 /// How often the files are opened before the folder counts as changing too fast.
 const ATTEMPTS: usize = 1000;
+const IDENTITY: &str = "identity-0";
 const COPIED_AT_ONCE: usize = 1 << 20;
 
 /// The files of a store, as they were at one moment. It takes no lock, and changes nothing.
@@ -28,7 +29,7 @@ const COPIED_AT_ONCE: usize = 1 << 20;
 pub struct PinnedStore(Arc<BTreeMap<String, Arc<PinnedFile>>>);
 
 struct PinnedFile {
-    file: fs::File,
+    file: Arc<dyn File>,
     size: u64,
 }
 
@@ -55,7 +56,7 @@ impl PinnedStore {
     pub fn open(folder: &Path) -> Result<Self> {
         let failed = |cause| Error::disk(&folder.display().to_string(), cause);
         let pin = |name: &String| {
-            let file = fs::File::open(folder.join(name))?;
+            let file = Arc::new(fs::File::open(folder.join(name))?);
             io::Result::Ok((name.clone(), Arc::new(PinnedFile { size: file.size()?, file })))
         };
         for _ in 0..ATTEMPTS {
@@ -89,6 +90,39 @@ impl PinnedStore {
         let all = Quarantined::open_all(&(Arc::new(self.clone()) as Arc<dyn Disk>), options)?;
         let unreplaced = all.into_iter().filter(|it| !it.is_replaced.load(SeqCst));
         Ok(unreplaced.filter_map(|it| Arc::into_inner(Arc::into_inner(it)?.store?)).collect())
+    }
+
+    /// Whether the store keeps data from before a gap.
+    pub fn has_gap(&self) -> bool {
+        let is_mark = |name: &String| {
+            name.ends_with(quarantine::REPLACED)
+                || matches!(volume::parse(name), Some(("ends", ..)))
+        };
+        self.0.keys().any(is_mark)
+    }
+
+    /// This view, marked as this release's if it is an earlier one's.
+    pub fn upgraded(&self) -> Result<Self> {
+        let disk = self.copy_on_write()?;
+        let Some(earlier) = EarlierStore::find(disk.clone())? else { return Ok(self.clone()) };
+        earlier.upgrade()?;
+        let pin = |name: &String| {
+            let file = disk.open(name)?;
+            Ok((name.clone(), Arc::new(PinnedFile { size: file.size()?, file })))
+        };
+        let files = self.0.keys().map(pin).collect::<io::Result<_>>();
+        Ok(Self(Arc::new(files.map_err(|cause| Error::disk("the folder", cause))?)))
+    }
+
+    /// This view with the identity file of `other`, unless it has files of a later generation.
+    pub fn with_identity_of(&self, other: &Self) -> Option<Self> {
+        let newest = |of: &Self| of.0.keys().filter_map(|it| Some(volume::parse(it)?.1)).max();
+        (newest(self) == newest(other)).then(|| self.with(other, &[IDENTITY.into()].into()))
+    }
+
+    /// Durably replaces the identity file of `target` by this view's.
+    pub fn copy_identity_to(&self, target: &dyn Disk) -> Result<()> {
+        copy(self, target, IDENTITY, IDENTITY).map_err(|cause| Error::disk(IDENTITY, cause))
     }
 
     /// A disk with these files, whose changes stay in memory.
@@ -205,7 +239,7 @@ impl File for PinnedFile {
         if offset.saturating_add(buffer.len() as u64) > self.size {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
-        File::read(&self.file, offset, buffer)
+        self.file.read(offset, buffer)
     }
 
     fn write(&self, _: u64, _: &[u8]) -> io::Result<()> {

@@ -7,6 +7,7 @@
 //! [older store](crate::older_stores).
 
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -26,7 +27,7 @@ use crate::{Disk, Error, Options, Result, Store};
 
 const PREFIX: &str = "damaged-";
 /// The empty file among those of a quarantined store that marks the end of its repair.
-const REPLACED: &str = "replaced";
+pub const REPLACED: &str = "replaced";
 
 /// The limit on quarantined stores. A disk that reaches it is failing, and must not be filled up.
 const MAX_QUARANTINED: usize = 4;
@@ -110,6 +111,24 @@ impl Quarantined {
     }
 }
 
+/// Copies the store on `from` to a quarantined one on `disk`, unless one has all of its files. One that
+/// `is_replaced` begins no repair.
+pub fn add_copy(from: &dyn Disk, disk: &dyn Disk, is_replaced: bool) -> io::Result<()> {
+    let (present, mut names) = (numbers(&disk.list()?), from.list()?);
+    names.retain(|name| volume::parse(name).is_some());
+    let has = |number, name: &String| {
+        is_equal(&*from.open(name)?, &*disk.open(&(prefix(number) + name))?)
+    };
+    if present.iter().any(|it| names.iter().all(|name| has(*it, name).unwrap_or(false))) {
+        return Ok(());
+    }
+    let prefix = prefix(present.last().map_or(1, |last| last + 1));
+    if is_replaced {
+        disk.create(&format!("{prefix}{REPLACED}"))?;
+    }
+    names.iter().try_for_each(|name| copy(from, disk, name, &format!("{prefix}{name}")))
+}
+
 /// Opens the intact parts of the store on a read-only volume.
 pub fn salvage(root: Volume, identity: Identity, options: Options) -> Result<Store> {
     let current = Generation::salvage(root.with(identity.generation, identity.salt), options)?;
@@ -145,20 +164,9 @@ impl Store {
     }
 
     /// Adds the store on `from` to the quarantined ones of `disk`, as a further source for its repair,
-    /// unless the last of those is that store already. No store may be open on the disk.
+    /// unless it is one of them already. No store may be open on the disk.
     pub fn quarantine_copy(from: &dyn Disk, disk: &dyn Disk) -> Result<()> {
-        let add = || {
-            let last = numbers(&disk.list()?).last().copied().unwrap_or(0);
-            let mut names = from.list()?;
-            names.retain(|name| volume::parse(name).is_some());
-            let is_there =
-                |name: &String| is_equal(&*from.open(name)?, &*disk.open(&(prefix(last) + name))?);
-            if names.iter().all(|name| is_there(name).unwrap_or(false)) {
-                return Ok(());
-            }
-            names.iter().try_for_each(|name| copy(from, disk, name, &(prefix(last + 1) + name)))
-        };
-        add().map_err(|cause| Error::disk("the folder", cause))
+        add_copy(from, disk, false).map_err(|cause| Error::disk("the folder", cause))
     }
 
     /// What the quarantined stores can supply, or `None` if no repair is under way.

@@ -33,6 +33,14 @@ impl LaneLog {
         }
     }
 
+    /// Removes the whole archive, oldest chunk first.
+    pub fn remove_archive(&self) -> Result<()> {
+        let chunks = std::mem::take(&mut self.tail.write().archive);
+        chunks
+            .iter()
+            .try_for_each(|it| self.volume.remove(&chunk_name(&self.volume, self.lane, it)))
+    }
+
     /// Replaces the oldest two neighbouring chunks by a bridge, among those that were pruned before
     /// `horizon_ms` and hold none of the `needed` sizes.
     pub fn bridge_archive(&self, horizon_ms: u64, needed: &[RangeInclusive<u64>]) -> Result<()> {
