@@ -172,3 +172,13 @@ fn a_repair_without_peers_loses_only_the_damaged_record() {
     let records = store.inbox_records(PARTNER, Height(0), usize::MAX).unwrap();
     assert_eq!(records.len() as u64, HEIGHTS - 2);
 }
+
+#[test]
+fn an_old_backup_that_is_lent_to_a_repair_hides_no_later_record() {
+    let (holder, disk) = (pruned(&MemoryDisk::new()), MemoryDisk::new());
+    drop(pruned(&disk));
+    Store::quarantine(&disk).and_then(|()| Store::quarantine_copy(&played(20).0, &disk)).unwrap();
+    let (store, new) = (restored(&disk, &holder), restored(&MemoryDisk::new(), &holder));
+    backfill(&store, &new, [Honest; 3]);
+    assert_eq!(archived(&store).len() as u64, HEIGHTS - 1);
+}
