@@ -20,6 +20,6 @@ Serving ranges of old blocks and messages would mislead `health`, `limits skip` 
 
 **Test.** `testing/regressions/store/wops_6_repair_deletes_older_blocks.py`, with a damaged block, and with a damaged page too.
 
-**Cost.** Up to twice `keep_bytes` of disk while there is a gap. Each start reads the old history files. The scrubber and `backup` do not verify the old files, although `backup` copies them.
+**Cost.** Up to twice `keep_bytes` of disk while there is a gap. Each start reads the old history files, and a kept store counts towards the limit of four damaged ones. The scrubber and `backup` do not verify the old files, although `backup` copies them.
 
 **What remains.** Until the gap is filled, the older messages, notices and streams of blocks are kept but not served.

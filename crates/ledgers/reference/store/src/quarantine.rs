@@ -169,10 +169,15 @@ impl Store {
         add_copy(from, disk, false).map_err(|cause| Error::disk("the folder", cause))
     }
 
-    /// What the quarantined stores can supply, or `None` if no repair is under way.
-    pub fn salvageable(&self) -> Option<Salvageable> {
+    fn awaiting_repair(&self) -> Vec<Arc<Quarantined>> {
         let mut quarantined = self.quarantined.read().clone();
         quarantined.retain(|it| it.awaits_repair(self));
+        quarantined
+    }
+
+    /// What the quarantined stores can supply, or `None` if no repair is under way.
+    pub fn salvageable(&self) -> Option<Salvageable> {
+        let quarantined = self.awaiting_repair();
         let stores = || quarantined.iter().flat_map(|it| &it.store);
         (!quarantined.is_empty()).then(|| Salvageable {
             sealed: Height(stores().map(|it| it.first_unsealed().0 - 1).max().unwrap_or(0)),
@@ -189,13 +194,13 @@ impl Store {
                 .filter_map(|it| old.decision(Height(it)).ok()?.found())
                 .find(|it| !it.is_empty())
         };
-        self.quarantined.read().iter().flat_map(|it| &it.store).filter_map(newest).collect()
+        self.awaiting_repair().iter().flat_map(|it| &it.store).filter_map(newest).collect()
     }
 
     /// Copies the unsealed blocks from the quarantined stores. The replica may have voted for them,
     /// and they cannot be fetched by height.
     pub(crate) fn recover_unsealed_blocks(&self) -> Result<()> {
-        for old in self.quarantined.read().iter().flat_map(|it| &it.store) {
+        for old in self.awaiting_repair().iter().flat_map(|it| &it.store) {
             self.persist_blocks(&old.blocks.intact_above(self.committed()))?;
         }
         Ok(())
