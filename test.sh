@@ -56,9 +56,11 @@ fi
 
 # The Rust tests that time the drain of a large backlog, and so need the disk to themselves.
 drain='test(/^drain::/) | test(a_backlog_of_large_notices_drains)'
+# Those that need a real disk, and that one disk carries side by side: the tests of disks and backups, and the light deadlines.
+disk='binary(disks) | binary(backups) | binary(copied_votes) | (test(/^deadline::/) - test(/^deadline::heavy::/))'
 # The others that hold real processes to a time.
 deadline='test(/^deadline::/) | binary(hostile_backlogs) | binary(leader_ahead)'
-deadline="($deadline | test(/^front_running::/) | test(/^public::.*_the_agents_(store|memory)_/)) - ($drain)"
+deadline="($deadline | test(/^front_running::/) | test(/^public::.*_the_agents_(store|memory)_/)) - ($drain) - ($disk)"
 # Those that start nodes, servers or databases.
 networks='package(tidewater-e2e) - binary(dependency_rules) - binary(module_cycles)'
 networks="($networks) | (package(tidewater-postgres) & kind(test)) | binary(transport) | binary(eviction) | binary(supervisor)"
@@ -87,7 +89,7 @@ prefer_memory() {
 
 rust_networks() {
   prefer_memory
-  rust_tests --filterset "($networks) - ($deadline) - ($drain)"
+  rust_tests --filterset "($networks) - ($deadline) - ($drain) - ($disk)"
 }
 # These share the machine's ports, so they run one after another.
 python_tests() {
@@ -145,11 +147,13 @@ rolling_upgrade() {
 }
 
 drain_tests() { rust_tests --filterset "$drain"; }
+disk_tests() { rust_cores=$((rust_cores < 12 ? rust_cores : 12)) rust_tests --filterset "$disk"; }
 
 KEEP_GOING=0 stage build
 stage pure_tests
 if [ $# = 0 ]; then
   stage drain_tests
+  stage disk_tests
   stage deadline_tests
   stage outside_tests
   stage network_tests
