@@ -142,7 +142,8 @@ struct Answer {
 /// Whether a start need not hear from `peer`: it is gone, and its lanes are closed or were never opened.
 fn is_excused(host: &Host, peer: LedgerId) -> bool {
     let (state, header) = (host.relay_state(), host.header());
-    let is_unused = host.pause(peer) == Some(Pause::Governors)
+    // The host reports a restore's pause ahead of the governors' own.
+    let is_unused = host.limits().inbound(peer).and_then(|it| it.pause()) == Some(Pause::Governors)
         && (header.cursor(peer), header.lane_head(peer).size) == (0, 0);
     state.is_gone(peer) || is_unused && state.committee().is_gone(peer)
 }
