@@ -141,6 +141,7 @@ impl<'a> LostHistoryScan<'a> {
             decided: outcomes.decided,
             answers_end: eras.answers_end,
             has_all_sends: !has_gap && !has_unproved && claimed.is_empty(),
+            lists_replies: true,
             pages: pages.iter().map(ReconciliationPage::digest).collect(),
             approvals: Vec::new(),
         };

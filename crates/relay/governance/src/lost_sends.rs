@@ -117,7 +117,7 @@ pub(crate) fn tag(reason: MessageError) -> u8 {
     reason.to_bytes()[0]
 }
 
-/// The transfers, notices and contracts' calls from number `first` on that `event` applied from
+/// The transfers, notices and contracts' messages from number `first` on that `event` applied from
 /// `delivery`, whose range proof has been verified.
 fn lost_sends(
     event: &Applied,
@@ -131,17 +131,20 @@ fn lost_sends(
             frontier.append(leaf);
             (sequence >= first && event.sequences.contains(&sequence)).then_some(())?;
             let body = Body::parse(bytes)?;
-            let is_onward = matches!(body.content, Content::Call { hops, .. } if hops < MAX_HOPS);
-            (is_onward
-                || matches!(body.content, Content::Transfer { .. } | Content::Notice { .. }))
-            .then_some(())?;
+            let time_ms = delivery.certificate.checkpoint.time_ms;
+            let digest = match body.content {
+                Content::Call { hops, .. } => {
+                    (hops < MAX_HOPS).then(|| LostSend::dated(body.lost_digest(), time_ms))?
+                }
+                other => (!other.is_answer()).then(|| body.lost_digest())?,
+            };
             // A failure with no refusal is a delivery to the sender: a restored ledger holds it as a claim.
             let refused = event.failure(sequence).filter(|it| it.refusal.is_some());
             let send = LostSend {
                 era: delivery.certificate.checkpoint.era,
                 to: AccountAddress::new(body.to).ok()?,
                 sequence,
-                body: body.lost_digest(),
+                body: digest,
                 from: AccountAddress::new(body.from).ok()?,
                 value: body.content.value(),
                 refusal: refused.map(|it| tag(it.reason)),

@@ -122,9 +122,11 @@ impl<'a> Body<'a> {
 
     /// The digest by which a reconciliation lists this body. It leaves out the stamp, which a send that
     /// waits in the backup does not have yet, and a call's fuel and hops, which may differ in a second run.
+    /// A reply is known by the call that it answers.
     pub fn lost_digest(&self) -> Digest {
         let content = match self.content {
             Content::Call { input, .. } => Content::Call { fuel: 0, hops: 0, input },
+            Content::Reply { of, .. } => Content::Reply { of, fuel: 0, hops: 0, data: &[] },
             other => other,
         };
         Digest::of(&Self { content, ..*self }.to_bytes())

@@ -9,8 +9,8 @@ use alloc::vec::Vec;
 
 use crate::recovery::add_approval;
 use crate::{
-    AccountAddress, AssetId, Digest, Encode, Era, Genesis, Lane, MAX_MEMBERS, NetworkId, Sequence,
-    Signature, SigningKey, VerifyError, canonical,
+    AccountAddress, AssetId, Decode, DecodeError, Digest, Encode, Era, Genesis, Lane, MAX_MEMBERS,
+    NetworkId, Reader, Sequence, Signature, SigningKey, VerifyError, canonical,
 };
 
 /// The most entries in each list of a page, which must fit in a block.
@@ -35,16 +35,46 @@ pub struct Reconciliation {
     pub answers_end: Sequence,
     /// Whether the pages list every lost transfer and notice that the source has applied.
     pub has_all_sends: bool,
+    /// Whether the pages list replies too. An earlier release's order does not, and the messages that it
+    /// concerns are executed as that release did, so that its blocks replay.
+    pub lists_replies: bool,
     /// The digests of the pages.
     pub pages: Vec<Digest>,
     /// The restored ledger's governors' indices, ascending, and their signatures.
     pub approvals: Vec<(u16, Signature)>,
 }
 
-canonical!(struct Reconciliation {
-    lane, era, source_era, known_from, decided, answers_end, has_all_sends, pages <= MAX_PAGES,
-    approvals <= MAX_MEMBERS
-});
+/// The bits of a reconciliation's flags.
+const HAS_ALL_SENDS: u8 = 1;
+const LISTS_REPLIES: u8 = 2;
+
+impl Encode for Reconciliation {
+    fn encode(&self, out: &mut Vec<u8>) {
+        (self.signed_fields(), &self.approvals).encode(out);
+    }
+}
+
+impl Decode for Reconciliation {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let (lane, era, source_era) = reader.read()?;
+        let (known_from, decided, answers_end, flags): (_, _, _, u8) = reader.read()?;
+        if flags > HAS_ALL_SENDS | LISTS_REPLIES {
+            return Err(DecodeError::UnknownTag(flags));
+        }
+        Ok(Self {
+            lane,
+            era,
+            source_era,
+            known_from,
+            decided,
+            answers_end,
+            has_all_sends: flags & HAS_ALL_SENDS != 0,
+            lists_replies: flags & LISTS_REPLIES != 0,
+            pages: reader.list(MAX_PAGES)?,
+            approvals: reader.list(MAX_MEMBERS)?,
+        })
+    }
+}
 
 /// A part of the lists of a [`Reconciliation`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -57,14 +87,14 @@ pub struct ReconciliationPage {
 
 canonical!(struct ReconciliationPage { refusals <= MAX_PAGE_ENTRIES, sends <= MAX_PAGE_ENTRIES });
 
-/// A transfer or a notice that a lost history sent, and that its destination has applied.
+/// A transfer, a notice or a contract's message that a lost history sent, and that its destination has applied.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LostSend {
     /// The era of the lost history in which it was applied.
     pub era: Era,
     /// Its number in the lost history.
     pub sequence: Sequence,
-    /// The SHA-256 of its body.
+    /// The SHA-256 of its body. A call's is [dated](Self::dated).
     pub body: Digest,
     /// Its sender.
     pub from: AccountAddress,
@@ -127,6 +157,13 @@ impl LostSend {
         Digest::tagged("tidewater/lost-terms/1", &(from.to_vec(), to.to_vec(), value).to_bytes())
     }
 
+    /// What `body` holds for a call: its `digest`, whose last 8 bytes give way to the time of the certificate
+    /// under which it was applied. The call was made no later.
+    pub fn dated(mut digest: Digest, time_ms: u64) -> Digest {
+        digest.0[24..].copy_from_slice(&time_ms.to_be_bytes());
+        digest
+    }
+
     /// The same send, with a [`terms_digest`](Self::terms_digest) in place of its body's.
     #[must_use]
     pub fn matched_by_terms(self) -> Self {
@@ -182,6 +219,7 @@ impl Reconciliation {
             decided: Sequence(0),
             answers_end: Sequence(0),
             has_all_sends: false,
+            lists_replies: false,
             pages: Vec::new(),
             approvals: Vec::new(),
         }
@@ -194,9 +232,14 @@ impl Reconciliation {
 
     /// The digest that a governor signs.
     pub fn digest(&self, network: NetworkId) -> Digest {
-        let subject = (network, self.lane, self.era, self.source_era);
-        let bounds = (self.known_from, self.decided, self.answers_end, self.has_all_sends);
-        Digest::tagged("tidewater/reconciliation/1", &(subject, bounds, &self.pages).to_bytes())
+        Digest::tagged("tidewater/reconciliation/1", &(network, self.signed_fields()).to_bytes())
+    }
+
+    fn signed_fields(&self) -> impl Encode {
+        let flags = u8::from(self.has_all_sends) * HAS_ALL_SENDS
+            + u8::from(self.lists_replies) * LISTS_REPLIES;
+        let bounds = (self.known_from, self.decided, self.answers_end);
+        ((self.lane, self.era, self.source_era), bounds, flags, &self.pages)
     }
 
     /// Adds the approval of the restored ledger's governor number `index`.

@@ -109,8 +109,19 @@ class Records:
     known_from: U64
     decided: U64
     answers_end: U64
-    has_all_sends: bool
+    flags: U8
     pages: Annotated[tuple[Digest, ...], AtMost(16384)]
+
+    def __post_init__(self) -> None:
+        require(self.flags < 4, "Malformed", f"the flags {self.flags}")
+
+    @property
+    def has_all_sends(self) -> bool:
+        return bool(self.flags & 1)
+
+    @property
+    def lists_replies(self) -> bool:
+        return bool(self.flags & 2)
 
 
 @dataclass(frozen=True)

@@ -20,8 +20,8 @@ use tidewater_ledger_client::Client;
 use tidewater_ledger_state::{Body, Content, Loss};
 use tidewater_net::durable_file;
 use tidewater_protocol::{
-    Bytes, Decimal, Era, Lane, LedgerId, LedgerKind, MessageId, MessageName, Reconciliation,
-    ReconciliationPage, RecoveryProof, Sequence, Submission,
+    Bytes, Decimal, Era, Lane, LedgerId, LedgerKind, LostSend, MessageId, MessageName,
+    Reconciliation, ReconciliationPage, RecoveryProof, Sequence, Submission,
 };
 
 use super::past_committees::known_committees;
@@ -44,7 +44,7 @@ struct Report {
     refused: usize,
     /// How many are delivered again although it has pruned their outcomes.
     in_doubt: u64,
-    /// Whether `lost` has every lost transfer, notice and contract's call that it has applied.
+    /// Whether `lost` has every lost transfer, notice and contract's message that it has applied.
     is_complete: bool,
     lost: Vec<Row>,
     /// How many of those are from the plan alone. They come first, or after a statement's.
@@ -354,7 +354,8 @@ impl Report {
         backup_era: Era,
     ) -> Self {
         let (register, mut worth) = (names::register(), BTreeMap::<_, u128>::new());
-        let digest = |bytes: &[u8]| Some(Body::parse(bytes)?.lost_digest());
+        let undated = |digest| LostSend::dated(digest, 0);
+        let digest = |bytes: &[u8]| Some(undated(Body::parse(bytes)?.lost_digest()));
         let bodies = BTreeMap::from_iter(bodies.iter().filter_map(|it| Some((digest(it)?, it))));
         let sends = || pages.iter().flat_map(|page| &page.sends);
         for (asset, amount) in sends().filter_map(|it| it.paid()) {
@@ -363,15 +364,19 @@ impl Report {
         }
         let lost = sends().map(|send| {
             let message = MessageId { lane: order.lane.reverse(), sequence: send.sequence };
-            let contents = bodies.get(&send.body).map(|it| Contents::of(message, it, &register));
-            let body = bodies.get(&send.body).and_then(|it| Body::parse(it));
-            let is_call = body.is_some_and(|it| matches!(it.content, Content::Call { .. }));
+            let bytes = bodies.get(&undated(send.body));
+            let contents = bytes.map(|it| Contents::of(message, it, &register));
+            let body = bytes.and_then(|it| Body::parse(it));
+            let kind = match body.map(|it| it.content) {
+                Some(Content::Call { .. }) => "call",
+                Some(Content::Reply { .. }) => "reply",
+                _ => "notice",
+            };
             let mut words = match send.value {
                 Some((asset, amount)) => {
                     format!("{} from {}", register.money(asset, amount), send.from)
                 }
-                None if is_call => format!("a call from {}", send.from),
-                None => format!("a notice from {}", send.from),
+                None => format!("a {kind} from {}", send.from),
             };
             // The order debits the sender and the value that it names, whatever the body says.
             words.extend(
@@ -426,7 +431,7 @@ impl Report {
         )?;
         writeln!(
             text,
-            "Lane {name}/{other}: ledger {other} has applied {} lost transfers, notices and calls by contracts.",
+            "Lane {name}/{other}: ledger {other} has applied {} lost transfers, notices and messages of contracts.",
             lost.len()
         )?;
         for Row { message, is_delivered, words, .. } in lost {

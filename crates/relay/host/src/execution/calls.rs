@@ -5,9 +5,10 @@
 //! burns no more than its first sender granted.
 
 use bytes::Bytes;
-use tidewater_protocol::MessageId;
+use tidewater_protocol::{LedgerId, MessageBatch, MessageId};
 
 use super::BlockExecution;
+use crate::restore::{Arrival, LostOutcome};
 use crate::{
     Body, Call, CallOutput, Content, Ledger, LostSends, MAX_HOPS, MessageError, Outgoing, Recipient,
 };
@@ -66,11 +67,19 @@ impl<T> BlockExecution<'_, T> {
                 }
             };
             self.host.limits.inbound(destination).ok_or(MessageError::Trapped)?;
-            // protocol-2.md, rule 8.3: only a reply goes on a lane that is closing.
+            // Section 6, "After a restore": the lane may have been open when this call was first made.
+            let may_have_left = self.host.relay_state.restores().may_have_listed_effect(id)
+                && (is_answered || self.loss(destination).is_some());
+            // protocol-2.md, rule 8.3: no new call goes on a lane that is closing.
             if matches!(content, Content::Call { .. })
                 && !self.host.relay_state.is_open(destination)
+                && !may_have_left
             {
                 return Err(MessageError::Trapped);
+            }
+            // Rule 8.8: it ends like any call that was in its lane at the closing.
+            if may_have_left && self.host.relay_state.is_closed(destination) {
+                return Ok(None);
             }
             let message = Body { from: body.to, to, expires_ms: None, content };
             // Section 6, "After a restore": only the lane's reconciliation says whether this call has left.
@@ -99,6 +108,57 @@ impl<T> BlockExecution<'_, T> {
         Ok(Called { burned, sent })
     }
 
+    /// Refines the `arrival` of a call whose source has no outcome: it was delivered if a reconciliation
+    /// lists what it sent. Returns `None`, and pauses the lane, if that reconciliation has yet to come.
+    #[inline]
+    pub(super) fn classify_call(
+        &mut self,
+        id: MessageId,
+        body: Option<Body>,
+        arrival: Arrival,
+        batch: &MessageBatch,
+        ledger: &impl Ledger,
+    ) -> Option<Arrival> {
+        let (source, state) = (id.lane.source, &mut self.host.relay_state);
+        let Some(body @ Body { content: Content::Call { input, .. }, .. }) = body else {
+            return Some(arrival);
+        };
+        if arrival != Arrival::Fresh
+            || !state.restores().may_have_listed_effect(id)
+            || !matches!(ledger.recipient(body.to), Some(Recipient::Contract))
+        {
+            return Some(arrival);
+        }
+        // Section 6, "After a restore": a reply names its call.
+        let content = Content::Reply { of: id.sequence, fuel: 0, hops: 0, data: &[] };
+        let reply = Body { from: body.to, to: body.from, expires_ms: None, content };
+        if state.lost_calls().has_reply(source, &reply) {
+            return Some(Arrival::Decided(LostOutcome::Delivered));
+        }
+        let Some(expired_ms) = body.expires_ms.filter(|last| self.time_ms > *last) else {
+            return Some(arrival);
+        };
+        // Section 6, "After a restore": only a trial run shows which onward call an expired one made.
+        let fuel = body.content.fuel();
+        let (caller, input) = ((source, body.from), batch.packed().slice_ref(input));
+        let (burned, output) =
+            ledger.call(Call { caller, contract: body.to, input, fuel, time_ms: self.time_ms });
+        let outgoing = output.ok().and_then(|it| it.outgoing);
+        if let Some((destination, call)) = outgoing.as_ref().and_then(|it| onward_call(&body, it)) {
+            // An equal call from after the expiry may be the work of a repeat.
+            if state.lost_calls().has_call(destination, &call, expired_ms) {
+                return Some(Arrival::Decided(LostOutcome::Delivered));
+            }
+            if state.loss(destination).is_some() && !state.is_closed(destination) {
+                state.restores_mut().wait_for(source, destination);
+                return None;
+            }
+        }
+        // A message has paid for one run, so only its last one is charged.
+        self.burned.add(source, burned.into());
+        Some(arrival)
+    }
+
     /// Whether a lost history may have run message `id`. Earlier releases sent its call again.
     fn may_have_run(&self, id: MessageId) -> bool {
         self.host.relay_state.restores().may_have_applied(id) && !self.is_of_earlier_release()
@@ -106,24 +166,35 @@ impl<T> BlockExecution<'_, T> {
 
     /// Whether message `id`, with this `body`, has caused a call that its destination has applied already.
     fn take_lost_call(&mut self, id: MessageId, body: &Body, outgoing: &Outgoing) -> bool {
-        let Outgoing::Call { ledger, contract, input } = outgoing else { return false };
-        let content = Content::Call { fuel: 0, hops: 0, input };
-        let call = Body { from: body.to, to: contract, expires_ms: None, content };
-        self.may_have_run(id) && self.host.relay_state.lost_calls().take_applied(*ledger, &call)
+        let Some((ledger, call)) = onward_call(body, outgoing) else { return false };
+        self.may_have_run(id) && self.host.relay_state.lost_calls().take_applied(ledger, &call)
     }
 
-    /// Records the calls that a reconciliation lists, and sends the waiting ones that it does not.
-    pub(super) fn reconcile_calls(&mut self, lost: &LostSends, ledger: &impl Ledger) {
+    /// Records the calls and replies that a reconciliation lists.
+    pub(super) fn record_lost_calls(&mut self, lost: &LostSends, ledger: &impl Ledger) {
         let (calls, destination) = (self.host.relay_state.lost_calls(), lost.destination);
         for send in &lost.sends {
             if matches!(ledger.recipient(&send.from), Some(Recipient::Contract)) {
                 calls.on_listed(destination, send.body);
             }
         }
-        for call in calls.take_waiting(destination).iter().filter_map(|it| Body::parse(it)) {
+    }
+
+    /// Sends the calls that have waited for the reconciliation with `destination`, unless it lists them.
+    pub(super) fn send_waiting_calls(&mut self, destination: LedgerId) {
+        let waiting = self.host.relay_state.lost_calls().take_waiting(destination);
+        for call in waiting.iter().filter_map(|it| Body::parse(it)) {
             if !self.host.relay_state.lost_calls().take_applied(destination, &call) {
                 self.append(destination, &call);
             }
         }
     }
+}
+
+/// If the message with this `body` has made its contract call another: the destination, and the call as a
+/// reconciliation lists it.
+fn onward_call<'a>(body: &Body<'a>, outgoing: &'a Outgoing) -> Option<(LedgerId, Body<'a>)> {
+    let Outgoing::Call { ledger, contract, input } = outgoing else { return None };
+    let content = Content::Call { fuel: 0, hops: 0, input };
+    Some((*ledger, Body { from: body.to, to: contract, expires_ms: None, content }))
 }

@@ -43,13 +43,17 @@ impl<T> BlockExecution<'_, T> {
         lost.sends.retain(|it| {
             it.value.is_none_or(|(asset, amount)| asset.index() < assets && amount <= MAX_AMOUNT)
         });
+        let is_closed = self.host.relay_state.is_closed(lost.destination);
+        if order.lists_replies || !is_closed {
+            self.record_lost_calls(&lost, ledger);
+        }
         // Section 6, "After a restore": the announcement comes before any new send. The lost history may
         // have announced other limits.
-        if !self.host.relay_state.is_closed(lost.destination) {
+        if !is_closed {
             let restored = Announcement::Restored { era: order.era };
             self.append(lost.destination, &Body::announcing(restored));
             self.announce_limits(lost.destination);
-            self.reconcile_calls(&lost, ledger);
+            self.send_waiting_calls(lost.destination);
         }
         self.debit(lost);
         Ok(true)

@@ -26,9 +26,10 @@ impl RelayState {
     }
 
     /// Whether the lane from `source` must wait for another's reconciliation, since its next message
-    /// could add a call to those that do so.
-    pub(crate) fn has_too_many_waiting_calls(&self, source: LedgerId) -> bool {
-        self.backups.lost_calls.is_full() && self.may_deliver_again(source)
+    /// cannot be decided without it, or could add a call to too many that wait.
+    pub(crate) fn waits_for_another_lane(&self, source: LedgerId) -> bool {
+        self.restores().awaited_by(source).is_some_and(|it| !self.is_closed(it))
+            || (self.backups.lost_calls.is_full() && self.may_deliver_again(source))
     }
 
     /// Drops the calls that wait for a closed lane, and the listed ones once nothing can repeat them.

@@ -2,12 +2,13 @@
 //!
 //! A message that is delivered again runs its contract again, and that may call another ledger. Such a
 //! call must leave unless its destination has applied it, which only that lane's reconciliation says.
+//! A listed call or reply also shows that the message which caused it has run.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_protocol::{Digest, Encode, LedgerId, canonical};
+use tidewater_protocol::{Digest, Encode, LedgerId, LostSend, canonical};
 
 use crate::Body;
 
@@ -17,7 +18,7 @@ const MAX_WAITING_BYTES: u64 = 256 << 10;
 /// The calls that have left already, and those of which that is not known yet.
 #[derive(Clone, Default)]
 pub(crate) struct LostCalls {
-    /// How often a destination has applied a call with each [`Body::lost_digest`], less the times that
+    /// How often a destination has applied a message with each listed digest, less the times that
     /// it has been made again.
     applied: Arc<BTreeMap<(LedgerId, Digest), u64>>,
     /// The bodies of the calls that wait for their destination's reconciliation, oldest first.
@@ -36,15 +37,33 @@ impl LostCalls {
         self.waiting_bytes >= MAX_WAITING_BYTES
     }
 
-    /// Notes that `destination` has applied a lost call with this `digest`.
+    /// Notes that `destination` has applied a lost call or reply with this `digest`.
     pub fn on_listed(&mut self, destination: LedgerId, digest: Digest) {
         *Arc::make_mut(&mut self.applied).entry((destination, digest)).or_default() += 1;
     }
 
+    /// Whether `destination` has applied this `reply`.
+    pub fn has_reply(&self, destination: LedgerId, reply: &Body) -> bool {
+        self.applied.contains_key(&(destination, reply.lost_digest()))
+    }
+
+    /// Whether `destination` has applied such a `call` that was made by `time_ms`, and that no second run
+    /// has taken.
+    pub fn has_call(&self, destination: LedgerId, call: &Body, time_ms: u64) -> bool {
+        self.oldest(destination, call, time_ms).is_some()
+    }
+
+    /// The [dated](LostSend::dated) digest and the count of the oldest such calls up to `time_ms`.
+    fn oldest(&self, destination: LedgerId, call: &Body, time_ms: u64) -> Option<(Digest, u64)> {
+        let digest = call.lost_digest();
+        let [first, last] = [0, time_ms].map(|it| (destination, LostSend::dated(digest, it)));
+        self.applied.range(first..=last).next().map(|(key, count)| (key.1, *count))
+    }
+
     /// Whether `destination` has applied this `call`. Each listed call answers for one.
     pub fn take_applied(&mut self, destination: LedgerId, call: &Body) -> bool {
-        let key = (destination, call.lost_digest());
-        let Some(&count) = self.applied.get(&key) else { return false };
+        let Some((digest, count)) = self.oldest(destination, call, u64::MAX) else { return false };
+        let key = (destination, digest);
         match count {
             0 | 1 => Arc::make_mut(&mut self.applied).remove(&key),
             _ => Arc::make_mut(&mut self.applied).insert(key, count - 1),

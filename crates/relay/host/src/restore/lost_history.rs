@@ -9,9 +9,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Decode, Digest, Era, Genesis, Header, LedgerId, LimitChange, LostSend, LostTransfer,
-    MAX_AMOUNT, MessageId, Reconciliation, ReconciliationPage, Sequence, TreeHead, VerifyError,
-    canonical,
+    Decode, DecodeError, Digest, Encode, Era, Genesis, Header, LedgerId, LimitChange, LostSend,
+    LostTransfer, MAX_AMOUNT, MessageId, Reader, Reconciliation, ReconciliationPage, Sequence,
+    TreeHead, VerifyError, canonical,
 };
 
 use super::lost_transfers::{EarlierLoss, LostTransfers, LostTransfersPage};
@@ -88,11 +88,49 @@ struct Record {
     has_all_sends: bool,
     /// The listed lost messages that were refused, unless `has_all_sends`.
     refused_sends: Arc<BTreeSet<Sequence>>,
+    lists_replies: bool,
+    /// The last ledger whose reconciliation a message has had to wait for. Only if `lists_replies`.
+    awaited: Option<LedgerId>,
 }
 
-canonical!(struct Record {
-    source_era, known_from, decided, refusals, lost_from, answers_end, has_all_sends, refused_sends
-});
+/// The bits of a record's flags. Without the second, it has an earlier release's layout.
+const HAS_ALL_SENDS: u8 = 1;
+const LISTS_REPLIES: u8 = 2;
+
+impl Encode for Record {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let flags = u8::from(self.has_all_sends) * HAS_ALL_SENDS
+            + u8::from(self.lists_replies) * LISTS_REPLIES;
+        (self.source_era, self.known_from, self.decided, &self.refusals).encode(out);
+        (self.lost_from, self.answers_end, flags, &self.refused_sends).encode(out);
+        if self.lists_replies {
+            self.awaited.encode(out);
+        }
+    }
+}
+
+impl Decode for Record {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let (source_era, known_from, decided, refusals) = reader.read()?;
+        let (lost_from, answers_end, flags, refused_sends): (_, _, u8, _) = reader.read()?;
+        if flags > HAS_ALL_SENDS | LISTS_REPLIES {
+            return Err(DecodeError::UnknownTag(flags));
+        }
+        let lists_replies = flags & LISTS_REPLIES != 0;
+        Ok(Self {
+            source_era,
+            known_from,
+            decided,
+            refusals,
+            lost_from,
+            answers_end,
+            has_all_sends: flags & HAS_ALL_SENDS != 0,
+            refused_sends,
+            lists_replies,
+            awaited: if lists_replies { reader.read()? } else { None },
+        })
+    }
+}
 
 impl Restores {
     /// Makes the lanes to and from each of the `others` wait, given the size of the outbound one,
@@ -104,6 +142,7 @@ impl Restores {
         others: impl Iterator<Item = (LedgerId, Sequence, (Era, Sequence))>,
     ) {
         self.era = new_era;
+        self.records.values_mut().flatten().for_each(|it| it.awaited = None);
         for (other, sent, applied) in others {
             if !self.waiting.contains_key(&other) {
                 let transfers = self.transfers.entry(other).or_default();
@@ -172,6 +211,8 @@ impl Restores {
             answers_end,
             has_all_sends,
             refused_sends: Arc::new(refused_sends.map(|it| it.sequence).collect()),
+            lists_replies: order.lists_replies,
+            awaited: None,
         });
         let incomplete_from = (!has_all_sends).then_some(waiting.loss.sent);
         self.waiting.remove(&source);
@@ -321,6 +362,22 @@ impl Restores {
     /// Whether message `id` was sent before its source learnt that the lost history had ended.
     pub fn may_have_applied(&self, id: MessageId) -> bool {
         self.records(id.lane.source).any(|it| id.sequence < it.answers_end)
+    }
+
+    /// Like [`Self::may_have_applied`], but only under a reconciliation that lists replies.
+    pub fn may_have_listed_effect(&self, id: MessageId) -> bool {
+        self.records(id.lane.source).any(|it| it.lists_replies && id.sequence < it.answers_end)
+    }
+
+    /// Notes that the next message from `source` cannot be decided without the records of `other`.
+    pub fn wait_for(&mut self, source: LedgerId, other: LedgerId) {
+        let records = self.records.get_mut(&source).into_iter().flatten();
+        records.filter(|it| it.lists_replies).for_each(|it| it.awaited = Some(other));
+    }
+
+    /// The ledger whose reconciliation the next message from `source` still needs.
+    pub fn awaited_by(&self, source: LedgerId) -> Option<LedgerId> {
+        self.records(source).find_map(|it| it.awaited).filter(|it| self.waiting.contains_key(it))
     }
 
     /// Notes that message `id` announces a limit.

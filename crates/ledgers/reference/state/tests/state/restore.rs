@@ -43,6 +43,7 @@ fn amended_reconciliation(
         decided: log.decided,
         answers_end: Sequence(0),
         has_all_sends: true,
+        lists_replies: true,
         pages: vec![page.digest()],
         approvals: Vec::new(),
     };
@@ -511,4 +512,46 @@ fn a_lane_pauses_while_too_many_calls_wait_and_each_then_leaves_once() {
     for next in 5..8 {
         assert_eq!(calls(net.execute(B, net.delivery(A, B, next..next + 1))), 1);
     }
+}
+
+/// A's call expires at 1,500 ms, and is delivered again later, before B is reconciled with C. That ledger
+/// has applied its onward call, or an equal one, under a certificate of `certified_ms`. Returns whether the
+/// call waits for C's records, and its failures.
+fn expired_call(certified_ms: u64, lists_replies: bool) -> (bool, Vec<MessageError>) {
+    let mut net = Network::new();
+    let onward = "(call $call (i32.const 2) (i64.const 1) (i32.const 0) (i32.const 8))";
+    let contract = crate::contracts::deploy(&mut net, B, onward);
+    let backup = net.back_up(B);
+    net.send(A, [SendRequest { expires_ms: Some(1500), ..call(B, contract, 50_000, "") }]);
+    let executed = net.deliver_all(A, B);
+    let batch = executed.sent.iter().find(|it| it.lane().destination == C).unwrap();
+    let (_, first) = batch.iter().next().unwrap();
+    let body = LostSend::dated(Body::parse(first).unwrap().lost_digest(), certified_ms);
+    let listed = [LostSend { body, value: None, ..paid(contract, 0) }];
+
+    let (_, order) = restore(&mut net, backup);
+    net.time_ms = 2000;
+    net.execute(B, order);
+    let undecided = |it: &mut Reconciliation| {
+        (it.answers_end, it.lists_replies) = (Sequence(1), lists_replies);
+    };
+    net.execute(B, amended_reconciliation(&net, 2, &[], undecided));
+    let early = net.deliver_all(A, B);
+    let waits = net.of(B).pause(A) == Some(Pause::Restored);
+    net.execute(B, amended_reconciliation(&net, 2, &listed, |it| it.lane.source = C));
+    let sent = net.sent(B, C);
+    let decided = if waits { net.deliver_all(A, B) } else { early };
+    assert_eq!((net.cursor(A, B), net.sent(B, C)), (1, sent));
+    (waits, reasons(&decided))
+}
+
+#[test]
+fn an_expired_call_is_delivered_again_only_if_its_onward_call_was_made_in_time() {
+    assert_eq!(expired_call(1500, true), (true, vec![]));
+    assert_eq!(expired_call(1501, true), (true, vec![MessageError::Expired]));
+}
+
+#[test]
+fn under_an_earlier_releases_reconciliation_a_call_expires_as_it_did() {
+    assert_eq!(expired_call(1500, false), (false, vec![MessageError::Expired]));
 }

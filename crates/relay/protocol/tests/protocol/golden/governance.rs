@@ -190,6 +190,7 @@ fn reconciliations_keep_their_bytes_and_verdicts() {
         decided: Sequence(6),
         answers_end: Sequence(8),
         has_all_sends: true,
+        lists_replies: false,
         pages: vec![ReconciliationPage::default().digest(), page.digest()],
         approvals: Vec::new(),
     };
@@ -203,5 +204,9 @@ fn reconciliations_keep_their_bytes_and_verdicts() {
     cases.refused("another restore", "BadSignature", &with(|it| it.era = Era(3)));
     cases.refused("more outcomes", "BadSignature", &with(|it| it.decided = Sequence(7)));
     cases.refused("the other ledger's", "BadSignature", &with(|it| it.lane = LANE.reverse()));
+    cases.refused("replies added", "BadSignature", &with(|it| it.lists_replies = true));
+    let mut order = Reconciliation { lists_replies: true, approvals: Vec::new(), ..order };
+    (0..2).for_each(|it| order.approve(genesis.network, it, &governor_key(LANE.destination, it)));
+    cases.valid("an order that lists replies", &(&order, 1u32, &page));
     pin("reconciliations.json", cases.cases.into());
 }
