@@ -7,12 +7,17 @@ select credit, asset, amount::numeric, xid, case when debit like 'clearing:%' th
 from ledger_private.entries where not is_summarized;
 
 -- A payment can spend a credit a moment before it is shown, and `credited` then includes that credit.
-create or replace view ledger_private.balances as
-select c.account, c.asset, greatest(sum(c.amount), t.credited) - coalesce(t.debited, 0) as balance
-from ledger_private.all_credits c
-left join ledger_private.totals t on t.account = c.account and t.asset = c.asset
-where c.account not like 'clearing:%' and (c.step is null or c.step <= (select max(step) from tidewater_private.watermark))
-group by c.account, c.asset, t.credited, t.debited;
+do $$ begin
+    if current_setting('tidewater.keeps_balances', true) = 'true' then
+        return;
+    end if;
+    create or replace view ledger_private.balances as
+    select c.account, c.asset, greatest(sum(c.amount), t.credited) - coalesce(t.debited, 0) as balance
+    from ledger_private.all_credits c
+    left join ledger_private.totals t on t.account = c.account and t.asset = c.asset
+    where c.account not like 'clearing:%' and (c.step is null or c.step <= (select max(step) from tidewater_private.watermark))
+    group by c.account, c.asset, t.credited, t.debited;
+end $$;
 
 -- The owner's function. It looks each account up once, and adds one indexed row for it, however many
 -- entries it has. Notices stay in tidewater.received.

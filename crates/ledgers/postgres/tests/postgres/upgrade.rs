@@ -440,3 +440,49 @@ async fn a_snapshot_from_before_an_upgrade_does_not_pay_a_pruned_key_again() {
     run(&app, "rollback").await;
     assert_eq!(run(&app, &one).await, id);
 }
+
+// wclient-7
+#[tokio::test]
+async fn an_upgrade_keeps_the_balances_of_views_that_the_owner_has_changed() {
+    for (schema, view, condition) in [
+        (VERSION_19, "balances", "account <> 'alice'"),
+        (VERSION_20, "balances", "account <> 'alice'"),
+        (VERSION_20, "durable_entries", "credit <> 'alice'"),
+    ] {
+        let ledger = Ledger::start().await;
+        let owner = install_released(&ledger, schema).await;
+        restrict_view(&owner, &format!("ledger_private.{view}"), condition).await;
+        let open =
+            "select ledger.deposit('{bob}', 'EUR', 1), ledger.assign('{bob}', 'ledger_app', null)";
+        run(&owner, open).await;
+        install(&bank(&ledger, Login::Owner), InstallOptions::default()).await.unwrap();
+        let mut agent = Agent::new(bank(&ledger, Login::Agent));
+        agent.open().await.unwrap();
+        agent.step(applying([transfer(0, "bob", 500)])).await;
+        let app = bank(&ledger, Login::App).connect().await.unwrap();
+        run(&app, &pay("rent", "bob", "0.5")).await;
+        assert_eq!(run(&app, "select account, balance from ledger.balances").await, "bob|5.50");
+    }
+}
+
+// wclient-7
+#[tokio::test]
+async fn an_upgrade_from_6_does_not_overwrite_a_view_that_the_owner_has_changed() {
+    let ledger = Ledger::start().await;
+    let owner = install_version_6(&ledger).await;
+    let database = bank(&ledger, Login::Owner);
+    for view in ["accounts", "entries", "balances"] {
+        restrict_view(&owner, &format!("ledger.{view}"), "session_user <> 'shop'").await;
+        let error = try_migrations(&database).await.unwrap_err().to_string();
+        assert!(error.contains(&format!("you have changed ledger.{view}, which")), "{error}");
+        run(&owner, &format!("alter view ledger.{view} rename to own_{view}")).await;
+    }
+    install(&database, InstallOptions::default()).await.unwrap();
+}
+
+async fn restrict_view(owner: &Client, view: &str, condition: &str) {
+    let query = run(owner, &format!("select rtrim(pg_get_viewdef('{view}'), ';')")).await;
+    let edit =
+        format!("create or replace view {view} as select * from ({query}) v where {condition}");
+    run(owner, &edit).await;
+}
