@@ -133,7 +133,7 @@ returns bigint
 language plpgsql security definer set search_path = pg_catalog, pg_temp set enable_seqscan = off set jit = off as $$
 declare
     -- This comes first, so that no caller can hold another's idempotency key even for a moment.
-    payer record := ledger_private.own_account(coalesce(tidewater_private.account(sender collate "default"), sender) collate "C");
+    payer record := ledger_private.own_sender(sender collate "C", key collate "C");
 begin
     return tidewater.pay(key, sender, destination, recipient, asset, amount, reference, expires_at);
 end $$;

@@ -1,4 +1,4 @@
-//! Upgrading a database that has schema version 6, 19 or 20, and installing again.
+//! Upgrading a database that has schema version 6, 19, 20 or 21, and installing again.
 
 use tidewater_connector::api::ConnectorError;
 use tidewater_postgres::{
@@ -106,6 +106,51 @@ const VERSION_20: &str = concat!(
     include_str!("../released/version_20/roles.sql"),
     r#"
     insert into tidewater_private.migrations select generate_series(1, 20);
+    grant bank_agent to ledger_agent; grant bank_app to ledger_app;
+    select ledger.deposit('{alice}', 'EUR', 100), ledger.assign('{alice}', 'ledger_app', null);
+    select tidewater_private.open(7, 'london');
+    select tidewater_private.commit(7, 1, '{"releases": {}, "ledgers": [{"name": "paris", "max_data": 99}],
+        "assets": [{"name": "EUR", "decimals": 2, "home": "paris"}], "effects": []}', '{}', '{}', '{}')"#,
+);
+
+/// What version 21 installed under the prefix `bank`, before its first revision.
+const VERSION_21: &str = concat!(
+    "set tidewater.role_prefix = 'bank'; set tidewater.existing_objects = '{}';",
+    "set tidewater.earlier_functions = '[]'; set search_path = pg_catalog;",
+    include_str!("../../sql/bootstrap.sql"),
+    include_str!("../../sql/functions/text.sql"),
+    include_str!("../../sql/functions/statistics.sql"),
+    include_str!("../../sql/migrations/006_tables.sql"),
+    include_str!("../../sql/migrations/019_tables.sql"),
+    include_str!("../../sql/migrations/020_tables.sql"),
+    include_str!("../../sql/migrations/021_tables.sql"),
+    include_str!("../../sql/functions/keys.sql"),
+    include_str!("../../sql/functions/views.sql"),
+    include_str!("../released/version_21/send_gate.sql"),
+    include_str!("../../sql/functions/requests.sql"),
+    include_str!("../../sql/functions/debit.sql"),
+    include_str!("../released/version_21/pay.sql"),
+    include_str!("../../sql/functions/pay_many.sql"),
+    include_str!("../../sql/functions/sequencer.sql"),
+    include_str!("../../sql/functions/outcomes.sql"),
+    include_str!("../../sql/functions/apply.sql"),
+    include_str!("../released/version_21/effects.sql"),
+    include_str!("../../sql/functions/quotas.sql"),
+    include_str!("../../sql/functions/restores.sql"),
+    include_str!("../../sql/functions/durability.sql"),
+    include_str!("../released/version_21/connector.sql"),
+    include_str!("../../sql/functions/prune.sql"),
+    include_str!("../../sql/example/006_tables.sql"),
+    include_str!("../../sql/example/019_tables.sql"),
+    include_str!("../../sql/example/020_tables.sql"),
+    include_str!("../../sql/example/021_tables.sql"),
+    include_str!("../../sql/example/accounts.sql"),
+    include_str!("../../sql/example/credits.sql"),
+    include_str!("../../sql/example/views.sql"),
+    include_str!("../released/version_21/example_pay.sql"),
+    include_str!("../../sql/roles.sql"),
+    r#"
+    insert into tidewater_private.migrations values (21);
     grant bank_agent to ledger_agent; grant bank_app to ledger_app;
     select ledger.deposit('{alice}', 'EUR', 100), ledger.assign('{alice}', 'ledger_app', null);
     select tidewater_private.open(7, 'london');
@@ -229,7 +274,7 @@ async fn an_upgraded_schema_has_the_functions_views_and_columns_of_a_new_one() {
         union all select definition from pg_views where schemaname ~ '^(tidewater|ledger)'
         union all select concat_ws(' ', table_schema, table_name, column_name, udt_name)
                   from information_schema.columns where table_schema ~ '^(tidewater|ledger)' order by 1";
-    for schema in [VERSION_6, VERSION_19, VERSION_20] {
+    for schema in [VERSION_6, VERSION_19, VERSION_20, VERSION_21] {
         let ledger = Ledger::start().await;
         let owner = install_released(&ledger, schema).await;
         install(&bank(&ledger, Login::Owner), InstallOptions::default()).await.unwrap();
@@ -485,4 +530,41 @@ async fn restrict_view(owner: &Client, view: &str, condition: &str) {
     let edit =
         format!("create or replace view {view} as select * from ({query}) v where {condition}");
     run(owner, &edit).await;
+}
+
+// wclient-6
+#[tokio::test]
+async fn a_repeat_returns_its_id_although_the_owner_now_rejects_its_address() {
+    for schema in [VERSION_20, VERSION_21] {
+        let ledger = Ledger::start().await;
+        let owner = install_released(&ledger, schema).await;
+        let app = bank(&ledger, Login::App).connect().await.unwrap();
+        let rent = pay("rent", "alice", "5");
+        let id = run(&app, &rent).await;
+        let close = "update ledger_private.accounts set closed = true;
+                     create or replace function tidewater_private.account(address text) returns text
+                     language plpgsql stable as $$ begin raise 'the account is closed'; end $$";
+        run(&owner, close).await;
+        install(&bank(&ledger, Login::Owner), InstallOptions::default()).await.unwrap();
+        assert_eq!(run(&owner, &rent.replace("ledger.", "tidewater.")).await, id);
+        assert_eq!(run(&app, &rent).await, id);
+        assert_fails(&app, &pay("new", "alice", "5"), "the account is closed").await;
+    }
+}
+
+#[tokio::test]
+async fn a_revision_stops_neither_the_agent_nor_an_application_and_keeps_the_owners_checks() {
+    let ledger = Ledger::start().await;
+    let owner = install_released(&ledger, VERSION_21).await;
+    let source = run(&owner, "select pg_get_functiondef('ledger.pay'::regproc)").await;
+    run(&owner, &source.replace("begin", "begin assert amount < 50, 'too much';")).await;
+    let app = bank(&ledger, Login::App).connect().await.unwrap();
+    let mut agent = Agent::new(bank(&ledger, Login::Agent));
+    agent.open().await.unwrap();
+    for key in ["before", "revised", "installed again"] {
+        run(&app, &pay(key, "alice", "5")).await;
+        assert_fails(&app, &pay("large", "alice", "50"), "too much").await;
+        assert_eq!(references(&agent.take(9).await), [key]);
+        install(&bank(&ledger, Login::Owner), InstallOptions::default()).await.unwrap();
+    }
 }

@@ -1,0 +1,174 @@
+-- The example ledger's payments: the owner's function `debit`, and the functions that applications call.
+
+-- The server and the table of entries. No session outlasts either, so a plan may keep the result.
+create or replace function ledger_private.this_table() returns text
+language plpgsql immutable as $$
+begin
+    return (select system_identifier from pg_control_system()) || '/' || 'ledger_private.entries'::regclass::oid;
+end $$;
+
+create or replace function ledger_private.too_little(payer text, currency text, balance numeric, due numeric) returns text
+language sql stable
+return format('%L has %s %s, and cannot pay %s', payer, balance, currency, due);
+
+-- Adds to an account's debits, under the lock of its row, and fails if they would exceed its credits.
+-- The error's detail is the balance.
+create or replace function ledger_private.debit(payer text, currency text, due numeric) returns void
+language plpgsql as $$
+declare
+    balance numeric;
+    is_copy boolean;
+begin
+    insert into ledger_private.totals as t (account, asset, debited, summed_in) values (payer, currency, due, ledger_private.this_table())
+    on conflict (account, asset) do update set debited = t.debited + due
+    returning credited - debited, summed_in is distinct from ledger_private.this_table() into balance, is_copy;
+    if balance < 0 then
+        if is_copy then
+            update ledger_private.totals set (summed, summed_before, summed_in) = (0, '0', ledger_private.this_table())
+            where account = payer and asset = currency;
+        end if;
+        update ledger_private.totals t
+        set (credited, summed, summed_before) = (
+            select t.summed + coalesce(sum(e.amount), 0),
+                   t.summed + coalesce(sum(e.amount) filter (where e.xid < (select pg_snapshot_xmin(pg_current_snapshot()))), 0),
+                   greatest(t.summed_before, pg_snapshot_xmin(pg_current_snapshot()))
+            from ledger_private.all_credits e where e.account = payer and e.asset = currency and e.xid >= t.summed_before)
+        where account = payer and asset = currency
+        returning credited - debited into balance;
+    end if;
+    if balance < 0 then
+        raise check_violation using message = ledger_private.too_little(payer, currency, balance + due, due), detail = balance + due;
+    end if;
+end $$;
+
+-- Makes an account's first debit in an asset if its oldest deposit covers it, and says whether it did.
+create or replace function ledger_private.first_debit(payer text, currency text, due numeric) returns boolean
+language plpgsql as $$
+begin
+    insert into ledger_private.totals (account, asset, debited, credited)
+    select payer, currency, due, amount
+    from (select amount from ledger_private.entries where credit = payer and asset = currency and not is_summarized limit 1) oldest
+    where amount >= due and not exists (select from ledger_private.totals where account = payer and asset = currency)
+    on conflict do nothing;
+    return found;
+end $$;
+
+-- The owner's function: checks each new send's account, and debits it. The rows are locked in one order.
+create or replace function tidewater_private.debit(payments tidewater_private.payment[])
+returns table (index integer, account text, refusal text)
+language plpgsql as $$
+declare
+    p tidewater_private.payment := payments[1];
+    due record;
+    balance text;
+    spent numeric;
+    refusals text[] := '{}';
+begin
+    -- The usual single payment has no rate limit, and the credits that were summed earlier cover it.
+    if cardinality(payments) = 1 and p.asset is not null then
+        perform from ledger_private.accounts where address = p.sender and not closed and bytes_per_s is null;
+    end if;
+    if found then
+        update ledger_private.totals t set debited = debited + trim_scale(p.amount)
+        where t.account = p.sender and asset = p.asset and debited + p.amount <= credited;
+        if not found then
+            if not ledger_private.first_debit(p.sender collate "C", p.asset, trim_scale(p.amount)) then
+                perform ledger_private.debit(p.sender collate "C", p.asset, trim_scale(p.amount));
+            end if;
+        end if;
+        insert into ledger_private.entries (send, debit, credit, asset, amount, step, is_summarized)
+        values (p.send, p.sender, 'clearing:' || p.destination, p.asset, trim_scale(p.amount), null, true);
+        index := p.index;
+        account := p.sender;
+        return next;
+        return;
+    end if;
+
+    for due in
+        select * from (
+            -- A message takes 384 bytes of its lane's budget, besides its data.
+            select sender collate "C", asset collate "C", sum(trim_scale(amount)) as amount, count(*)::integer as count,
+                   sum(384 + octet_length(reference)) as bytes, min(384 + octet_length(reference)) as least_bytes
+            from unnest(payments) group by 1, 2) sums
+        left join lateral (select closed, bytes_per_s from ledger_private.accounts where address = sender limit 1) a on true
+        order by sender, asset
+    loop
+        if due.closed is not false then
+            raise invalid_parameter_value using message = format('there is no open account %L', due.sender);
+        elsif due.bytes_per_s is not null then
+            -- A charge passes whatever its size, so one payment is charged after the others.
+            perform ledger_private.limit_rate(due.sender, bytes * interval '1 s' / due.bytes_per_s)
+            from unnest(array[due.bytes - due.least_bytes, due.least_bytes]) bytes where bytes > 0;
+        end if;
+        -- Only a large group is worth a subtransaction. `pay_many` soon finds the refusals in a small one.
+        if due.asset is not null and due.count < 64 then
+            perform ledger_private.debit(due.sender, due.asset, due.amount);
+        elsif due.asset is not null then
+            begin
+                perform ledger_private.debit(due.sender, due.asset, due.amount);
+            exception when check_violation then
+                get stacked diagnostics balance = pg_exception_detail;
+                spent := 0;
+                for p in select * from unnest(payments) where sender = due.sender and asset = due.asset loop
+                    if spent + p.amount <= balance::numeric then
+                        spent := spent + trim_scale(p.amount);
+                    else
+                        refusals[p.index] := ledger_private.too_little(p.sender, p.asset, balance::numeric - spent, trim_scale(p.amount));
+                    end if;
+                end loop;
+                perform ledger_private.debit(due.sender, due.asset, spent);
+            end;
+        end if;
+    end loop;
+    insert into ledger_private.entries (send, debit, credit, asset, amount, step, is_summarized)
+    select send, sender, 'clearing:' || destination, asset, trim_scale(amount), null, true
+    from unnest(payments) given where asset is not null and refusals[given.index] is null;
+    return query select given.index, sender, refusals[given.index] from unnest(payments) given;
+end $$;
+
+-- Debits the sender and sends the payment, both or neither, and returns the send's id.
+create or replace function ledger.pay(key text, sender text, destination text, recipient text, asset text, amount numeric,
+                                      reference text default '', expires_at timestamptz default null)
+returns bigint
+language plpgsql security definer set search_path = pg_catalog, pg_temp set enable_seqscan = off set jit = off as $$
+declare
+    -- This comes first, so that no caller can hold another's idempotency key even for a moment.
+    payer record := ledger_private.own_account(coalesce(tidewater_private.account(sender collate "default"), sender) collate "C");
+begin
+    return tidewater.pay(key, sender, destination, recipient, asset, amount, reference, expires_at);
+end $$;
+
+-- Makes each payment of a set as `pay` would, and returns each one's id or error.
+create or replace function ledger.pay_many(requests tidewater.request[]) returns setof tidewater.result
+language plpgsql security definer set search_path = pg_catalog, pg_temp set enable_seqscan = off set jit = off
+set plan_cache_mode = force_generic_plan as $$
+declare
+    address text;
+    payer record;
+    denied text[];
+begin
+    for address in select distinct sender from unnest(requests) loop
+        begin
+            payer := ledger_private.own_account(coalesce(tidewater_private.find_account(address), address) collate "C");
+        exception when insufficient_privilege then
+            denied := denied || address;
+        end;
+    end loop;
+    if denied is null then
+        return query select * from tidewater.pay_many(requests);
+        return;
+    end if;
+    return query
+    with checked as (
+        select r, (r).sender in (select unnest(denied)) as is_denied, row_number() over () as index
+        from (select unnest(requests) as r) given)
+    select s.index, s.id, case when is_denied then '42501' else s.error_code end,
+           case when is_denied then format('permission denied: the account is not assigned to %s', session_user) else s.error end
+    from tidewater.pay_many(array(select case when is_denied is not true then r end from checked order by index)) s
+    join checked using (index) order by index;
+end $$;
+
+-- Sends a notice, and returns the send's id.
+create or replace function ledger.notify(key text, sender text, destination text, recipient text, message text) returns bigint
+language sql
+return ledger.pay(key, sender, destination, recipient, null, null, message, null);
