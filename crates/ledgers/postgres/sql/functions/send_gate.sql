@@ -19,14 +19,25 @@ begin
     return (pg_stat_file('PG_VERSION')).change;
 end $$;
 
--- Where the send ids and the shown steps begin since the latest restore: above any that a lost history has used.
+-- Where the shown steps begin since the latest restore: above any that a lost history has used.
 -- The agent's number of a step, which `last_step` has, lacks this.
 create or replace function tidewater_private.era_offset() returns bigint
 language plpgsql stable as $$
 begin
-    return (select case when last_restored_send is null then 0 else least(restored_era, 1e6) * 1e12 end
-            from tidewater_private.send_gate);
+    return (select step_offset from tidewater_private.send_gate);
 end $$;
+
+-- More steps than a lost history can have shown, if the ledger is `eras` ahead of its backup. It is no greater,
+-- since an owner may store steps as `integer`. A busy ledger makes up to about 200 in a second.
+create or replace function tidewater_private.lost_steps_bound(eras numeric) returns bigint
+language sql stable as $$
+    -- Logs 0 and 2 have the recent steps and the blocks, by height. The last three may be from after the restore.
+    select least(eras, 1e6) * 1e8 + 200 * greatest(extract(epoch from now() - max(stored_at)), 0)
+    from unnest('{0, 2}'::integer[]) wanted, lateral (
+        select stored_at from tidewater_private.records
+        where log = wanted and position <= (select max(position) - 3 from tidewater_private.records where log = 0)
+        order by position desc limit 1) newest
+$$;
 
 -- Records which sends are from before a restore, in the first step that reports the `era` which that restore began.
 -- The recovery's step has closed the gate by then. A deferred lane's reconciliation closes it again, and marks nothing.
@@ -36,6 +47,7 @@ language plpgsql as $$
 declare
     gate tidewater_private.send_gate;
     undecided text;
+    id_offset constant bigint := least(era, 1e6) * 1e12;
 begin
     select * into gate from tidewater_private.send_gate;
     if era <= gate.restored_era then
@@ -51,12 +63,13 @@ begin
                 'the recovery waits for prepared transactions that have sends: commit or roll back ' || undecided;
         end if;
         gate.last_restored_send := (select case when is_called then last_value else 0 end from tidewater_private.sends_id_seq);
+        gate.step_offset := gate.step_offset + tidewater_private.lost_steps_bound(era - gate.restored_era);
     end if;
     update tidewater_private.send_gate g
-    set restored_era = era, last_restored_send = gate.last_restored_send,
+    set restored_era = era, last_restored_send = gate.last_restored_send, step_offset = gate.step_offset,
         written_as = tidewater_private.written_as(g.tableoid, pg_current_xact_id()::xid);
-    if gate.last_restored_send < tidewater_private.era_offset() then
-        perform setval('tidewater_private.sends_id_seq', tidewater_private.era_offset());
+    if gate.last_restored_send < id_offset then
+        perform setval('tidewater_private.sends_id_seq', id_offset);
     end if;
 end $$;
 

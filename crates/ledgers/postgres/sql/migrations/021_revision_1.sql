@@ -1,3 +1,11 @@
 -- Revision 1 of version 21. The agent goes on working during a revision, and so do applications.
 
 alter table tidewater_private.migrations add revision integer not null default 0;
+
+-- What the views add to the agent's number of a step (send_gate.sql). An update of the row would look like a restore.
+do $$ begin
+    lock table tidewater_private.send_gate;
+    execute format('alter table tidewater_private.send_gate add step_offset bigint not null default %L', (
+        select case when last_restored_send is null then 0 else least(restored_era, 1e6) * 1e12 end::bigint
+        from tidewater_private.send_gate));
+end $$;

@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use tidewater_connector::api::{
-    CommitRequest, Connector, ConnectorError, LostPayment, PollRequest,
+    CommitRequest, Connector, ConnectorError, LostPayment, PollRequest, Record,
 };
 use tidewater_postgres::{InstallOptions, Login, PostgresConnector, install};
 
-use crate::fixture::{Ledger, assert_fails, pay, references, run, taking, wait_until};
+use crate::fixture::{
+    Ledger, applying, assert_fails, pay, references, run, taking, transfer, wait_until,
+};
 use crate::standby;
 
 const UNCHECKED: &str = "until its agent has passed the restore check";
@@ -109,4 +111,21 @@ async fn the_agent_refuses_a_database_in_which_anybody_may_pay_until_it_is_insta
     let direct = pay("direct", "alice", "1").replace("ledger.", "tidewater.");
     assert_fails(&ledger.app, &direct, "permission denied").await;
     run(&ledger.app, &pay("checked", "alice", "1")).await;
+}
+
+// ufix-5
+#[tokio::test]
+async fn the_steps_after_a_restore_pass_those_of_a_busy_month_and_fit_an_integer() {
+    let mut ledger = Ledger::start().await;
+    for position in 2..=6 {
+        if position == 5 {
+            let age = "update tidewater_private.records set stored_at = now() - interval '30 days'";
+            run(&ledger.owner, age).await;
+        }
+        let records = vec![Record { log: 0, position, data: "input".into() }];
+        let step = applying([transfer(position, "bob", 1)]);
+        ledger.agent.step(CommitRequest { records, numbered_era: position / 6, ..step }).await;
+    }
+    let step = run(&ledger.app, "select max(step) from tidewater.received").await;
+    assert!(step.parse::<i32>().unwrap() > 200 * 30 * 86_400, "{step}");
 }

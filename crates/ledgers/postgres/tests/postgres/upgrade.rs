@@ -1,6 +1,6 @@
 //! Upgrading a database that has schema version 6, 19, 20 or 21, and installing again.
 
-use tidewater_connector::api::ConnectorError;
+use tidewater_connector::api::{CommitRequest, ConnectorError};
 use tidewater_postgres::{
     Database, InstallOptions, Login, SCHEMA_VERSION, install, tokio_postgres::Client,
     try_migrations,
@@ -567,4 +567,20 @@ async fn a_revision_stops_neither_the_agent_nor_an_application_and_keeps_the_own
         assert_eq!(references(&agent.take(9).await), [key]);
         install(&bank(&ledger, Login::Owner), InstallOptions::default()).await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_revision_keeps_the_steps_of_an_earlier_restore() {
+    let ledger = Ledger::start().await;
+    let owner = install_released(&ledger, VERSION_21).await;
+    let mut agent = Agent::new(bank(&ledger, Login::Agent));
+    agent.open().await.unwrap();
+    for (sequence, numbered_era) in (0..).zip([1, 1, 2]) {
+        agent
+            .step(CommitRequest { numbered_era, ..applying([transfer(sequence, "alice", 1)]) })
+            .await;
+        install(&bank(&ledger, Login::Owner), InstallOptions::default()).await.unwrap();
+    }
+    let steps = run(&owner, "select step from tidewater.received order by sequence").await;
+    assert_eq!(steps, "1000000000002\n1000000000003\n1000100000004");
 }
