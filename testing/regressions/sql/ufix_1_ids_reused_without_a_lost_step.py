@@ -1,11 +1,9 @@
 # test: send_ids_are_not_reused_after_a_restore_that_lost_no_step
-#   fails with: of their ids are `delivered`
 #   bug: ufix-1
-"""A restore that loses confirmed sends, but no step, still gives their ids to other payments.
+"""A restore that loses confirmed sends, but no step, must give their ids to no other payments.
 
 The agent is down from before the backup until the database is lost, and the database takes sends
-meanwhile. The copy is noticed, and refuses sends until the agent has checked it. But no era begins,
-so the ids stay the backup's.
+meanwhile. The copy is noticed, and refuses sends until the agent has checked it. But no era begins.
 
 The control lets the agent make steps after the backup, and follows the runbook.
 """

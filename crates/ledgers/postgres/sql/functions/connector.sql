@@ -143,6 +143,7 @@ declare
     last tidewater_private.last_step;
     received record;
     shown_step bigint;
+    is_copy boolean;
 begin
     perform tidewater_private.require_durability();
     if request @> '{"needs_second_copy": true}' then
@@ -151,6 +152,7 @@ begin
     perform set_config('tidewater.raises', request ->> 'raises', true);
     last := tidewater_private.begin_step(held_lease, this_step, request, logs, positions, blobs);
     last.step := this_step;
+    is_copy := (select tidewater_private.is_copy(g, g.xmin) from tidewater_private.send_gate g);
     perform tidewater_private.set_gate(request @> '{"is_restoring": true}');
     perform tidewater_private.mark_restored_sends(coalesce((request ->> 'numbered_era')::numeric, 0));
     shown_step := this_step + tidewater_private.era_offset();
@@ -178,6 +180,11 @@ begin
     last.taken := tidewater_private.take_all(request -> 'takes');
     insert into tidewater_private.last_step select (last).*;
     perform tidewater_private.restore_durability();
+    -- A copy that lacks no step may still lack sends, whose ids must not be used again. No rollback undoes
+    -- this, so it follows all that may fail.
+    if is_copy then
+        perform setval('tidewater_private.sends_id_seq', nextval('tidewater_private.sends_id_seq') + 100000000);
+    end if;
     return tidewater_private.result(last);
 end $$;
 

@@ -19,6 +19,14 @@ begin
     return (pg_stat_file('PG_VERSION')).change;
 end $$;
 
+-- Whether this is another copy of the database than the one in which `writer` wrote the gate's row. Null means no.
+create or replace function tidewater_private.is_copy(gate tidewater_private.send_gate, writer xid) returns boolean
+language plpgsql as $$
+begin
+    return gate.written_as <> tidewater_private.written_as('tidewater_private.send_gate'::regclass, writer)
+        or gate.files_made_at <> tidewater_private.files_made_at();
+end $$;
+
 -- Where the shown steps begin since the latest restore: above any that a lost history has used.
 -- The agent's number of a step, which `last_step` has, lacks this.
 create or replace function tidewater_private.era_offset() returns bigint
@@ -117,9 +125,7 @@ declare
     gate record;
     problem text;
 begin
-    select g.is_restoring,
-           g.written_as <> tidewater_private.written_as(g.tableoid, g.xmin)
-               or g.files_made_at <> tidewater_private.files_made_at() as is_copy,
+    select g.is_restoring, tidewater_private.is_copy(g, g.xmin),
            (select sender from tidewater_private.lost_payments where sender = any (accounts collate "C") limit 1) as debtor
     into gate from tidewater_private.send_gate g;
     if gate.is_restoring then
