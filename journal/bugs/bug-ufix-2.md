@@ -1,11 +1,13 @@
-# ufix-2: a listener misses an outcome from between a restore and its era (open)
+# ufix-2: a listener missed an outcome from between a restore and its era
 
 **How it showed.** After a second restore, a listener that kept its `last` missed the outcome of the runbook's early `resolve`.
 
 **Who found it.** An outside check of recent fixes.
 
-**Cause.** That outcome is numbered before the new era's offset exists.
+**Cause.** That outcome went into the recovery's step, but only the step after it reports the new era, and so has its offset. A pending return, as after `return_doubt`, had the same fault.
 
-**Fix.** None yet. The era's first step could number such outcomes again.
+**Fix.** A step that may be a recovery leaves both to the next. Numbering them again afterwards was not tried, since it would change rows that a listener may have read.
 
-**Test.** `ufix_2_*.py`, which is expected to fail.
+**Tests.** `ufix_2_listener_misses_step_2.py` and `a_send_that_is_returned_before_the_recovery_is_shown_in_the_new_era`.
+
+**Cost.** They come one step later.

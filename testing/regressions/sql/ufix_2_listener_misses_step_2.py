@@ -1,11 +1,10 @@
 # test: a_listener_gets_an_outcome_from_between_a_restore_and_its_era
-#   fails with: BUG: a new outcome has step
 #   bug: ufix-2
-"""A listener that keeps its `last`, as postgres.md now says, misses an outcome of the runbook's
-step 2.
+"""A listener that keeps its `last`, as postgres.md says, must not miss an outcome of the
+runbook's step 2.
 
 The backup has a send in doubt. Step 2 has the owner `resolve(ID, true)` it before the order, so its
-outcome gets the backup's next step, without the new era's offset.
+outcome is made before the new era's offset is known.
 
 The control lowers `last` to the backup's, as the guide of 5a7d5a61 says.
 """

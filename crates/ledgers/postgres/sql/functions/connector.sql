@@ -79,6 +79,7 @@ begin
         return null;
     end if;
     update tidewater_private.lease set lease = new_lease, ledger = name, written_by = server || '/' || pg_current_xact_id()::xid;
+    perform set_config('tidewater.opened_at', step::text, false) from tidewater_private.last_step;
     perform set_config('tidewater.column_types', tidewater_private.column_types(), false);
     perform tidewater_private.restore_durability();
     return (select tidewater_private.result(s) from tidewater_private.last_step s);
@@ -142,6 +143,12 @@ language plpgsql security definer set search_path = pg_catalog, pg_temp set jit 
 declare
     last tidewater_private.last_step;
     received record;
+    -- A recovery is its session's first step, and only the next has the new era's offset. Listeners may be past
+    -- this one, so it leaves the owner's outcomes and the pending returns to the next.
+    may_be_recovery constant boolean := request @> '{"is_restoring": true}'
+        and current_setting('tidewater.opened_at', true) is not distinct from (this_step - 1)::text;
+    -- The step that `resolve` and `return_doubt` have given their outcomes.
+    expected_step bigint;
     shown_step bigint;
     is_copy boolean;
 begin
@@ -154,8 +161,13 @@ begin
     last.step := this_step;
     is_copy := (select tidewater_private.is_copy(g, g.xmin) from tidewater_private.send_gate g);
     perform tidewater_private.set_gate(request @> '{"is_restoring": true}');
+    expected_step := this_step + tidewater_private.era_offset();
     perform tidewater_private.mark_restored_sends(coalesce((request ->> 'numbered_era')::numeric, 0));
     shown_step := this_step + tidewater_private.era_offset();
+    if may_be_recovery or shown_step <> expected_step then
+        update tidewater_private.outcomes set step = shown_step + may_be_recovery::integer where step = expected_step;
+        request := request || jsonb_build_object('defers_returns', may_be_recovery);
+    end if;
     if shown_step <> this_step then
         effects := array(select (shown_step, index, kind, source, sequence, sender, recipient, asset, amount,
                                  reference, send)::tidewater_private.effect from unnest(effects));

@@ -31,7 +31,8 @@ create or replace function tidewater_private.due_returns(this_step bigint, reque
 language plpgsql set enable_seqscan = off set plan_cache_mode = force_generic_plan as $$
 declare
     returned bigint[] := array(select send from jsonb_to_recordset(request -> 'returned') r (send bigint))
-        || array(select send from tidewater_private.pending_returns where retry_at <= now() order by retry_at limit 64);
+        || array(select send from tidewater_private.pending_returns
+                 where retry_at <= now() and not request @> '{"defers_returns": true}' order by retry_at limit 64);
     max_returns integer := request ->> 'max_returns';
 begin
     if returned = '{}' then

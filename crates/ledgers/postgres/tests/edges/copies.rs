@@ -129,3 +129,24 @@ async fn the_steps_after_a_restore_pass_those_of_a_busy_month_and_fit_an_integer
     let step = run(&ledger.app, "select max(step) from tidewater.received").await;
     assert!(step.parse::<i32>().unwrap() > 200 * 30 * 86_400, "{step}");
 }
+
+// ufix-2
+#[tokio::test]
+async fn a_send_that_is_returned_before_the_recovery_is_shown_in_the_new_era() {
+    let mut ledger = Ledger::start().await;
+    let id = run(&ledger.app, &pay("rent", "alice", "10")).await;
+    ledger.agent.take(1).await;
+    let give_back = format!(
+        "insert into tidewater_private.doubts values ({id}, 2); select tidewater_private.return_doubt({id})"
+    );
+    assert_eq!(run(&ledger.owner, &give_back).await, "t");
+    ledger.agent.open().await.unwrap();
+    for numbered_era in [0, 1] {
+        let step = CommitRequest { is_restoring: true, numbered_era, ..Default::default() };
+        ledger.agent.step(step).await;
+    }
+    for view in ["outcomes", "received"] {
+        let unseen = format!("select send from tidewater.{view} where step > 1000000");
+        assert_eq!(run(&ledger.app, &unseen).await, id);
+    }
+}
