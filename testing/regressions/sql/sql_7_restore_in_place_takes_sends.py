@@ -1,14 +1,21 @@
 # test: a_database_that_is_restored_in_place_takes_no_send
+#   bug: sql-7
+# test: a_database_that_is_restored_from_a_template_takes_no_send
+#   arguments: --template
+#   bug: sql-7
+# test: a_database_that_is_restored_from_a_disks_snapshot_takes_no_send
+#   arguments: --snapshot
 #   fails with: BUG: a restored database took a new send
 #   bug: sql-7
-"""Files that are restored in place, as by `rsync -a --delete`, are not recognised as a copy.
+"""Files that are restored in place, as by `rsync -a --delete`, must be recognised as a copy.
 
 The owner has `pg_stat_file`. An account spends all that it has after the backup, and again after
 the restore, before the agent is started. The script uses rsync if it is installed, and otherwise
 copies by rsync's rule.
 
 With `--template`, the backup is made by `CREATE DATABASE ... TEMPLATE` instead, and is renamed
-back. The control empties the data directory before it copies the files.
+back. With `--snapshot` only the files' contents go back, so that their times show no restore, as on
+a disk's snapshot. The control empties the data directory before it copies the files.
 """
 
 import os
@@ -16,6 +23,7 @@ import shutil
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 from common import (
     CONTROL,
@@ -33,7 +41,21 @@ from common import (
 )
 
 
+def roll_back(backup, data):
+    for path in sorted(data.rglob("*"), reverse=True):
+        if not (backup / path.relative_to(data)).exists():
+            path.rmdir() if path.is_dir() else path.unlink()
+    for old in filter(Path.is_file, backup.rglob("*")):
+        path = data / old.relative_to(backup)
+        if not path.exists():
+            subprocess.run(["cp", "-a", old, path], check=True)
+        elif path.read_bytes() != old.read_bytes():
+            path.write_bytes(old.read_bytes())
+
+
 def restore(backup, data):
+    if "--snapshot" in sys.argv and not CONTROL:
+        return roll_back(backup, data)
     if shutil.which("rsync"):
         return subprocess.run(["rsync", "-a", "--delete", f"{backup}/", f"{data}/"], check=True)
     for path in sorted(data.rglob("*"), reverse=True):

@@ -19,12 +19,38 @@ begin
     return (pg_stat_file('PG_VERSION')).change;
 end $$;
 
+-- When files were last restored over this server's, or null. That leaves the files alone that never change. But a
+-- tool that keeps modification times makes the others' change times the later ones, until the server writes them.
+-- `pg_xact` is written once in a million transactions. The index is for a tool that changes no directory.
+create or replace function tidewater_private.files_restored_at() returns timestamptz
+language plpgsql as $$
+begin
+    if not has_function_privilege('pg_stat_file(text)'::regprocedure, 'execute') then
+        return null;
+    end if;
+    return (select max(change) from unnest(array['pg_xact', pg_relation_filepath('tidewater_private.records_pkey')]) path,
+                                    pg_stat_file(path) where change > modification);
+-- A server may keep its tables elsewhere than in files.
+exception when undefined_file then
+    return null;
+end $$;
+
+-- This tells a database from its template, which has the same rows and tables.
+create or replace function tidewater_private.this_database() returns oid
+language plpgsql stable as $$
+begin
+    return (select oid from pg_database where datname = current_database());
+end $$;
+
 -- Whether this is another copy of the database than the one in which `writer` wrote the gate's row. Null means no.
 create or replace function tidewater_private.is_copy(gate tidewater_private.send_gate, writer xid) returns boolean
 language plpgsql as $$
 begin
     return gate.written_as <> tidewater_private.written_as('tidewater_private.send_gate'::regclass, writer)
-        or gate.files_made_at <> tidewater_private.files_made_at();
+        or gate.written_as is not null and gate.database <> tidewater_private.this_database()
+        or gate.files_made_at <> tidewater_private.files_made_at()
+        or gate.files_made_at is not null
+           and tidewater_private.files_restored_at() > coalesce(gate.files_restored_at, '-infinity');
 end $$;
 
 -- Where the shown steps begin since the latest restore: above any that a lost history has used.
@@ -87,9 +113,11 @@ language plpgsql as $$
 begin
     update tidewater_private.send_gate g
     set is_restoring = restoring, files_made_at = tidewater_private.files_made_at(),
+        files_restored_at = tidewater_private.files_restored_at(), database = tidewater_private.this_database(),
         written_as = tidewater_private.written_as(g.tableoid, pg_current_xact_id()::xid)
     where (g.is_restoring, g.files_made_at, g.written_as) is distinct from
-          (restoring, tidewater_private.files_made_at(), tidewater_private.written_as(g.tableoid, g.xmin));
+          (restoring, tidewater_private.files_made_at(), tidewater_private.written_as(g.tableoid, g.xmin))
+       or tidewater_private.is_copy(g, g.xmin);
 end $$;
 
 -- Records what is not yet known of this copy, so that a backup from before the next step is recognised too.
@@ -97,7 +125,7 @@ end $$;
 create or replace function tidewater_private.initialize_gate() returns void
 language sql as $$
     select tidewater_private.set_gate(g.is_restoring) from tidewater_private.send_gate g
-    where g.files_made_at is null and (g.written_as <> tidewater_private.written_as(g.tableoid, g.xmin)) is not true
+    where g.files_made_at is null and tidewater_private.is_copy(g, g.xmin) is not true
 $$;
 
 -- Makes sends look for pruned keys from now on. The new version of the row vouches for no other copy than the old.

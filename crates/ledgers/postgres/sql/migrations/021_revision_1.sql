@@ -9,3 +9,9 @@ do $$ begin
         select case when last_restored_send is null then 0 else least(restored_era, 1e6) * 1e12 end::bigint
         from tidewater_private.send_gate));
 end $$;
+
+-- More of the copy in which the agent last made a step (send_gate.sql).
+do $$ begin
+    execute format('alter table tidewater_private.send_gate add files_restored_at timestamptz, add database oid default %L',
+                   (select oid from pg_database where datname = current_database()));
+end $$;
