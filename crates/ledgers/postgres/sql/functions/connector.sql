@@ -151,6 +151,11 @@ declare
     expected_step bigint;
     shown_step bigint;
     is_copy boolean;
+    -- The connector's settings (connection.rs), which a RESET ALL in the owner's code would undo for the session.
+    settings constant jsonb := (
+        select jsonb_object_agg(name, current_setting(name, true))
+        from unnest('{search_path, default_transaction_isolation, lock_timeout, statement_timeout,
+                      idle_session_timeout, transaction_timeout}'::text[]) name);
 begin
     perform tidewater_private.require_durability();
     if request @> '{"needs_second_copy": true}' then
@@ -192,6 +197,7 @@ begin
     last.taken := tidewater_private.take_all(request -> 'takes');
     insert into tidewater_private.last_step select (last).*;
     perform tidewater_private.restore_durability();
+    perform set_config(key, value, false) from jsonb_each_text(settings) where value <> current_setting(key, true);
     -- A copy that lacks no step may still lack sends, whose ids must not be used again. No rollback undoes
     -- this, so it follows all that may fail.
     if is_copy then
