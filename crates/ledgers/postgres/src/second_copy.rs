@@ -22,22 +22,20 @@ const CATCH_UP: Duration = Duration::from_secs(5);
 const PROMPT_FLUSHES: u32 = 3;
 
 /// PostgreSQL may show the receivers to the agent's role, or else to the schema's owner.
+/// A reload can change the server's timeout at any time, so each reading has it.
 const REPLICATION: &str = "
-    select * from tidewater_private.replication() where pg_has_role('pg_read_all_stats', 'usage')
-    union all
-    select * from tidewater_private.replication_as_owner() where not pg_has_role('pg_read_all_stats', 'usage')";
+    select *, nullif(extract(epoch from current_setting('wal_sender_timeout')::interval) * 1000, 0)::bigint as timeout_ms
+    from (select * from tidewater_private.replication() where pg_has_role('pg_read_all_stats', 'usage')
+          union all
+          select * from tidewater_private.replication_as_owner() where not pg_has_role('pg_read_all_stats', 'usage')) shown";
 
-/// The size of a segment in bytes, and the server's timeout in milliseconds, if it has one.
-const SETTINGS: &str = "
-    select (select setting::bigint from pg_settings where name = 'wal_segment_size'),
-           (select nullif(setting::bigint, 0) from pg_settings where name = 'wal_sender_timeout')";
+const SEGMENT_BYTES: &str =
+    "select setting::bigint from pg_settings where name = 'wal_segment_size'";
 
 /// The check for the commits of one connection.
 pub(crate) struct SecondCopy {
     replication: Statement,
     segment_bytes: i64,
-    /// A time in which the server asks a receiver for at most one report.
-    window: Duration,
     /// The physical receivers, by the process id of their WAL senders.
     receivers: Mutex<BTreeMap<i32, Receiver>>,
 }
@@ -48,6 +46,8 @@ struct Receiver {
     /// The flushes inside a segment that it has reported after `since`.
     flushes: u32,
     since: Instant,
+    /// The window that was in force at `since`.
+    window: Duration,
 }
 
 impl Receiver {
@@ -64,17 +64,16 @@ struct Progress {
     /// Whether a receiver is shown that does not count yet.
     has_candidate: bool,
     is_hidden: bool,
+    /// A time in which the server asks a receiver for at most one report.
+    window: Duration,
 }
 
 impl SecondCopy {
     /// Fails if the server's commits wait for no standby.
     pub async fn new(client: &Client) -> Result<Self, Error> {
-        let settings = client.query_one(SETTINGS, &[]).await?;
-        let timeout_ms = settings.try_get::<_, Option<i64>>(1)?.map_or(u64::MAX, i64::unsigned_abs);
         let check = Self {
             replication: client.prepare(REPLICATION).await?,
-            segment_bytes: settings.try_get(0)?,
-            window: Duration::from_millis(timeout_ms / 2).min(CATCH_UP),
+            segment_bytes: client.query_one(SEGMENT_BYTES, &[]).await?.try_get(0)?,
             receivers: Mutex::default(),
         };
         check.read(client).await?;
@@ -102,7 +101,7 @@ impl SecondCopy {
                 client.batch_execute("select tidewater_private.advance_wal()").await?;
             }
             // One window must have room for more readings than a receiver needs.
-            tokio::time::sleep(pause.min(self.window / (4 * PROMPT_FLUSHES))).await;
+            tokio::time::sleep(pause.min(now.window / (4 * PROMPT_FLUSHES))).await;
             now = self.read(client).await?;
         }
         Ok(())
@@ -114,16 +113,19 @@ impl SecondCopy {
         let row = client.query_one(&self.replication, &[]).await?;
         let pids: Vec<i32> = row.try_get("pids")?;
         let positions: Vec<i64> = row.try_get("positions")?;
+        let timeout_ms: Option<i64> = row.try_get("timeout_ms")?;
+        let window = timeout_ms
+            .map_or(CATCH_UP, |it| Duration::from_millis(it.unsigned_abs() / 2).min(CATCH_UP));
         let mut receivers = self.receivers.lock();
         let earlier = std::mem::take(&mut *receivers);
         for (pid, position) in pids.into_iter().zip(positions) {
             let receiver = match earlier.get(&pid) {
                 Some(&it) if it.counts() => Receiver { position, ..it },
-                Some(&it) if it.since.elapsed() < self.window => {
+                Some(&it) if it.since.elapsed() < window.min(it.window) => {
                     let has_flushed = position > it.position && position % self.segment_bytes != 0;
                     Receiver { position, flushes: it.flushes + u32::from(has_flushed), ..it }
                 }
-                _ => Receiver { position, flushes: 0, since: asked },
+                _ => Receiver { position, flushes: 0, since: asked, window },
             };
             receivers.insert(pid, receiver);
         }
@@ -132,6 +134,7 @@ impl SecondCopy {
             copied: receivers.values().filter(|it| it.counts()).map(|it| it.position).max(),
             has_candidate: receivers.values().any(|it| !it.counts()),
             is_hidden: row.try_get("is_hidden")?,
+            window,
         })
     }
 }
