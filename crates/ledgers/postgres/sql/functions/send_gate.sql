@@ -130,13 +130,17 @@ $$;
 
 -- Makes sends look for pruned keys from now on. The new version of the row vouches for no other copy than the old.
 create or replace function tidewater_private.note_pruned_keys() returns void
-language sql as $$
-    update tidewater_private.send_gate g
-    set has_pruned_keys = true,
-        written_as = case when g.written_as = tidewater_private.written_as(g.tableoid, g.xmin)
-                          then tidewater_private.written_as(g.tableoid, pg_current_xact_id()::xid) else g.written_as end
-    where not g.has_pruned_keys
-$$;
+language plpgsql as $$
+declare
+    earlier xid := (select xmin from tidewater_private.send_gate where not has_pruned_keys for no key update);
+begin
+    if earlier is not null then
+        -- Only the new row tells the id of a subtransaction.
+        update tidewater_private.send_gate set has_pruned_keys = true;
+        update tidewater_private.send_gate g set written_as = tidewater_private.written_as(g.tableoid, g.xmin)
+        where g.written_as = tidewater_private.written_as(g.tableoid, earlier);
+    end if;
+end $$;
 
 -- Refuses sends until a step accepts them again. The agent calls it when its restore check fails.
 create or replace function tidewater_private.close_gate(held_lease bigint) returns void
