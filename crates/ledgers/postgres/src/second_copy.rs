@@ -80,6 +80,11 @@ impl SecondCopy {
         Ok(check)
     }
 
+    /// Whether the last reading showed any physical receiver.
+    pub fn has_receiver(&self) -> bool {
+        !self.receivers.lock().is_empty()
+    }
+
     /// Succeeds once a receiver that counts is seen to have the connection's last commit.
     pub async fn check(&self, client: &Client) -> Result<(), Error> {
         let began = Instant::now();
