@@ -4,6 +4,6 @@
 
 **Cause.** `pay_many.sql` takes each later row with a key for a repeat of the first, and fails it if that made no send.
 
-**Fix to try.** Pay such rows in a further pass. No fix was attempted, for lack of time.
+**Fix to try.** Pay such rows in a further pass. By reading, a simple one would lock accounts out of order, so that concurrent calls could deadlock, and would take quadratic time for many rows with one key. It was not built.
 
-**Script.** `testing/regressions/record/key_of_a_failed_row.py`.
+**Test.** `testing/regressions/record/key_of_a_failed_row.py`, which is expected to fail.

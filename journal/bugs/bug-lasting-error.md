@@ -1,0 +1,9 @@
+# A good payment is refused if the owner's function fails for a minute (open)
+
+**How it shows.** A table that the owner's `apply` needs is missing for over a minute. The payment at the head of each lane is then refused, and its sender refunded.
+
+**Cause.** The guide's own rule. The connector cannot tell an error that the owner will mend from one that this message will always cause.
+
+**Fix.** None was tried. Without the limit, any sender who finds such a message could hold a lane until the owner acts. Nothing is refused while the function also fails on an empty batch.
+
+**Test.** `a_table_that_is_missing_for_longer_than_the_hold_refuses_no_payment`, which is expected to fail.
