@@ -79,6 +79,7 @@ begin
         return null;
     end if;
     update tidewater_private.lease set lease = new_lease, ledger = name, written_by = server || '/' || pg_current_xact_id()::xid;
+    perform set_config('tidewater.opened_at', step::text, false) from tidewater_private.last_step;
     perform set_config('tidewater.column_types', tidewater_private.column_types(), false);
     perform tidewater_private.restore_durability();
     return (select tidewater_private.result(s) from tidewater_private.last_step s);
@@ -142,7 +143,19 @@ language plpgsql security definer set search_path = pg_catalog, pg_temp set jit 
 declare
     last tidewater_private.last_step;
     received record;
+    -- A recovery is its session's first step, and only the next has the new era's offset. Listeners may be past
+    -- this one, so it leaves the owner's outcomes and the pending returns to the next.
+    may_be_recovery constant boolean := request @> '{"is_restoring": true}'
+        and current_setting('tidewater.opened_at', true) is not distinct from (this_step - 1)::text;
+    -- The step that `resolve` and `return_doubt` have given their outcomes.
+    expected_step bigint;
     shown_step bigint;
+    is_copy boolean;
+    -- The connector's settings (connection.rs), which a RESET ALL in the owner's code would undo for the session.
+    settings constant jsonb := (
+        select jsonb_object_agg(name, current_setting(name, true))
+        from unnest('{search_path, default_transaction_isolation, lock_timeout, statement_timeout,
+                      idle_session_timeout, transaction_timeout}'::text[]) name);
 begin
     perform tidewater_private.require_durability();
     if request @> '{"needs_second_copy": true}' then
@@ -151,9 +164,15 @@ begin
     perform set_config('tidewater.raises', request ->> 'raises', true);
     last := tidewater_private.begin_step(held_lease, this_step, request, logs, positions, blobs);
     last.step := this_step;
+    is_copy := (select tidewater_private.is_copy(g, g.xmin) from tidewater_private.send_gate g);
     perform tidewater_private.set_gate(request @> '{"is_restoring": true}');
+    expected_step := this_step + tidewater_private.era_offset();
     perform tidewater_private.mark_restored_sends(coalesce((request ->> 'numbered_era')::numeric, 0));
     shown_step := this_step + tidewater_private.era_offset();
+    if may_be_recovery or shown_step <> expected_step then
+        update tidewater_private.outcomes set step = shown_step + may_be_recovery::integer where step = expected_step;
+        request := request || jsonb_build_object('defers_returns', may_be_recovery);
+    end if;
     if shown_step <> this_step then
         effects := array(select (shown_step, index, kind, source, sequence, sender, recipient, asset, amount,
                                  reference, send)::tidewater_private.effect from unnest(effects));
@@ -178,6 +197,12 @@ begin
     last.taken := tidewater_private.take_all(request -> 'takes');
     insert into tidewater_private.last_step select (last).*;
     perform tidewater_private.restore_durability();
+    perform set_config(key, value, false) from jsonb_each_text(settings) where value <> current_setting(key, true);
+    -- A copy that lacks no step may still lack sends, whose ids must not be used again. No rollback undoes
+    -- this, so it follows all that may fail.
+    if is_copy then
+        perform setval('tidewater_private.sends_id_seq', nextval('tidewater_private.sends_id_seq') + 100000000);
+    end if;
     return tidewater_private.result(last);
 end $$;
 
