@@ -52,7 +52,8 @@ impl Sender {
         let contracts = node.file().deployed()?;
         let lock = self.lock_account(from.ledger, &from.address, dir).await;
         let salt = self.salt.or(self.nonce.is_none().then(Salt::random));
-        let (nonce, signed) = self.sign_call(&node, &key, request, salt).await.map_err(unsent)?;
+        let (nonce, signed, doubt) =
+            self.sign_call(&node, &key, request, salt).await.map_err(unsent)?;
 
         let was_used =
             node.mined_nonces(from.address).await.map_err(|it| unsent(it.into()))? > nonce;
@@ -100,23 +101,33 @@ impl Sender {
         let transaction = receipt.transaction_hash;
         ensure!(
             receipt.is_success(),
-            "transaction {transaction} reverted, and had no effect but for its gas"
+            "transaction {transaction} reverted, and had no effect but for its gas{doubt}"
         );
 
         let logs = receipt.logs.iter().filter(|log| log.address == contracts.gateway);
         let sent = logs.filter_map(|log| Gateway::Sent::decode_log_data(log).ok()).next();
         if let Some((_, input)) = earlier {
             let expiry = sent.as_ref().and_then(|it| Body::parse(&it.body)?.expires_ms);
-            let as_then =
-                SendRequest { expires_ms: request.expires_ms.and(expiry), ..request.clone() };
-            let is_ours = |it| salted_call(contracts.gateway, it, salt).input == input;
-            ensure!(
-                is_ours(request) || is_ours(&as_then),
-                Undecided(format!(
-                    "nonce {nonce} of {from} is used by transaction {transaction}, which has other \
-                     contents or another salt: look it up on the chain"
-                ))
-            );
+            let as_then = SendRequest { expires_ms: expiry, ..request.clone() };
+            let input_of = |it, salt| salted_call(contracts.gateway, it, salt).input;
+            let is_ours = |it| input_of(it, salt) == input;
+            if !(is_ours(request) || request.expires_ms.is_some() && is_ours(&as_then)) {
+                let used = format!("nonce {nonce} of {from} is used by transaction {transaction}");
+                // A repeat may have left out the earlier run's expiry, or its salt.
+                let may_be_ours = is_ours(&as_then)
+                    || salt.is_none() && input.starts_with(&input_of(&as_then, None));
+                ensure!(
+                    !may_be_ours,
+                    Undecided(format!(
+                        "{used}, which sent an equal message with another expiry or salt. This run \
+                         cannot tell whether that was an earlier run or another payment. Repeat the \
+                         earlier command exactly, with the flags that it printed"
+                    ))
+                );
+                bail!(
+                    "{used}, which has other contents or another salt, so this command sent nothing"
+                );
+            }
         }
         let sent = sent.context("the gateway sent no message")?;
         let lane = Lane { source: from.ledger, destination: request.destination };
@@ -155,23 +166,37 @@ impl Sender {
         Ok(key)
     }
 
-    /// Returns the nonce and the transaction. A call that would revert costs no gas and no nonce.
+    /// Returns the nonce, the transaction, and the words to add if it reverts.
+    ///
+    /// Without `--nonce`, a call that would revert costs no gas and no nonce. With it, only the use of
+    /// that nonce decides: an earlier run's transaction may have just spent the money, or be mined later.
     async fn sign_call(
         &self,
         node: &Node,
         key: &AccountKey,
         request: &SendRequest,
         salt: Option<Salt>,
-    ) -> Result<(u64, Signed)> {
+    ) -> Result<(u64, Signed, String)> {
         let call = salted_call(node.file().deployed()?.gateway, request, salt);
         let next = node.next_nonce(key.address()).await?;
         let nonce = self.nonce.unwrap_or(next);
-        ensure!(nonce <= next, "nothing was sent, because the account's next nonce is {next}");
-        if nonce == next {
+        ensure!(
+            nonce <= next,
+            Undecided(format!(
+                "this run sent nothing, because the account's next nonce is {next}. If an earlier run \
+                 sent a transaction with nonce {nonce}, that may be mined once the nonces before it are used"
+            ))
+        );
+        let mut doubt = String::new();
+        if self.nonce.is_none() {
             node.check_gas(key.address(), call.gas).await?;
             node.simulate(key.address(), &call).await.context("nothing was sent")?;
+        } else if nonce == next
+            && let Err(why @ Error::Reverted(_)) = node.simulate(key.address(), &call).await
+        {
+            doubt = format!(". In a simulation, {why}");
         }
-        Ok((nonce, call.sign(key, node.file().chain_id, nonce, node.fees().await?)))
+        Ok((nonce, call.sign(key, node.file().chain_id, nonce, node.fees().await?), doubt))
     }
 }
 

@@ -1,0 +1,36 @@
+"""A proxy between london's chain and the programs that read its chain file from now on."""
+
+import re
+import threading
+import urllib.request
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+from chain import DIRECT
+
+
+def intercept(net, chain, passes):
+    """Calls `passes(body)` before each request, and hangs up unless it returns true."""
+
+    class Proxy(BaseHTTPRequestHandler):
+        def do_POST(self):
+            body = self.rfile.read(int(self.headers["Content-Length"]))
+            if not passes(body):
+                return
+            kind = {"Content-Type": "application/json"}
+            reply = DIRECT.open(urllib.request.Request(chain.shown["rpc"], body, kind)).read()
+            self.send_response(200)
+            self.send_header("Content-Length", len(reply))
+            self.end_headers()
+            self.wfile.write(reply)
+
+        def log_message(self, *_):
+            pass
+
+    class Server(ThreadingHTTPServer):
+        request_queue_size = 128
+
+    server = Server(("127.0.0.1", 0), Proxy)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    for file in (it for it in net.dir.rglob("evm-0.toml") if it.exists()):
+        line = f'rpc = "http://127.0.0.1:{server.server_port}"'
+        file.write_text(re.sub(r'rpc = ".*"', line, file.read_text()))
