@@ -47,6 +47,7 @@ impl History for HistoryService {
         // "Not yet" must not be said of a step whose header this agent, or its successor, has shown.
         if self.0.tip()?.header().header().cursor(source) <= request.sequence {
             self.0.confirm_lease().await?;
+            self.0.read_chain().await?;
         }
         self.0.wait_until_final(self.0.ledger.signed_height()).await?;
         let (ledger, tip) = (self.0.ledger.clone(), self.0.tip()?);

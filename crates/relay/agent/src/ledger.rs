@@ -96,6 +96,8 @@ pub struct Shared {
     refused_order: Mutex<Option<(Digest, Instant)>>,
     /// When the last call began that the connector accepted under this session's lease.
     lease_held_at: watch::Sender<Option<Instant>>,
+    /// When a sealer's last read began that reached its node's newest final block.
+    chain_read_at: watch::Sender<Option<Instant>>,
     tip: watch::Sender<Option<Arc<Block>>>,
     blocks: broadcast::Sender<Arc<Block>>,
 }
@@ -136,6 +138,7 @@ impl AgentLedger {
             pool: pool.into(),
             refused_order: Mutex::default(),
             lease_held_at: watch::Sender::new(None),
+            chain_read_at: watch::Sender::new(None),
             tip: watch::Sender::new(None),
             blocks: broadcast::Sender::new(subscription::BUFFER),
         }))
@@ -199,6 +202,11 @@ impl AgentLedger {
     /// Records that a call which needs the lease, and which began at `began`, has succeeded.
     pub fn on_lease_held(&self, began: Instant) {
         self.lease_held_at.send_modify(|it| *it = Some(began).max(*it));
+    }
+
+    /// Records that a sealer has executed every block that its node had as final at `began`.
+    pub fn on_chain_read(&self, began: Instant) {
+        self.chain_read_at.send_replace(Some(began));
     }
 
     /// Whether a caller waits in [`FinalChain::confirm_lease`].
@@ -386,6 +394,13 @@ impl FinalChain for AgentLedger {
         self.work.notify_one();
         self.lease_awaited.notify_one();
         _ = held_at.wait_for(|it| *it > asked).await;
+    }
+
+    async fn read_chain(&self) {
+        if self.agent.is_sealer() {
+            let (asked, mut read_at) = (Some(Instant::now()), self.chain_read_at.subscribe());
+            _ = read_at.wait_for(|it| *it > asked).await;
+        }
     }
 
     fn finality_lag_ms(&self) -> u64 {

@@ -90,6 +90,12 @@ pub trait FinalChain: LiveState {
         std::future::ready(())
     }
 
+    /// Waits until this replica has executed every block that was final at the time of the call, if
+    /// another consensus than Tidewater's decides that.
+    fn read_chain(&self) -> impl Future<Output = ()> + Send {
+        std::future::ready(())
+    }
+
     /// How old the newest final block usually gets, if another consensus than Tidewater's decides that.
     fn finality_lag_ms(&self) -> u64 {
         0

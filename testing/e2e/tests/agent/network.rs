@@ -181,7 +181,7 @@ impl Network {
         self.runtime.spawn(async move {
             let mut era = Era(0);
             loop {
-                if let Ok(reply) = client.latest_header(pb::LatestHeaderRequest {}).await {
+                if let Ok(reply) = client.latest_header(pb::LatestHeaderRequest::default()).await {
                     let header =
                         SignedHeader::from_bytes(reply.into_inner().finality).unwrap().header;
                     seen.lock()

@@ -254,7 +254,11 @@ async fn relay_calls(all: &mut Attempts, node: Channel, end: &End) {
     let (mut relay, End { own, peer, sent, height, .. }) = (Stub::new(node.clone()).relay(), *end);
     let anybody = Rank::Outsider;
     all.add("Relay/Status", anybody, relay.status(pb::StatusRequest {}).await);
-    all.add("Relay/LatestHeader", anybody, relay.latest_header(pb::LatestHeaderRequest {}).await);
+    all.add(
+        "Relay/LatestHeader",
+        anybody,
+        relay.latest_header(pb::LatestHeaderRequest::default()).await,
+    );
     all.add("Relay/HeaderAt", anybody, relay.header_at(pb::HeaderAtRequest { height }).await);
     let request = pb::CheckpointsRequest { with_messages: true, ..Default::default() };
     all.add("Relay/Checkpoints", anybody, first(relay.checkpoints(request).await).await);

@@ -229,7 +229,7 @@ impl Client {
         if let Some(tip) = Some(self.tip(id.lane.source).await?).filter(includes) {
             return Ok(tip);
         }
-        let newest = self.ledger(id.lane.source)?.newest().await?;
+        let newest = self.ledger(id.lane.source)?.newest_on_chain().await?;
         Ok(Some(newest).filter(includes).ok_or(LedgerError::NotYet)?)
     }
 

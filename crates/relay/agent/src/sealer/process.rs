@@ -4,7 +4,7 @@
 use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tidewater_connector::pb::sealing_server::SealingServer;
 use tidewater_net::tonic::service::Routes;
@@ -168,6 +168,7 @@ impl Reading<'_> {
     }
 
     async fn read(&mut self) -> Result<Option<Checked>, ReadError> {
+        let began = Instant::now();
         let (blocks, is_at_end) = in_time(self.reader.next(self.chain)).await?;
         for block in &blocks {
             self.contracts.invalidate(block);
@@ -176,6 +177,7 @@ impl Reading<'_> {
         }
         let replay = &self.follower.replay;
         let Some(at) = replay.position.last.filter(|_| is_at_end) else { return Ok(None) };
+        self.follower.ledger.on_chain_read(began);
         if self.checked == Some(at.number) {
             sleep(POLL).await;
             return Ok(None);

@@ -119,6 +119,12 @@ impl<L: FinalChain> Frontend<L> {
         confirmed.map_err(|_| Status::unavailable("this agent has no fresh word from its store"))
     }
 
+    /// Waits briefly for [`FinalChain::read_chain`]. A "not yet" about a message needs that first.
+    pub async fn read_chain(&self) -> Result<(), Status> {
+        let read = tokio::time::timeout(FINALITY_WAIT, self.ledger.read_chain()).await;
+        read.map_err(|_| Status::unavailable("this sealer has no fresh word from its chain's node"))
+    }
+
     /// Checks that a request names a ledger of the network other than this one.
     pub fn other_ledger(&self, number: u32) -> Result<LedgerId, Status> {
         let own = self.ledger.id();

@@ -58,8 +58,14 @@ impl<L: FinalChain> Relay for RelayService<L> {
         Ok(Response::new(pb::StatusReply { relayers, ..self.frontend.status().await? }))
     }
 
-    async fn latest_header(&self, _: Request<pb::LatestHeaderRequest>) -> Reply<pb::HeaderReply> {
+    async fn latest_header(
+        &self,
+        request: Request<pb::LatestHeaderRequest>,
+    ) -> Reply<pb::HeaderReply> {
         self.frontend.tip()?;
+        if request.get_ref().reads_chain {
+            self.frontend.read_chain().await?;
+        }
         self.frontend.latest_header().await.map(Response::new)
     }
 
