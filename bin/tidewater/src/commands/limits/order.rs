@@ -27,6 +27,7 @@ use crate::governance::{GovernanceClient, TimeoutArg};
 use crate::names;
 use crate::network_dir::NetworkDirArg;
 use crate::sender::is_transient;
+use crate::undecided::Undecided;
 
 #[derive(clap::Args)]
 pub struct SigningArgs {
@@ -120,14 +121,27 @@ pub(super) async fn sign(
     let (genesis, ledger) = (dir.network().genesis(), lanes[0].destination);
     ask_to_sign(&summary(&order), out)?;
     let (entry, digest) = (genesis.keys(ledger)?, order.digest(genesis.network));
-    let mut valid = valid_approvals(&entry.governors, digest, order.approvals().drain(..));
+    let offered = std::mem::take(order.approvals());
+    let mut valid = valid_approvals(&entry.governors, digest, offered.iter().copied());
     let needed = usize::from(entry.governor_quorum);
-    let was_complete = valid.len() >= needed;
+    // An order that had a quorum under any of the ledger's keys may have been handed in.
+    let past_quorum = genesis.key_history(ledger).find_map(|(_, keys)| {
+        let approvals = valid_approvals(&keys.governors, digest, offered.iter().copied());
+        (approvals.len() >= usize::from(keys.governor_quorum)).then_some(approvals)
+    });
+    let was_complete = past_quorum.is_some();
     for key in &signing.keys {
         valid.extend([approval(key, ledger, &digest, genesis)?]);
     }
     let signed = valid.len();
+    // The file keeps that quorum's signatures for the next governor, until it has a new one.
+    let retired = past_quorum.into_iter().flatten();
+    let retired = retired.filter(|(by, it)| signed < needed && valid.get(by) != Some(it));
+    order.approvals().extend(retired);
     order.approvals().extend(valid);
+    if let Order::Lanes(order) = &mut order {
+        order.revision = genesis.ring.number(ledger);
+    }
     let mut later_orders = 0;
     if signed >= needed && !order.is_lasting() {
         let next =
@@ -148,6 +162,15 @@ pub(super) async fn sign(
         let next = approve(file.with_context(|| {
             format!("the order needs {needed} governors: give more keys, or add --order FILE")
         })?);
+        if was_complete {
+            let numbers = next_numbers(&lanes, client, signing).await;
+            ensure!(
+                numbers.is_ok_and(|it| order.taken_number(&it).is_none()),
+                Undecided(format!(
+                    "cannot tell whether this order was executed before the governors changed. It has {signed} of the {needed} signatures that it needs now. To learn that, another governor runs `{next}`: that never executes it twice"
+                ))
+            );
+        }
         format!(
             "The order has {signed} of the {needed} signatures that it needs. Another governor runs:\n  {next}"
         )
