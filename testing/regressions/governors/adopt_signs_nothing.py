@@ -1,11 +1,15 @@
 # test: an_adoption_that_signs_nothing_fails
-"""P94: `recovery adopt` must fail if its only source is silent, so that nothing is signed."""
+"""P94: `recovery adopt` must fail if its only source is silent, or has not begun its era."""
 
 from ops import main, need, until
 
 
 def play(net):
     net.start()
+    net.run("recovery", "propose", "early.toml")
+    early = net.show("recovery", "adopt", "early.toml", "--from", "london", "--key", net.key(1, 0))
+    if early.returncode == 0:
+        return ["adopt reported success before the era had begun"]
     net.backup(0, "backup")
     need(net.pays("london", "frankfurt", 120), "a payment")
     net.restore(0, "backup")

@@ -112,7 +112,8 @@ impl Workspace {
         line += &format!(" --key .tidewater/faucet/governor-{ledger}-{governor}.key");
         let (succeeded, result) = self.attempt(&line);
         let mut lanes = result["lanes"].as_array().into_iter().flatten();
-        assert_eq!(succeeded, lanes.all(|it| it["stage"] != "unanswered"), "`{line}`: {result}");
+        let is_done = lanes.all(|it| it["stage"] != "unanswered" && it["stage"] != "unrecovered");
+        assert_eq!(succeeded, is_done, "`{line}`: {result}");
         result
     }
 

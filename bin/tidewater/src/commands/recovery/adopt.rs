@@ -169,8 +169,9 @@ pub async fn run(
         &json!({ "lanes": outcomes, "in_effect": in_effect, "gone": gone }),
         lines.join("\n"),
     )?;
-    let is_unanswered = outcomes.iter().any(|it| matches!(it.stage, Stage::Unanswered { .. }));
-    Ok(ExitCode::from(u8::from(is_unanswered)))
+    let needs_repeat =
+        |it: &Outcome| matches!(it.stage, Stage::Unanswered { .. } | Stage::Unrecovered);
+    Ok(ExitCode::from(u8::from(outcomes.iter().any(needs_repeat))))
 }
 
 /// An objection unless `recovery` has the members of the plan's `committee`. An adoption trusts the
