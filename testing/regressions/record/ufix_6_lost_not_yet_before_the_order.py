@@ -1,8 +1,6 @@
 # test: a_lost_message_is_not_called_pending_before_the_order
-#   fails with: BUG: a lost message's receipt
 #   bug: ufix-6
-"""Until its order, a restored ledger's lost message gets 404 "not yet", though `health` shows the
-restore.
+"""Until its order, a restored ledger's lost message must not get 404 "not yet".
 
 --control: ask after the order and its adoption.
 """

@@ -17,8 +17,6 @@ use crate::{Client, Error, MessageStatus, Resolution};
 
 /// How long the source may take to show its message.
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long "not applied" waits to hear of a recovery that the destination has not adopted.
-const ERA_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How the applied bytes are compared with those that the source sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -122,14 +120,14 @@ impl<'a> Resolver<'a> {
     }
 
     /// Fails if a restore has lost the message. A source is asked about it only if either ledger shows
-    /// that it has had a recovery since the era of `name`.
+    /// that it has had a recovery since the era of `name`. A silent one may be awaiting that recovery.
     async fn check_may_arrive(&self, name: MessageName) -> Result<(), Error> {
         let Lane { source, destination } = name.id.lane;
         let tip = self.headers.recent(destination).await?;
         let replicas = self.client.ledger(source)?;
         if tip.adopted.get(source.index()) <= Some(&name.era) {
-            _ = timeout(ERA_TIMEOUT, replicas.era()).await;
-            if replicas.seen_era() <= name.era {
+            let era = timeout(SOURCE_TIMEOUT, async { Ok(replicas.era().await?) });
+            if era.await.unwrap_or_else(silent)? <= name.era {
                 return Ok(());
             }
         }
