@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::StreamExt;
 use tidewater_ledger_client::{Client, Event, Session, SessionOptions, Wallet};
 use tidewater_ledger_state::{AccountId, Action, AssetId, Payload, SendRequest};
 use tidewater_net::keyfile;
@@ -48,5 +49,19 @@ fn a_session_gets_its_receipts_from_private_ledgers_or_is_told_to_list_its_key()
         let event = pay(&network, "stranger", &mut wallet, LedgerId(2)).await;
         let Event::Unreadable { ledger: LedgerId(0), reason } = event else { panic!("{event:?}") };
         assert!(reason.to_string().contains("[access.london]"), "{reason}");
+    });
+}
+
+#[test]
+fn a_stream_of_blocks_ends_for_an_unlisted_key() {
+    let network = PrivateNetwork::start();
+    Runtime::new().unwrap().block_on(async {
+        for (caller, is_listed) in [("london", true), ("stranger", false)] {
+            let dir = network.folder(caller);
+            let client = Client::new(dir.network(), dir.dialer());
+            let mut blocks = client.blocks(LedgerId(0), None).unwrap();
+            let first = timeout(Duration::from_secs(120), blocks.next()).await;
+            assert_eq!(first.expect("the stream is silent").is_some(), is_listed);
+        }
     });
 }

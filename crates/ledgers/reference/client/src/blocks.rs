@@ -53,8 +53,28 @@ pub struct FinalBlock {
 
 /// Follows a ledger's blocks. Without `from`, the stream starts at the newest block. It may then
 /// skip ahead once for each replica, because the first replica to answer may have been behind.
+/// It ends if the ledger refuses this key.
 pub fn blocks(replicas: Arc<Replicas>, from: Option<Height>) -> BoxStream<'static, FinalBlock> {
-    blocks_or_excerpts(replicas, from, None)
+    let blocks = blocks_or_excerpts(replicas.clone(), from, None);
+    let until_refused = stream::unfold((blocks, replicas), |(mut blocks, replicas)| async move {
+        let block = tokio::select! {
+            biased;
+            block = blocks.next() => block?,
+            () = await_refusal(&replicas) => return None,
+        };
+        Some((block, (blocks, replicas)))
+    });
+    until_refused.fuse().boxed()
+}
+
+/// Waits until the ledger refuses this key its blocks.
+async fn await_refusal(replicas: &Replicas) {
+    loop {
+        sleep(REFUSAL_CHECK_DELAY).await;
+        if check_readable(replicas, None).await.is_err() {
+            return;
+        }
+    }
 }
 
 /// Like [`blocks`]. With a `source`, a block may have only events that applied messages from that
@@ -315,7 +335,7 @@ pub async fn read_block(
 }
 
 /// Fails if the ledger refuses this key its blocks, or with a `source` even that lane's part of them.
-/// A stream of blocks would only stay silent.
+/// A stream of blocks does not say why it has none.
 pub async fn check_readable(
     replicas: &Replicas,
     source: Option<LedgerId>,

@@ -246,7 +246,7 @@ impl Client {
     }
 
     /// Fails if `ledger` refuses this client's key its blocks. A stream of [`blocks`](Self::blocks)
-    /// stays silent until the key is listed.
+    /// ends in that case, and this says where to list the key.
     pub async fn check_readable(&self, ledger: LedgerId) -> Result<(), Error> {
         Ok(check_readable(self.ledger(ledger)?, None).await?)
     }
@@ -271,6 +271,7 @@ impl Client {
     /// Streams a ledger's final blocks, from the newest or from a given height. From a given height
     /// a reference ledger's stream has no gaps, and ends at a pruned block. Any other ledger's may
     /// leave out the blocks that had no event and no message, and starts after those that it pruned.
+    /// Any stream ends if the ledger refuses this client's key: see [`check_readable`](Self::check_readable).
     pub fn blocks(
         &self,
         ledger: LedgerId,

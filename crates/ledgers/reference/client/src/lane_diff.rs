@@ -164,7 +164,8 @@ impl Client {
         }
         let oldest = start.map_or(oldest, |it| it.height);
         let mut last = Height(0);
-        let blocks = until(self.blocks(destination, Some(oldest))?, tip.height);
+        let blocks = blocks_or_excerpts(self.ledger(destination)?.clone(), Some(oldest), None);
+        let blocks = until(blocks, tip.height);
         let findings = blocks.flat_map(|FinalBlock { finality, entries, .. }| {
             last = finality.header().height;
             let (height, ends, mut lanes) = (last, &ends, BTreeMap::<_, Vec<_>>::new());

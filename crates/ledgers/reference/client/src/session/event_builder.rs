@@ -9,7 +9,7 @@ use tidewater_ledger_rpc::pb::{self, Declined};
 use tidewater_ledger_state::{
     Applied, LedgerEvent, Receipt, TransactionEvent, TransactionResult, restored_era_of,
 };
-use tidewater_protocol::{Digest, Header, Lane};
+use tidewater_protocol::{Digest, Era, Header, Lane, TreeHead};
 
 use super::{
     Event, Events,
@@ -35,6 +35,7 @@ enum ReceiptUpdate {
     Applied(Arc<Header>, Applied),
     EndOfBlock(Arc<Header>, Digest),
     Found(Box<Finding>),
+    EraStarts(Lane, Vec<(Era, TreeHead)>),
 }
 
 impl<'a> EventBuilder<'a> {
@@ -50,7 +51,10 @@ impl<'a> EventBuilder<'a> {
         let Self { mut events, updates, .. } = self;
         for note in updates {
             match note {
-                ReceiptUpdate::Accepted(ours) => receipts.expect(ours),
+                ReceiptUpdate::Accepted(ours) => receipts.expect(ours, &mut events),
+                ReceiptUpdate::EraStarts(lane, starts) => {
+                    receipts.on_era_starts(lane, &starts, &mut events)
+                }
                 ReceiptUpdate::Applied(at, applied) => {
                     receipts.on_applied(&at, applied, &mut events)
                 }
@@ -126,6 +130,10 @@ impl<'a> EventBuilder<'a> {
             .extend(findings.into_iter().map(|finding| ReceiptUpdate::Found(finding.into())));
     }
 
+    pub fn eras_found(&mut self, lane: Lane, starts: Vec<(Era, TreeHead)>) {
+        self.updates.push(ReceiptUpdate::EraStarts(lane, starts));
+    }
+
     fn entry(&mut self, header: &Arc<Header>, entry: &LedgerEvent) {
         match entry {
             LedgerEvent::Applied(applied) => {
@@ -151,8 +159,13 @@ impl<'a> EventBuilder<'a> {
             for span in spans {
                 let lane = Lane { source: ledger, destination: span.destination };
                 let Some(&anchor) = header.outbound.get(span.destination.index()) else { continue };
-                let sequences = span.sequences.clone();
-                self.updates.push(ReceiptUpdate::Accepted(SentRange { lane, sequences, anchor }));
+                let (sequences, era) = (span.sequences.clone(), header.era);
+                self.updates.push(ReceiptUpdate::Accepted(SentRange {
+                    lane,
+                    sequences,
+                    anchor,
+                    era,
+                }));
             }
         }
         let verdicts = std::iter::repeat_n(verdict, pending.tags().count());

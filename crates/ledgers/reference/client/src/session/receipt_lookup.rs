@@ -33,7 +33,7 @@ pub async fn look_up(
     destination: &Replicas,
     ours: SentRange,
 ) -> Vec<Finding> {
-    let SentRange { lane, sequences, anchor } = ours;
+    let SentRange { lane, sequences, anchor, .. } = ours;
     let first = MessageId { lane, sequence: sequences.start };
     let receipt = match destination.find_number(first, false).await {
         Ok(MessageStatus::Applied(mut receipts)) => receipts.remove(0),

@@ -8,6 +8,9 @@
 //! (protocol.md, section 2). That needs no hashing and no request. Other receipts are listed as
 //! [`unsettled`](Receipts::unsettled), and the session fetches a proof for them.
 //!
+//! A recovery of the source may have lost a range, so its lane is then listed as
+//! [`recovered`](Receipts::recovered), and the session asks where the new era began.
+//!
 //! All ledgers share this state, so a block touches only the lanes that it has moved.
 
 use std::{
@@ -16,7 +19,9 @@ use std::{
 };
 
 use tidewater_ledger_state::Applied;
-use tidewater_protocol::{Digest, Header, Height, Lane, LedgerId, MessageId, Sequence, TreeHead};
+use tidewater_protocol::{
+    Digest, Era, Header, Height, Lane, LedgerId, MessageId, Sequence, TreeHead,
+};
 
 use super::Event;
 
@@ -34,6 +39,8 @@ pub struct SentRange {
     pub lane: Lane,
     pub sequences: Range<Sequence>,
     pub anchor: TreeHead,
+    /// The era of the block that accepted them.
+    pub era: Era,
 }
 
 /// A receipt, with the height and the time of its block.
@@ -47,6 +54,7 @@ struct EarlyReceipt {
 #[derive(Default)]
 struct Tip {
     digest: Option<Digest>,
+    era: Era,
     time_ms: u64,
     /// By peer, the outbound lane's head and the inbound lane's applied count.
     rows: Vec<(TreeHead, u64)>,
@@ -54,8 +62,8 @@ struct Tip {
 
 #[derive(Default)]
 struct AwaitedLane {
-    /// The end and the anchor of each disjoint range, keyed by its start.
-    ranges: BTreeMap<Sequence, (Sequence, TreeHead)>,
+    /// The end, the anchor and the era of each disjoint range, keyed by its start.
+    ranges: BTreeMap<Sequence, (Sequence, TreeHead, Era)>,
     /// The lane's heads in the unbroken chain of the source's newest headers, in order of size.
     heads: VecDeque<TreeHead>,
     /// The receipts whose head is larger than the newest of `heads`.
@@ -80,18 +88,19 @@ impl AwaitedLane {
     fn take(
         &mut self,
         within: &Range<Sequence>,
-        accepts: impl Fn(&Self, &TreeHead) -> bool,
+        accepts: impl Fn(&Self, &TreeHead, Era) -> bool,
     ) -> Vec<Range<Sequence>> {
         let mut taken = Vec::<Range<Sequence>>::new();
         let below_the_end = self.ranges.range(..within.end).rev();
-        let overlapping = below_the_end.take_while(|(_, (end, _))| *end > within.start);
-        let accepted = overlapping.filter(|(_, (_, anchor))| accepts(self, anchor));
+        let overlapping = below_the_end.take_while(|(_, (end, ..))| *end > within.start);
+        let accepted = overlapping.filter(|(_, (_, anchor, era))| accepts(self, anchor, *era));
         let accepted = Vec::from_iter(accepted.map(|(start, rest)| (*start, *rest)));
-        for (start, (end, anchor)) in accepted.into_iter().rev().filter(|_| !within.is_empty()) {
+        for (start, (end, anchor, era)) in accepted.into_iter().rev().filter(|_| !within.is_empty())
+        {
             let part = start.max(within.start)..end.min(within.end);
             self.ranges.remove(&start);
-            let rests = [(start, (part.start, anchor)), (part.end, (end, anchor))];
-            self.ranges.extend(rests.into_iter().filter(|(start, (end, _))| start < end));
+            let rests = [(start, (part.start, anchor, era)), (part.end, (end, anchor, era))];
+            self.ranges.extend(rests.into_iter().filter(|(start, (end, ..))| start < end));
             match taken.last_mut() {
                 Some(last) if last.end == part.start => last.end = part.end,
                 _ => taken.push(part),
@@ -104,7 +113,7 @@ impl AwaitedLane {
     /// are the same.
     fn settle(&mut self, lane: Lane, height: Height, applied: &Applied, events: &mut Vec<Event>) {
         let is_in_chain = self.is_in_chain(&applied.head);
-        let is_bound = |this: &Self, anchor: &TreeHead| {
+        let is_bound = |this: &Self, anchor: &TreeHead, _| {
             *anchor == applied.head || is_in_chain && this.is_in_chain(anchor)
         };
         let ours = self.take(&applied.sequences, is_bound);
@@ -115,6 +124,12 @@ impl AwaitedLane {
 /// Returns a receipt's size, counted in the items of its lists.
 fn weight(applied: &Applied) -> usize {
     16 + applied.failures.len() + applied.replies.len() + applied.burned.len()
+}
+
+/// The events of messages that a restore has lost.
+fn losses(lane: Lane, lost: Vec<Range<Sequence>>) -> impl Iterator<Item = Event> {
+    let numbers = lost.into_iter().flat_map(|it| it.start.0..it.end.0);
+    numbers.map(move |it| Event::ReceiptTooOld(MessageId { lane, sequence: Sequence(it) }))
 }
 
 fn receipts(lane: Lane, sequences: Range<Sequence>, height: Height, applied: &Applied) -> Event {
@@ -132,19 +147,57 @@ pub struct Receipts {
     moved: BTreeMap<LedgerId, BTreeSet<LedgerId>>,
     /// By destination, the source of the first message that was sent there.
     first_sources: BTreeMap<LedgerId, LedgerId>,
+    /// The lanes that may await messages from before their source's newest era.
+    recovered: BTreeSet<Lane>,
 }
 
 impl Receipts {
-    /// Starts waiting for the receipts of these messages.
-    pub fn expect(&mut self, SentRange { lane, sequences, anchor }: SentRange) {
+    /// Starts waiting for the receipts of these messages. Lost messages that had their numbers are
+    /// reported before all `events`, which include the acceptance.
+    pub fn expect(&mut self, ours: SentRange, events: &mut Vec<Event>) {
+        let SentRange { lane, sequences, anchor, era } = ours;
+        if self.tips.get(&lane.source).is_some_and(|tip| tip.era > era) {
+            self.recovered.insert(lane);
+        }
         self.first_sources.entry(lane.destination).or_insert(lane.source);
         self.moved.entry(lane.destination).or_default().insert(lane.source);
-        let ranges = &mut self.lanes.entry(lane).or_default().ranges;
+        let awaited = self.lanes.entry(lane).or_default();
+        let lost = awaited.take(&sequences, |_, known, of| of < era && *known != anchor);
+        if !lost.is_empty() {
+            events.splice(..0, losses(lane, lost));
+        }
+        let ranges = &mut awaited.ranges;
         match ranges.range_mut(..=sequences.start).next_back() {
-            Some((_, (end, known))) if *end >= sequences.start && *known == anchor => {
-                *end = sequences.end.max(*end);
+            Some((_, (end, known, of))) if *end >= sequences.start && *known == anchor => {
+                (*end, *of) = (sequences.end.max(*end), era.max(*of));
             }
-            _ => _ = ranges.insert(sequences.start, (sequences.end, anchor)),
+            _ => _ = ranges.insert(sequences.start, (sequences.end, anchor, era)),
+        }
+    }
+
+    /// The lanes from `source` that need [`Self::on_era_starts`].
+    pub fn recovered(&self, source: LedgerId) -> Vec<Lane> {
+        self.recovered.iter().copied().filter(|lane| lane.source == source).collect()
+    }
+
+    /// Reports the awaited messages that a restore has lost. `starts` has the lane's head at the start
+    /// of each era after the first in its source's present history, oldest first.
+    pub fn on_era_starts(
+        &mut self,
+        lane: Lane,
+        starts: &[(Era, TreeHead)],
+        events: &mut Vec<Event>,
+    ) {
+        let Some(&(newest, _)) = starts.last() else { return };
+        let is_lost = |_: &_, anchor: &TreeHead, era| {
+            let is_abandoned = era > Era(0) && starts.iter().all(|it| it.0 != era);
+            let next = starts.iter().find(|it| it.0 > era);
+            next.is_some_and(|(_, head)| is_abandoned || head.size < anchor.size)
+        };
+        let awaited = self.lanes.entry(lane).or_default();
+        events.extend(losses(lane, awaited.take(&(Sequence(0)..Sequence(u64::MAX)), is_lost)));
+        if self.tips.get(&lane.source).is_none_or(|tip| tip.era <= newest) {
+            self.recovered.remove(&lane);
         }
     }
 
@@ -185,7 +238,7 @@ impl Receipts {
         events: &mut Vec<Event>,
     ) {
         let lane = Lane { source: applied.source, destination: at.ledger };
-        let ours = self.lanes.entry(lane).or_default().take(sequences, |_, _| true);
+        let ours = self.lanes.entry(lane).or_default().take(sequences, |_, _, _| true);
         events.extend(ours.into_iter().map(|ours| receipts(lane, ours, at.height, applied)));
     }
 
@@ -195,6 +248,10 @@ impl Receipts {
         let tip = self.tips.entry(header.ledger).or_default();
         let is_unbroken = tip.digest.replace(digest) == Some(header.parent);
         tip.time_ms = header.time_ms;
+        if std::mem::replace(&mut tip.era, header.era) < header.era {
+            let awaiting = self.lanes.iter().filter(|(_, it)| !it.ranges.is_empty());
+            self.recovered.extend(awaiting.map(|it| *it.0).filter(|it| it.source == header.ledger));
+        }
         tip.rows.resize(tip.rows.len().max(header.outbound.len()), (TreeHead::empty(), 0));
         let rows = header.outbound.iter().zip(&header.applied).zip(&mut tip.rows);
         for (other, ((head, applied), known)) in (0..).map(LedgerId).zip(rows) {
@@ -244,10 +301,11 @@ impl Receipts {
                 |start: &Sequence| early.is_none_or(|it| *start < it.applied.sequences.start);
             let mut applied = awaited.ranges.range(..Sequence(awaited.applied));
             let due = applied.clone().take(LOOKUPS_PER_LANE).take_while(|(start, _)| is_due(start));
-            unsettled.extend(due.map(|(&start, &(end, anchor))| SentRange {
+            unsettled.extend(due.map(|(&start, &(end, anchor, era))| SentRange {
                 lane,
                 sequences: start..end,
                 anchor,
+                era,
             }));
             applied.next().is_some()
         });
@@ -257,7 +315,7 @@ impl Receipts {
     /// Stops waiting for a message. Returns whether it was awaited.
     pub fn abandon(&mut self, id: MessageId) -> bool {
         let awaited = self.lanes.entry(id.lane).or_default();
-        !awaited.take(&(id.sequence..id.sequence.next()), |_, _| true).is_empty()
+        !awaited.take(&(id.sequence..id.sequence.next()), |_, _, _| true).is_empty()
     }
 }
 
@@ -305,7 +363,7 @@ mod tests {
         let parent = receipts.tips.get(&LANE.source).and_then(|tip| tip.digest).unwrap_or_default();
         let (anchor, header) = (head(sequences.end), header(LANE.source, sequences.end));
         let sequences = Sequence(sequences.start)..Sequence(sequences.end);
-        receipts.expect(SentRange { lane: LANE, sequences, anchor });
+        receipts.expect(SentRange { lane: LANE, sequences, anchor, era: Era(0) }, events);
         read(receipts, Header { parent, ..header }, events);
     }
 
@@ -339,6 +397,39 @@ mod tests {
             other => panic!("{other:?}"),
         };
         events.into_iter().map(summary).collect()
+    }
+
+    fn one(number: u64, era: u64) -> SentRange {
+        let anchor = TreeHead { size: number + 1, root: Digest::of(&era.to_be_bytes()) };
+        let sequences = Sequence(number)..Sequence(number + 1);
+        SentRange { lane: LANE, sequences, anchor, era: Era(era) }
+    }
+
+    fn lost(number: u64) -> Event {
+        Event::ReceiptTooOld(MessageId { lane: LANE, sequence: Sequence(number) })
+    }
+
+    #[test]
+    fn a_restore_loses_the_messages_after_its_backup_and_those_of_an_abandoned_era() {
+        let (mut receipts, mut events) = (Receipts::default(), Vec::new());
+        for (number, era) in [(0, 0), (1, 1), (2, 0), (3, 0), (4, 2)] {
+            receipts.expect(one(number, era), &mut events);
+        }
+        read(&mut receipts, Header { era: Era(2), ..header(LANE.source, 5) }, &mut events);
+        assert_eq!(receipts.recovered(LANE.source), [LANE]);
+        receipts.on_era_starts(LANE, &[(Era(2), head(3))], &mut events);
+        assert_eq!(events, [lost(1), lost(3)]);
+        assert_eq!(receipts.recovered(LANE.source), []);
+    }
+
+    #[test]
+    fn a_message_whose_number_the_session_uses_again_is_reported_as_lost_once() {
+        let (mut receipts, mut events) = (Receipts::default(), Vec::new());
+        receipts.expect(one(0, 0), &mut events);
+        receipts.expect(one(0, 1), &mut events);
+        receipts.on_era_starts(LANE, &[(Era(1), head(0))], &mut events);
+        assert_eq!(events, [lost(0)]);
+        assert_eq!(unsettled(&mut receipts, 1), [0]);
     }
 
     #[test]
