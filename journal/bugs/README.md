@@ -383,12 +383,12 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [vops-4: an old archive with the keys passes for a move (open)](bug-vops-4.md)
 - [ucore-3: a leaver erased its key when its clock was set](bug-ucore-3.md)
 - [recovery-gives-up: a recovery's commands ended at one silent read](bug-recovery-gives-up.md)
-- [ufix-1: send ids are used again after a restore that lost no step (open)](bug-ufix-1.md)
-- [ufix-2: a listener misses an outcome from between a restore and its era (open)](bug-ufix-2.md)
+- [ufix-1: send ids were used again after a restore that lost no step](bug-ufix-1.md)
+- [ufix-2: a listener missed an outcome from between a restore and its era](bug-ufix-2.md)
 - [ufix-3: `RESET ALL` hid a widened column](bug-ufix-3.md)
 - [ufix-4: `limits pay-out` paid an address with a wrong checksum](bug-ufix-4.md)
-- [ufix-5: an `integer` column for steps overflows after a restore (open)](bug-ufix-5.md)
-- [ufix-6: a lost message is "not yet" until its source's recovery is ordered (open)](bug-ufix-6.md)
+- [ufix-5: an `integer` column for steps overflowed after a restore](bug-ufix-5.md)
+- [ufix-6: a lost message was "not yet" until its source's recovery was ordered](bug-ufix-6.md)
 - [vdb-1: the stream of a killed base backup passed for a standby](bug-vdb-1.md)
 - [vdb-3: `RESET ALL` let one statement pay twice](bug-vdb-3.md)
 - [vdb-5: a ledger stood if its owner was `NOINHERIT`](bug-vdb-5.md)
@@ -396,3 +396,19 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [wclient-4: a key that was pruned during the upgrade paid again](bug-wclient-4.md)
 - [wclient-5: a snapshot from before the upgrade paid a pruned key again](bug-wclient-5.md)
 - [wcore-4: one account's nonces left a snapshot that no replica could load](bug-wcore-4.md)
+- [`recovery adopt` exited with 0 before the era had begun](bug-adopt-too-early.md)
+- [A good payment is refused if the owner's function fails for a minute (open)](bug-lasting-error.md)
+- [A Rust `Session` and `Client::blocks` could wait for ever](bug-session-lost-message.md)
+- [sql-7: a database that was restored in place took sends (open for a disk's snapshot)](bug-sql-7.md)
+- [wclient-1, wclient-2: the repeat of a `send` from a chain denied its payment, or never decided](bug-wclient-1.md)
+- [wclient-3: sealers without their node said "not yet" of a final message](bug-wclient-3.md)
+- [wclient-6: a repeat failed if the owner's `account` raised](bug-wclient-6.md)
+- [wclient-7: the upgrade replaced an owner's view of balances](bug-wclient-7.md)
+- [wcore-1: after a change of keys, `limits approve` denied an executed order](bug-wcore-1.md)
+- [xfix-1: a delivered call lost its writes because its onward lane had closed](bug-xfix-1.md)
+- [xfix-2, xfix-5: a restore forgot that a call without an outcome had run (partly open)](bug-xfix-2.md)
+- [xfix-3: a restored ledger waited for one that was gone](bug-xfix-3.md)
+- [yclient-1: a base backup counted as the second copy under a lowered timeout (open for a backup's own timeout)](bug-yclient-1.md)
+- [yclient-2: `RESET ALL` undid the connector's settings](bug-yclient-2.md)
+- [yclient-3: a first pruning in a subtransaction made a database pass for a copy](bug-yclient-3.md)
+- [yclient-4: nothing named a dead standby](bug-yclient-4.md)

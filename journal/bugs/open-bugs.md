@@ -9,13 +9,8 @@ The entries that [the index](README.md) marks as open have pages of their own.
 | wops-5, wops-7 | An outside check of the operator's tools | A manifest lists no files or sizes, and copies are ranked only by era and height. | List the files, and rank whole copies first. |
 | wops-6 | An outside check of the operator's tools | `is_replaced_by` ignores `keep_bytes` and the lanes' messages. | Keep what a repair cannot replace. |
 | wops-1 to wops-4, wops-8, wops-9 | An outside check of the operator's tools | `lend.rs` reads only today's format and trusts a seal. `restore` compares only manifests. `keys host` meets its own leftovers. `nodes start` waits only for a process id. | Mend each read. |
-| xfix-1 | An outside check of the fixes | The fix of vops-1 traps at a closed lane before it asks whether the call had run. | Ask that first. |
-| xfix-2, xfix-5 | An outside check of the fixes | A reconciliation lists no replies, and an expiry is checked before a listed call is matched. | List replies, and match first. |
-| xfix-3 | An outside check of the fixes | A restore changes the reason of the pause that excuses a gone witness. | Excuse a lane that was never opened. |
 | xfix-4 | An outside check of the fixes | The fix of lead-8 takes a missing admission for a candidate's, although a backup has the store. | Fail in that case. |
-| wclient-1 to wclient-3 | An outside check of the clients | A repeat reads the nonce before it simulates. Sealers answer as current without their node. | Read the nonce again, and the node before a denial. |
-| wclient-6, wclient-7 | An outside check of the clients | `pay` calls the owner's `account` bare. The upgrade compares the example's functions, but not its views. | Call `find_account`, and compare the views. |
-| wcore-1 to wcore-3 | An outside check of the core | `was_complete` counts only current governors. Discovery starts from the founders. Silence starts no search for revisions. | Count earlier governors, see [core-4](bug-core-4.md), and search until caught up. |
+| wcore-2, wcore-3 | An outside check of the core | Discovery starts from the founders. Silence starts no search for revisions. | See [core-4](bug-core-4.md), and search until caught up. |
 | tf-1 | An outside check of the fix of tops-5 | `copies/lend.rs` lends only to a store that is already quarantined, and passes over a locked one. It has no test yet. | Quarantine a stopped, damaged store as a mirror is, and fail for a locked one. |
 | promises-29 (what remains) | The check of the promises | By reading, the agent makes a binary search in its store for each old receipt, and a gateway's lookups then all pass their deadline together. | Refuse the lookups that cannot end in time, or keep an index of deliveries. |
 | known-18 (what remains) | The project's own guide | A step's record holds its refused messages too. Deleting it kept a restore of their source from being adopted ([database-49](bug-database-49.md)). | Delete only records without an accepted transfer, and let a lane's comparison treat a missing delivery as pruned. |
@@ -44,5 +39,6 @@ Smaller things that were noticed and not mended:
 
 - A gateway's handlers are bounded by count and not by bytes, and a listed key is not charged for the read buffers that it pins.
 - Only the lanes' state has a type that proves a quorum's fresh word.
+- By reading, `committee propose --gone` does not see that a restored ledger's waiting lane was never opened, so its governors must close it first.
 - With one replica stopped and another backfilling behind a slow link, some question of `every_answer.py` went unanswered for over 55 s in two runs. It is not known which, and no case plays that now.
 - The simulation's counter of votes in doubt stays at 0.
