@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde_json::json;
 use tidewater_cli::Output;
 use tidewater_ledger_node::Config;
-use tidewater_ledger_node::copies::{Backup, LedgerCopies, PARTIAL, Position};
+use tidewater_ledger_node::copies::{Backup, LedgerCopies, PARTIAL, Position, backup_folder};
 use tidewater_net::{Network, durable_file};
 use tidewater_protocol::{Era, Height, LedgerId, quorum};
 
@@ -73,7 +73,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let target = PathBuf::from_iter(std::path::absolute(&args.target)?.components());
     let copied = write_folder(&target, |folder| {
         let copy = |(ledger, copies, reached): (LedgerId, LedgerCopies, Option<Position>)| {
-            let target = folder.join(format!("ledger-{}", ledger.0));
+            let target = folder.join(backup_folder(ledger));
             let backup = copies.back_up(&target, reached.unwrap_or_default());
             let backup = backup.with_context(|| cannot_back_up(ledger))?;
             let Backup { newest, wanted, .. } = backup;

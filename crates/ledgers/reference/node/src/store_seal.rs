@@ -99,10 +99,19 @@ pub fn is_current(folder: &Path, key: &Path, store: &Store) -> bool {
 
 /// The stamp that the folder's seal names, if `store` still has all that was sealed.
 fn named_stamp(folder: &Path, store: &Store) -> Option<Stamp> {
+    let (named, reached) = read(folder)?;
+    (reached <= store.committed() && store.salvageable().is_none()).then_some(named)
+}
+
+/// The height that the store in this folder had when it was last sealed, there or elsewhere.
+pub fn sealed_height(folder: &Path) -> Option<Height> {
+    read(folder).map(|(_, reached)| reached)
+}
+
+fn read(folder: &Path) -> Option<(Stamp, Height)> {
     let bytes = fs::read(path(folder)).ok()?.into();
-    let (version, (named, reached)) = <(u16, (Stamp, Height))>::from_bytes(bytes).ok()?;
-    (version == VERSION && reached <= store.committed() && store.salvageable().is_none())
-        .then_some(named)
+    let (version, sealed) = <(u16, (Stamp, Height))>::from_bytes(bytes).ok()?;
+    (version == VERSION).then_some(sealed)
 }
 
 /// Whether the replica with this key file has sealed a store, wherever that is now.

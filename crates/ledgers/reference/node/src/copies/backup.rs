@@ -5,16 +5,13 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
-use tidewater_ledger_store::{Error, PinnedStore};
-use tidewater_net::durable_file;
-use tidewater_protocol::{Decode, Encode, Era, Height, LedgerId};
+use tidewater_ledger_store::PinnedStore;
 
 use super::error::CopyError;
-use super::ledger_copies::{LedgerCopies, MANIFEST, Position, StoreCopy};
+use super::ledger_copies::{LedgerCopies, Position, StoreCopy};
+use super::manifest::Manifest;
 use crate::config::Config;
 use crate::store_seal;
-
-const MANIFEST_VERSION: u16 = 1;
 
 /// How long a backup waits for this host to get the blocks that others already have.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
@@ -72,10 +69,7 @@ impl LedgerCopies {
                 Ok(store) => {
                     self.copy_admission(target)?;
                     let newest = Position { height: store.committed(), ..source.newest };
-                    let (file, listed) =
-                        (target.join(MANIFEST), (self.id(), (newest.era, newest.height)));
-                    durable_file::create(&file, &(MANIFEST_VERSION, listed).to_bytes())
-                        .map_err(CopyError::file(&file))?;
+                    Manifest::write(&target.join("store"), self.id(), newest)?;
                     return Ok(Backup { source: source.folder, newest, wanted });
                 }
                 // The target has failed, and an older source is no remedy for that.
@@ -86,29 +80,5 @@ impl LedgerCopies {
             }
         }
         Err(failure)
-    }
-
-    /// Fails if `store` is a backup of this ledger that once had later blocks than `newest`. A file that
-    /// was cut short looks like an older store, so only the manifest can tell.
-    pub(super) fn check_reaches_backup(
-        &self,
-        newest: Position,
-        store: &Path,
-    ) -> Result<(), CopyError> {
-        let file = store.with_file_name(MANIFEST);
-        let Ok(bytes) = std::fs::read(&file) else { return Ok(()) };
-        let damaged = |problem: String| {
-            let error = Error::Corrupt { file: "the backup".into(), problem };
-            CopyError::of_store(store, error)
-        };
-        match <(u16, (LedgerId, (Era, Height)))>::from_bytes(bytes.into()) {
-            Ok((MANIFEST_VERSION, (ledger, (era, height)))) => match (Position { era, height }) {
-                listed if ledger == self.id() && listed > newest => Err(CopyError::NewerDamaged(
-                    damaged(format!("it once reached {listed}")).into(),
-                )),
-                _ => Ok(()),
-            },
-            _ => Err(damaged(format!("this release cannot read its {MANIFEST}"))),
-        }
     }
 }

@@ -17,6 +17,8 @@ pub enum CopyError {
     Unusable(PathBuf, Box<FatalError>),
     #[error("{} is damaged: {}", .0.display(), .1)]
     Damaged(PathBuf, Box<FatalError>),
+    #[error("{} is damaged, or of a later release. To go on without that backup, leave it out", .0.display())]
+    UnreadableManifest(PathBuf),
     #[error("no intact store of this ledger was found")]
     NoStore,
     #[error("this ledger joined the network later, and no `admission` file lies beside its stores")]

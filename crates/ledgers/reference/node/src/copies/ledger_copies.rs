@@ -21,7 +21,7 @@ use crate::execution::executor::load_state;
 /// The extension of a folder that is still being written. Such a folder never counts as a copy.
 pub const PARTIAL: &str = "tidewater-partial";
 
-/// The file beside a backup's store that names its ledger and its newest block.
+/// The file beside a backup's store that names its ledger, its newest block and its files.
 pub(super) const MANIFEST: &str = "backup-manifest";
 
 /// How far below a folder its stores are looked for. A network's directory needs five levels.

@@ -4,8 +4,10 @@
 
 mod backup;
 mod error;
+mod given;
 mod ledger_copies;
 mod lend;
+mod manifest;
 mod mirror;
 mod mirror_volume;
 mod restore;
@@ -13,4 +15,5 @@ mod restore;
 pub use backup::Backup;
 pub use error::CopyError;
 pub use ledger_copies::{LedgerCopies, PARTIAL, Position, find_stores};
+pub use manifest::backup_folder;
 pub use restore::{Change, Restored, RestoredReplica, RunningReplica};

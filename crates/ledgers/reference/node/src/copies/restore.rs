@@ -222,6 +222,12 @@ impl LedgerCopies {
         Ok(Local { index, config, folder, lock, copy, quarantined, is_damaged, is_current })
     }
 
+    /// Whether `folder` is the store or the mirror of one of this host's replicas.
+    fn is_own(&self, folder: &Path) -> bool {
+        let own = self.replicas.iter().flat_map(|(_, it)| it.store_folders());
+        fs::canonicalize(folder).is_ok_and(|it| own.flat_map(fs::canonicalize).any(|own| own == it))
+    }
+
     /// Replaces a stopped replica's store by the first intact one of the equally new `sources`.
     fn replace(&self, local: &Local, sources: &mut Vec<&StoreCopy>) -> Result<Change, CopyError> {
         // The store may be a link to another volume.
@@ -229,7 +235,14 @@ impl LedgerCopies {
         let partial = folder.with_added_extension(PARTIAL);
         let (source, store) = loop {
             let source = *sources.first().ok_or(CopyError::NoStore)?;
-            match self.write(source, &partial) {
+            let written = self.write(source, &partial).and_then(|store| {
+                if !self.is_own(&source.folder) {
+                    self.check_whole(source, &partial)
+                        .inspect_err(|_| drop(fs::remove_dir_all(&partial)))?;
+                }
+                Ok(store)
+            });
+            match written {
                 Err(error @ CopyError::Damaged(..)) if sources.len() == 1 => {
                     return Err(CopyError::NewerDamaged(error.into()));
                 }

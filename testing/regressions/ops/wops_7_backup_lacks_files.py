@@ -1,0 +1,60 @@
+# test: heavy::a_backup_that_lacks_part_of_its_inbox_stops_a_restore
+#   bug: wops-7
+"""A backup has lost part of its inbox archive in a transfer.
+
+--control: it has lost nothing.
+"""
+
+import os
+import shutil
+
+from common import CONTROL, FORGETFUL, main, need
+
+
+def flip_last_bit(file):
+    contents = bytearray(file.read_bytes())
+    contents[-1] ^= 1
+    file.write_bytes(contents)
+
+
+def remove_with_manifest(file):
+    file.unlink()
+    (file.parents[1] / "backup-manifest").unlink()
+
+
+DAMAGE = {
+    "is missing": os.remove,
+    "is cut short": lambda it: os.truncate(it, it.stat().st_size // 2),
+    "has a damaged end": flip_last_bit,
+    "is missing with the manifest": remove_with_manifest,
+}
+
+
+def play(net):
+    shape = FORGETFUL | {"top": "retention_s = 1\nkeep_bytes = 4_000_000"}
+    net.start(replicas=(1, 1), **shape)
+    for _ in range(3):
+        net.pay("london/1", "frankfurt/1", 500, "--wait")
+    store = net.data(1, 0) / "store"
+    net.prune(1, 0, lambda: any(store.glob("inbox-*[0-9]")))
+    net.run("backup", "whole", "--ledger", "frankfurt")
+    net.down()
+
+    def restore(*folders):
+        shutil.rmtree(net.data(1, 0))
+        return net.show("restore", *folders, "--ledger", "frankfurt").returncode == 0
+
+    bugs = []
+    for how, damage in DAMAGE.items():
+        shutil.rmtree(net.root / "part", ignore_errors=True)
+        part = shutil.copytree(net.root / "whole", net.root / "part")
+        file = min(part.glob("ledger-1/store/inbox-*"))
+        whole, restored = file.read_bytes(), store / file.name
+        CONTROL or damage(file)
+        if restore("part") and not (restored.exists() and restored.read_bytes() == whole):
+            bugs.append(f"`restore` accepts a backup whose inbox {how}")
+    need(restore("part", "whole"), "the restore of the whole backup")
+    return bugs + ["`restore` prefers a part to the whole"] * (not restored.exists())
+
+
+main(play)
