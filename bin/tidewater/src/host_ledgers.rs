@@ -109,9 +109,9 @@ pub fn is_local((_, config): &(u16, Config)) -> bool {
     config.has_run() || config.key.exists()
 }
 
-/// Whether these are the replicas of a candidate: none has run, and none of the `stores` admits it.
+/// Whether these are the replicas of a candidate: none has run, and none of the `stores` is its own or admits it.
 pub fn is_candidate(replicas: &[(u16, Config)], stores: &[PathBuf]) -> bool {
-    !replicas.iter().any(|(_, it)| it.has_run())
+    !replicas.iter().any(|(_, it)| it.has_run() || it.has_copy_among(stores))
         && matches!(LedgerCopies::new(replicas.to_vec(), stores), Err(CopyError::NoAdmission))
 }
 

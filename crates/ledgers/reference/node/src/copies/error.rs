@@ -21,7 +21,10 @@ pub enum CopyError {
     UnreadableManifest(PathBuf),
     #[error("no intact store of this ledger was found")]
     NoStore,
-    #[error("this ledger joined the network later, and no `admission` file lies beside its stores")]
+    #[error(
+        "this ledger joined the network later, and no intact `admission` file lies beside its stores. \
+         Each of its backups has one, and a replica fetches one when it starts"
+    )]
     NoAdmission,
     #[error(
         "{} and {} have different blocks at height {height}, so the ledger has forked. Leave out the \

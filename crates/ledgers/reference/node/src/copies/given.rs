@@ -3,12 +3,39 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use tidewater_ledger_store::{EarlierStore, Error, PinnedStore};
+use tidewater_ledger_store::{EarlierStore, Error, PinnedStore, Store};
+use tidewater_net::Network;
+use tidewater_protocol::{LedgerId, NetworkId};
 
 use super::error::CopyError;
 use super::ledger_copies::{LedgerCopies, MANIFEST, Position, StoreCopy};
 use super::manifest::{Manifest, backup_folder};
+use crate::config::Config;
 use crate::store_seal;
+
+/// The ledger of which the folder `store` holds a copy, by its identity file, or else its manifest, or
+/// else the name that `backup` or `init` gave it. `None` if none of them tells, or it is of another network.
+pub(super) fn ledger_of(store: &Path, network: NetworkId) -> Option<LedgerId> {
+    if let Ok((found, ledger)) =
+        PinnedStore::open(store).and_then(|it| Store::identify(Arc::new(it)))
+    {
+        return (found == network).then_some(ledger);
+    }
+    let named = || {
+        let name = store.parent()?.file_name()?.to_str()?.strip_prefix("ledger-")?;
+        name.split('-').next()?.parse().ok().map(LedgerId)
+    };
+    Manifest::read(store).ok().flatten().map(|it| it.ledger).or_else(named)
+}
+
+impl Config {
+    /// Whether any of the `stores` is a copy of this replica's ledger, however damaged.
+    pub fn has_copy_among(&self, stores: &[PathBuf]) -> bool {
+        Network::load(&self.network).is_ok_and(|it| {
+            stores.iter().any(|store| ledger_of(store, it.id()) == Some(self.ledger))
+        })
+    }
+}
 
 impl LedgerCopies {
     /// Fails if `source` is a backup, and its verified copy in the folder `written` lacks any part of it.
