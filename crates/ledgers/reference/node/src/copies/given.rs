@@ -1,6 +1,6 @@
 //! Checks the copies that a restore is given for losses that a store's own verification cannot see.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tidewater_ledger_store::{EarlierStore, Error, PinnedStore, Store};
@@ -15,7 +15,7 @@ use crate::store_seal;
 
 /// The ledger of which the folder `store` holds a copy, by its identity file, or else its manifest, or
 /// else the name that `backup` or `init` gave it. `None` if none of them tells, or it is of another network.
-pub(super) fn ledger_of(store: &Path, network: NetworkId) -> Option<LedgerId> {
+fn ledger_of(store: &Path, network: NetworkId) -> Option<LedgerId> {
     if let Ok((found, ledger)) =
         PinnedStore::open(store).and_then(|it| Store::identify(Arc::new(it)))
     {
@@ -60,18 +60,66 @@ impl LedgerCopies {
             && matches!(EarlierStore::find(Arc::new(copy.files.clone())), Ok(None))
     }
 
-    /// Fails if `store` is a backup of this ledger that once had later blocks than `newest`.
-    pub(super) fn check_reaches_backup(
+    /// Reads those of the `stores` that may be this ledger's.
+    pub(super) fn read_given<'a>(
         &self,
-        newest: Position,
-        store: &Path,
-    ) -> Result<(), CopyError> {
-        match Manifest::read(store)?.filter(|it| it.ledger == self.id() && it.newest > newest) {
-            Some(it) => Err(CopyError::NewerDamaged(
-                damaged(store, format!("it once reached {}", it.newest)).into(),
-            )),
-            None => Ok(()),
+        stores: &'a [PathBuf],
+    ) -> Result<Vec<Given<'a>>, CopyError> {
+        let mut given = Vec::new();
+        for folder in stores {
+            if ledger_of(folder, self.network().id()).is_some_and(|it| it != self.id()) {
+                continue;
+            }
+            let copy = match self.read_backup(folder) {
+                Err(error @ CopyError::Damaged(..)) => {
+                    tracing::warn!("{error}");
+                    None
+                }
+                copy => copy?,
+            };
+            given.push(Given { folder, copy, listed: Manifest::read(folder)?.map(|it| it.newest) });
         }
+        Ok(given)
+    }
+}
+
+/// A backup or a data folder that a restore was given.
+pub(super) struct Given<'a> {
+    pub folder: &'a Path,
+    /// What can be read of its store.
+    pub copy: Option<StoreCopy>,
+    /// The newest block by its manifest, if it has one.
+    listed: Option<Position>,
+}
+
+impl Given<'_> {
+    /// Fails if it is a backup that once had later blocks than `newest`.
+    pub fn check_listed_within(&self, newest: Position) -> Result<(), CopyError> {
+        let Some(listed) = self.listed.filter(|it| *it > newest) else { return Ok(()) };
+        Err(CopyError::NewerDamaged(
+            damaged(self.folder, format!("it once reached {listed}")).into(),
+        ))
+    }
+
+    /// Fails if it has no manifest, and its damage may hide later blocks than `newest`.
+    pub fn check_hides_nothing_after(&self, newest: Position) -> Result<(), CopyError> {
+        let problem = match &self.copy {
+            _ if self.listed.is_some() => return Ok(()),
+            None => "none of its blocks can be read".into(),
+            Some(copy) => {
+                let reached =
+                    store_seal::sealed_height(self.folder).max(copy.store.snapshot_height());
+                let height = reached.unwrap_or_default().max(copy.newest.height);
+                // Only a header shows the era.
+                let era = copy.header(copy.newest.height).map_or(newest.era, |it| it.era);
+                // The newest copy is not passed over. It is verified, and used.
+                if copy.newest == newest || (Position { era, height }) <= newest {
+                    return Ok(());
+                }
+                format!("it once reached height {height}")
+            }
+        };
+        Err(CopyError::MaybeNewer(damaged(self.folder, problem).into()))
     }
 }
 

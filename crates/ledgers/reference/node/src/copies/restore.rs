@@ -106,30 +106,25 @@ impl LedgerCopies {
         others: &[PathBuf],
         running: &[RunningReplica],
     ) -> Result<Restored, CopyError> {
-        let mut copies = Vec::new();
-        for folder in others {
-            match self.read_backup(folder) {
-                Err(error @ CopyError::Damaged(..)) => tracing::warn!("{error}"),
-                copy => copies.extend(copy?),
-            }
-        }
+        let given = self.read_given(others)?;
+        let copies = given.iter().flat_map(|it| &it.copy);
         let locals = self.replicas.iter().map(|(index, it)| self.inspect(*index, it, running));
         let locals = locals.collect::<Result<Vec<_>, _>>()?;
         let intact = locals.iter().filter(|it| !it.is_damaged);
-        let mut sources = Vec::from_iter(intact.clone().flat_map(|it| &it.copy).chain(&copies));
+        let mut sources = Vec::from_iter(intact.clone().flat_map(|it| &it.copy).chain(copies));
         sources.sort_by_key(|it| Reverse(it.newest));
         let newest = *sources.first().ok_or(CopyError::NoStore)?;
         sources.iter().try_for_each(|it| check_one_branch(it, newest))?;
         let newest_final = sources.iter().map(|it| it.newest_final()).max().unwrap_or_default();
         let newest = newest.newest;
         sources.retain(|it| it.newest == newest);
-        others.iter().try_for_each(|it| self.check_reaches_backup(newest, it))?;
+        given.iter().try_for_each(|it| it.check_listed_within(newest))?;
         // A store's quarantined files stay with it, and are copied with it.
         let copied = self.newest_quarantined(&sources[0].folder)?.max(newest);
         let kept = locals.iter().map(Local::newest).fold(copied, Position::max);
-        for folder in others {
+        for folder in given.iter().map(|it| it.folder) {
             if self.newest_quarantined(folder)? > kept {
-                return Err(CopyError::NewerDamaged(CopyError::Repairing(folder.clone()).into()));
+                return Err(CopyError::NewerDamaged(CopyError::Repairing(folder.into()).into()));
             }
         }
 
@@ -140,6 +135,12 @@ impl LedgerCopies {
         let own = locals.iter().filter(|it| it.is_current).map(|it| (it.index, it.newest()));
         let current = BTreeMap::from_iter(answers.chain(own));
         let reached = current.values().copied().max().unwrap_or_default();
+        let needed = self.replica_count() - quorum(self.replica_count()) + 1;
+        // A final block beyond all of them shows that whole disks were rolled back.
+        let nothing_lost = current.len() >= needed && newest_final <= reached;
+        for other in given.iter().filter(|it| !nothing_lost && !self.is_own(it.folder)) {
+            other.check_hides_nothing_after(kept)?;
+        }
 
         // A current store is worth more than a copy, so it stays if a peer will have the newer blocks.
         let is_free = |it: &Local| it.lock.is_some() && !it.is_current;
@@ -163,9 +164,6 @@ impl LedgerCopies {
             };
             replicas.push(RestoredReplica { replica: local.index, newest, change });
         }
-        let needed = self.replica_count() - quorum(self.replica_count()) + 1;
-        // A final block beyond all of them shows that whole disks were rolled back.
-        let nothing_lost = current.len() >= needed && newest_final <= reached;
         Ok(Restored { replicas, current: current.into_keys().collect(), needed, nothing_lost })
     }
 
