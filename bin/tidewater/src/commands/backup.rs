@@ -1,5 +1,6 @@
 //! `tidewater backup`: makes a verified copy of each of a host's ledgers, which may be running.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -58,7 +59,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
                     let name = names::ledger(id);
                     notes.push(format!("Cannot tell whether ledger {name} has later blocks: no other host answered."));
                 }
-                sources.push((id, copies, reached));
+                sources.push((id, replicas, copies, reached));
                 continue;
             }
             HostLedger::Database => FOR_A_DATABASE,
@@ -72,17 +73,19 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
 
     let target = PathBuf::from_iter(std::path::absolute(&args.target)?.components());
     let copied = write_folder(&target, |folder| {
-        let copy = |(ledger, copies, reached): (LedgerId, LedgerCopies, Option<Position>)| {
-            let target = folder.join(backup_folder(ledger));
-            let backup = copies.back_up(&target, reached.unwrap_or_default());
-            let backup = backup.with_context(|| cannot_back_up(ledger))?;
-            let Backup { newest, wanted, .. } = backup;
-            let blocks_behind = match newest < wanted {
-                true => Some(wanted.height.0.saturating_sub(newest.height.0).max(1)),
-                false => reached.map(|_| 0),
+        let copy =
+            |(ledger, replicas, copies, reached): (_, Vec<_>, LedgerCopies, Option<Position>)| {
+                let target = folder.join(backup_folder(ledger));
+                let ask = || backfilled(&replicas, copies.network());
+                let backup = copies.back_up(&target, reached.unwrap_or_default(), ask);
+                let backup = backup.with_context(|| cannot_back_up(ledger))?;
+                let Backup { newest, wanted, .. } = backup;
+                let blocks_behind = match newest < wanted {
+                    true => Some(wanted.height.0.saturating_sub(newest.height.0).max(1)),
+                    false => reached.map(|_| 0),
+                };
+                Ok(Copied { ledger, backup, blocks_behind })
             };
-            Ok(Copied { ledger, backup, blocks_behind })
-        };
         sources.into_iter().map(copy).collect::<Result<Vec<_>>>()
     })?;
 
@@ -94,6 +97,10 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
                  replica catch up, or back up another host.",
                 backup.wanted
             ),
+            _ if backup.lacks_history => format!(
+                "Ledger {name} is copied up to {newest}, but its store has yet to fetch older \
+                 history. Let this host's replica run until it is ready, or back up another host."
+            ),
             _ => format!("Ledger {name} is copied and verified, up to {newest}."),
         }
     });
@@ -101,8 +108,8 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let last = format!("The backup holds no keys and no votes. To use it: {restore}");
     let text = Vec::from_iter(verified.chain(notes).chain([last])).join("\n");
     out.result(&json!({ "folder": target, "ledgers": copied, "not_copied": not_copied }), text)?;
-    let is_behind = copied.iter().any(|it| it.blocks_behind > Some(0));
-    Ok(if is_behind { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+    let is_partial = copied.iter().any(|it| it.blocks_behind > Some(0) || it.backup.lacks_history);
+    Ok(if is_partial { ExitCode::FAILURE } else { ExitCode::SUCCESS })
 }
 
 /// A block that the ledger has reached on other hosts, which is 0 if it has none, and `None` if none
@@ -126,6 +133,16 @@ fn position_elsewhere(
     );
     reached.sort_unstable();
     reached.get(reached.len().saturating_sub(count - quorum(count) + 1)).copied()
+}
+
+/// The newest block of each of these replicas that votes, and has fetched all that its peers retain.
+fn backfilled(replicas: &[(u16, Config)], network: &Network) -> BTreeMap<u16, Position> {
+    let is_own = |index| replicas.iter().any(|(it, _)| *it == index);
+    let running = replicas.first().and_then(|(_, it)| conditions(it, network, is_own).ok());
+    let finished = running.into_iter().flatten().filter(|(_, it)| it.voting && !it.backfilling);
+    finished
+        .map(|(index, it)| (index, Position { era: Era(it.era), height: Height(it.height) }))
+        .collect()
 }
 
 fn cannot_back_up(ledger: LedgerId) -> String {

@@ -1,12 +1,42 @@
 //! Finds the damage that no checksum shows: a missing file, one that is cut between two frames, and
-//! an offset that leads to another page.
+//! an offset that leads to another page. It also finds what a backfill has yet to fetch.
 
-use tidewater_protocol::Height;
+use tidewater_ledger_state::inbox_archive::{InboxRecord, lane_position, lanes_to_archive};
+use tidewater_protocol::{Decode, Height};
 
 use crate::outbox::{PAGE_MESSAGES, Reader};
+use crate::volume::PERMANENT;
 use crate::{Result, Store};
 
 impl Store {
+    /// Whether the store began at a peer's snapshot, and lacks older data that it should retain. It
+    /// asks no peer, so it cannot tell an unfinished backfill from one that no peer could complete.
+    pub fn lacks_past(&self) -> Result<bool> {
+        let (current, keep_bytes) = (self.current(), self.options.keep_bytes);
+        let ends = self.header(self.oldest())?.found().zip(self.header(self.committed())?.found());
+        let Some((oldest, tip)) = ends.filter(|_| current.volume.generation > PERMANENT + 1) else {
+            return Ok(false);
+        };
+        let horizon_ms = self.horizon_ms(tip.time_ms);
+        if oldest.height > Height(1) {
+            if oldest.time_ms > horizon_ms || self.usage()?.room_for_blocks(keep_bytes) > 0 {
+                return Ok(true);
+            }
+            for source in lanes_to_archive(&oldest, &tip, keep_bytes) {
+                let last = self.inbox_records(source, self.inbox.last(source), 0)?.pop();
+                let last = last.and_then(|it| InboxRecord::from_bytes(it).ok());
+                if last.map(|it| it.after(source)).unwrap_or_default()
+                    < lane_position(&oldest, source)
+                {
+                    return Ok(true);
+                }
+            }
+        }
+        // A lane's archive is fetched after its messages, and only for half of its retention.
+        let old_ms = horizon_ms.saturating_sub(self.options.proof_retention_ms / 2);
+        Ok(!current.lanes().iter().all(|lane| lane.is_archived_back_to(old_ms)))
+    }
+
     /// Fails unless every kept block, and every kept page of every lane, can be found. Nothing may
     /// prune the store meanwhile.
     pub fn check_complete(&self) -> Result<()> {

@@ -1,11 +1,12 @@
 //! Backs up a ledger: one verified copy of the newest store on this host, whose replica may be running.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
-use tidewater_ledger_store::PinnedStore;
+use tidewater_ledger_store::{Options, PinnedStore, Store};
 
 use super::error::CopyError;
 use super::ledger_copies::{LedgerCopies, Position, StoreCopy};
@@ -27,6 +28,8 @@ pub struct Backup {
     /// The newest block that is known to have existed when the copy began, on this host or another.
     #[serde(skip)]
     pub wanted: Position,
+    /// Whether its replica had yet to fetch older data that the ledger retains.
+    pub lacks_history: bool,
 }
 
 impl Config {
@@ -40,37 +43,60 @@ impl Config {
 
 impl LedgerCopies {
     /// Copies the newest intact store to the folder `target`. Any replica can be restored from it.
-    /// A running replica may be a moment behind its peers, so it has some time to reach `wanted`.
-    pub fn back_up(&self, target: &Path, mut wanted: Position) -> Result<Backup, CopyError> {
-        let (mut sources, mut failure) = (Vec::<StoreCopy>::new(), CopyError::NoStore);
+    /// A running replica may be a moment behind its peers, so it has some time to reach `wanted`, and
+    /// to fetch its past. `backfilled` asks which running replicas have done that, and for their newest blocks.
+    pub fn back_up(
+        &self,
+        target: &Path,
+        mut wanted: Position,
+        backfilled: impl Fn() -> BTreeMap<u16, Position>,
+    ) -> Result<Backup, CopyError> {
+        let (mut sources, mut failure) = (Vec::<(StoreCopy, bool)>::new(), CopyError::NoStore);
         let mut pass_over = |error| {
             tracing::warn!("{error}");
             failure = error;
         };
         let deadline = Instant::now() + CATCH_UP_TIMEOUT;
-        loop {
+        let mut finished = BTreeMap::new();
+        for attempt in 0.. {
             let is_last_try = Instant::now() >= deadline;
-            for folder in self.replicas.iter().flat_map(|(_, config)| config.store_folders()) {
-                // A store that is being rebuilt once had more.
-                wanted = wanted.max(self.newest_quarantined(&folder).unwrap_or_default());
-                sources.extend(self.read(&folder).map_err(&mut pass_over).ok().flatten());
+            let mut known = wanted;
+            for (index, config) in &self.replicas {
+                let has_finished = finished.get(index).is_some_and(|it| *it >= wanted);
+                for folder in config.store_folders() {
+                    // A store that is being rebuilt once had more.
+                    known = known.max(self.newest_quarantined(&folder).unwrap_or_default());
+                    if let Ok(Some(copy)) = self.read(&folder).map_err(&mut pass_over) {
+                        known = known.max(copy.newest);
+                        let is_whole = has_finished || !self.lacks_past(&copy, config);
+                        sources.push((copy, is_whole));
+                    }
+                }
             }
-            let reached = sources.iter().map(|it| it.newest).max();
-            wanted = wanted.max(reached.unwrap_or_default());
-            if is_last_try || reached.is_none_or(|it| it >= wanted) {
+            // Under load the store that is read last is always the newest, so the goal must not move.
+            wanted = if attempt == 0 { known } else { wanted };
+            let is_found = sources.iter().any(|(it, is_whole)| *is_whole && it.newest >= wanted);
+            if is_last_try || is_found || sources.is_empty() {
                 break;
             }
-            sources.clear();
             std::thread::sleep(CATCH_UP_TIMEOUT / 10);
+            let is_any_partial = sources.drain(..).any(|(_, is_whole)| !is_whole);
+            finished = if is_any_partial { backfilled() } else { BTreeMap::new() };
         }
-        sources.sort_by_key(|it| Reverse(it.newest));
-        for source in sources {
+        sources
+            .sort_by_key(|(it, is_whole)| Reverse((it.newest.min(wanted), *is_whole, it.newest)));
+        for (source, is_whole) in sources {
             match self.write(&source, &target.join("store")) {
                 Ok(store) => {
                     self.copy_admission(target)?;
                     let newest = Position { height: store.committed(), ..source.newest };
                     Manifest::write(&target.join("store"), self.id(), newest)?;
-                    return Ok(Backup { source: source.folder, newest, wanted });
+                    return Ok(Backup {
+                        source: source.folder,
+                        newest,
+                        wanted,
+                        lacks_history: !is_whole,
+                    });
                 }
                 // The target has failed, and an older source is no remedy for that.
                 Err(CopyError::Unusable(at, why)) if at.starts_with(target) => {
@@ -80,5 +106,14 @@ impl LedgerCopies {
             }
         }
         Err(failure)
+    }
+
+    /// See [`Store::lacks_past`]. Damage is left for the verification to report.
+    fn lacks_past(&self, copy: &StoreCopy, config: &Config) -> bool {
+        let measured =
+            || std::fs::read_to_string(config.data.join("keep-bytes")).ok()?.parse().ok();
+        let keep_bytes = config.keep_bytes.or_else(measured).unwrap_or(0);
+        let open = |disk| Store::open(disk, Options { keep_bytes, ..self.options });
+        copy.files.copy_on_write().and_then(open).and_then(|it| it.lacks_past()).unwrap_or(false)
     }
 }

@@ -9,6 +9,7 @@ use serde::Serialize;
 use tidewater_ledger_state::{LedgerConfig, UncachedVerifier};
 use tidewater_ledger_store::{
     Directory, Disk, EarlierStore, Error, Options, PinnedStore, Scrubber, Store,
+    is_quarantined_file,
 };
 use tidewater_net::{Network, durable_file};
 use tidewater_protocol::{Era, Header, Height, LedgerId};
@@ -88,6 +89,12 @@ impl StoreCopy {
         self.store.header(height).ok()?.found()
     }
 
+    /// The size of its files, without those of quarantined stores.
+    pub fn bytes(&self) -> u64 {
+        let names = self.files.list().into_iter().flatten().filter(|it| !is_quarantined_file(it));
+        names.flat_map(|name| self.files.open(&name)?.size()).sum()
+    }
+
     /// The newest block that has a finality proof.
     pub fn newest_final(&self) -> Position {
         Position::at(&self.store, Height(self.store.first_unsealed().0.saturating_sub(1)))
@@ -99,7 +106,7 @@ pub struct LedgerCopies {
     pub(super) replicas: Vec<(u16, Config)>,
     network: Network,
     ledger: LedgerConfig,
-    options: Options,
+    pub(super) options: Options,
     /// The file that admits the ledger, if it joined the network later.
     admission: Option<PathBuf>,
 }

@@ -112,7 +112,8 @@ impl LedgerCopies {
         let locals = locals.collect::<Result<Vec<_>, _>>()?;
         let intact = locals.iter().filter(|it| !it.is_damaged);
         let mut sources = Vec::from_iter(intact.clone().flat_map(|it| &it.copy).chain(copies));
-        sources.sort_by_key(|it| Reverse(it.newest));
+        // Of equally new copies, the largest has the most history.
+        sources.sort_by_cached_key(|it| Reverse((it.newest, it.bytes())));
         let newest = *sources.first().ok_or(CopyError::NoStore)?;
         sources.iter().try_for_each(|it| check_one_branch(it, newest))?;
         let newest_final = sources.iter().map(|it| it.newest_final()).max().unwrap_or_default();
