@@ -11,4 +11,4 @@ It first asks the replicas on other hosts for their height, and gives its own te
 **Tests.** `lead/lead_7_backup_omits_joined_ledger.py`, `lead/lead_13_backup_ignores_mirror.py` and `use/use_9_backup_of_a_dead_replica.py`, in `testing/regressions`.
 
 **Cost.** For each ledger, a silent host costs up to five seconds, and a replica that is behind ten. A host that reaches no other says that it cannot tell, and exits with 0, since a stopped network must be backed up too.
-With read-only keys there is no marker, and a joined ledger that has lost its data and has no mirror still passes for a candidate.
+With read-only keys there is no marker, so [the other ledgers' blocks show the join](bug-joined-ledger-without-markers.md).

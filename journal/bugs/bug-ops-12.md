@@ -8,4 +8,4 @@
 
 **Tests.** `each_replica_of_a_joined_ledger_is_restored_on_its_own_machine` and `a_candidate_on_the_host_does_not_fail_a_restore`.
 
-**Cost.** With read-only keys, a joined ledger that has neither data nor a backup is reported as a candidate.
+**Cost.** With read-only keys, a joined ledger that has neither data nor a backup was reported as a candidate, until [a later fix](bug-joined-ledger-without-markers.md).

@@ -115,6 +115,16 @@ pub fn is_candidate(replicas: &[(u16, Config)], stores: &[PathBuf]) -> bool {
         && matches!(LedgerCopies::new(replicas.to_vec(), stores), Err(CopyError::NoAdmission))
 }
 
+/// Fails if a ledger that passes for a candidate is one of the `ledger_count` that another ledger's block
+/// lists. Keys that are read-only, or were put back, do not show that their replica has run.
+pub fn check_not_admitted(candidate: LedgerId, ledger_count: usize) -> Result<()> {
+    ensure!(
+        candidate.index() >= ledger_count,
+        "it has joined the network, but none of its data was found"
+    );
+    Ok(())
+}
+
 /// What the running replicas of `config`'s ledger, on any host, say of their stores.
 pub fn running_replicas(config: &Config, network: &Network) -> Result<Vec<RunningReplica>> {
     let running = conditions(config, network, |_| true)?.into_iter().map(|(index, it)| {

@@ -15,7 +15,9 @@ use tidewater_ledger_node::copies::{Backup, LedgerCopies, PARTIAL, Position, bac
 use tidewater_net::{Network, durable_file};
 use tidewater_protocol::{Era, Height, LedgerId, quorum};
 
-use crate::host_ledgers::{HostLedger, HostLedgersArg, conditions, is_candidate, is_local};
+use crate::host_ledgers::{
+    HostLedger, HostLedgersArg, check_not_admitted, conditions, is_candidate, is_local,
+};
 use crate::names;
 
 const FOR_A_DATABASE: &str = "it is a PostgreSQL database. Back it up with `pg_basebackup \
@@ -46,9 +48,11 @@ struct Copied {
 
 pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let (mut sources, mut not_copied, mut notes) = (Vec::new(), Vec::new(), Vec::new());
+    let mut candidates = Vec::new();
     for (id, ledger) in args.ledgers.open()?.1 {
         let reason = match ledger {
             HostLedger::Replicas(replicas) if is_candidate(&replicas, &[]) => {
+                candidates.extend(replicas.iter().any(is_local).then_some(id));
                 "it has not been admitted yet"
             }
             HostLedger::Replicas(replicas) => {
@@ -79,6 +83,10 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
                 let ask = || backfilled(&replicas, copies.network());
                 let backup = copies.back_up(&target, reached.unwrap_or_default(), ask);
                 let backup = backup.with_context(|| cannot_back_up(ledger))?;
+                for &id in &candidates {
+                    check_not_admitted(id, backup.ledger_count)
+                        .with_context(|| cannot_back_up(id))?;
+                }
                 let Backup { newest, wanted, .. } = backup;
                 let blocks_behind = match newest < wanted {
                     true => Some(wanted.height.0.saturating_sub(newest.height.0).max(1)),

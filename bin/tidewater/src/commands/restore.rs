@@ -16,7 +16,9 @@ use tidewater_ledger_node::copies::{
 use tidewater_net::NodeName;
 use tidewater_protocol::LedgerId;
 
-use crate::host_ledgers::{HostLedger, HostLedgersArg, is_candidate, running_replicas};
+use crate::host_ledgers::{
+    HostLedger, HostLedgersArg, check_not_admitted, is_candidate, is_local, running_replicas,
+};
 use crate::names;
 
 const FOR_A_DATABASE: &str = "it is a PostgreSQL database. Promote its synchronous standby with \
@@ -58,6 +60,13 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         let name = names::ledger(ledger);
         let reason = match kind {
             HostLedger::Replicas(replicas) if is_candidate(&replicas, &stores) => {
+                let counts = outcomes.iter().map(|it: &Outcome| it.restored.ledger_count);
+                if replicas.iter().any(is_local)
+                    && let Err(error) = check_not_admitted(ledger, counts.max().unwrap_or(0))
+                {
+                    failures.push(format!("cannot restore ledger {name}: {error}"));
+                    continue;
+                }
                 "it has not been admitted yet"
             }
             HostLedger::Replicas(replicas) => {
@@ -116,7 +125,7 @@ fn restore(
 }
 
 fn describe(ledger: LedgerId, restored: &Restored) -> Vec<String> {
-    let Restored { replicas, current, needed, nothing_lost } = restored;
+    let Restored { replicas, current, needed, nothing_lost, .. } = restored;
     let (name, count) = (names::ledger(ledger), current.len());
     let verdict = if *nothing_lost {
         format!(

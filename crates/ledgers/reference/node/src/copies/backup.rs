@@ -30,6 +30,9 @@ pub struct Backup {
     pub wanted: Position,
     /// Whether its replica had yet to fetch older data that the ledger retains.
     pub lacks_history: bool,
+    /// How many ledgers the network had at the copy's newest block.
+    #[serde(skip)]
+    pub ledger_count: usize,
 }
 
 impl Config {
@@ -92,6 +95,7 @@ impl LedgerCopies {
                     let newest = Position { height: store.committed(), ..source.newest };
                     Manifest::write(&target.join("store"), self.id(), newest)?;
                     return Ok(Backup {
+                        ledger_count: source.ledger_count(),
                         source: source.folder,
                         newest,
                         wanted,

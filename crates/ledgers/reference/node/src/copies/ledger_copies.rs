@@ -89,6 +89,11 @@ impl StoreCopy {
         self.store.header(height).ok()?.found()
     }
 
+    /// How many ledgers the network had at its newest block.
+    pub fn ledger_count(&self) -> usize {
+        self.header(self.newest.height).map_or(0, |it| it.outbound.len())
+    }
+
     /// The size of its files, without those of quarantined stores.
     pub fn bytes(&self) -> u64 {
         let names = self.files.list().into_iter().flatten().filter(|it| !is_quarantined_file(it));

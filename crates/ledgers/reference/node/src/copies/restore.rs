@@ -76,6 +76,9 @@ pub struct Restored {
     pub needed: usize,
     /// Whether they show it. Otherwise nobody here can tell.
     pub nothing_lost: bool,
+    /// How many ledgers the network had at the newest copy's newest block.
+    #[serde(skip)]
+    pub ledger_count: usize,
 }
 
 /// A replica on this host.
@@ -117,7 +120,7 @@ impl LedgerCopies {
         let newest = *sources.first().ok_or(CopyError::NoStore)?;
         sources.iter().try_for_each(|it| check_one_branch(it, newest))?;
         let newest_final = sources.iter().map(|it| it.newest_final()).max().unwrap_or_default();
-        let newest = newest.newest;
+        let (ledger_count, newest) = (newest.ledger_count(), newest.newest);
         sources.retain(|it| it.newest == newest);
         given.iter().try_for_each(|it| it.check_listed_within(newest))?;
         // A store's quarantined files stay with it, and are copied with it.
@@ -165,7 +168,8 @@ impl LedgerCopies {
             };
             replicas.push(RestoredReplica { replica: local.index, newest, change });
         }
-        Ok(Restored { replicas, current: current.into_keys().collect(), needed, nothing_lost })
+        let current = current.into_keys().collect();
+        Ok(Restored { replicas, current, needed, nothing_lost, ledger_count })
     }
 
     fn inspect<'a>(
