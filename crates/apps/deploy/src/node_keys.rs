@@ -2,6 +2,7 @@
 //! go into genesis.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
@@ -12,7 +13,7 @@ use tidewater_protocol::{
 
 use crate::error::{At, Error, Result};
 use crate::files;
-use crate::layout::{identity_file, vote_file};
+use crate::layout::{data_folder, file_stem, identity_file, vote_file};
 
 /// The public keys of a host's nodes, which its operator supplies for genesis.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -33,6 +34,12 @@ impl PublicKeys {
         Self::make_or_reuse(host, names, |_| false)
     }
 
+    /// Like [`Self::make`], but keeps the keys of each node that has neither a configuration nor data.
+    pub fn make_or_resume(host: &Path, names: impl IntoIterator<Item = NodeName>) -> Result<Self> {
+        let files = |name| [host.join(file_stem(name) + ".toml"), host.join(data_folder(name))];
+        Self::make_or_reuse(host, names, |name| files(name).iter().all(|it| files::is_absent(it)))
+    }
+
     /// Like [`Self::make`], but takes the keys that a failed attempt has left for a node that `may_reuse` them.
     pub(crate) fn make_or_reuse(
         host: &Path,
@@ -40,7 +47,11 @@ impl PublicKeys {
         may_reuse: impl Fn(NodeName) -> bool,
     ) -> Result<Self> {
         files::folder(host)?;
-        files::private_folder(&host.join("keys"))?;
+        let folder = host.join("keys");
+        files::private_folder(&folder)?;
+        // Another attempt would take this one's unfinished files for leftovers.
+        let lock = File::open(&folder).at(&folder)?;
+        lock.lock().at(&folder)?;
         let mut keys = BTreeMap::new();
         for name in names
             .into_iter()
@@ -52,10 +63,11 @@ impl PublicKeys {
                 keyfile::read_signing_key(&identity_path)?
             } else {
                 let identity = SigningKey::from_seed(rand::random());
-                keyfile::write_signing_key(&identity_path, &identity)?;
-                if matches!(name, NodeName::Replica(..)) {
+                // The marker comes first, since a key that exists may have voted, and never gets one.
+                if matches!(name, NodeName::Replica(..)) && files::is_absent(&identity_path) {
                     keyfile::write_first_start_marker(&identity_path)?;
                 }
+                keyfile::write_signing_key(&identity_path, &identity)?;
                 identity
             };
             let vote = match name {

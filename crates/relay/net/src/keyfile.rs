@@ -86,7 +86,8 @@ pub fn read_earlier_keys(path: &Path) -> Vec<SigningKey> {
 /// removes it, so that an empty data directory later counts as a lost disk.
 pub fn write_first_start_marker(key: &Path) -> Result<(), KeyError> {
     let text = "tidewater first start 1: this key has never voted. Never restore this file.\n";
-    create(&first_start_marker_path(key), text)
+    let marker = first_start_marker_path(key);
+    if marker.is_file() { Ok(()) } else { create(&marker, text) }
 }
 
 /// Durably removes that marker, and returns whether it was there. A marker that cannot be removed
@@ -105,11 +106,18 @@ pub fn first_start_marker_path(key: &Path) -> PathBuf {
 }
 
 /// Writes the key that a validator votes with, and beside it the marker of its first start and a
-/// rotation record that holds no vote yet.
+/// rotation record that holds no vote yet. The key comes last, so an interrupted call can be repeated.
 pub fn write_vote_key(path: &Path, key: &VoteKey) -> Result<(), KeyError> {
-    write(path, VOTE, key.scalar())?;
-    write_first_start_marker(path)?;
-    create(&rotation_record_path(path), &unused_rotation_record(&key.public_key()))
+    if path.symlink_metadata().is_err_and(|it| it.kind() == io::ErrorKind::NotFound) {
+        let record = rotation_record_path(path);
+        if std::fs::read(&record).is_ok_and(|it| is_unused_rotation_record(&it)) {
+            crate::durable_file::erase(&record)
+                .map_err(|error| KeyError::File(record.clone(), error))?;
+        }
+        create(&record, &unused_rotation_record(&key.public_key()))?;
+        write_first_start_marker(path)?;
+    }
+    write(path, VOTE, key.scalar())
 }
 
 /// Where the holder of a vote key records its votes on the next committee. Without it, the key signs only checkpoints.

@@ -118,7 +118,8 @@ fn open(key: VerifyingKey, sender: &Sender, dir_arg: &NetworkDirArg, out: Output
 
 fn host(folder: &Path, nodes: Vec<Names>, out: Output) -> Result<()> {
     let public = folder.join("public-keys.toml");
-    PublicKeys::make(folder, nodes.into_iter().flat_map(|names| names.0))?.save(&public)?;
+    PublicKeys::make_or_resume(folder, nodes.into_iter().flat_map(|names| names.0))?
+        .save(&public)?;
     let text = format!(
         "The secret keys are in {0}/keys. Keep them on this host.\n\
          Give {1} to whoever runs `tidewater init`: the topology names it as this host's `public_keys`.\n\
