@@ -1,6 +1,9 @@
 //! `tidewater nodes`: lists, stops and starts the processes that `tidewater up` runs on this
 //! machine.
 
+use std::collections::BTreeMap;
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -15,6 +18,10 @@ use crate::table::Table;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How long a started node is watched at most. One that waits, as a candidate does, answers nothing.
+const WATCH_TIMEOUT: Duration = Duration::from_secs(3);
+/// The same for a node without a metrics port. `up` looks for exits five times a second.
+const BLIND_WATCH: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -51,17 +58,22 @@ struct Row {
     role: &'static str,
     state: &'static str,
     pid: Option<u32>,
-    listen: Option<std::net::SocketAddr>,
-    metrics: Option<std::net::SocketAddr>,
+    listen: Option<SocketAddr>,
+    metrics: Option<SocketAddr>,
     log: std::path::PathBuf,
 }
 
 pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let dir = args.dir_arg.open()?;
     let host = args.host.map_or_else(|| dir.own_host(), |name| dir.host(&name))?;
+    let mut ended = Vec::new();
     let shown = match args.subcommand {
         Some(Subcommand::Stop(which)) => set_stopped(&host, which, true)?,
-        Some(Subcommand::Start(which)) => set_stopped(&host, which, false)?,
+        Some(Subcommand::Start(which)) => {
+            let names = set_stopped(&host, which, false)?;
+            ended = watch_start(&host, &names)?;
+            names
+        }
         None => host.nodes(),
     };
 
@@ -70,7 +82,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         Table::new(["node", "role", "state", "pid", "listens on", "metrics on"]).left_aligned();
     let mut rows = Vec::new();
     for name in shown {
-        let pid = pids.get(&name).copied();
+        let pid = pids.get(&name).copied().filter(|_| !ended.contains(&name));
         let state = match pid {
             Some(_) => "running",
             None if host.is_stopped(name) => "stopped",
@@ -118,6 +130,38 @@ fn set_stopped(host: &Host, which: NodeNames, stop: bool) -> Result<Vec<NodeName
         );
         std::thread::sleep(POLL_INTERVAL);
     }
+}
+
+/// Waits until each of these nodes has opened its data or has ended, and returns those that have ended.
+fn watch_start(host: &Host, names: &[NodeName]) -> Result<Vec<NodeName>> {
+    let (began, first) = (Instant::now(), host.pids().context(NOT_UP)?);
+    let mut watched = BTreeMap::from_iter(names.iter().map(|&name| (name, host.metrics(name))));
+    let mut ended = Vec::new();
+    loop {
+        let pids = host.pids().context(NOT_UP)?;
+        let has_ended =
+            |name: &NodeName| pids.get(name).is_none_or(|it| first.get(name) != Some(it));
+        for (name, _) in watched.extract_if(.., |name, _| has_ended(name)) {
+            tracing::warn!("{name} ended as soon as it started: see {}", host.log(name).display());
+            ended.push(name);
+        }
+        watched.retain(|_, metrics| match metrics {
+            Some(address) => began.elapsed() < WATCH_TIMEOUT && ask_health(address).is_err(),
+            None => began.elapsed() < BLIND_WATCH,
+        });
+        if watched.is_empty() {
+            return Ok(ended);
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+/// Fails unless a node answers at its metrics port, which it may bind before it opens its data.
+fn ask_health(address: &SocketAddr) -> std::io::Result<()> {
+    let mut socket = TcpStream::connect_timeout(address, POLL_INTERVAL)?;
+    socket.set_read_timeout(Some(POLL_INTERVAL))?;
+    socket.write_all(b"GET /healthz HTTP/1.0\r\n\r\n")?;
+    socket.read_exact(&mut [0])
 }
 
 fn or_dash(value: Option<impl ToString>) -> String {
