@@ -9,6 +9,7 @@ use serde::Serialize;
 use tidewater_ledger_state::{LedgerConfig, UncachedVerifier};
 use tidewater_ledger_store::{
     Directory, Disk, EarlierStore, Error, Options, PinnedStore, Scrubber, Store,
+    is_quarantined_file,
 };
 use tidewater_net::{Network, durable_file};
 use tidewater_protocol::{Era, Header, Height, LedgerId};
@@ -21,7 +22,7 @@ use crate::execution::executor::load_state;
 /// The extension of a folder that is still being written. Such a folder never counts as a copy.
 pub const PARTIAL: &str = "tidewater-partial";
 
-/// The file beside a backup's store that names its ledger and its newest block.
+/// The file beside a backup's store that names its ledger, its newest block and its files.
 pub(super) const MANIFEST: &str = "backup-manifest";
 
 /// How far below a folder its stores are looked for. A network's directory needs five levels.
@@ -88,6 +89,17 @@ impl StoreCopy {
         self.store.header(height).ok()?.found()
     }
 
+    /// How many ledgers the network had at its newest block.
+    pub fn ledger_count(&self) -> usize {
+        self.header(self.newest.height).map_or(0, |it| it.outbound.len())
+    }
+
+    /// The size of its files, without those of quarantined stores.
+    pub fn bytes(&self) -> u64 {
+        let names = self.files.list().into_iter().flatten().filter(|it| !is_quarantined_file(it));
+        names.flat_map(|name| self.files.open(&name)?.size()).sum()
+    }
+
     /// The newest block that has a finality proof.
     pub fn newest_final(&self) -> Position {
         Position::at(&self.store, Height(self.store.first_unsealed().0.saturating_sub(1)))
@@ -99,7 +111,7 @@ pub struct LedgerCopies {
     pub(super) replicas: Vec<(u16, Config)>,
     network: Network,
     ledger: LedgerConfig,
-    options: Options,
+    pub(super) options: Options,
     /// The file that admits the ledger, if it joined the network later.
     admission: Option<PathBuf>,
 }

@@ -76,6 +76,9 @@ pub struct Restored {
     pub needed: usize,
     /// Whether they show it. Otherwise nobody here can tell.
     pub nothing_lost: bool,
+    /// How many ledgers the network had at the newest copy's newest block.
+    #[serde(skip)]
+    pub ledger_count: usize,
 }
 
 /// A replica on this host.
@@ -106,30 +109,26 @@ impl LedgerCopies {
         others: &[PathBuf],
         running: &[RunningReplica],
     ) -> Result<Restored, CopyError> {
-        let mut copies = Vec::new();
-        for folder in others {
-            match self.read_backup(folder) {
-                Err(error @ CopyError::Damaged(..)) => tracing::warn!("{error}"),
-                copy => copies.extend(copy?),
-            }
-        }
+        let given = self.read_given(others)?;
+        let copies = given.iter().flat_map(|it| &it.copy);
         let locals = self.replicas.iter().map(|(index, it)| self.inspect(*index, it, running));
         let locals = locals.collect::<Result<Vec<_>, _>>()?;
         let intact = locals.iter().filter(|it| !it.is_damaged);
-        let mut sources = Vec::from_iter(intact.clone().flat_map(|it| &it.copy).chain(&copies));
-        sources.sort_by_key(|it| Reverse(it.newest));
+        let mut sources = Vec::from_iter(intact.clone().flat_map(|it| &it.copy).chain(copies));
+        // Of equally new copies, the largest has the most history.
+        sources.sort_by_cached_key(|it| Reverse((it.newest, it.bytes())));
         let newest = *sources.first().ok_or(CopyError::NoStore)?;
         sources.iter().try_for_each(|it| check_one_branch(it, newest))?;
         let newest_final = sources.iter().map(|it| it.newest_final()).max().unwrap_or_default();
-        let newest = newest.newest;
+        let (ledger_count, newest) = (newest.ledger_count(), newest.newest);
         sources.retain(|it| it.newest == newest);
-        others.iter().try_for_each(|it| self.check_reaches_backup(newest, it))?;
+        given.iter().try_for_each(|it| it.check_listed_within(newest))?;
         // A store's quarantined files stay with it, and are copied with it.
         let copied = self.newest_quarantined(&sources[0].folder)?.max(newest);
         let kept = locals.iter().map(Local::newest).fold(copied, Position::max);
-        for folder in others {
+        for folder in given.iter().map(|it| it.folder) {
             if self.newest_quarantined(folder)? > kept {
-                return Err(CopyError::NewerDamaged(CopyError::Repairing(folder.clone()).into()));
+                return Err(CopyError::NewerDamaged(CopyError::Repairing(folder.into()).into()));
             }
         }
 
@@ -140,6 +139,12 @@ impl LedgerCopies {
         let own = locals.iter().filter(|it| it.is_current).map(|it| (it.index, it.newest()));
         let current = BTreeMap::from_iter(answers.chain(own));
         let reached = current.values().copied().max().unwrap_or_default();
+        let needed = self.replica_count() - quorum(self.replica_count()) + 1;
+        // A final block beyond all of them shows that whole disks were rolled back.
+        let nothing_lost = current.len() >= needed && newest_final <= reached;
+        for other in given.iter().filter(|it| !nothing_lost && !self.is_own(it.folder)) {
+            other.check_hides_nothing_after(kept)?;
+        }
 
         // A current store is worth more than a copy, so it stays if a peer will have the newer blocks.
         let is_free = |it: &Local| it.lock.is_some() && !it.is_current;
@@ -163,10 +168,8 @@ impl LedgerCopies {
             };
             replicas.push(RestoredReplica { replica: local.index, newest, change });
         }
-        let needed = self.replica_count() - quorum(self.replica_count()) + 1;
-        // A final block beyond all of them shows that whole disks were rolled back.
-        let nothing_lost = current.len() >= needed && newest_final <= reached;
-        Ok(Restored { replicas, current: current.into_keys().collect(), needed, nothing_lost })
+        let current = current.into_keys().collect();
+        Ok(Restored { replicas, current, needed, nothing_lost, ledger_count })
     }
 
     fn inspect<'a>(
@@ -222,6 +225,12 @@ impl LedgerCopies {
         Ok(Local { index, config, folder, lock, copy, quarantined, is_damaged, is_current })
     }
 
+    /// Whether `folder` is the store or the mirror of one of this host's replicas.
+    fn is_own(&self, folder: &Path) -> bool {
+        let own = self.replicas.iter().flat_map(|(_, it)| it.store_folders());
+        fs::canonicalize(folder).is_ok_and(|it| own.flat_map(fs::canonicalize).any(|own| own == it))
+    }
+
     /// Replaces a stopped replica's store by the first intact one of the equally new `sources`.
     fn replace(&self, local: &Local, sources: &mut Vec<&StoreCopy>) -> Result<Change, CopyError> {
         // The store may be a link to another volume.
@@ -229,7 +238,14 @@ impl LedgerCopies {
         let partial = folder.with_added_extension(PARTIAL);
         let (source, store) = loop {
             let source = *sources.first().ok_or(CopyError::NoStore)?;
-            match self.write(source, &partial) {
+            let written = self.write(source, &partial).and_then(|store| {
+                if !self.is_own(&source.folder) {
+                    self.check_whole(source, &partial)
+                        .inspect_err(|_| drop(fs::remove_dir_all(&partial)))?;
+                }
+                Ok(store)
+            });
+            match written {
                 Err(error @ CopyError::Damaged(..)) if sources.len() == 1 => {
                     return Err(CopyError::NewerDamaged(error.into()));
                 }
