@@ -412,3 +412,10 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [yclient-2: `RESET ALL` undid the connector's settings](bug-yclient-2.md)
 - [yclient-3: a first pruning in a subtransaction made a database pass for a copy](bug-yclient-3.md)
 - [yclient-4: nothing named a dead standby](bug-yclient-4.md)
+- [`backup` and `restore` left out a joined ledger that had neither data nor markers](bug-joined-ledger-without-markers.md)
+- [`restore` passed over its own ledger's unreadable folder, and failed for another's manifest](bug-restore-of-unreadable-copies.md)
+- [wops-5: `backup` copied a store that was still fetching its history](bug-wops-5.md)
+- [wops-7: `restore` accepted a backup that lacked part of its archives](bug-wops-7.md)
+- [wops-8: `keys host` could not be repeated after a kill or a full disk](bug-wops-8.md)
+- [wops-9: `nodes start` said "running" of a node that ended at once](bug-wops-9.md)
+- [xfix-4: `restore` left out a joined ledger whose backup had no admission](bug-xfix-4.md)

@@ -6,10 +6,8 @@ The entries that [the index](README.md) marks as open have pages of their own.
 | entries | found by | cause | fix to try |
 | --- | --- | --- | --- |
 | governors-110, governors-111 (under rules 1) | A tester of the fix of [governors-96](bug-governors-96.md), which does not reach them | A validator asks its peers for changes only while it is deciding one. A relayer's chain begins at genesis at each start, and it asks only the deciding committee for a change that no ledger has. The second was seen once. | Let a validator also ask its own chain's members while a source is off that chain. Ask the newest known members for old changes too. |
-| wops-5, wops-7 | An outside check of the operator's tools | A manifest lists no files or sizes, and copies are ranked only by era and height. | List the files, and rank whole copies first. |
 | wops-6 | An outside check of the operator's tools | `is_replaced_by` ignores `keep_bytes` and the lanes' messages. | Keep what a repair cannot replace. |
-| wops-1 to wops-4, wops-8, wops-9 | An outside check of the operator's tools | `lend.rs` reads only today's format and trusts a seal. `restore` compares only manifests. `keys host` meets its own leftovers. `nodes start` waits only for a process id. | Mend each read. |
-| xfix-4 | An outside check of the fixes | The fix of lead-8 takes a missing admission for a candidate's, although a backup has the store. | Fail in that case. |
+| wops-1 to wops-4 (what remains) | An outside check of the operator's tools | `lend.rs` reads only today's format and trusts a seal. | Mend each read. |
 | wcore-2, wcore-3 | An outside check of the core | Discovery starts from the founders. Silence starts no search for revisions. | See [core-4](bug-core-4.md), and search until caught up. |
 | tf-1 | An outside check of the fix of tops-5 | `copies/lend.rs` lends only to a store that is already quarantined, and passes over a locked one. It has no test yet. | Quarantine a stopped, damaged store as a mirror is, and fail for a locked one. |
 | promises-29 (what remains) | The check of the promises | By reading, the agent makes a binary search in its store for each old receipt, and a gateway's lookups then all pass their deadline together. | Refuse the lookups that cannot end in time, or keep an index of deliveries. |

@@ -524,9 +524,10 @@ fn expired_call(certified_ms: u64, lists_replies: bool) -> (bool, Vec<MessageErr
     let backup = net.back_up(B);
     net.send(A, [SendRequest { expires_ms: Some(1500), ..call(B, contract, 50_000, "") }]);
     let executed = net.deliver_all(A, B);
-    let batch = executed.sent.iter().find(|it| it.lane().destination == C).unwrap();
-    let (_, first) = batch.iter().next().unwrap();
-    let body = LostSend::dated(Body::parse(first).unwrap().lost_digest(), certified_ms);
+    let batch =
+        executed.sent.iter().find(|it| it.lane().destination == C).expect("an onward batch");
+    let (_, first) = batch.iter().next().expect("an onward call");
+    let body = LostSend::dated(Body::parse(first).expect("a body").lost_digest(), certified_ms);
     let listed = [LostSend { body, value: None, ..paid(contract, 0) }];
 
     let (_, order) = restore(&mut net, backup);
