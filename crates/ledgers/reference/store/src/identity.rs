@@ -6,13 +6,12 @@
 //! salt, so the file holds two copies.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use tidewater_protocol::{Digest, LedgerId, NetworkId, canonical};
 
 use crate::log::{Log, TEMP_SUFFIX};
 use crate::volume::{self, Kind, PERMANENT, Volume};
-use crate::{Disk, Error, Options, Result, Store};
+use crate::{Error, Options, Result};
 
 /// Each frame of the file begins with the version, in every release.
 const VERSION: u16 = 9;
@@ -30,13 +29,6 @@ pub struct Identity {
 }
 
 canonical!(struct Identity { network, ledger, genesis, salt, generation });
-
-impl Store {
-    /// The network and the ledger whose store is on `disk`, which is not changed.
-    pub fn identify(disk: Arc<dyn Disk>) -> Result<(NetworkId, LedgerId)> {
-        Identity::read(&Volume::new(disk)).map(|(_, it)| (it.network, it.ledger))
-    }
-}
 
 impl Identity {
     /// Reads the identity, or creates one if the directory holds no store.

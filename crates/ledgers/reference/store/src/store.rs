@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tidewater_ledger_state::{Block, ExecutedBlock};
-use tidewater_protocol::{Height, LedgerId, SignedHeader};
+use tidewater_protocol::{Height, LedgerId, NetworkId, SignedHeader};
 
 use crate::block_log::BlockLog;
 use crate::generation::Generation;
@@ -19,7 +19,7 @@ use crate::inbox_archive::InboxArchive;
 use crate::outbox::Boundaries;
 use crate::snapshots::SnapshotCertificate;
 use crate::volume::{PERMANENT, Volume};
-use crate::{Error, Lookup, Options, Result};
+use crate::{Disk, Error, Lookup, Options, Result};
 
 /// All of a replica's persistent data, except for the consensus write-ahead log.
 pub struct Store {
@@ -54,6 +54,11 @@ pub struct Quarantined {
 }
 
 impl Store {
+    /// The network and the ledger whose store is on `disk`, which is not changed.
+    pub fn identify(disk: Arc<dyn Disk>) -> Result<(NetworkId, LedgerId)> {
+        Identity::read(&Volume::new(disk)).map(|(_, it)| (it.network, it.ledger))
+    }
+
     pub(crate) fn assemble(
         options: Options,
         identity: Identity,
