@@ -218,6 +218,11 @@ class Users:
 
     def check_status(self, payment, count):
         """A payment's id names no other payment, and its stage agrees with the balances."""
+        if payment.sent_at and self.is_database(payment.source):
+            query = f"select status from tidewater.sends where key = '{payment.key}'"
+            [[status]] = self.net.sql(payment.source, query)
+            untrue = ("refused", "returned") if count else ("delivered",)
+            promise(status not in untrue, f"{payment} is {status}")
         if not payment.message:
             return
         code, status = self.net.ask(f"/v1/messages/{payment.message}")
@@ -642,6 +647,9 @@ class Operators:
             step, ledger, other = chosen = self.draw.choice(self.steps)
             while not step(ledger, other):
                 promise(time.time() < deadline, f"{ledger} cannot {step.__name__} ledger {other}")
+                # committee.md: only a relayer brings a change of committee to the ledgers.
+                if not self.is_relaying:
+                    self.toggle_relayer()
                 time.sleep(1)
             self.steps.remove(chosen)
             deadline = time.time() + PATIENCE_S
