@@ -21,8 +21,8 @@ const COPIES: usize = 2;
 
 #[derive(Clone, Copy)]
 pub struct Identity {
-    network: NetworkId,
-    ledger: LedgerId,
+    pub network: NetworkId,
+    pub ledger: LedgerId,
     genesis: Digest,
     pub salt: u64,
     pub generation: u64,
