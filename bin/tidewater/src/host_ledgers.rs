@@ -109,10 +109,20 @@ pub fn is_local((_, config): &(u16, Config)) -> bool {
     config.has_run() || config.key.exists()
 }
 
-/// Whether these are the replicas of a candidate: none has run, and none of the `stores` admits it.
+/// Whether these are the replicas of a candidate: none has run, and none of the `stores` is its own or admits it.
 pub fn is_candidate(replicas: &[(u16, Config)], stores: &[PathBuf]) -> bool {
-    !replicas.iter().any(|(_, it)| it.has_run())
+    !replicas.iter().any(|(_, it)| it.has_run() || it.has_copy_among(stores))
         && matches!(LedgerCopies::new(replicas.to_vec(), stores), Err(CopyError::NoAdmission))
+}
+
+/// Fails if a ledger that passes for a candidate is one of the `ledger_count` that another ledger's block
+/// lists. Keys that are read-only, or were put back, do not show that their replica has run.
+pub fn check_not_admitted(candidate: LedgerId, ledger_count: usize) -> Result<()> {
+    ensure!(
+        candidate.index() >= ledger_count,
+        "it has joined the network, but none of its data was found"
+    );
+    Ok(())
 }
 
 /// What the running replicas of `config`'s ledger, on any host, say of their stores.
