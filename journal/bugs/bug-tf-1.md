@@ -14,6 +14,8 @@
 
 The newest copy was also lent without a check. Now the newest intact one is, and a damaged one only if there is no other.
 
+A review found that the first version also gave an identity to a store whose quarantine had been interrupted, which split its files between two stores. That quarantine is now completed instead.
+
 **Test.** `testing/regressions/store/tf_1_backup_is_not_lent.py` plays each case. The earlier release's needs that release's program, and is run by hand.
 
 **Cost.** `restore` verifies each of the host's stores once more, including those of running replicas.

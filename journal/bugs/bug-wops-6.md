@@ -15,11 +15,13 @@
 
 A salvaged lane whose last page was damaged counted as empty, and was removed too. It now ends at its last readable segment.
 
+A review found that the first version counted kept stores towards the limit of four damaged ones, and removed one after a passing read error at a start. They no longer count, and such an error fails the start.
+
 **Rejected.** A stricter `is_replaced_by` alone leaves the store under repair for good, so that it is never current and serves none of the old data.
 Serving ranges of old blocks and messages would mislead `health`, `limits skip` and `recovery`, which find the oldest one by binary search.
 
 **Test.** `testing/regressions/store/wops_6_repair_deletes_older_blocks.py`, with a damaged block, and with a damaged page too.
 
-**Cost.** Up to twice `keep_bytes` of disk while there is a gap. Each start reads the old history files, and a kept store counts towards the limit of four damaged ones. The scrubber and `backup` do not verify the old files, although `backup` copies them.
+**Cost.** Up to twice `keep_bytes` of disk while there is a gap, and one more old store for each further gap. Each start reads the old history files. The scrubber and `backup` do not verify the old files, although `backup` copies them.
 
 **What remains.** Until the gap is filled, the older messages, notices and streams of blocks are kept but not served.

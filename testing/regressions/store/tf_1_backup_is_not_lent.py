@@ -9,11 +9,15 @@
 # test: restore_gives_a_store_its_lost_identity_from_a_backup
 #   arguments: --identity
 #   bug: tf-1
+# test: restore_completes_an_interrupted_quarantine
+#   arguments: --interrupted
+#   bug: tf-1
 """A ledger's only store has a damaged block that its backup has, and a payment that the backup
 lacks. Once `restore` has exited with 0, the ledger must run, with that payment.
 
 --running: the replica runs during the first `restore`. --mirror: its mirror has the same damage.
 --identity: the store loses its identity file too. --control: no damage.
+--interrupted: its first files have been quarantined, as before a kill.
 --earlier: the release in TIDEWATER_OLD_BIN makes the backup, so this is run by hand.
 """
 
@@ -50,6 +54,8 @@ with Net() as net:
         file.write_bytes(file.read_bytes().replace(b"EARLY-1", b"DARLY-1"))
     if "--identity" in sys.argv:
         (store / "identity-0").unlink()
+    for name in ["identity-0", "blocks-0-1-0"] * ("--interrupted" in sys.argv):
+        (store / name).rename(store / f"damaged-1.{name}")
 
     restore = ("restore", "monday", "--ledger", "london")
     if "--running" in sys.argv and not CONTROL:

@@ -29,7 +29,7 @@ const PREFIX: &str = "damaged-";
 /// The empty file among those of a quarantined store that marks the end of its repair.
 pub const REPLACED: &str = "replaced";
 
-/// The limit on quarantined stores. A disk that reaches it is failing, and must not be filled up.
+/// The limit on stores that await repair. A disk that reaches it is failing, and must not be filled up.
 const MAX_QUARANTINED: usize = 4;
 
 /// How many of a quarantined store's newest heights are searched for a decision.
@@ -54,6 +54,18 @@ pub fn numbers(names: &[String]) -> BTreeSet<u64> {
     names.iter().filter_map(number).collect()
 }
 
+fn is_replaced(names: &[String], number: u64) -> bool {
+    names.contains(&(prefix(number) + REPLACED))
+}
+
+/// The number of the quarantine that a crash has interrupted, and that the next one must complete.
+fn interrupted(names: &[String]) -> Option<u64> {
+    let last = numbers(names).pop_last().filter(|it| !is_replaced(names, *it))?;
+    let is_left =
+        |name: &String| !name.starts_with("identity") && !names.contains(&(prefix(last) + name));
+    names.iter().filter(|name| volume::parse(name).is_some()).all(is_left).then_some(last)
+}
+
 /// Whether a file with this name belongs to a quarantined store.
 pub fn is_quarantined_file(name: &str) -> bool {
     !numbers(&[name.into()]).is_empty()
@@ -71,10 +83,17 @@ impl Quarantined {
                 *store.earlier.write() = open_earlier(&root, identity, options)?;
                 Ok(Arc::new(store))
             });
-            let is_replaced = names.contains(&(prefix(number) + REPLACED)).into();
-            Arc::new(Self { number, store: store.ok(), is_replaced })
+            match (store, is_replaced(&names, number)) {
+                // A store that cannot be opened is removed, so a passing error must not count.
+                (Err(error @ Error::Disk { .. }), true) => Err(error),
+                (store, is_replaced) => Ok(Arc::new(Self {
+                    number,
+                    store: store.ok(),
+                    is_replaced: is_replaced.into(),
+                })),
+            }
         };
-        Ok(numbers(&names).into_iter().rev().map(open).collect())
+        numbers(&names).into_iter().rev().map(open).collect()
     }
 
     /// Whether `store` is still being rebuilt from this one.
@@ -147,20 +166,24 @@ impl Store {
         let names = disk.list().map_err(failed)?;
         let mut live: Vec<_> = names.iter().filter(|name| volume::parse(name).is_some()).collect();
         // The identity file is renamed first, so that a half-renamed store cannot be opened.
-        let is_identity = |name: &&String| name.starts_with("identity");
-        live.sort_by_key(|name| !is_identity(name));
+        live.sort_by_key(|name| !name.starts_with("identity"));
 
         let earlier = numbers(&names);
-        let is_free = |number| !live.iter().any(|name| names.contains(&(prefix(number) + name)));
-        let number = match earlier.last() {
-            // A crash interrupted the last quarantine, so this one completes it.
-            Some(&last) if !live.iter().any(is_identity) && is_free(last) => last,
-            _ if earlier.len() >= MAX_QUARANTINED => return Err(Error::FailingDisk),
-            last => last.map_or(1, |last| last + 1),
+        let unrepaired = earlier.iter().filter(|it| !is_replaced(&names, **it)).count();
+        let number = match interrupted(&names) {
+            Some(last) => last,
+            None if unrepaired >= MAX_QUARANTINED => return Err(Error::FailingDisk),
+            None => earlier.last().map_or(1, |last| last + 1),
         };
         live.into_iter().try_for_each(|name| {
             disk.rename(name, &(prefix(number) + name)).and_then(|()| disk.sync()).map_err(failed)
         })
+    }
+
+    /// Whether a crash has interrupted [`Self::quarantine`], which must then be repeated.
+    pub fn is_half_quarantined(disk: &dyn Disk) -> Result<bool> {
+        let names = disk.list().map_err(|cause| Error::disk("the folder", cause))?;
+        Ok(interrupted(&names).is_some())
     }
 
     /// Adds the store on `from` to the quarantined ones of `disk`, as a further source for its repair,

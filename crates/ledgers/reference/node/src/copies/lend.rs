@@ -95,6 +95,10 @@ impl LedgerCopies {
     fn lend_identity(&self, copies: &[StoreCopy], folder: &Path) -> Result<(), FatalError> {
         let Err(CopyError::Damaged(..)) = self.read(folder) else { return Ok(()) };
         let Some(disk) = lock_if_stopped(folder)? else { return Ok(()) };
+        // Its identity has only been renamed, and a new one would split its files between two stores.
+        if Store::is_half_quarantined(&*disk)? {
+            return self.begin_repair(disk);
+        }
         let (own, options) = (PinnedStore::open(folder)?, self.store_options()?);
         let mut mended =
             copies.iter().filter_map(|it| own.with_identity_of(&it.files.upgraded().ok()?));

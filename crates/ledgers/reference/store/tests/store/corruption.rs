@@ -220,6 +220,17 @@ fn a_second_quarantine_keeps_the_first_and_both_stay_until_they_are_replaced() {
 }
 
 #[test]
+fn stores_that_stay_after_their_repair_do_not_make_a_disk_count_as_failing() {
+    let (disk, _) = played(2);
+    for _ in 0..4 {
+        Store::quarantine(&disk).and_then(|()| start(&disk)).unwrap();
+    }
+    assert!(matches!(Store::quarantine(&disk), Err(Error::FailingDisk)));
+    disk.create("damaged-1.replaced").unwrap();
+    Store::quarantine(&disk).unwrap();
+}
+
+#[test]
 fn a_block_that_was_voted_for_survives_a_quarantine() {
     let (disk, store) = played(12);
     store.persist_block(&step(13).block).unwrap();
