@@ -2,7 +2,6 @@
 #   bug: ops-13
 # test: an_old_plan_with_an_edited_time_abandons_no_later_loss
 #   arguments: --edited
-#   fails with: BUG: one governor has abandoned blocks
 #   bug: ops-13
 """A plan and a signature from before a loss abandon that loss's blocks, so one governor decides it
 alone.

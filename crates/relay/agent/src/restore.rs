@@ -154,7 +154,9 @@ impl PollListener for RestoreGate {
             }
             check => check,
         };
-        let recoveries = self.ledger.with_pool(|pool| Vec::from_iter(pool.recoveries().cloned()));
+        let recoveries = self.ledger.with_pool(|pool| {
+            Vec::from_iter(pool.recoveries().filter(|_| pool.consents_to(&check)).cloned())
+        });
         let later = (!recoveries.is_empty()).then(|| self.era_after(&recoveries));
         let first_step = match check {
             RestoreCheck::Current if self.has_header_or_word => Some(Vec::new()),

@@ -198,16 +198,18 @@ pub struct Abandonment {
     pub proof: LossProof,
     /// The source's governors' indices, ascending, and their signatures.
     pub approvals: Vec<(u16, Signature)>,
+    /// The governors consent to the loss of no block after this time. An earlier release's order has none.
+    pub until_ms: Option<u64>,
 }
 
 impl Abandonment {
     /// Appends the field `lost` of a recovery of `rules`.
     pub(crate) fn encode_in(rules: Rules, lost: Option<&Self>, out: &mut Vec<u8>) {
-        lost.is_some().encode(out);
-        if let Some(Self { proof, approvals }) = lost {
-            proof.encode_in(rules, out);
-            approvals.encode(out);
-        }
+        let Some(Self { proof, approvals, until_ms }) = lost else { return out.push(0) };
+        out.push(if until_ms.is_some() { 2 } else { 1 });
+        proof.encode_in(rules, out);
+        approvals.encode(out);
+        until_ms.inspect(|it| it.encode(out));
     }
 
     /// Reads what [`encode_in`](Self::encode_in) wrote.
@@ -215,18 +217,28 @@ impl Abandonment {
         rules: Rules,
         reader: &mut Reader,
     ) -> Result<Option<Self>, DecodeError> {
-        if !reader.read::<bool>()? {
-            return Ok(None);
-        }
+        let has_time = match reader.read()? {
+            0 => return Ok(None),
+            1 => false,
+            2 => true,
+            tag => return Err(DecodeError::UnknownTag(tag)),
+        };
         Ok(Some(Self {
             proof: LossProof::decode_in(rules, reader)?,
             approvals: reader.list(MAX_MEMBERS)?,
+            until_ms: has_time.then(|| reader.read()).transpose()?,
         }))
     }
 
     /// The digest that a governor signs. It leaves out the proof, since each may be shown another.
-    pub fn digest(recovery: &Recovery, network: NetworkId) -> Digest {
-        Digest::tagged("tidewater/abandonment/1", &recovery.digest(network).0)
+    pub fn digest(recovery: &Recovery, until_ms: Option<u64>, network: NetworkId) -> Digest {
+        let order = recovery.digest(network);
+        match until_ms {
+            None => Digest::tagged("tidewater/abandonment/1", &order.0),
+            Some(time_ms) => {
+                Digest::tagged("tidewater/abandonment/2", &(order, time_ms).to_bytes())
+            }
+        }
     }
 
     /// Checks the proof's signatures, and that enough governors let `recovery` abandon blocks. A
@@ -237,8 +249,13 @@ impl Abandonment {
         genesis: &Genesis,
         committee: &Committee,
     ) -> Result<(), VerifyError> {
-        let digest = Self::digest(recovery, genesis.network);
+        let digest = Self::digest(recovery, self.until_ms, genesis.network);
         genesis.keys(recovery.source)?.verify_governors(&digest, &self.approvals)?;
+        // Section 6, "Recovery": they agreed to the loss of no later block.
+        let lost = self.proof.checkpoint();
+        if self.until_ms.is_some_and(|it| lost.time_ms > it) {
+            return Err(VerifyError::NothingLost { found: lost.height });
+        }
         match &self.proof {
             // Rule 6.4: no new key can sign a lost block.
             LossProof::Header(signed) => signed.verify_since(genesis, 0).map(drop),

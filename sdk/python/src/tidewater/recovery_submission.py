@@ -90,6 +90,11 @@ class LossStatement:
 
 
 @dataclass(frozen=True)
+class NoLoss:
+    pass
+
+
+@dataclass(frozen=True)
 class Abandonment:
     proof: LostHeader | LostCertificate | LossStatement
     """Its `verify` gives the number of a block that was lost."""
@@ -97,11 +102,16 @@ class Abandonment:
 
 
 @dataclass(frozen=True)
+class TimedAbandonment(Abandonment):
+    until_ms: U64
+
+
+@dataclass(frozen=True)
 class Detail:
     committee: Committee2
     addresses: Addresses
     jumped: Jumped
-    lost: Abandonment | None
+    lost: NoLoss | Abandonment | TimedAbandonment
 
 
 @dataclass(frozen=True)
@@ -126,11 +136,17 @@ class Recover(SignedOrder):
         verify_committee(recovery, genesis)
         revised = [genesis.verify_endorsed(detail.committee, it) for it in detail.jumped.revisions]
         require(revised == sorted(set(revised)), "Malformed", f"revisions of {revised}")
-        if detail.lost:
+        if isinstance(detail.lost, Abandonment):
             proof = detail.lost.proof
             shown = proof.kept if isinstance(proof, LossStatement) else proof.signed.checkpoint
             require(shown.source == self.source and shown.era < self.era, "NothingLost", shown.era)
             digest = tagged("tidewater/abandonment/1", self.digest(genesis))
+            until_ms = shown.time_ms
+            if isinstance(detail.lost, TimedAbandonment):
+                until_ms = detail.lost.until_ms
+                signed = self.digest(genesis) + encode(until_ms, U64)
+                digest = tagged("tidewater/abandonment/2", signed)
             genesis.terms(self.source).verify_governed(detail.lost.approvals, digest)
+            require(shown.time_ms <= until_ms, "NothingLost", shown.time_ms)
             lost = proof.verify(genesis, known[max(known)])
         return [it for run in detail.jumped.runs for it in run.verify(genesis, known)], lost

@@ -79,8 +79,9 @@ pub async fn run(
         ask_to_sign(&contents, out)?;
         recovery.approvals = plan.sign(&governor, recovery.digest(genesis.network));
         let lost = lost.map(|proof| {
-            let approvals = plan.sign(&governor, Abandonment::digest(&recovery, genesis.network));
-            Abandonment { proof, approvals }
+            let until_ms = plan.abandons_until_ms;
+            let digest = Abandonment::digest(&recovery, until_ms, genesis.network);
+            Abandonment { proof, approvals: plan.sign(&governor, digest), until_ms }
         });
         plan.save(file)?;
         // A signature that was given before the loss does not consent to it.

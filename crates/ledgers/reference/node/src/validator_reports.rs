@@ -64,6 +64,7 @@ impl PollListener for ReportListener {
         };
         let check = polls.check(era, has);
         let later = era_after_waiting_submissions(replica).filter(|it| *it > era);
+        let later = later.filter(|_| replica.mempool.lock().submissions.consents_to(&check));
         let recovery = later.filter(|it| polls.permit_recovery(*it, has));
         let may_testify = polls.may_testify(era, later, has);
         *findings.lock() = RestoreFindings { check, recovery, may_testify, is_waived: false };

@@ -252,7 +252,7 @@ fn a_restored_ledger_proves_its_loss_with_a_retired_key_and_begins_with_its_peer
     net.ledgers[A.index()].host = backup;
     let mut recovery = net.keys.recovery(A, Era(1), Epoch(1), &committee);
     let mut lost = abandonment(&recovery, lost);
-    let consent = Abandonment::digest(&recovery, network);
+    let consent = Abandonment::digest(&recovery, None, network);
     lost.approvals = (0..2).map(|it| (it, spare_key(4 + it).sign_digest(&consent))).collect();
     (0..2).for_each(|it| recovery.approve(network, it, &spare_key(4 + it)));
     let order = sent(Submission::Recovery { recovery, lost: Some(lost) });

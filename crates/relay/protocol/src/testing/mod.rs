@@ -383,10 +383,11 @@ impl Testnet {
 
 /// The consent of two of its source's governors that `recovery` abandon the block of `header`.
 pub fn abandonment(recovery: &Recovery, header: SignedHeader) -> crate::Abandonment {
-    let digest = crate::Abandonment::digest(recovery, header.header.network);
+    let digest = crate::Abandonment::digest(recovery, None, header.header.network);
     let approve = |index| (index, governor_key(recovery.source, index).sign_digest(&digest));
     crate::Abandonment {
         proof: crate::LossProof::Header(header),
+        until_ms: None,
         approvals: (0..2).map(approve).collect(),
     }
 }

@@ -4,7 +4,7 @@
 use tidewater_ledger_node::hooks::Channel;
 use tidewater_ledger_node::hooks::message::{Frame, PeerResponse};
 use tidewater_ledger_store::MemoryDisk;
-use tidewater_protocol::testing::{Testnet, abandonment};
+use tidewater_protocol::testing::{Testnet, abandonment, governor_key};
 use tidewater_protocol::{Abandonment, Era, LossProof, LossStatement, Submission};
 use tidewater_server::Reputation;
 
@@ -82,6 +82,47 @@ async fn restore_and_recover(cluster: &mut Cluster) -> (Disks, Frame) {
     order(cluster, Era(1), &[0, 1, 2, 3]).await;
     assert_goes_on(cluster, 0, Era(1)).await;
     lost
+}
+
+/// Whoever submits the order chooses its proof, and here shows a block from before the signed time.
+#[test]
+fn an_order_abandons_no_block_after_its_time_whatever_its_proof() {
+    run_test(async |cluster| {
+        cluster.begin().await;
+        let backups = [0, 1, 2, 3].map(|index| cluster.backup(index));
+        cluster.load(5000, 0).await;
+        let older = cluster.world().certified.clone().unwrap();
+        cluster.load(5000, 0).await;
+        cluster.cut_power(&[0, 1, 2, 3], 1).await;
+        for (index, backup) in (0..).zip(backups) {
+            cluster.restore(index, backup);
+            cluster.start(index).await;
+        }
+        cluster.sleep(5000).await;
+        let network = Testnet::new(4, 2);
+        let recovery =
+            network.recovery(HERE, Era(1), Default::default(), &network.genesis.committee);
+        let order_until = async |cluster: &Cluster, time_ms| {
+            let digest = Abandonment::digest(&recovery, Some(time_ms), network.genesis.network);
+            let lost = Some(Abandonment {
+                proof: LossProof::Header(older.proof().clone()),
+                approvals: (0..2)
+                    .map(|it| (it, governor_key(HERE, it).sign_digest(&digest)))
+                    .collect(),
+                until_ms: Some(time_ms),
+            });
+            let order = Submission::Recovery { recovery: recovery.clone(), lost };
+            for index in 0..4 {
+                cluster.replica(index).relay(order.clone(), &mut Reputation::Good).await;
+            }
+        };
+        order_until(cluster, older.header().time_ms).await;
+        cluster.sleep(20_000).await;
+        assert!((0..4).all(|it| cluster.tip(it).is_none()), "{}", cluster.describe());
+        let newest_ms = cluster.world().certified.as_ref().unwrap().header().time_ms;
+        order_until(cluster, newest_ms).await;
+        assert_goes_on(cluster, 0, Era(1)).await;
+    });
 }
 
 #[test]

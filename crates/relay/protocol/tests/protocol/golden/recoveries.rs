@@ -142,6 +142,18 @@ fn recoveries_of_rules_2_keep_their_bytes_and_verdicts() {
         "TooFewSigners",
         &losing(LossProof::Header(finalize_by(&new, 0..2))),
     );
+    let new = tidewater_protocol::Header { time_ms: 1000, ..new };
+    let until = |signed_ms, stated_ms| {
+        let digest = Abandonment::digest(&good, Some(signed_ms), genesis.network);
+        let approve = |it| (it, governor_key(LANE.source, it).sign_digest(&digest));
+        let (proof, approvals) = (LossProof::Header(finalize(&new)), (0..2).map(approve).collect());
+        let lost = Abandonment { proof, approvals, until_ms: Some(stated_ms) };
+        Submission::Recovery { recovery: good.clone(), lost: Some(lost) }
+    };
+    let (lost_ms, earlier_ms) = (new.time_ms, new.time_ms - 1);
+    cases.valid("a loss up to the signed time", &until(lost_ms, lost_ms));
+    cases.refused("a loss after the signed time", "NothingLost", &until(earlier_ms, earlier_ms));
+    cases.refused("another time than was signed", "BadSignature", &until(earlier_ms, lost_ms));
     pin(
         "rules-2/recoveries.json",
         json!({ "genesis": hex::encode(genesis.to_bytes()), "cases": cases.cases }),
