@@ -199,7 +199,7 @@ pub enum VerifyError {
     #[error("it is an earlier release's hold: each node now keeps its newest `keep_bytes` unasked")]
     ObsoleteHold,
     #[error(
-        "the lost history may have paid out this claim, which cannot be told before the reconciliation with ledger {ledger}"
+        "the lost history may have paid out or spent this claim, which cannot be told before the reconciliation with ledger {ledger}"
     )]
     ClaimUnreconciled { ledger: LedgerId },
     #[error("too many certificates of ledger {ledger} wait to be checked with its replicas")]

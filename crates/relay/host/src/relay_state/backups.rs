@@ -76,7 +76,8 @@ impl Backups {
     }
 
     fn may_have_had_claim(&self, source: LedgerId, claim: u64) -> bool {
-        self.claims.is_empty() || self.claims.get(source.index()).is_some_and(|it| claim < *it)
+        // A ledger that has joined since the backup has no entry.
+        self.claims.get(source.index()).is_none_or(|it| claim < *it)
     }
 }
 

@@ -93,23 +93,33 @@ impl Application {
         debt.min(amount)
     }
 
-    /// Fails if `order` pays a claim that the lost history may have paid to a lost account. It is a rule
-    /// of admission only, so that the pay-outs in an earlier release's blocks replay.
+    /// Fails if `order` pays a claim that the lost history may have paid to a lost account, or whose lost
+    /// owner's debts are not known yet. It is a rule of admission only, so that the pay-outs in an
+    /// earlier release's blocks replay.
     pub fn check_restored_claim(&self, order: &LimitOrder, host: &Host) -> Result<(), VerifyError> {
         let (source, relay) = (order.lane.source, host.relay_state());
         let LimitChange::PayOut { claim, asset, to, .. } = order.change else { return Ok(()) };
-        if self.restore.is_none() || !relay.is_restored_claim(source, claim) {
+        if self.restore.is_none() {
             return Ok(());
         }
+        let is_restored = relay.is_restored_claim(source, claim);
+        let has_lost_owner = host.limits().open_claims().any(|(lane, number, it)| {
+            (lane, number) == (source, claim) && self.accounts.may_be_lost(self.number(&it.account))
+        });
         // limits.md, "Lost transfers": the debts come with the reconciliations.
-        if let Some(ledger) = relay.awaited_reconciliation() {
+        if let Some(ledger) = relay.awaited_reconciliation()
+            && (is_restored || has_lost_owner)
+        {
             return Err(VerifyError::ClaimUnreconciled { ledger });
+        }
+        if !is_restored {
+            return Ok(());
         }
         let mut uncovered = BTreeMap::from_iter(self.lost_debts(asset));
         for (lane, number, open) in host.limits().open_claims().filter(|it| it.2.asset == asset) {
             let Some(debt) = uncovered.get_mut(&self.number(&open.account)) else { continue };
-            // The pay-out of a debtor's own claim takes its debt.
-            if (lane, number) == (source, claim) {
+            // The pay-out of a claim whose owner owes all of it credits nothing.
+            if (lane, number) == (source, claim) && *debt >= open.amount {
                 return Ok(());
             }
             *debt = debt.saturating_sub(open.amount);
