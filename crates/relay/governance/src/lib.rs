@@ -14,6 +14,7 @@ mod jumped;
 mod lost_history;
 mod lost_sends;
 mod lost_transfers;
+mod older_refusals;
 mod order;
 mod reconciliation;
 mod recovery;
@@ -31,6 +32,7 @@ pub use jumped::{plan_jumped, starting_committees};
 pub use lost_history::{LostHistory, LostHistoryScan};
 pub use lost_sends::{LostInBlock, LostLane};
 pub use lost_transfers::{add_statement, check_eras, plan_credits, plan_debits, undebited};
+pub use older_refusals::OlderRefusals;
 pub use order::Order;
 pub use reconciliation::{
     PlannedReconciliation, ReconciliationError, ReconciliationInput, plan_reconciliation,

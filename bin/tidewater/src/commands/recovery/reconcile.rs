@@ -328,8 +328,13 @@ async fn read(
         let header = client.newest(lane.destination).await?.header().clone();
         let adopted = header.adopted.get(lane.source.index()).copied().unwrap_or_default();
         let history = client.lost_history(lane, loss, &committees);
-        let history = while_answering(client, lane.source, timeout, history).await?;
-        Ok((history, adopted, Sequence(header.cursor(lane.source))))
+        let mut history = while_answering(client, lane.source, timeout, history).await?;
+        let cursor = Sequence(header.cursor(lane.source));
+        if cursor < history.order.known_from {
+            let older = client.older_refusals(lane, loss, cursor..history.order.known_from);
+            while_answering(client, lane.source, timeout, older).await?.add_to(&mut history);
+        }
+        Ok((history, adopted, cursor))
     };
     let (history, adopted, cursor) =
         retry(timeout, |_: &tidewater_ledger_client::Error| true, read).await?;
@@ -389,14 +394,12 @@ impl Report {
             Row { message, sender, is_delivered, contents, words }
         });
         let worth = worth.into_iter();
+        let refusals = pages.iter().flat_map(|page| &page.refusals).filter(|it| it.0 >= cursor);
+        let older = refusals.clone().filter(|it| it.0 < order.known_from).count() as u64;
         Self {
-            known: order.decided.0.saturating_sub(order.known_from.max(cursor).0),
-            refused: pages
-                .iter()
-                .flat_map(|page| &page.refusals)
-                .filter(|it| it.0 >= cursor)
-                .count(),
-            in_doubt: order.known_from.0.saturating_sub(cursor.0),
+            known: order.decided.0.saturating_sub(order.known_from.max(cursor).0) + older,
+            refused: refusals.count(),
+            in_doubt: order.known_from.0.saturating_sub(cursor.0) - older,
             is_complete: order.has_all_sends,
             lost: lost.collect(),
             unchecked: 0,

@@ -1,11 +1,13 @@
 //! Reads what another ledger has recorded of a restored ledger's lost history (protocol.md,
 //! section 6, "After a restore").
 
-use futures::TryStreamExt;
+use std::{ops::Range, pin::pin};
+
+use futures::{StreamExt, TryStreamExt};
 use tidewater_connector::{LedgerError, replicas::Replicas};
-use tidewater_governance::{LostHistory, LostHistoryScan, LostInBlock, LostLane};
-use tidewater_ledger_state::{Applied, Loss};
-use tidewater_protocol::{Committee, Delivery, Header, Height, Lane};
+use tidewater_governance::{LostHistory, LostHistoryScan, LostInBlock, LostLane, OlderRefusals};
+use tidewater_ledger_state::{Applied, Loss, settlement_position};
+use tidewater_protocol::{Committee, Delivery, Header, Height, Lane, Sequence};
 
 use crate::blocks::{CONCURRENT_BLOCKS, blocks_or_excerpts};
 use crate::inbox_archive::ArchiveQuery;
@@ -26,6 +28,38 @@ impl Client {
         let tip = client.newest(lane.source).await?;
         let read = |oldest| client.lost_from(oldest, tip.header(), lane, loss, committees);
         client.read_kept_blocks(tip.header(), Some(lane.destination), read).await
+    }
+
+    /// Reads the refusals among these `sequences` of `lane` from its source's blocks, as far as they are
+    /// kept and this client may read them. The lane's destination has had this `loss`.
+    pub async fn older_refusals(
+        &self,
+        lane: Lane,
+        loss: Loss,
+        sequences: Range<Sequence>,
+    ) -> Result<OlderRefusals, Error> {
+        let (client, restored) = (&self.exhaustive(), lane.destination);
+        let (tip, sequences) = (client.newest(lane.source).await?, &sequences);
+        let tip = tip.header();
+        let is_earlier = |it: Header| {
+            let ((_, adopted), settled) = settlement_position(&it, restored);
+            std::future::ready(Ok(adopted <= loss.backup_era && settled <= sequences.start.0))
+        };
+        let read = |oldest| async move {
+            let start = client.reading_start(oldest, tip, Some(restored), is_earlier).await?;
+            let (first, replicas) =
+                (start.map_or(oldest, |it| it.height), client.ledger(lane.source)?);
+            let blocks = blocks_or_excerpts(replicas.clone(), Some(first), Some(restored));
+            let mut blocks = pin!(until(blocks, tip.height));
+            let mut found = OlderRefusals::new(restored, sequences.clone());
+            while !found.is_complete()
+                && let Some(block) = blocks.next().await
+            {
+                found.on_block(&block.entries);
+            }
+            Ok(Reading::Whole(found))
+        };
+        client.read_kept_blocks(tip, Some(restored), read).await
     }
 
     async fn lost_from(

@@ -32,9 +32,16 @@ impl<T> BlockExecution<'_, T> {
         ledger: &mut impl Ledger,
     ) -> Result<Called, MessageError> {
         let (source, fuel) = (id.lane.source, body.content.fuel());
-        let (caller, time_ms) = ((source, body.from), self.time_ms);
-        let (burned, output) =
-            ledger.call(Call { caller, contract: body.to, input, fuel, time_ms });
+        let (caller, contract) = ((source, body.from), body.to);
+        let run =
+            |time_ms| ledger.call(Call { caller, contract, input: input.clone(), fuel, time_ms });
+        let mut result = run(self.time_ms);
+        // protocol.md, section 6, "After a restore": a call that was in time must not fail for being late now.
+        if is_answered && result.1.is_err() {
+            let times = self.host.relay_state.restores().delivery_times(id);
+            result = times.map(run).find(|it| it.1.is_ok()).unwrap_or(result);
+        }
+        let (burned, output) = result;
         self.burned.add(source, burned.into());
         let CallOutput { writes, outgoing } = output?;
 

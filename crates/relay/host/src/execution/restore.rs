@@ -159,6 +159,7 @@ impl<T> BlockExecution<'_, T> {
     /// as delivered. No debt is known until every lane is reconciled.
     pub(super) fn spent_by_lost_account(
         &self,
+        id: MessageId,
         body: Body,
         ledger: &impl Ledger,
     ) -> Option<LostOutcome> {
@@ -166,7 +167,7 @@ impl<T> BlockExecution<'_, T> {
         (asset.index() < self.host.register().asset_count() && amount <= MAX_AMOUNT)
             .then_some(())?;
         let may_owe = ledger.lost_account_owes(body.to, asset)?
-            || self.host.relay_state.restores().has_unreconciled_lane();
+            || self.host.relay_state.restores().may_have_spent(id);
         may_owe.then_some(LostOutcome::Delivered)
     }
 

@@ -71,9 +71,38 @@ struct Waiting {
     pages: BTreeMap<Digest, Vec<Arc<ReconciliationPage>>>,
     /// Whether the governors have let transfers to other ledgers go on meanwhile.
     is_deferred: bool,
+    /// Absent after an earlier release's order, whose blocks must replay as they ran.
+    lost_period: Option<LostPeriod>,
 }
 
-canonical!(struct Waiting { loss, pages, is_deferred });
+/// The times of the backup's last block and of the last one that is known to be lost.
+type LostPeriod = (u64, u64);
+
+/// The bits of the stored flags. With no more than the lowest, the layout is an earlier release's.
+const IS_DEFERRED: u8 = 1;
+const HAS_ALL_SENDS: u8 = 1;
+const LISTS_REPLIES: u8 = 2;
+const HAS_PERIOD: u8 = 4;
+
+impl Encode for Waiting {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let flags = u8::from(self.is_deferred) * IS_DEFERRED
+            + u8::from(self.lost_period.is_some()) * HAS_PERIOD;
+        (self.loss, &self.pages, flags).encode(out);
+        self.lost_period.inspect(|it| it.encode(out));
+    }
+}
+
+impl Decode for Waiting {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let (loss, pages, flags): (_, _, u8) = reader.read()?;
+        if flags & !(IS_DEFERRED | HAS_PERIOD) != 0 {
+            return Err(DecodeError::UnknownTag(flags));
+        }
+        let lost_period = (flags & HAS_PERIOD != 0).then(|| reader.read()).transpose()?;
+        Ok(Self { loss, pages, is_deferred: flags & IS_DEFERRED != 0, lost_period })
+    }
+}
 
 /// The fields of a [`Reconciliation`] that has taken effect.
 #[derive(Clone, PartialEq, Eq)]
@@ -91,21 +120,20 @@ struct Record {
     lists_replies: bool,
     /// The last ledger whose reconciliation a message has had to wait for. Only if `lists_replies`.
     awaited: Option<LedgerId>,
+    lost_period: Option<LostPeriod>,
 }
-
-/// The bits of a record's flags. Without the second, it has an earlier release's layout.
-const HAS_ALL_SENDS: u8 = 1;
-const LISTS_REPLIES: u8 = 2;
 
 impl Encode for Record {
     fn encode(&self, out: &mut Vec<u8>) {
         let flags = u8::from(self.has_all_sends) * HAS_ALL_SENDS
-            + u8::from(self.lists_replies) * LISTS_REPLIES;
+            + u8::from(self.lists_replies) * LISTS_REPLIES
+            + u8::from(self.lost_period.is_some()) * HAS_PERIOD;
         (self.source_era, self.known_from, self.decided, &self.refusals).encode(out);
         (self.lost_from, self.answers_end, flags, &self.refused_sends).encode(out);
         if self.lists_replies {
             self.awaited.encode(out);
         }
+        self.lost_period.inspect(|it| it.encode(out));
     }
 }
 
@@ -113,7 +141,7 @@ impl Decode for Record {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         let (source_era, known_from, decided, refusals) = reader.read()?;
         let (lost_from, answers_end, flags, refused_sends): (_, _, u8, _) = reader.read()?;
-        if flags > HAS_ALL_SENDS | LISTS_REPLIES {
+        if flags > HAS_ALL_SENDS | LISTS_REPLIES | HAS_PERIOD {
             return Err(DecodeError::UnknownTag(flags));
         }
         let lists_replies = flags & LISTS_REPLIES != 0;
@@ -128,6 +156,7 @@ impl Decode for Record {
             refused_sends,
             lists_replies,
             awaited: if lists_replies { reader.read()? } else { None },
+            lost_period: (flags & HAS_PERIOD != 0).then(|| reader.read()).transpose()?,
         })
     }
 }
@@ -151,8 +180,17 @@ impl Restores {
             // A backup that was taken while a lane waited lacks all that the one before it lacked.
             let loss = self.waiting.get(&other).map(|it| Loss { new_era, ..it.loss });
             let loss = loss.unwrap_or(Loss { backup_era, sent, new_era });
-            self.waiting
-                .insert(other, Waiting { loss, pages: BTreeMap::new(), is_deferred: false });
+            let lost_period = self.waiting.get(&other).and_then(|it| it.lost_period);
+            let waiting = Waiting { loss, pages: BTreeMap::new(), is_deferred: false, lost_period };
+            self.waiting.insert(other, waiting);
+        }
+    }
+
+    /// Notes that the restore which has just begun lost the blocks after `backup_ms`, up to `last_ms`.
+    pub fn set_lost_period(&mut self, backup_ms: u64, last_ms: u64) {
+        for waiting in self.waiting.values_mut() {
+            let first_ms = waiting.lost_period.map_or(backup_ms, |it| it.0);
+            waiting.lost_period = Some((first_ms, last_ms));
         }
     }
 
@@ -213,6 +251,7 @@ impl Restores {
             refused_sends: Arc::new(refused_sends.map(|it| it.sequence).collect()),
             lists_replies: order.lists_replies,
             awaited: None,
+            lost_period: waiting.lost_period,
         });
         let incomplete_from = (!has_all_sends).then_some(waiting.loss.sent);
         self.waiting.remove(&source);
@@ -329,9 +368,19 @@ impl Restores {
         self.waiting.values().any(|it| it.is_deferred)
     }
 
-    /// Whether any lane waits for its reconciliation, even one that has been deferred.
-    pub fn has_unreconciled_lane(&self) -> bool {
-        !self.waiting.is_empty()
+    /// Whether the lost history may have passed the value of message `id` on, by a lane that still waits
+    /// for its reconciliation. Earlier releases held that even of a message that was sent after the restore.
+    pub fn may_have_spent(&self, id: MessageId) -> bool {
+        self.waiting.values().any(|it| it.lost_period.is_none() || self.may_have_applied(id))
+    }
+
+    /// The last and the first time of the lost history that has delivered message `id`, if they are known.
+    pub fn delivery_times(&self, id: MessageId) -> impl Iterator<Item = u64> {
+        let has_delivered = move |it: &&Record| {
+            (it.known_from..it.decided.max(it.answers_end)).contains(&id.sequence)
+        };
+        let period = self.records(id.lane.source).find(has_delivered).and_then(|it| it.lost_period);
+        period.into_iter().flat_map(|(first_ms, last_ms)| [last_ms, first_ms])
     }
 
     /// The lost history's decision on message `sequence` from `source`, if the source has learnt it.
