@@ -19,14 +19,59 @@ begin
     return (pg_stat_file('PG_VERSION')).change;
 end $$;
 
--- Where the send ids and the shown steps begin since the latest restore: above any that a lost history has used.
+-- When files were last restored over this server's, or null. That leaves the files alone that never change. But a
+-- tool that keeps modification times makes the others' change times the later ones, until the server writes them.
+-- `pg_xact` is written once in a million transactions. The index is for a tool that changes no directory.
+create or replace function tidewater_private.files_restored_at() returns timestamptz
+language plpgsql as $$
+begin
+    if not has_function_privilege('pg_stat_file(text)'::regprocedure, 'execute') then
+        return null;
+    end if;
+    return (select max(change) from unnest(array['pg_xact', pg_relation_filepath('tidewater_private.records_pkey')]) path,
+                                    pg_stat_file(path) where change > modification);
+-- A server may keep its tables elsewhere than in files.
+exception when undefined_file then
+    return null;
+end $$;
+
+-- This tells a database from its template, which has the same rows and tables.
+create or replace function tidewater_private.this_database() returns oid
+language plpgsql stable as $$
+begin
+    return (select oid from pg_database where datname = current_database());
+end $$;
+
+-- Whether this is another copy of the database than the one in which `writer` wrote the gate's row. Null means no.
+create or replace function tidewater_private.is_copy(gate tidewater_private.send_gate, writer xid) returns boolean
+language plpgsql as $$
+begin
+    return gate.written_as <> tidewater_private.written_as('tidewater_private.send_gate'::regclass, writer)
+        or gate.written_as is not null and gate.database <> tidewater_private.this_database()
+        or gate.files_made_at <> tidewater_private.files_made_at()
+        or gate.files_made_at is not null
+           and tidewater_private.files_restored_at() > coalesce(gate.files_restored_at, '-infinity');
+end $$;
+
+-- Where the shown steps begin since the latest restore: above any that a lost history has used.
 -- The agent's number of a step, which `last_step` has, lacks this.
 create or replace function tidewater_private.era_offset() returns bigint
 language plpgsql stable as $$
 begin
-    return (select case when last_restored_send is null then 0 else least(restored_era, 1e6) * 1e12 end
-            from tidewater_private.send_gate);
+    return (select step_offset from tidewater_private.send_gate);
 end $$;
+
+-- More steps than a lost history can have shown, if the ledger is `eras` ahead of its backup. It is no greater,
+-- since an owner may store steps as `integer`. A busy ledger makes up to about 200 in a second.
+create or replace function tidewater_private.lost_steps_bound(eras numeric) returns bigint
+language sql stable as $$
+    -- Logs 0 and 2 have the recent steps and the blocks, by height. The last three may be from after the restore.
+    select least(eras, 1e6) * 1e8 + 200 * greatest(extract(epoch from now() - max(stored_at)), 0)
+    from unnest('{0, 2}'::integer[]) wanted, lateral (
+        select stored_at from tidewater_private.records
+        where log = wanted and position <= (select max(position) - 3 from tidewater_private.records where log = 0)
+        order by position desc limit 1) newest
+$$;
 
 -- Records which sends are from before a restore, in the first step that reports the `era` which that restore began.
 -- The recovery's step has closed the gate by then. A deferred lane's reconciliation closes it again, and marks nothing.
@@ -36,6 +81,7 @@ language plpgsql as $$
 declare
     gate tidewater_private.send_gate;
     undecided text;
+    id_offset constant bigint := least(era, 1e6) * 1e12;
 begin
     select * into gate from tidewater_private.send_gate;
     if era <= gate.restored_era then
@@ -51,12 +97,13 @@ begin
                 'the recovery waits for prepared transactions that have sends: commit or roll back ' || undecided;
         end if;
         gate.last_restored_send := (select case when is_called then last_value else 0 end from tidewater_private.sends_id_seq);
+        gate.step_offset := gate.step_offset + tidewater_private.lost_steps_bound(era - gate.restored_era);
     end if;
     update tidewater_private.send_gate g
-    set restored_era = era, last_restored_send = gate.last_restored_send,
+    set restored_era = era, last_restored_send = gate.last_restored_send, step_offset = gate.step_offset,
         written_as = tidewater_private.written_as(g.tableoid, pg_current_xact_id()::xid);
-    if gate.last_restored_send < tidewater_private.era_offset() then
-        perform setval('tidewater_private.sends_id_seq', tidewater_private.era_offset());
+    if gate.last_restored_send < id_offset then
+        perform setval('tidewater_private.sends_id_seq', id_offset);
     end if;
 end $$;
 
@@ -66,9 +113,11 @@ language plpgsql as $$
 begin
     update tidewater_private.send_gate g
     set is_restoring = restoring, files_made_at = tidewater_private.files_made_at(),
+        files_restored_at = tidewater_private.files_restored_at(), database = tidewater_private.this_database(),
         written_as = tidewater_private.written_as(g.tableoid, pg_current_xact_id()::xid)
     where (g.is_restoring, g.files_made_at, g.written_as) is distinct from
-          (restoring, tidewater_private.files_made_at(), tidewater_private.written_as(g.tableoid, g.xmin));
+          (restoring, tidewater_private.files_made_at(), tidewater_private.written_as(g.tableoid, g.xmin))
+       or tidewater_private.is_copy(g, g.xmin);
 end $$;
 
 -- Records what is not yet known of this copy, so that a backup from before the next step is recognised too.
@@ -76,18 +125,22 @@ end $$;
 create or replace function tidewater_private.initialize_gate() returns void
 language sql as $$
     select tidewater_private.set_gate(g.is_restoring) from tidewater_private.send_gate g
-    where g.files_made_at is null and (g.written_as <> tidewater_private.written_as(g.tableoid, g.xmin)) is not true
+    where g.files_made_at is null and tidewater_private.is_copy(g, g.xmin) is not true
 $$;
 
 -- Makes sends look for pruned keys from now on. The new version of the row vouches for no other copy than the old.
 create or replace function tidewater_private.note_pruned_keys() returns void
-language sql as $$
-    update tidewater_private.send_gate g
-    set has_pruned_keys = true,
-        written_as = case when g.written_as = tidewater_private.written_as(g.tableoid, g.xmin)
-                          then tidewater_private.written_as(g.tableoid, pg_current_xact_id()::xid) else g.written_as end
-    where not g.has_pruned_keys
-$$;
+language plpgsql as $$
+declare
+    earlier xid := (select xmin from tidewater_private.send_gate where not has_pruned_keys for no key update);
+begin
+    if earlier is not null then
+        -- Only the new row tells the id of a subtransaction.
+        update tidewater_private.send_gate set has_pruned_keys = true;
+        update tidewater_private.send_gate g set written_as = tidewater_private.written_as(g.tableoid, g.xmin)
+        where g.written_as = tidewater_private.written_as(g.tableoid, earlier);
+    end if;
+end $$;
 
 -- Refuses sends until a step accepts them again. The agent calls it when its restore check fails.
 create or replace function tidewater_private.close_gate(held_lease bigint) returns void
@@ -104,9 +157,7 @@ declare
     gate record;
     problem text;
 begin
-    select g.is_restoring,
-           g.written_as <> tidewater_private.written_as(g.tableoid, g.xmin)
-               or g.files_made_at <> tidewater_private.files_made_at() as is_copy,
+    select g.is_restoring, tidewater_private.is_copy(g, g.xmin),
            (select sender from tidewater_private.lost_payments where sender = any (accounts collate "C") limit 1) as debtor
     into gate from tidewater_private.send_gate g;
     if gate.is_restoring then

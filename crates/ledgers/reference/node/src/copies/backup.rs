@@ -1,20 +1,18 @@
 //! Backs up a ledger: one verified copy of the newest store on this host, whose replica may be running.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
-use tidewater_ledger_store::{Error, PinnedStore};
-use tidewater_net::durable_file;
-use tidewater_protocol::{Decode, Encode, Era, Height, LedgerId};
+use tidewater_ledger_store::{Options, PinnedStore, Store};
 
 use super::error::CopyError;
-use super::ledger_copies::{LedgerCopies, MANIFEST, Position, StoreCopy};
+use super::ledger_copies::{LedgerCopies, Position, StoreCopy};
+use super::manifest::Manifest;
 use crate::config::Config;
 use crate::store_seal;
-
-const MANIFEST_VERSION: u16 = 1;
 
 /// How long a backup waits for this host to get the blocks that others already have.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
@@ -30,6 +28,11 @@ pub struct Backup {
     /// The newest block that is known to have existed when the copy began, on this host or another.
     #[serde(skip)]
     pub wanted: Position,
+    /// Whether its replica had yet to fetch older data that the ledger retains.
+    pub lacks_history: bool,
+    /// How many ledgers the network had at the copy's newest block.
+    #[serde(skip)]
+    pub ledger_count: usize,
 }
 
 impl Config {
@@ -43,40 +46,61 @@ impl Config {
 
 impl LedgerCopies {
     /// Copies the newest intact store to the folder `target`. Any replica can be restored from it.
-    /// A running replica may be a moment behind its peers, so it has some time to reach `wanted`.
-    pub fn back_up(&self, target: &Path, mut wanted: Position) -> Result<Backup, CopyError> {
-        let (mut sources, mut failure) = (Vec::<StoreCopy>::new(), CopyError::NoStore);
+    /// A running replica may be a moment behind its peers, so it has some time to reach `wanted`, and
+    /// to fetch its past. `backfilled` asks which running replicas have done that, and for their newest blocks.
+    pub fn back_up(
+        &self,
+        target: &Path,
+        mut wanted: Position,
+        backfilled: impl Fn() -> BTreeMap<u16, Position>,
+    ) -> Result<Backup, CopyError> {
+        let (mut sources, mut failure) = (Vec::<(StoreCopy, bool)>::new(), CopyError::NoStore);
         let mut pass_over = |error| {
             tracing::warn!("{error}");
             failure = error;
         };
         let deadline = Instant::now() + CATCH_UP_TIMEOUT;
-        loop {
+        let mut finished = BTreeMap::new();
+        for attempt in 0.. {
             let is_last_try = Instant::now() >= deadline;
-            for folder in self.replicas.iter().flat_map(|(_, config)| config.store_folders()) {
-                // A store that is being rebuilt once had more.
-                wanted = wanted.max(self.newest_quarantined(&folder).unwrap_or_default());
-                sources.extend(self.read(&folder).map_err(&mut pass_over).ok().flatten());
+            let mut known = wanted;
+            for (index, config) in &self.replicas {
+                let has_finished = finished.get(index).is_some_and(|it| *it >= wanted);
+                for folder in config.store_folders() {
+                    // A store that is being rebuilt once had more.
+                    known = known.max(self.newest_quarantined(&folder).unwrap_or_default());
+                    if let Ok(Some(copy)) = self.read(&folder).map_err(&mut pass_over) {
+                        known = known.max(copy.newest);
+                        let is_whole = has_finished || !self.lacks_past(&copy, config);
+                        sources.push((copy, is_whole));
+                    }
+                }
             }
-            let reached = sources.iter().map(|it| it.newest).max();
-            wanted = wanted.max(reached.unwrap_or_default());
-            if is_last_try || reached.is_none_or(|it| it >= wanted) {
+            // Under load the store that is read last is always the newest, so the goal must not move.
+            wanted = if attempt == 0 { known } else { wanted };
+            let is_found = sources.iter().any(|(it, is_whole)| *is_whole && it.newest >= wanted);
+            if is_last_try || is_found || sources.is_empty() {
                 break;
             }
-            sources.clear();
             std::thread::sleep(CATCH_UP_TIMEOUT / 10);
+            let is_any_partial = sources.drain(..).any(|(_, is_whole)| !is_whole);
+            finished = if is_any_partial { backfilled() } else { BTreeMap::new() };
         }
-        sources.sort_by_key(|it| Reverse(it.newest));
-        for source in sources {
+        sources
+            .sort_by_key(|(it, is_whole)| Reverse((it.newest.min(wanted), *is_whole, it.newest)));
+        for (source, is_whole) in sources {
             match self.write(&source, &target.join("store")) {
                 Ok(store) => {
                     self.copy_admission(target)?;
                     let newest = Position { height: store.committed(), ..source.newest };
-                    let (file, listed) =
-                        (target.join(MANIFEST), (self.id(), (newest.era, newest.height)));
-                    durable_file::create(&file, &(MANIFEST_VERSION, listed).to_bytes())
-                        .map_err(CopyError::file(&file))?;
-                    return Ok(Backup { source: source.folder, newest, wanted });
+                    Manifest::write(&target.join("store"), self.id(), newest)?;
+                    return Ok(Backup {
+                        ledger_count: source.ledger_count(),
+                        source: source.folder,
+                        newest,
+                        wanted,
+                        lacks_history: !is_whole,
+                    });
                 }
                 // The target has failed, and an older source is no remedy for that.
                 Err(CopyError::Unusable(at, why)) if at.starts_with(target) => {
@@ -88,27 +112,12 @@ impl LedgerCopies {
         Err(failure)
     }
 
-    /// Fails if `store` is a backup of this ledger that once had later blocks than `newest`. A file that
-    /// was cut short looks like an older store, so only the manifest can tell.
-    pub(super) fn check_reaches_backup(
-        &self,
-        newest: Position,
-        store: &Path,
-    ) -> Result<(), CopyError> {
-        let file = store.with_file_name(MANIFEST);
-        let Ok(bytes) = std::fs::read(&file) else { return Ok(()) };
-        let damaged = |problem: String| {
-            let error = Error::Corrupt { file: "the backup".into(), problem };
-            CopyError::of_store(store, error)
-        };
-        match <(u16, (LedgerId, (Era, Height)))>::from_bytes(bytes.into()) {
-            Ok((MANIFEST_VERSION, (ledger, (era, height)))) => match (Position { era, height }) {
-                listed if ledger == self.id() && listed > newest => Err(CopyError::NewerDamaged(
-                    damaged(format!("it once reached {listed}")).into(),
-                )),
-                _ => Ok(()),
-            },
-            _ => Err(damaged(format!("this release cannot read its {MANIFEST}"))),
-        }
+    /// See [`Store::lacks_past`]. Damage is left for the verification to report.
+    fn lacks_past(&self, copy: &StoreCopy, config: &Config) -> bool {
+        let measured =
+            || std::fs::read_to_string(config.data.join("keep-bytes")).ok()?.parse().ok();
+        let keep_bytes = config.keep_bytes.or_else(measured).unwrap_or(0);
+        let open = |disk| Store::open(disk, Options { keep_bytes, ..self.options });
+        copy.files.copy_on_write().and_then(open).and_then(|it| it.lacks_past()).unwrap_or(false)
     }
 }
