@@ -77,6 +77,11 @@ def stop_server():
     )
 
 
+def await_no_session():
+    sessions = "select from pg_stat_activity where datname = 'ledger'"
+    need(until(lambda: not sql(admin, sessions), 60), "the agent's sessions did not end")
+
+
 def start_server():
     time.sleep(1.1)
     net.run("nodes", "start", "database/0")
@@ -98,6 +103,7 @@ with Bank() as net:
     )
     net.run("nodes", "stop", "ledger/0/0")
     if by_template:
+        await_no_session()
         sql(admin, "create database backup template ledger owner ledger_owner")
     else:
         stop_server()
@@ -109,6 +115,7 @@ with Bank() as net:
 
     net.run("nodes", "stop", "ledger/0/0")
     if by_template:
+        await_no_session()
         sql(admin, "drop database ledger with (force)")
         sql(admin, "alter database backup rename to ledger")
     else:

@@ -39,7 +39,7 @@ def check(folder):
         said = run([BIN, "health", "--dir", network.host], check=False).stdout
         return "".join(it for it in said.splitlines() if "the connector is unavailable" in it)
 
-    # The agent writes its lease anew for each connection that follows a commit without a reply.
+    # Each connection of the agent leaves a session that waits for the standby, or behind one.
     writers = set()
 
     def has_connected_thrice():
@@ -48,11 +48,11 @@ def check(folder):
         return len(writers) > 3
 
     def names_it():
-        return "second copy" in reason()
+        if "second copy" not in (said := reason()) and has_connected_thrice():
+            raise Bug(f"health does not name the dead standby: {said}")
+        return "second copy" in said
 
-    until("the agent's reason", lambda: names_it() or has_connected_thrice(), 240)
-    if not names_it():
-        raise Bug(f"health does not name the dead standby: {reason()}")
+    until("the agent's reason", names_it, 240)
 
 
 main(check)
