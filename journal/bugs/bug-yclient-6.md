@@ -1,0 +1,11 @@
+# yclient-6: a base backup under a standby's name confirms a send (open)
+
+**How it showed.** A standby died, and `pg_basebackup` began to rebuild it under its name. A waiting `ledger.pay` returned at the end of a WAL segment. The primary then crashed, and the old standby was promoted without that send.
+
+**Who found it.** An outside check of the clients and connectors.
+
+**Cause.** PostgreSQL takes any stream with a listed name for a synchronous standby. The agent checks its own commits afterwards, but no code of Tidewater's runs after an application's.
+
+**Fix.** None was tried. A check in `pay`, or a gate that the agent closes, would not reach a commit that was already waiting when the backup began. The guide now says to name a standby only once its copy is complete.
+
+**Test.** `yclient_6_backup_confirms_a_send.py`, which is expected to fail.
