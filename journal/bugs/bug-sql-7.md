@@ -13,4 +13,4 @@
 **Cost.** Each step reads the times of a few more files. That was not measured.
 
 **What remains.** A disk's snapshot restores the times too, so the server cannot tell it from a crash. Refusing sends after every crash would mend that, and break the promise that a restart needs no agent. `--snapshot` is expected to fail.
-A tool that keeps no times and passes over equal files is not noticed either. The marks also vanish once the server has written both places, as a long replay of the WAL may.
+A tool that keeps no times and passes over equal files is not noticed either. The marks also vanish once the server has written both places. `rsync -a --inplace` marks only the index, and was noticed only when a checkpoint had preceded the backup.
