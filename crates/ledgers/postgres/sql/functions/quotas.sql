@@ -22,12 +22,13 @@ begin
         where step = this_step and refusal is not null and kind in ('transfer', 'notice') group by 1
     loop
         select * into newest from tidewater_private.refused_steps where source = lane.source order by step desc limit 1;
-        newest := (lane.source, this_step, coalesce(newest.total, 0) + lane.storage, coalesce(newest.deleted_before, 0));
+        newest := (lane.source, this_step, coalesce(newest.total, 0) + lane.storage, coalesce(newest.deleted_before, 0),
+                   this_step - tidewater_private.era_offset());
         quota := coalesce((select refused_bytes from tidewater_private.quotas where source = lane.source), 1 << 30);
         for oldest in
             select * from tidewater_private.refused_steps
             where source = lane.source and step >= newest.deleted_before
-              and step < tidewater_private.era_offset() + first_kept and step % 1e12::bigint < first_kept
+              and step < tidewater_private.era_offset() + first_kept and coalesce(height, step % 1e12::bigint) < first_kept
             order by step limit 8
         loop
             exit when newest.total - oldest.total < quota;

@@ -15,3 +15,6 @@ do $$ begin
     execute format('alter table tidewater_private.send_gate add files_restored_at timestamptz, add database oid default %L',
                    (select oid from pg_database where datname = current_database()));
 end $$;
+
+-- The agent's number of the step. It is null in earlier rows, whose offsets are multiples of 10^12.
+alter table tidewater_private.refused_steps add height bigint;

@@ -135,7 +135,7 @@ const VERSION_21: &str = concat!(
     include_str!("../../sql/functions/outcomes.sql"),
     include_str!("../../sql/functions/apply.sql"),
     include_str!("../released/version_21/effects.sql"),
-    include_str!("../../sql/functions/quotas.sql"),
+    include_str!("../released/version_21/quotas.sql"),
     include_str!("../../sql/functions/restores.sql"),
     include_str!("../../sql/functions/durability.sql"),
     include_str!("../released/version_21/connector.sql"),
