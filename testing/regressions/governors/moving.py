@@ -66,4 +66,5 @@ def play(net):
     yield from load.check()
 
 
-main(lambda net: list(play(net)))
+if __name__ == "__main__":
+    main(lambda net: list(play(net)))

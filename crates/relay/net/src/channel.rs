@@ -196,6 +196,8 @@ async fn open_with_current_key(
         {
             position.network.doubt_keys();
             position.network.await_key_search().await;
+        } else if let Some(position) = position.as_ref().filter(|_| received.0.load(Relaxed) == 0) {
+            position.network.on_unreached_replica();
         }
         failure = Some(status);
     }

@@ -2,6 +2,7 @@
 //!
 //! A connection that meets an unknown key, or a header of a later revision, is only a hint. It starts a
 //! search, which verifies whatever it finds. Anybody can give such hints, so searches back off.
+//! A replica that has also moved gives no hint, since its address is announced under its new key.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -18,6 +19,9 @@ const FILE_VERSION: u16 = 1;
 /// The pause after a search begins at this, and doubles while searches follow each other.
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(16);
+/// The pause before a search for a replica that was never reached begins at this, and doubles.
+const FIRST_SILENCE: Duration = Duration::from_secs(8);
+const LONGEST_SILENCE: Duration = Duration::from_secs(64);
 /// How long a call waits for a search before it fails.
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
 
@@ -43,6 +47,19 @@ impl Network {
         let end = SearchEnd { network: self.clone(), ring: self.latest_genesis().ring.clone() };
         let task = runtime.spawn(search(self.clone()).map(move |()| drop(end)));
         state.running = Some(task.map(drop).boxed().shared());
+    }
+
+    /// Records that a replica which was never reached has failed to answer again, and searches now and
+    /// then. It is usually just down, so these searches do not add to the back-off of true hints.
+    pub(crate) fn on_unreached_replica(&self) {
+        let (now, state) = (Instant::now(), &mut *self.key_search.lock());
+        let (Some(search), Ok(runtime)) = (&state.search, Handle::try_current()) else { return };
+        let (due, pause) = state.after_silence.get_or_insert((now + FIRST_SILENCE, FIRST_SILENCE));
+        if now >= *due {
+            *pause = LONGEST_SILENCE.min(2 * *pause);
+            *due = now + *pause;
+            runtime.spawn(timeout(*pause, search(self.clone())));
+        }
     }
 
     /// Waits briefly, if a search runs, until it has found something or has ended.

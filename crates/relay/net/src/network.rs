@@ -74,6 +74,8 @@ type Search = dyn Fn(Network) -> BoxFuture<'static, ()> + Send + Sync;
 /// The state of [`Network::doubt_keys`].
 #[derive(Default)]
 pub(crate) struct KeySearch {
+    /// When silence may start the next search, and the pause before that time.
+    pub after_silence: Option<(Instant, Duration)>,
     pub search: Option<Box<Search>>,
     pub running: Option<Shared<BoxFuture<'static, ()>>>,
     /// When the last search ended, if it found nothing.
