@@ -1,4 +1,4 @@
-# yops-4: no recovery after every ledger's restore, once the founding validators had left (open)
+# yops-4: no recovery after every ledger's restore, once the founding validators had left
 
 **Who found it.** An outside check that plays the runbooks at random.
 
@@ -6,6 +6,10 @@
 
 **Cause.** A command follows the changes of committee from genesis. The founders were gone, and a ledger that awaits its recovery served no handovers.
 
-**Fix.** None yet. Such a ledger could serve its stored changes, which verify by themselves.
+**Fix.** With `changes_only` in `Handovers`, a replica serves its stored changes whatever its condition. A command asks for them if too few of its newest committee answer, and verifies each against the committee that it ends.
+An ordinary request still fails, so nobody takes such a ledger's history for current.
 
-**Test.** `testing/regressions/record/yops_4_no_recovery_after_founders_left.py`, which is expected to fail.
+**Test.** `testing/regressions/record/yops_4_no_recovery_after_founders_left.py`, which failed before.
+
+**Cost, and what remains.** Without a quorum of validators, a governor's command makes one more read of each ledger, which gives up after 5 s.
+Until the first recovery is ordered, `health` still lists the founders as the silent validators.

@@ -9,7 +9,10 @@ use futures::future::join_all;
 use tidewater_aggregator::{
     CommitteeChain, CommitteeHistory, SharedChain, Successor, ask_for_successor,
 };
-use tidewater_connector::{Destination, Handovers, LedgerError, Source, SubmitResult, connect_all};
+use tidewater_connector::replicas::Replicas;
+use tidewater_connector::{
+    Destination, GrpcLedger, Handovers, LedgerError, Source, SubmitResult, connect_all,
+};
 use tidewater_deploy::NetworkDir;
 use tidewater_gateway::Observer;
 use tidewater_host::Route;
@@ -98,9 +101,28 @@ impl GovernanceClient {
         loop {
             match ask_for_successor(genesis, &self.dialer, &mut chain, VALIDATOR_TIMEOUT).await {
                 Successor::Decided => {}
-                last => return Ok((chain, last)),
+                Successor::Undecided => return Ok((chain, Successor::Undecided)),
+                Successor::Unknown => {
+                    if !self.extend_from_stores(&mut chain).await {
+                        return Ok((chain, Successor::Unknown));
+                    }
+                }
             }
         }
+    }
+
+    /// Extends `chain` with the changes that ledgers have stored, and returns whether it grew. If a
+    /// committee has left and every ledger awaits a recovery, nothing else leads to its successor.
+    async fn extend_from_stores(&self, chain: &mut CommitteeChain) -> bool {
+        let from = chain.epoch();
+        let read = |ledger| {
+            let source = GrpcLedger::new(Replicas::of(&self.network, ledger, &self.dialer, 0));
+            async move { source.stored_changes(from).await.unwrap_or_default() }
+        };
+        for changes in join_all(self.genesis.ledger_ids().map(read)).await {
+            chain.extend_with(&changes);
+        }
+        chain.epoch() > from
     }
 
     /// The newest header that `ledger` is known to have made final, and to have lost.

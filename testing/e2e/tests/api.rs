@@ -157,7 +157,7 @@ fn a_replica_proves_what_happened_and_survives_questions_about_what_never_could(
             .unwrap();
         client
             .relay()
-            .handovers(pb::HandoversRequest { from_epoch: far, era: None })
+            .handovers(pb::HandoversRequest { from_epoch: far, ..Default::default() })
             .await
             .unwrap();
         client.relay().evidence(pb::EvidenceRequest { skip: far }).await.unwrap();
@@ -214,7 +214,7 @@ let follow = ledger_api.follow(pb::FollowRequest { from_height: 0, with_blocks: 
 
         let is_finality = |item: &Item| matches!(item, Item::Submission(it) if matches!(**it, Submission::Header(_)));
         while !read::<Block>(&blocks.message().await.unwrap().unwrap().block).items.iter().any(is_finality) {}
-        let reply = client.relay().handovers(pb::HandoversRequest { from_epoch: 0, era: None }).await.unwrap().into_inner();
+        let reply = client.relay().handovers(pb::HandoversRequest::default()).await.unwrap().into_inner();
         let term = EpochState::from_chain(genesis, ledger, &read::<RecoveryProof>(&reply.recovery).into()).unwrap();
         assert_eq!(term.era(), Era(1));
     });

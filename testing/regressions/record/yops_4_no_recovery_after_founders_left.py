@@ -1,10 +1,9 @@
 # test: heavy::every_ledger_can_be_restored_after_the_founding_validators_have_left
-#   fails with: BUG: no recovery can be ordered
 #   bug: yops-4
-"""No recovery can be ordered if every ledger is restored after the founding validators have left.
+"""A recovery can be ordered if every ledger is restored after the founding validators have left.
 
-The backups have every change of committee, and all the sitting validators run. But a restored
-ledger serves no handovers, so the commands know only the validators of genesis.
+The backups have every change of committee, and all the sitting validators run. The commands
+know only the validators of genesis.
 
 --control: one founding validator keeps its seat.
 """

@@ -52,6 +52,26 @@ impl GrpcLedger {
         Ok(chain)
     }
 
+    /// Returns a few of the changes of committee that the replicas have stored from epoch `from` on,
+    /// even if the ledger awaits a recovery. They are not verified.
+    pub async fn stored_changes(&self, from: Epoch) -> Result<Vec<CommitteeChange>, LedgerError> {
+        let request = pb::HandoversRequest { from_epoch: from.0, era: None, changes_only: true };
+        let largest =
+            tidewater_protocol::Proposal::most_bytes(self.replicas.genesis.most_members());
+        let request_fn = |stub: Stub| async move {
+            let stub = stub.max_decoding_message_size(PROPOSALS_PER_REPLY * largest);
+            let mut changes = stub.relay().handovers(request).await?.into_inner().changes;
+            changes.truncate(EPOCHS_PER_READ);
+            Ok(changes)
+        };
+        let enough = |lists: &[Vec<Bytes>]| self.replicas.quorums.is_quorum(lists.len());
+        let lists = self.replicas.gather_at_least(Quorums::confirms, request_fn, enough).await?;
+        let mut changes: Vec<CommitteeChange> =
+            ResponseFilter::of(&self.replicas).candidates(&lists);
+        changes.sort_by_key(|change| change.proposal.epoch);
+        Ok(changes)
+    }
+
     /// Reads handovers like `Source::handovers`, but for any era. `None` means the current era.
     pub(super) async fn handovers_in(
         &self,
@@ -64,7 +84,11 @@ impl GrpcLedger {
                 "the ledger's handovers exceed their rate limit".into(),
             ));
         }
-        let request = pb::HandoversRequest { from_epoch: from.0, era: era.map(|era| era.0) };
+        let request = pb::HandoversRequest {
+            from_epoch: from.0,
+            era: era.map(|era| era.0),
+            changes_only: false,
+        };
         let request_fn = |stub: Stub| async move {
             let largest =
                 tidewater_protocol::Proposal::most_bytes(self.replicas.genesis.most_members());

@@ -6,7 +6,7 @@ use std::ops::Range;
 use tidewater_connector::{EPOCHS_PER_READ, LedgerError, pb};
 use tidewater_host::{EpochChange, EraStart};
 use tidewater_net::Scope;
-use tidewater_net::tonic::Status;
+use tidewater_net::tonic::{Request, Status};
 use tidewater_protocol::{Encode, Era, Height, LedgerId, RecoveryProof, Sequence, SignedHeader};
 
 use super::connection::Connection;
@@ -124,6 +124,23 @@ impl<L: FinalChain> Frontend<L> {
         let mut receipt = read.await?.map_err(to_status)?;
         self.renew(&mut receipt.signed_header).await;
         Ok(pb::OutcomeReply { receipt: receipt.to_bytes() })
+    }
+
+    /// The changes of committee in the state, which are public. This needs no final block.
+    pub(super) async fn stored_changes(
+        &self,
+        request: Request<pb::HandoversRequest>,
+    ) -> Result<pb::HandoversReply, Status> {
+        let (connection, from) = (self.connections.of(&request), request.get_ref().from_epoch);
+        let read = self.query(&connection, move |ledger| {
+            let changes = ledger.with_host(|host| {
+                let changes = host.relay_state().changes_through(host.header().era);
+                let changes = changes.filter(|it| it.proposal.epoch.0 >= from);
+                Vec::from_iter(changes.take(EPOCHS_PER_READ).cloned())
+            });
+            Vec::from_iter(changes.iter().map(Encode::to_bytes))
+        });
+        Ok(pb::HandoversReply { changes: read.await?, ..Default::default() })
     }
 
     pub(super) async fn handovers(

@@ -170,6 +170,9 @@ impl<L: FinalChain> Relay for RelayService<L> {
     }
 
     async fn handovers(&self, request: Request<pb::HandoversRequest>) -> Reply<pb::HandoversReply> {
+        if request.get_ref().changes_only {
+            return self.frontend.stored_changes(request).await.map(Response::new);
+        }
         let (connection, request) = self.frontend.accept(Scope::Public, request)?;
         self.frontend.handovers(&connection, request).await.map(Response::new)
     }
