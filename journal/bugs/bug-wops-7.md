@@ -10,3 +10,5 @@ An interrupted transfer can lose the manifest too. So a `ledger-N/store` of this
 **Test.** `testing/regressions/ops/wops_7_backup_lacks_files.py`, and for the consistency proofs the end of `wops_5_backup_during_backfill.py`.
 
 **Cost.** Earlier builds refuse the new manifest. One of version 1 still restores, and cannot show such a loss. Of equally new copies `restore` takes the largest ([wops-5](bug-wops-5.md)), which helps only if a whole one is given too.
+
+**What remains.** With a manifest of version 1 the loss still passes, which the test's `--first-version` shows as an expected failure. Comparing the inbox archive with the oldest block's cursors was considered and not built: a backup does not record `keep_bytes`, so a whole one whose replica kept no archive would be refused too.

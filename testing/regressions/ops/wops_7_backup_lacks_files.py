@@ -1,12 +1,18 @@
 # test: heavy::a_backup_that_lacks_part_of_its_inbox_stops_a_restore
 #   bug: wops-7
+# test: heavy::a_backup_with_an_earlier_manifest_that_lacks_its_inbox_stops_a_restore
+#   arguments: --first-version
+#   fails with: BUG: `restore` accepts a backup whose inbox is missing
+#   bug: wops-7
 """A backup has lost part of its inbox archive in a transfer.
 
+--first-version: its manifest is an earlier release's, which lists no files.
 --control: it has lost nothing.
 """
 
 import os
 import shutil
+import sys
 
 from common import CONTROL, FORGETFUL, main, need
 
@@ -39,6 +45,12 @@ def play(net):
     net.prune(1, 0, lambda: any(store.glob("inbox-*[0-9]")))
     net.run("backup", "whole", "--ledger", "frankfurt")
     net.down()
+    if "--first-version" in sys.argv:
+        manifest = net.root / "whole/ledger-1/backup-manifest"
+        contents = manifest.read_bytes()
+        # The list begins with its length, and that of its first name.
+        first_name = min(it.name for it in manifest.parent.glob("store/*[0-9]")).encode()
+        manifest.write_bytes(b"\0\1" + contents[2 : contents.index(first_name) - 8])
 
     def restore(*folders):
         shutil.rmtree(net.data(1, 0))
