@@ -419,3 +419,16 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [wops-8: `keys host` could not be repeated after a kill or a full disk](bug-wops-8.md)
 - [wops-9: `nodes start` said "running" of a node that ended at once](bug-wops-9.md)
 - [xfix-4: `restore` left out a joined ledger whose backup had no admission](bug-xfix-4.md)
+- [`health` trusts its caller's clock (open)](bug-callers-clock.md)
+- [sweep-1: a backup that was lent to a repair cost it the later inbox records](bug-sweep-1.md)
+- [sweep-2: a lone store's lost oldest file passes for pruning (open)](bug-sweep-2.md)
+- [tf-1: `restore` exited with 0 and left a ledger's only store damaged](bug-tf-1.md)
+- [wcore-3: a new disk did not find nodes that had moved and changed their keys](bug-wcore-3.md)
+- [wops-6: one damaged block made a repair delete the older ones](bug-wops-6.md)
+- [yclient-5: a ledger stood if the agent's role was `NOINHERIT` too](bug-yclient-5.md)
+- [yclient-6: a base backup under a standby's name confirms a send (open)](bug-yclient-6.md)
+- [ycore-1: a refused call ran after a restore (partly open)](bug-ycore-1.md)
+- [ycore-2: a delivered call trapped after a restore (partly open)](bug-ycore-2.md)
+- [ycore-3: a gone ledger ended a restored one's refunds](bug-ycore-3.md)
+- [yops-1 to yops-3: three ways past the guard against paying a claim twice (partly open)](bug-yops-1.md)
+- [yops-4: no recovery after every ledger's restore, once the founding validators had left](bug-yops-4.md)

@@ -6,10 +6,7 @@ The entries that [the index](README.md) marks as open have pages of their own.
 | entries | found by | cause | fix to try |
 | --- | --- | --- | --- |
 | governors-110, governors-111 (under rules 1) | A tester of the fix of [governors-96](bug-governors-96.md), which does not reach them | A validator asks its peers for changes only while it is deciding one. A relayer's chain begins at genesis at each start, and it asks only the deciding committee for a change that no ledger has. The second was seen once. | Let a validator also ask its own chain's members while a source is off that chain. Ask the newest known members for old changes too. |
-| wops-6 | An outside check of the operator's tools | `is_replaced_by` ignores `keep_bytes` and the lanes' messages. | Keep what a repair cannot replace. |
-| wops-1 to wops-4 (what remains) | An outside check of the operator's tools | `lend.rs` reads only today's format and trusts a seal. | Mend each read. |
-| wcore-2, wcore-3 | An outside check of the core | Discovery starts from the founders. Silence starts no search for revisions. | See [core-4](bug-core-4.md), and search until caught up. |
-| tf-1 | An outside check of the fix of tops-5 | `copies/lend.rs` lends only to a store that is already quarantined, and passes over a locked one. It has no test yet. | Quarantine a stopped, damaged store as a mirror is, and fail for a locked one. |
+| wcore-2 | An outside check of the core | Discovery starts from the founders. | See [core-4](bug-core-4.md). |
 | promises-29 (what remains) | The check of the promises | By reading, the agent makes a binary search in its store for each old receipt, and a gateway's lookups then all pass their deadline together. | Refuse the lookups that cannot end in time, or keep an index of deliveries. |
 | known-18 (what remains) | The project's own guide | A step's record holds its refused messages too. Deleting it kept a restore of their source from being adopted ([database-49](bug-database-49.md)). | Delete only records without an accepted transfer, and let a lane's comparison treat a missing delivery as pruned. |
 | governors-93 (what remains) | A tester of the clients | A ledger keeps no record of a transaction that it has lost. [Details](bug-clients-80.md). | None is known. |

@@ -55,3 +55,18 @@ In the other the queued calls took 12.0 s, of which 6.2 s were each replica's pr
 That stage's tests also share the disk, so they are in memory too, and their times no longer include a device's syncs. The drains and the outside checker stay on disk.
 
 That stage is less quiet than its weights say. In one run on 32 cores, 190 to 470 threads were runnable for three minutes, and the cores were 76 to 85% busy.
+
+## Back on a real disk
+
+All these trials shared 32 cores and one disk with builds and other networks, at load averages of 200 to 960. No limit or load of any test was changed.
+
+| what ran on the disk | trials | failures |
+| --- | --- | --- |
+| All 29 deadline tests, at a weight of 24 | 4 | In the third, `up` did not prepare a database in 120 s. In the fourth, the dead link took 13.4 s and the queued calls 13.7 s. |
+| 48 tests of disks, mirrors and restores, at 8, beside those | 1 | Both runbooks of a database failed in `up`. |
+| The 15 Rust tests of disks, backups and copied logs, at 4, beside the first row | 3 | None. |
+| Those 15 and the 11 deadline scripts that weigh one core, at 12 | 10 | In the ninth, a wiped replica caught up in 85.6 s, against 80. Sixteen more tests ran beside it, of which four failed too. |
+
+The last row is now the stage `disk_tests`, which takes about 160 s. The 18 other deadline tests and the scripts of restores stay in memory, since they have not had ten trials on a quiet machine. None of these misses was forced.
+
+We guessed that `up` waits for the thousand syncs of `initdb`. One `syncfs` in their place took 69 s against 53 s under that load, and 1.5 s against 1.9 s in a lull, so we left it.

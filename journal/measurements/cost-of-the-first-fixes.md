@@ -38,3 +38,18 @@ The recovery was slower in every run, by 0.9 to 4.1 s. The other figures differ 
 | seconds that its processors waited for their host | 40, 29, 8 | 23, 93, 1 | |
 
 The latency follows the last row, and shows no cost.
+
+## All the fixes up to `233cc77f`
+
+The method is the same, and all twelve audits were clean. Later fixes change only restores, repairs and the search for keys, and were not timed with these.
+
+| | `5a7d5a61` | `233cc77f` | limit |
+| --- | --- | --- | --- |
+| `main-job.toml`, p99 from send to receipt, ms | 163, 128, 150 | 89, 82, 81 | 50 |
+| its cores | 19.8, 18.9, 19.3 | 17.3, 17.0, 17.0 | 14 |
+| `postgres.toml`, applied a second | 14,920, 18,159, 17,134 | 19,060, 19,668, 19,998 | at least 19,800 |
+| its p99 from send to receipt, s | 41.2, 19.6, 24.0 | 22.4, 4.0, 2.8 | 0.1 |
+| its recovery from a killed database, s | 15.1, 6.3, 8.2 | 13.8, 6.3, 5.7 | 10 |
+| seconds that the processors waited for their host, over both scenarios | 71, 9, 11 | 35, 5, 8 | |
+
+The recovery of 13.8 s breaks the promise. The host was busy then, but we have not shown that no stall is left in it.
