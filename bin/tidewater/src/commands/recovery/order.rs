@@ -5,7 +5,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tidewater_cli::Output;
 use tidewater_gateway::Observer;
-use tidewater_governance::{EraState, RecoveryOutcome};
+use tidewater_governance::{EraState, RecoveryOutcome, Standing};
 use tidewater_ledger_client::Client;
 use tidewater_protocol::{Abandonment, Recovery, Submission};
 
@@ -16,6 +16,9 @@ use crate::consent::ask_to_sign;
 use crate::governance::GovernanceClient;
 use crate::names;
 use crate::network_dir::NetworkDirArg;
+
+/// How far the clock of a plan's author may be ahead of a governor's.
+const CLOCK_SLACK_MS: u64 = 60_000;
 
 pub async fn run(
     signing: &SigningArgs,
@@ -58,6 +61,14 @@ pub async fn run(
         let survey = survey::take(governance, client, SILENCE_TIMEOUT).await?;
         let mut objections = survey.objections(epoch, &recovery.committee, &names::register());
         objections.extend(jumped::objection(&recovery.jumped, &survey, governance).await);
+        // A time in the future would let this signature abandon the blocks of a later loss.
+        let losses = survey.holdings.iter().filter(|it| it.standing == Standing::Lost);
+        let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let latest_ms = losses.map(|it| it.time_ms).fold(now_ms, Ord::max);
+        if lost.is_some() && plan.abandons_until_ms > Some(latest_ms.saturating_add(CLOCK_SLACK_MS))
+        {
+            objections.push("The plan's `abandons_until_ms` is in the future, so your signature could abandon blocks that are yet to be made.".into());
+        }
         let overridden = signing.overriding.allow(&objections)?;
         let mut contents = plan.describe(Some(&survey.sitting(Some(source))), genesis)?;
         // A ledger that has lost blocks shows only a header of the lost history.
