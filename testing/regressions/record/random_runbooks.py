@@ -205,8 +205,10 @@ class Users:
                 gains[ledger] = sum(balances.values()) - sum(owed.values()) - self.opening[ledger]
                 debts |= {(ledger, it): debt for it, debt in owed.items() if debt}
             choices = itertools.product(*(sorted(it.counts) for it in own))
-            counts = next((it for it in choices if self.explains(own, it, gains)), None)
-            promise(counts is not None, f"no payments explain the gains of user {user}: {gains}")
+            fitting = [it for it in choices if self.explains(own, it, gains)]
+            promise(fitting, f"no payments explain the gains of user {user}: {gains}")
+            # Equal payments there and back cancel out, so only their statuses tell their fate.
+            counts = next((it for it in fitting[:-1] if self.fits_statuses(own, it)), fitting[-1])
             now = next(self.clock)
             for it, count in zip(own, counts, strict=True):
                 if len(it.counts) > 1 and count == 0:
@@ -215,6 +217,14 @@ class Users:
                 it.settled_at = {it.source: now, it.destination: now} | it.settled_at
                 self.check_status(it, count)
             promise(not debts or user in self.may_owe, f"user {user} has spent twice: {debts}")
+
+    def fits_statuses(self, payments, counts):
+        try:
+            for payment, count in zip(payments, counts, strict=True):
+                self.check_status(payment, count)
+        except BrokenPromise:
+            return False
+        return True
 
     def check_status(self, payment, count):
         """A payment's id names no other payment, and its stage agrees with the balances."""
