@@ -13,10 +13,10 @@ use tidewater_protocol::{Header, Height, LedgerId};
 use crate::disk::ReadOnly;
 use crate::identity::Identity;
 use crate::outbox::LaneLog;
-use crate::quarantine::{add_copy, salvage};
+use crate::quarantine::{add_copy, open_earlier};
 use crate::state_sync::first_required;
 use crate::volume::{self, PERMANENT, Volume};
-use crate::{Disk, Lookup, Options, Result, Store};
+use crate::{Disk, Lookup, Result, Store};
 
 /// The parts of an older store that must stay.
 pub struct Lacked {
@@ -41,23 +41,6 @@ impl Lacked {
     }
 }
 
-/// Opens the generations that state syncs have kept on a read-only volume, newest first.
-pub fn open_earlier(
-    root: &Volume,
-    identity: Identity,
-    options: Options,
-) -> Result<Vec<Arc<Store>>> {
-    let mut kept = Vec::new();
-    for name in root.files_of(PERMANENT + 1..identity.generation)? {
-        if let Some(("ends", generation, _)) = volume::parse(&name) {
-            let identity = identity.with_generation(generation);
-            kept.push(Arc::new(salvage(root.clone(), identity, options)?));
-        }
-    }
-    kept.sort_by_key(|it| std::cmp::Reverse(it.generation()));
-    Ok(kept)
-}
-
 impl Store {
     /// Runs a query for one block or receipt. If that is pruned, the older stores are asked too.
     /// Ranges must not be read so, because clients take the kept blocks and messages to be consecutive.
@@ -68,6 +51,18 @@ impl Store {
         }
         let mut ancestors = self.older_stores().into_iter().filter(|it| self.descends_from(it));
         Ok(ancestors.find_map(|it| query(&it).ok()?.found()).map_or(Lookup::Pruned, Lookup::Found))
+    }
+
+    /// Opens the kept generations before that of `identity`, and returns the files of the others.
+    pub(crate) fn open_earlier(&self, identity: Identity) -> Result<Vec<String>> {
+        let kept = open_earlier(&self.read_only_root(), identity, self.options)?;
+        let mut obsolete = self.root.files_of(PERMANENT + 1..identity.generation)?;
+        obsolete.retain(|name| {
+            let generation = volume::parse(name).map(|(_, generation, _)| generation);
+            kept.iter().all(|it| Some(it.generation()) != generation)
+        });
+        *self.earlier.write() = kept;
+        Ok(obsolete)
     }
 
     /// Whether `copy` is of this store's past, and has the block or a message just before its oldest.

@@ -20,7 +20,6 @@ use crate::generation::Generation;
 use crate::identity::Identity;
 use crate::inbox_archive::InboxArchive;
 use crate::mirrored::{copy, is_equal};
-use crate::older_stores::open_earlier;
 use crate::store::Quarantined;
 use crate::volume::{self, PERMANENT, Volume};
 use crate::{Disk, Error, Options, Result, Store};
@@ -69,6 +68,23 @@ fn interrupted(names: &[String]) -> Option<u64> {
 /// Whether a file with this name belongs to a quarantined store.
 pub fn is_quarantined_file(name: &str) -> bool {
     !numbers(&[name.into()]).is_empty()
+}
+
+/// Opens the generations that state syncs have kept on a read-only volume, newest first.
+pub fn open_earlier(
+    root: &Volume,
+    identity: Identity,
+    options: Options,
+) -> Result<Vec<Arc<Store>>> {
+    let mut kept = Vec::new();
+    for name in root.files_of(PERMANENT + 1..identity.generation)? {
+        if let Some(("ends", generation, _)) = volume::parse(&name) {
+            let identity = identity.with_generation(generation);
+            kept.push(Arc::new(salvage(root.clone(), identity, options)?));
+        }
+    }
+    kept.sort_by_key(|it| std::cmp::Reverse(it.generation()));
+    Ok(kept)
 }
 
 impl Quarantined {

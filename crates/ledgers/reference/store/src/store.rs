@@ -18,10 +18,9 @@ use crate::generation::Generation;
 use crate::identity::Identity;
 use crate::inbox_archive::InboxArchive;
 use crate::log::Log;
-use crate::older_stores::open_earlier;
 use crate::outbox::Boundaries;
 use crate::snapshots::SnapshotCertificate;
-use crate::volume::{Kind, PERMANENT, Volume};
+use crate::volume::{Kind, Volume};
 use crate::{Disk, Error, Lookup, Options, Result};
 
 /// All of a replica's persistent data, except for the consensus write-ahead log.
@@ -301,17 +300,5 @@ impl Store {
         *replaced = self.open_earlier(identity)?;
         self.blocks.forget_old(height);
         Ok(Some(height))
-    }
-
-    /// Opens the kept generations before that of `identity`, and returns the files of the others.
-    pub(crate) fn open_earlier(&self, identity: Identity) -> Result<Vec<String>> {
-        let kept = open_earlier(&self.read_only_root(), identity, self.options)?;
-        let mut obsolete = self.root.files_of(PERMANENT + 1..identity.generation)?;
-        obsolete.retain(|name| {
-            let generation = crate::volume::parse(name).map(|(_, generation, _)| generation);
-            kept.iter().all(|it| Some(it.generation()) != generation)
-        });
-        *self.earlier.write() = kept;
-        Ok(obsolete)
     }
 }

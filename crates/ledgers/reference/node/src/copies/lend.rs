@@ -185,7 +185,7 @@ impl LedgerCopies {
             return Ok(());
         };
         if will_be_quarantined {
-            Store::quarantine_copy(&*disk, &Directory::open(&config.store_folder())?)?;
+            Store::quarantine_copy(&*disk, &Directory::open(config.store_folder())?)?;
         }
         self.begin_repair(disk)
     }
@@ -201,7 +201,7 @@ impl LedgerCopies {
             let store = Store::open(config.open_disk()?, self.store_options()?)?;
             return Ok(store.add_older(&copy.store, &files)?);
         }
-        let disk = Arc::new(Directory::open(&config.store_folder())?);
+        let disk = Arc::new(Directory::open(config.store_folder())?);
         if let Condition::Damaged(_) = store {
             self.begin_repair(disk.clone())?;
         }
