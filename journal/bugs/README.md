@@ -432,3 +432,4 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [ycore-3: a gone ledger ended a restored one's refunds](bug-ycore-3.md)
 - [yops-1 to yops-3: three ways past the guard against paying a claim twice (partly open)](bug-yops-1.md)
 - [yops-4: no recovery after every ledger's restore, once the founding validators had left](bug-yops-4.md)
+- [lead-21: `balance` failed while an asset joined](bug-lead-21.md)

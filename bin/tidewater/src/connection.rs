@@ -21,7 +21,7 @@ use crate::{last_words, names};
 pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub const NETWORK_DOWN_HINT: &str = "Is the network up? `tidewater up` starts a local one";
 
-/// Whether this process has denied a ledger or an asset, and then found that the register has grown.
+/// Whether this process has found that the register has grown since it was read.
 static HAS_MISSED_NEWCOMER: AtomicBool = AtomicBool::new(false);
 
 /// Runs `command`, and once more if it did nothing because it learnt too late of a newcomer. Only
@@ -31,6 +31,11 @@ pub fn repeat_for_newcomer<T>(command: impl Fn() -> Result<T>) -> Result<T> {
         Err(_) if HAS_MISSED_NEWCOMER.load(Relaxed) && !last_words::has_signed() => command(),
         ended => ended,
     }
+}
+
+/// Has [`repeat_for_newcomer`] run this command again if it fails, with the newest register.
+pub fn note_missed_newcomer() {
+    HAS_MISSED_NEWCOMER.store(true, Relaxed);
 }
 
 /// Runs `work` with a client of the network in `--dir`, including the ledgers that have joined it.
@@ -73,7 +78,7 @@ async fn confirm_denial(error: anyhow::Error, dir: &NetworkDir) -> anyhow::Error
     let cause = match confirm_register(dir.network(), dir.dialer()).await {
         Ok(_) if dir.network().is_latest() => return error,
         Ok(_) => {
-            HAS_MISSED_NEWCOMER.store(true, Relaxed);
+            note_missed_newcomer();
             "this command learnt too late of a newcomer".to_owned()
         }
         Err(cause) => cause.to_string(),

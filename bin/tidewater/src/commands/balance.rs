@@ -11,7 +11,7 @@ use tidewater_ledger_client::Error;
 use tidewater_protocol::Register;
 
 use crate::address::Address;
-use crate::connection::with_client;
+use crate::connection::{note_missed_newcomer, with_client};
 use crate::evm_ledger::{self, EvmAccount};
 use crate::network_dir::NetworkDirArg;
 use crate::table::{Table, comma_separated};
@@ -45,11 +45,12 @@ pub fn run(Args { account, dir_arg }: Args, out: Output) -> anyhow::Result<ExitC
             );
         }
         let found = found?;
-        let mut unnamed = found.balances.iter().skip(register.assets().len());
-        anyhow::ensure!(
-            unnamed.all(|balance| *balance == 0),
-            "cannot tell whether the list is whole: {account} holds an asset whose admission could not be read"
-        );
+        if found.balances.iter().skip(register.assets().len()).any(|balance| *balance != 0) {
+            note_missed_newcomer();
+            anyhow::bail!(
+                "cannot tell whether the list is whole: {account} holds an asset whose admission could not be read"
+            );
+        }
         let table = table(register, &account, &found.balances);
         let debts = register.asset_ids().zip(&found.debts).filter(|(_, debt)| **debt > 0);
         let debts = String::from_iter(debts.map(|(asset, debt)| {
