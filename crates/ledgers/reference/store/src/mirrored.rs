@@ -206,6 +206,10 @@ impl Disk for Mirrored {
     fn salt(&self) -> u64 {
         self.disks[0].salt()
     }
+
+    fn has_mirror(&self) -> bool {
+        true
+    }
 }
 
 struct MirroredFile {

@@ -1,6 +1,6 @@
 //! Scrubbing: reads every file of the store in turn and checks its checksums, so that damage is
 //! found while the peers still have what is needed to repair it. What has been checked is compared
-//! with the mirror, if there is one.
+//! with the mirror, if there is one. The files of older stores are only compared.
 //!
 //! A snapshot's certificate is also held in memory, so it is written again if its file is damaged.
 //!
@@ -15,6 +15,7 @@ use tidewater_protocol::{Height, LedgerId};
 use crate::frame::{FrameFile, OVERHEAD};
 use crate::generation::Generation;
 use crate::log::TEMP_SUFFIX;
+use crate::older_files::is_older_file;
 use crate::outbox::{PAGE_MESSAGES, Reader};
 use crate::volume::{self, PERMANENT, Volume};
 use crate::{Error, Result, Store};
@@ -52,7 +53,9 @@ impl Scrubber {
         let (current, names) = (store.current(), store.root.names()?);
         let is_due = |name: &&String| **name >= self.file && self.files.binary_search(name).is_ok();
         for name in names.iter().filter(is_due) {
+            let is_older = is_older_file(name, current.volume.generation);
             let volume = match volume::parse(name) {
+                _ if is_older && store.root.disk().has_mirror() => store.root.clone(),
                 Some(("identity", ..)) => store.root.clone(),
                 Some(("certificate", generation, numbers)) => {
                     if let (true, &[height]) =
@@ -77,8 +80,12 @@ impl Scrubber {
                 Err(_) if !store.root.names()?.contains(name) => continue,
                 file => file?,
             };
-            let is_complete = is_complete(name, &names);
+            let is_complete = is_older || is_complete(name, &names);
             let (end, is_done) = match name.strip_prefix("offsets") {
+                _ if is_older => {
+                    let size = file.size()?.max(start);
+                    (size.min(start + budget), size <= start + budget)
+                }
                 // A backfilled segment's pages get their name after its offsets.
                 Some(numbers) if names.contains(&format!("pages{numbers}{TEMP_SUFFIX}")) => {
                     continue;

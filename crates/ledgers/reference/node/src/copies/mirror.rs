@@ -8,7 +8,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tidewater_ledger_store::{
-    Directory, Disk, Error, Mirrored, PinnedStore, Store, is_quarantined_file, is_store_file,
+    Directory, Disk, Error, Mirrored, PinnedStore, Store, compare_older_files, is_quarantined_file,
+    is_store_file,
 };
 use tidewater_net::durable_file;
 
@@ -119,11 +120,12 @@ impl LedgerCopies {
 
     /// Chooses the repair, and fails if it could cost the other side a block.
     fn plan(&self, mut sides: [Side; 2]) -> Result<Repair, CopyError> {
-        let Some(repair) = self.repair_from_intact(&mut sides).or_else(|| self.combine(&sides))
+        let Some(mut repair) = self.repair_from_intact(&mut sides).or_else(|| self.combine(&sides))
         else {
             return Err(sides.into_iter().find_map(|it| it.damage).unwrap_or(CopyError::NoStore));
         };
         sides.swap(0, repair.source);
+        borrow_older_files(&sides, &mut repair.borrowed)?;
         let ([source, other], result) = (sides, &repair.result);
         let newest = Position::newest(result);
         if let Some((ours, theirs)) = source.copy.as_ref().zip(other.copy.as_ref()) {
@@ -210,6 +212,29 @@ impl LedgerCopies {
         }
         None
     }
+}
+
+/// Makes the source, which is the first side, keep or borrow the better copy of each file from
+/// before a gap. The verification does not cover those.
+fn borrow_older_files(
+    sides: &[Side; 2],
+    borrowed: &mut BTreeSet<String>,
+) -> Result<(), FatalError> {
+    let [Some(ours), Some(theirs)] = sides.each_ref().map(|it| it.files.clone()) else {
+        return Ok(());
+    };
+    for (name, order) in compare_older_files(&[Arc::new(ours), Arc::new(theirs)])? {
+        // A copy that is not current may only be behind.
+        if sides.iter().all(|it| it.is_current) {
+            tidewater_net::checksummed_file::DAMAGE.inc();
+            tracing::error!("one copy of {name} is damaged; repairing it from the other");
+        }
+        match order.is_lt() {
+            true => borrowed.insert(name),
+            false => borrowed.remove(&name),
+        };
+    }
+    Ok(())
 }
 
 /// Whether two copies are of one store on one branch, so that their files can be mixed.

@@ -37,6 +37,10 @@ pub trait Disk: Send + Sync {
     fn pause(&self, time: Duration);
     /// An unpredictable number, with which the store salts its checksums.
     fn salt(&self) -> u64;
+    /// Whether each file has a second copy, with which [`File::matches_mirror`] compares it.
+    fn has_mirror(&self) -> bool {
+        false
+    }
 }
 
 /// An open file. Reads do not wait for a sync.

@@ -11,6 +11,7 @@ mod crashes;
 mod inbox_archive;
 mod keep_bytes;
 mod mirrored;
+mod older_files;
 mod peers;
 mod persistence;
 mod pinned;
