@@ -18,6 +18,7 @@ struct Test {
     arguments: String,
     /// The words that the script must fail with while its bug is open.
     fails_with: Option<String>,
+    needs_mounts: bool,
 }
 
 fn main() -> ExitCode {
@@ -31,8 +32,17 @@ fn main() -> ExitCode {
     for pair in tests.windows(2) {
         assert!(pair[0].name != pair[1].name, "{} is declared twice", pair[0].name);
     }
-    let trials = tests.into_iter().map(|it| Trial::test(it.name.clone(), move || it.check()));
+    let trials = tests.into_iter().map(|it| {
+        let is_skipped = it.needs_mounts && !may_mount();
+        Trial::test(it.name.clone(), move || it.check()).with_ignored_flag(is_skipped)
+    });
     libtest_mimic::run(&Arguments::from_args(), trials.collect()).exit_code()
+}
+
+/// Whether this process may mount a file system, in a namespace that no other process sees.
+fn may_mount() -> bool {
+    let words = "--mount --propagation private mount -t tmpfs volume /tmp".split(' ');
+    Command::new("unshare").args(words).output().is_ok_and(|it| it.status.success())
 }
 
 fn root() -> &'static Path {
@@ -56,6 +66,7 @@ fn declared_in(script: &Path) -> Vec<Test> {
             match line[1..].trim().split_once(": ") {
                 Some(("arguments", words)) => test.arguments = words.into(),
                 Some(("fails with", words)) => test.fails_with = Some(words.into()),
+                Some(("needs", "mounts")) => test.needs_mounts = true,
                 Some(("bug", _)) => {}
                 _ => panic!("{}: `{line}` is no property of a test", script.display()),
             }

@@ -11,7 +11,9 @@ use serde::Serialize;
 use serde_json::json;
 use tidewater_cli::Output;
 use tidewater_ledger_node::Config;
-use tidewater_ledger_node::copies::{Backup, LedgerCopies, PARTIAL, Position, backup_folder};
+use tidewater_ledger_node::copies::{
+    Backup, LedgerCopies, PARTIAL, Position, backup_folder, is_mount_point,
+};
 use tidewater_net::{Network, durable_file};
 use tidewater_protocol::{Era, Height, LedgerId, quorum};
 
@@ -76,6 +78,8 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     ensure!(!sources.is_empty(), "nothing was copied.\n{}", notes.join("\n"));
 
     let target = PathBuf::from_iter(std::path::absolute(&args.target)?.components());
+    // A mount point cannot be renamed, so the backup is a folder in it.
+    let target = if is_mount_point(&target) { target.join("backup") } else { target };
     let copied = write_folder(&target, |folder| {
         let copy =
             |(ledger, replicas, copies, reached): (_, Vec<_>, LedgerCopies, Option<Position>)| {

@@ -47,7 +47,7 @@ mod store;
 mod usage;
 mod volume;
 
-pub use disk::{Directory, Disk, Fault, File, MemoryDisk};
+pub use disk::{Directory, Disk, Fault, File, MemoryDisk, is_mount_point};
 pub use earlier_store::EarlierStore;
 pub use error::{Error, Result};
 pub use lookup::{Lookup, Notice, Notices, Record};

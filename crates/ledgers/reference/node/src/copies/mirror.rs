@@ -16,6 +16,7 @@ use tidewater_net::durable_file;
 use super::error::CopyError;
 use super::ledger_copies::{LedgerCopies, Position, StoreCopy};
 use super::mirror_volume::check_mounted;
+use super::mount_point::is_subfolder;
 use super::restore::check_one_branch;
 use crate::config::Config;
 use crate::error::FatalError;
@@ -77,8 +78,9 @@ impl LedgerCopies {
         // A missing folder may be a volume that is not mounted.
         for entry in folders[1].read_dir().map_err(CopyError::file(folders[1]))?.flatten() {
             let name = entry.file_name().to_string_lossy().into_owned();
-            let is_known =
-                ["lock", "lost+found", Mirrored::INCOMPLETE, Mirrored::DRAFT].contains(&&*name);
+            let is_known = ["lock", "lost+found", Mirrored::INCOMPLETE, Mirrored::DRAFT]
+                .contains(&&*name)
+                || is_subfolder(&entry.path());
             if !is_known && !store_seal::is_seal(&name) && !is_store_file(&name) {
                 return Err(CopyError::ForeignFile(entry.path()));
             }

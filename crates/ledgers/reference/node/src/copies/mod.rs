@@ -10,6 +10,7 @@ mod lend;
 mod manifest;
 mod mirror;
 mod mirror_volume;
+mod mount_point;
 mod restore;
 
 pub use backup::Backup;
@@ -17,3 +18,4 @@ pub use error::CopyError;
 pub use ledger_copies::{LedgerCopies, PARTIAL, Position, find_stores};
 pub use manifest::backup_folder;
 pub use restore::{Change, Restored, RestoredReplica, RunningReplica};
+pub use tidewater_ledger_store::is_mount_point;

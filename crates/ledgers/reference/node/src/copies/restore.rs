@@ -14,12 +14,13 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use serde::Serialize;
-use tidewater_ledger_store::{Directory, Disk, Error};
+use tidewater_ledger_store::{Directory, Disk, Error, is_mount_point};
 use tidewater_net::durable_file;
 use tidewater_protocol::{Height, quorum};
 
 use super::error::CopyError;
 use super::ledger_copies::{LedgerCopies, PARTIAL, Position, StoreCopy};
+use super::mount_point::{SUBFOLDER, replace_files};
 use crate::config::Config;
 use crate::error::FatalError;
 use crate::store_seal;
@@ -235,7 +236,9 @@ impl LedgerCopies {
     fn replace(&self, local: &Local, sources: &mut Vec<&StoreCopy>) -> Result<Change, CopyError> {
         // The store may be a link to another volume.
         let folder = fs::canonicalize(&local.folder).map_err(CopyError::file(&local.folder))?;
-        let partial = folder.with_added_extension(PARTIAL);
+        // A mount point cannot be renamed, so its files are replaced from a subfolder.
+        let inside = is_mount_point(&folder).then(|| folder.join(SUBFOLDER));
+        let partial = inside.as_ref().unwrap_or(&folder).with_added_extension(PARTIAL);
         let (source, store) = loop {
             let source = *sources.first().ok_or(CopyError::NoStore)?;
             let written = self.write(source, &partial).and_then(|store| {
@@ -263,6 +266,12 @@ impl LedgerCopies {
         let is_empty =
             local.lock.as_ref().is_some_and(|it| it.list().is_ok_and(|it| it.is_empty()));
         let swap = || {
+            if let Some(inside) = &inside {
+                let aside = name_for_replaced(inside)?;
+                let had_store = replace_files(&folder, &partial, &aside)?;
+                give_to_owner(local.config, &folder);
+                return Ok(had_store.then_some(aside));
+            }
             let earlier = (!is_empty).then(|| set_aside(&folder)).transpose()?;
             if is_empty {
                 fs::remove_dir_all(&folder)?;
@@ -285,9 +294,13 @@ pub(super) fn check_one_branch(other: &StoreCopy, newest: &StoreCopy) -> Result<
     }
 }
 
-fn set_aside(store: &Path) -> io::Result<PathBuf> {
+fn name_for_replaced(store: &Path) -> io::Result<PathBuf> {
     let mut names = (1u64..).map(|it| store.with_added_extension(format!("replaced-{it}")));
-    let free = names.find(|it| !it.exists()).ok_or(io::ErrorKind::AlreadyExists)?;
+    Ok(names.find(|it| !it.exists()).ok_or(io::ErrorKind::AlreadyExists)?)
+}
+
+fn set_aside(store: &Path) -> io::Result<PathBuf> {
+    let free = name_for_replaced(store)?;
     durable_file::rename(store, &free)?;
     store_seal::remove(&free).map(|()| free)
 }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use copy_on_write::CopyOnWrite;
-pub use directory::Directory;
+pub use directory::{Directory, is_mount_point};
 pub use memory::{Fault, MemoryDisk};
 pub(crate) use read_only::ReadOnly;
 
