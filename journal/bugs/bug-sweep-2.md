@@ -1,15 +1,22 @@
-# sweep-2: a lone store's lost oldest file passes for pruning (open)
+# sweep-2: a lone store's lost oldest file passed for pruning
 
 **Found by** [the sweep](damage-sweep.md).
 
-**How it shows.** A ledger's only store, without a mirror, loses its oldest `inbox`, `archive` or `pages` file. `restore` is given a backup that has the file, keeps the store and exits with 0. The ledger runs without that data.
-Without the oldest `pages` file, the start also removes the lane's archive, which no longer adjoins it.
+**How it showed.** A ledger's only store, without a mirror, lost its oldest `inbox`, `archive` or `pages` file. `restore` was given a backup that had the file, kept the store and exited with 0. The ledger ran without that data.
+Without the oldest `pages` file, the start also removed the lane's archive, which no longer adjoined it.
 
-**Cause.** Pruning removes the oldest files, and a store does not record how far it has pruned. So it passes its verification.
+**Cause.** Pruning removes the oldest files, and a store does not record how far it has pruned. So it passed its verification.
 
-**Not fixed.** No fix has been built. Two were considered:
+**Fix.** A backup of the same store shows the loss (`lost_files.rs`). A lane's archive never loses its first page to pruning, and the inbox archive loses only what exceeds its share of `keep_bytes`.
+`restore` gives a stopped replica's store those files, log by log, if it passes its verification with them.
+
+**Rejected.**
 
 - Lending every backup that reaches further back would mend `pages` and `archive`. It would not mend the inbox, whose backfill only appends, and only after a state sync.
-- Recording each log's first file before pruning would make the loss damage, which `restore` already mends. It changes the store's format, and is the one to try.
+- Recording each log's first file before pruning would make the loss damage. It changes the store's format.
 
-**Test.** `testing/regressions/store/damage_sweep.py lone --only delete:inbox`, which is expected to fail.
+**Test.** `testing/regressions/store/damage_sweep.py lone --only delete:inbox`, and `a_copy_shows_the_lost_oldest_file_of_each_log_but_none_that_would_be_pruned` in the store's tests.
+
+**Cost.** `restore` reads one inbox segment of each lane of each backup, and verifies the store once more for each log that has lost a file.
+
+**What remains.** The replica itself still does not notice the loss. `restore` passes over a store that runs or has a gap. A backup from before the store's last repair or state sync may not fit it, and one that has only the beginning of a lost `pages` file does not.

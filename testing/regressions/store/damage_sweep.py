@@ -6,7 +6,6 @@
 #   arguments: backup --cases 3
 # test: heavy::restore_gives_a_lone_store_its_lost_oldest_file
 #   arguments: lone --only delete:inbox
-#   fails with: BUG: delete of inbox has lost
 #   bug: sweep-2
 """A seeded sweep that deletes, truncates, zeroes and flips each kind of file of a store.
 

@@ -31,6 +31,7 @@ mod identity;
 mod inbox_archive;
 mod log;
 mod lookup;
+mod lost_files;
 mod mirrored;
 mod older_files;
 mod older_stores;

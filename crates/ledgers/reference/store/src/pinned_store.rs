@@ -122,7 +122,14 @@ impl PinnedStore {
 
     /// Durably replaces the identity file of `target` by this view's.
     pub fn copy_identity_to(&self, target: &dyn Disk) -> Result<()> {
-        copy(self, target, IDENTITY, IDENTITY).map_err(|cause| Error::disk(IDENTITY, cause))
+        self.copy_files_to(&[IDENTITY.into()], target)
+    }
+
+    /// Durably adds this view's files with these `names` to `target`, one after the other.
+    pub fn copy_files_to(&self, names: &[String], target: &dyn Disk) -> Result<()> {
+        names
+            .iter()
+            .try_for_each(|it| copy(self, target, it, it).map_err(|cause| Error::disk(it, cause)))
     }
 
     /// A disk with these files, whose changes stay in memory.

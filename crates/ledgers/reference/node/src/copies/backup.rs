@@ -42,6 +42,12 @@ impl Config {
             || self.mirror.as_deref().is_some_and(PinnedStore::exists)
             || store_seal::was_ever_sealed(&self.key)
     }
+
+    /// The replica's `keep_bytes`, or else the default that its last start measured.
+    pub(super) fn last_keep_bytes(&self) -> u64 {
+        let measured = || std::fs::read_to_string(self.data.join("keep-bytes")).ok()?.parse().ok();
+        self.keep_bytes.or_else(measured).unwrap_or(0)
+    }
 }
 
 impl LedgerCopies {
@@ -114,9 +120,7 @@ impl LedgerCopies {
 
     /// See [`Store::lacks_past`]. Damage is left for the verification to report.
     fn lacks_past(&self, copy: &StoreCopy, config: &Config) -> bool {
-        let measured =
-            || std::fs::read_to_string(config.data.join("keep-bytes")).ok()?.parse().ok();
-        let keep_bytes = config.keep_bytes.or_else(measured).unwrap_or(0);
+        let keep_bytes = config.last_keep_bytes();
         let open = |disk| Store::open(disk, Options { keep_bytes, ..self.options });
         copy.files.copy_on_write().and_then(open).and_then(|it| it.lacks_past()).unwrap_or(false)
     }

@@ -41,8 +41,9 @@ impl Condition {
 
 impl LedgerCopies {
     /// If all of this host's stores are damaged, begins their repairs, and adds the newest of the
-    /// `others` that is of its own past to each. A store with a gap gets one that reaches into it.
-    /// It changes nothing, and fails, if such a store's replica is running.
+    /// `others` that is of its own past to each. A store with a gap gets one that reaches into it,
+    /// and a stopped one without a gap gets back the oldest files that it has lost.
+    /// It changes nothing, and fails, if a replica that needs a whole copy is running.
     pub fn lend_to_repairs(&self, others: &[PathBuf]) -> Result<(), CopyError> {
         // `restore` reports the copies that cannot be read.
         let mut copies =
@@ -87,6 +88,9 @@ impl LedgerCopies {
                 )?;
             }
             loan.map(|copy| self.lend(copy, config, store)).transpose()?;
+            if let Condition::Intact { .. } = store {
+                copies.iter().try_for_each(|copy| self.return_lost_files(copy, config))?;
+            }
         }
         Ok(())
     }
@@ -104,6 +108,36 @@ impl LedgerCopies {
             copies.iter().filter_map(|it| own.with_identity_of(&it.files.upgraded().ok()?));
         let readable = mended.find(|it| it.read(options).is_ok_and(|it| it.committed().0 > 0));
         Ok(readable.map_or(Ok(()), |it| it.copy_identity_to(&*disk))?)
+    }
+
+    /// Gives a stopped replica's intact store the oldest files of each log that only `copy` still has,
+    /// if it passes its verification with them.
+    fn return_lost_files(&self, copy: &StoreCopy, config: &Config) -> Result<(), FatalError> {
+        let folder = config.store_folder();
+        let Some(disk) = lock_if_stopped(&folder)? else { return Ok(()) };
+        let files = PinnedStore::open(&folder)?;
+        // The backfill extends such a store's logs.
+        if files.has_gap() {
+            return Ok(());
+        }
+        // `restore` reports a copy that cannot be read.
+        let lost =
+            |own: Store| own.lost_files(&copy.store, config.last_keep_bytes()).unwrap_or_default();
+        for names in lost(files.read(self.store_options()?)?) {
+            let both = files.with(&copy.files, &names.iter().cloned().collect());
+            // Opening a store removes the files that do not adjoin their log.
+            let are_kept = |both| lost(both).concat().iter().all(|it| !names.contains(it));
+            if self.verify_unchanged(&both).is_ok_and(are_kept) {
+                tracing::warn!(
+                    "{} has lost {}, and gets that back from {}",
+                    folder.display(),
+                    names.join(", "),
+                    copy.folder.display()
+                );
+                both.copy_files_to(&names, &*disk)?;
+            }
+        }
+        Ok(())
     }
 
     /// Verifies the store in `folder`. Its seal shows only that it is current, and not that it is intact.

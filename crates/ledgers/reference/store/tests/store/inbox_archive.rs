@@ -99,6 +99,31 @@ fn pruned(disk: &MemoryDisk) -> Store {
     store
 }
 
+#[test]
+fn a_copy_shows_the_lost_oldest_file_of_each_log_but_none_that_would_be_pruned() {
+    let (whole, disk) = (MemoryDisk::new(), MemoryDisk::new());
+    pruned(&whole);
+    // Without a share for them, messages are pruned too.
+    let store = open(&disk, 0);
+    play(&store, HEIGHTS).unwrap();
+    let unpruned = open(&disk.copy(), 0);
+    store.prune(100_000, &[]).unwrap();
+    assert!(store.lost_files(&unpruned, KEEP_BYTES).unwrap().is_empty());
+
+    for (whole, log) in [(&whole, "inbox-0-1-"), (&disk, "archive-1-1-"), (&whole, "pages-1-1-")] {
+        let numbers = |name: &String| name[log.len()..].split('-').next()?.parse::<u64>().ok();
+        let names = whole.list().unwrap().into_iter().filter(|it| it.starts_with(log));
+        let (oldest, damaged) = (names.min_by_key(numbers).unwrap(), whole.copy());
+        damaged.remove(&oldest).unwrap();
+        let (store, copy) = (open(&damaged, KEEP_BYTES), open(whole, KEEP_BYTES));
+        let lacked = whole.list().unwrap().into_iter().filter(|it| damaged.open(it).is_err());
+        let mut lost = store.lost_files(&copy, KEEP_BYTES).unwrap().concat();
+        lost.sort();
+        assert_eq!(lost, Vec::from_iter(lacked));
+        assert_eq!(store.lost_files(&copy, 0).unwrap().is_empty(), log.starts_with("inbox"));
+    }
+}
+
 /// A store that has restored the snapshot of `holder`, and has no room for any block before it.
 fn restored(disk: &MemoryDisk, holder: &Store) -> Store {
     let (store, peers) = (open(disk, KEEP_BYTES), ThreePeers::new(holder, [Honest; 3]));
