@@ -15,7 +15,7 @@ use tidewater_ledger_rpc::pb::{
     ConditionReply, ConditionRequest, diagnostics_client::DiagnosticsClient,
 };
 use tidewater_net::{Network, NodeName, keyfile};
-use tidewater_protocol::{Height, LedgerId};
+use tidewater_protocol::{Genesis, Height, LedgerId};
 
 use crate::names;
 use crate::network_dir::NetworkDirArg;
@@ -112,17 +112,38 @@ pub fn is_local((_, config): &(u16, Config)) -> bool {
 /// Whether these are the replicas of a candidate: none has run, and none of the `stores` is its own or admits it.
 pub fn is_candidate(replicas: &[(u16, Config)], stores: &[PathBuf]) -> bool {
     !replicas.iter().any(|(_, it)| it.has_run() || it.has_copy_among(stores))
-        && matches!(LedgerCopies::new(replicas.to_vec(), stores), Err(CopyError::NoAdmission))
+        && match LedgerCopies::new(replicas.to_vec(), stores) {
+            Ok(copies) => has_lost_its_number(replicas, copies.network().genesis()),
+            Err(error) => matches!(error, CopyError::NoAdmission),
+        }
 }
 
-/// Fails if a ledger that passes for a candidate is one of the `ledger_count` that another ledger's block
-/// lists. Keys that are read-only, or were put back, do not show that their replica has run.
-pub fn check_not_admitted(candidate: LedgerId, ledger_count: usize) -> Result<()> {
+/// Fails if a ledger that passes for a candidate is one of the `ledger_count` that a block of the `other`
+/// ledger lists. Keys that are read-only, or were put back, do not show that their replica has run.
+pub fn check_not_admitted(
+    candidate: LedgerId,
+    replicas: &[(u16, Config)],
+    other: &LedgerCopies,
+    ledger_count: usize,
+) -> Result<()> {
     ensure!(
-        candidate.index() >= ledger_count,
+        candidate.index() >= ledger_count
+            || other.genesis_with(candidate).is_some_and(|it| has_lost_its_number(replicas, &it)),
         "it has joined the network, but none of its data was found"
     );
     Ok(())
+}
+
+/// Whether a ledger with other keys has joined under the number of these replicas' ledger.
+fn has_lost_its_number(replicas: &[(u16, Config)], genesis: &Genesis) -> bool {
+    let is_stranger = |(_, config): &(u16, Config)| {
+        let id = Some(config.ledger).filter(|it| it.index() >= genesis.founding_ledgers())?;
+        let (first, current) = (&genesis.ledger(id).ok()?.first_keys, genesis.keys(id).ok()?);
+        let is_listed = |key| first.replicas.contains(&key) || current.replicas.contains(&key);
+        let keys = keyfile::read_node_keys(&config.key).ok()?;
+        Some(!keys.iter().map(|it| it.verifying_key()).any(is_listed))
+    };
+    !replicas.is_empty() && replicas.iter().all(|it| is_stranger(it) == Some(true))
 }
 
 /// What the running replicas of `config`'s ledger, on any host, say of their stores.

@@ -54,7 +54,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     for (id, ledger) in args.ledgers.open()?.1 {
         let reason = match ledger {
             HostLedger::Replicas(replicas) if is_candidate(&replicas, &[]) => {
-                candidates.extend(replicas.iter().any(is_local).then_some(id));
+                candidates.extend(replicas.iter().any(is_local).then_some((id, replicas)));
                 "it has not been admitted yet"
             }
             HostLedger::Replicas(replicas) => {
@@ -87,9 +87,9 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
                 let ask = || backfilled(&replicas, copies.network());
                 let backup = copies.back_up(&target, reached.unwrap_or_default(), ask);
                 let backup = backup.with_context(|| cannot_back_up(ledger))?;
-                for &id in &candidates {
-                    check_not_admitted(id, backup.ledger_count)
-                        .with_context(|| cannot_back_up(id))?;
+                for (id, replicas) in &candidates {
+                    check_not_admitted(*id, replicas, &copies, backup.ledger_count)
+                        .with_context(|| cannot_back_up(*id))?;
                 }
                 let Backup { newest, wanted, .. } = backup;
                 let blocks_behind = match newest < wanted {

@@ -44,6 +44,8 @@ struct Outcome {
     ledger: LedgerId,
     #[serde(flatten)]
     restored: Restored,
+    #[serde(skip)]
+    copies: LedgerCopies,
 }
 
 pub fn run(args: Args, out: Output) -> Result<ExitCode> {
@@ -60,9 +62,11 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         let name = names::ledger(ledger);
         let reason = match kind {
             HostLedger::Replicas(replicas) if is_candidate(&replicas, &stores) => {
-                let counts = outcomes.iter().map(|it: &Outcome| it.restored.ledger_count);
+                let newest = outcomes.iter().max_by_key(|it: &&Outcome| it.restored.ledger_count);
                 if replicas.iter().any(is_local)
-                    && let Err(error) = check_not_admitted(ledger, counts.max().unwrap_or(0))
+                    && let Some(Outcome { restored, copies, .. }) = newest
+                    && let Err(error) =
+                        check_not_admitted(ledger, &replicas, copies, restored.ledger_count)
                 {
                     failures.push(format!("cannot restore ledger {name}: {error}"));
                     continue;
@@ -71,9 +75,9 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
             }
             HostLedger::Replicas(replicas) => {
                 match restore(ledger, replicas, &stores, &args.ledgers) {
-                    Ok(restored) => {
-                        lines.extend(describe(ledger, &restored));
-                        outcomes.push(Outcome { ledger, restored });
+                    Ok(outcome) => {
+                        lines.extend(describe(ledger, &outcome.restored));
+                        outcomes.push(outcome);
                     }
                     Err(error) => failures.push(format!("cannot restore ledger {name}: {error:#}")),
                 }
@@ -106,12 +110,12 @@ fn restore(
     replicas: Vec<(u16, Config)>,
     stores: &[PathBuf],
     arg: &HostLedgersArg,
-) -> Result<Restored> {
+) -> Result<Outcome> {
     let (_, config) = replicas.first().cloned().ok_or(CopyError::NoStore)?;
     let copies = LedgerCopies::new(replicas, stores)?;
     let running = running_replicas(&config, copies.network())?;
     copies.lend_to_repairs(stores)?;
-    copies.restore(stores, &running).map_err(|error| match error {
+    let restored = copies.restore(stores, &running).map_err(|error| match error {
         CopyError::Running(indexes) => {
             let names = listed(indexes.into_iter().map(|it| NodeName::Replica(ledger, it)));
             anyhow!(
@@ -121,7 +125,8 @@ fn restore(
             )
         }
         other => other.into(),
-    })
+    })?;
+    Ok(Outcome { ledger, restored, copies })
 }
 
 fn describe(ledger: LedgerId, restored: &Restored) -> Vec<String> {

@@ -12,7 +12,7 @@ use tidewater_ledger_store::{
     is_quarantined_file,
 };
 use tidewater_net::{Network, durable_file};
-use tidewater_protocol::{Era, Header, Height, LedgerId};
+use tidewater_protocol::{Era, Genesis, Header, Height, LedgerId};
 
 use super::error::CopyError;
 use crate::config::Config;
@@ -216,6 +216,20 @@ impl LedgerCopies {
         let (Some(file), copy) = (&self.admission, data.join("admission")) else { return Ok(()) };
         let admission = fs::read(file).map_err(CopyError::file(file))?;
         durable_file::create(&copy, &admission).map_err(CopyError::file(&copy))
+    }
+
+    /// The network as this host's stores knew it when `other` had joined, if one of them shows that.
+    pub fn genesis_with(&self, other: LedgerId) -> Option<Genesis> {
+        let replay = |folder: PathBuf| {
+            let store = self.read(&folder).ok()??.store;
+            let mut state = load_state(&self.ledger, &store).ok()?;
+            while state.relay_state().genesis().ledger(other).is_err() {
+                let block = store.block_at(state.header().height.next()).ok()?.found()?;
+                state.execute(&block, &mut UncachedVerifier);
+            }
+            Some(Genesis::clone(state.relay_state().genesis()))
+        };
+        self.replicas.iter().flat_map(|(_, it)| it.store_folders()).find_map(replay)
     }
 
     /// Like [`Self::verify`], but writes nothing to the files.
