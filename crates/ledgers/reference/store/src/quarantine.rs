@@ -178,6 +178,12 @@ impl Store {
     /// Quarantines a damaged store, so that the next [`Self::open`] begins its replacement.
     /// Nothing is removed. No store may be open on the disk.
     pub fn quarantine(disk: &dyn Disk) -> Result<()> {
+        Self::quarantine_beside(disk, &[])
+    }
+
+    /// Like [`Self::quarantine`], for a store whose files may later join those with the `other` names.
+    /// It takes a number that none of them has.
+    pub fn quarantine_beside(disk: &dyn Disk, other: &[String]) -> Result<()> {
         let failed = |cause| Error::disk("the folder", cause);
         let names = disk.list().map_err(failed)?;
         let mut live: Vec<_> = names.iter().filter(|name| volume::parse(name).is_some()).collect();
@@ -189,7 +195,7 @@ impl Store {
         let number = match interrupted(&names) {
             Some(last) => last,
             None if unrepaired >= MAX_QUARANTINED => return Err(Error::FailingDisk),
-            None => earlier.last().map_or(1, |last| last + 1),
+            None => earlier.union(&numbers(other)).last().map_or(1, |last| last + 1),
         };
         live.into_iter().try_for_each(|name| {
             disk.rename(name, &(prefix(number) + name)).and_then(|()| disk.sync()).map_err(failed)

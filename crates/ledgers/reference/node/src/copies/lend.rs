@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use tidewater_ledger_store::{Directory, Error, Options, PinnedStore, Store};
+use tidewater_ledger_store::{Directory, Disk, Error, Options, PinnedStore, Store};
 use tidewater_protocol::Height;
 
 use super::error::CopyError;
@@ -79,13 +79,11 @@ impl LedgerCopies {
             return Err(CopyError::Running(running));
         }
         for (config, store, mirror, loan) in plans {
-            if let Some(Condition::Damaged(_)) = mirror
+            if let Some(Condition::Damaged(mirror)) = mirror
                 && !matches!(store, Condition::Intact { is_current: true })
             {
-                self.quarantine_mirror(
-                    config,
-                    matches!(store, Condition::Damaged(_)) && loan.is_some(),
-                )?;
+                let will_be_quarantined = matches!(store, Condition::Damaged(_)) && loan.is_some();
+                self.quarantine_mirror(config, *mirror, &copies, will_be_quarantined)?;
             }
             loan.map(|copy| self.lend(copy, config, store)).transpose()?;
             if let Condition::Intact { .. } = store {
@@ -212,6 +210,8 @@ impl LedgerCopies {
     fn quarantine_mirror(
         &self,
         config: &Config,
+        mirror: Store,
+        copies: &[StoreCopy],
         will_be_quarantined: bool,
     ) -> Result<(), FatalError> {
         let Some(disk) = config.mirror.as_deref().map(lock_if_stopped).transpose()?.flatten()
@@ -220,8 +220,21 @@ impl LedgerCopies {
         };
         if will_be_quarantined {
             Store::quarantine_copy(&*disk, &Directory::open(config.store_folder())?)?;
+            return self.begin_repair(disk);
         }
-        self.begin_repair(disk)
+        // Any of these may become the store, whose files would replace the mirror's of the same names.
+        let own = self.replicas.iter().flat_map(|(_, it)| PinnedStore::open(&it.store_folder()));
+        let stores = own.chain(copies.iter().map(|it| it.files.clone()));
+        Store::quarantine_beside(
+            &*disk,
+            &Vec::from_iter(stores.flat_map(|it| it.list()).flatten()),
+        )?;
+        Store::open(disk.clone(), self.store_options()?)?;
+        // A repair that skips to the mirror's snapshot discards the store that it began with.
+        match self.copy_for_repair(&[mirror], copies) {
+            Some(copy) => Ok(Store::quarantine_copy(&copy.files.upgraded()?, &*disk)?),
+            None => Ok(()),
+        }
     }
 
     fn begin_repair(&self, disk: Arc<Directory>) -> Result<(), FatalError> {
