@@ -11,7 +11,9 @@ use serde::Serialize;
 use serde_json::json;
 use tidewater_cli::Output;
 use tidewater_ledger_node::Config;
-use tidewater_ledger_node::copies::{Backup, LedgerCopies, PARTIAL, Position, backup_folder};
+use tidewater_ledger_node::copies::{
+    Backup, LedgerCopies, PARTIAL, Position, backup_folder, is_mount_point,
+};
 use tidewater_net::{Network, durable_file};
 use tidewater_protocol::{Era, Height, LedgerId, quorum};
 
@@ -52,7 +54,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     for (id, ledger) in args.ledgers.open()?.1 {
         let reason = match ledger {
             HostLedger::Replicas(replicas) if is_candidate(&replicas, &[]) => {
-                candidates.extend(replicas.iter().any(is_local).then_some(id));
+                candidates.extend(replicas.iter().any(is_local).then_some((id, replicas)));
                 "it has not been admitted yet"
             }
             HostLedger::Replicas(replicas) => {
@@ -76,6 +78,8 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     ensure!(!sources.is_empty(), "nothing was copied.\n{}", notes.join("\n"));
 
     let target = PathBuf::from_iter(std::path::absolute(&args.target)?.components());
+    // A mount point cannot be renamed, so the backup is a folder in it.
+    let target = if is_mount_point(&target) { target.join("backup") } else { target };
     let copied = write_folder(&target, |folder| {
         let copy =
             |(ledger, replicas, copies, reached): (_, Vec<_>, LedgerCopies, Option<Position>)| {
@@ -83,9 +87,9 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
                 let ask = || backfilled(&replicas, copies.network());
                 let backup = copies.back_up(&target, reached.unwrap_or_default(), ask);
                 let backup = backup.with_context(|| cannot_back_up(ledger))?;
-                for &id in &candidates {
-                    check_not_admitted(id, backup.ledger_count)
-                        .with_context(|| cannot_back_up(id))?;
+                for (id, replicas) in &candidates {
+                    check_not_admitted(*id, replicas, &copies, backup.ledger_count)
+                        .with_context(|| cannot_back_up(*id))?;
                 }
                 let Backup { newest, wanted, .. } = backup;
                 let blocks_behind = match newest < wanted {

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use tidewater_ledger_store::{Directory, Error, Options, PinnedStore, Store};
+use tidewater_ledger_store::{Directory, Disk, Error, Options, PinnedStore, Store};
 use tidewater_protocol::Height;
 
 use super::error::CopyError;
@@ -41,8 +41,9 @@ impl Condition {
 
 impl LedgerCopies {
     /// If all of this host's stores are damaged, begins their repairs, and adds the newest of the
-    /// `others` that is of its own past to each. A store with a gap gets one that reaches into it.
-    /// It changes nothing, and fails, if such a store's replica is running.
+    /// `others` that is of its own past to each. A store with a gap gets one that reaches into it,
+    /// and a stopped one without a gap gets back the oldest files that it has lost.
+    /// It changes nothing, and fails, if a replica that needs a whole copy is running.
     pub fn lend_to_repairs(&self, others: &[PathBuf]) -> Result<(), CopyError> {
         // `restore` reports the copies that cannot be read.
         let mut copies =
@@ -78,15 +79,16 @@ impl LedgerCopies {
             return Err(CopyError::Running(running));
         }
         for (config, store, mirror, loan) in plans {
-            if let Some(Condition::Damaged(_)) = mirror
+            if let Some(Condition::Damaged(mirror)) = mirror
                 && !matches!(store, Condition::Intact { is_current: true })
             {
-                self.quarantine_mirror(
-                    config,
-                    matches!(store, Condition::Damaged(_)) && loan.is_some(),
-                )?;
+                let will_be_quarantined = matches!(store, Condition::Damaged(_)) && loan.is_some();
+                self.quarantine_mirror(config, *mirror, &copies, will_be_quarantined)?;
             }
             loan.map(|copy| self.lend(copy, config, store)).transpose()?;
+            if let Condition::Intact { .. } = store {
+                copies.iter().try_for_each(|copy| self.return_lost_files(copy, config))?;
+            }
         }
         Ok(())
     }
@@ -104,6 +106,36 @@ impl LedgerCopies {
             copies.iter().filter_map(|it| own.with_identity_of(&it.files.upgraded().ok()?));
         let readable = mended.find(|it| it.read(options).is_ok_and(|it| it.committed().0 > 0));
         Ok(readable.map_or(Ok(()), |it| it.copy_identity_to(&*disk))?)
+    }
+
+    /// Gives a stopped replica's intact store the oldest files of each log that only `copy` still has,
+    /// if it passes its verification with them.
+    fn return_lost_files(&self, copy: &StoreCopy, config: &Config) -> Result<(), FatalError> {
+        let folder = config.store_folder();
+        let Some(disk) = lock_if_stopped(&folder)? else { return Ok(()) };
+        let files = PinnedStore::open(&folder)?;
+        // The backfill extends such a store's logs.
+        if files.has_gap() {
+            return Ok(());
+        }
+        // `restore` reports a copy that cannot be read.
+        let lost =
+            |own: Store| own.lost_files(&copy.store, config.last_keep_bytes()).unwrap_or_default();
+        for names in lost(files.read(self.store_options()?)?) {
+            let both = files.with(&copy.files, &names.iter().cloned().collect());
+            // Opening a store removes the files that do not adjoin their log.
+            let are_kept = |both| lost(both).concat().iter().all(|it| !names.contains(it));
+            if self.verify_unchanged(&both).is_ok_and(are_kept) {
+                tracing::warn!(
+                    "{} has lost {}, and gets that back from {}",
+                    folder.display(),
+                    names.join(", "),
+                    copy.folder.display()
+                );
+                both.copy_files_to(&names, &*disk)?;
+            }
+        }
+        Ok(())
     }
 
     /// Verifies the store in `folder`. Its seal shows only that it is current, and not that it is intact.
@@ -178,6 +210,8 @@ impl LedgerCopies {
     fn quarantine_mirror(
         &self,
         config: &Config,
+        mirror: Store,
+        copies: &[StoreCopy],
         will_be_quarantined: bool,
     ) -> Result<(), FatalError> {
         let Some(disk) = config.mirror.as_deref().map(lock_if_stopped).transpose()?.flatten()
@@ -186,8 +220,21 @@ impl LedgerCopies {
         };
         if will_be_quarantined {
             Store::quarantine_copy(&*disk, &Directory::open(config.store_folder())?)?;
+            return self.begin_repair(disk);
         }
-        self.begin_repair(disk)
+        // Any of these may become the store, whose files would replace the mirror's of the same names.
+        let own = self.replicas.iter().flat_map(|(_, it)| PinnedStore::open(&it.store_folder()));
+        let stores = own.chain(copies.iter().map(|it| it.files.clone()));
+        Store::quarantine_beside(
+            &*disk,
+            &Vec::from_iter(stores.flat_map(|it| it.list()).flatten()),
+        )?;
+        Store::open(disk.clone(), self.store_options()?)?;
+        // A repair that skips to the mirror's snapshot discards the store that it began with.
+        match self.copy_for_repair(&[mirror], copies) {
+            Some(copy) => Ok(Store::quarantine_copy(&copy.files.upgraded()?, &*disk)?),
+            None => Ok(()),
+        }
     }
 
     fn begin_repair(&self, disk: Arc<Directory>) -> Result<(), FatalError> {
