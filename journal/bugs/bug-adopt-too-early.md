@@ -9,6 +9,6 @@
 **Fix.** It also exits with 1 if a source that `--from` names has not begun the plan's era.
 
 **Test.** `testing/regressions/governors/adopt_signs_nothing.py`, whose new first step failed before.
-The end-to-end driver and `adopted_too_early.py` required the old status. The driver now requires the new one.
+The end-to-end driver and `adopted_too_early.py` required the old status. Both now require the new one.
 
 **Cost.** A script that names a ledger which is not being recovered gets 1, although the other lanes are adopted.
