@@ -1,4 +1,4 @@
-# yops-1 to yops-3: three ways past the guard against paying a claim twice (partly open)
+# yops-1 to yops-3: three ways past the guard against paying a claim twice
 
 An outside check of the operator's tools found all three. Each gave a lost account's owner about 1,000 EUR for 500.
 
@@ -14,4 +14,4 @@ All are rules of admission, so no block replays differently.
 
 **Cost.** A lost account's debt bars more claims, among them all later ones on a newcomer's lane.
 
-**Left.** By reading, a debt that comes after the pay-out, from a deferred lane or by `limits debit`, stays with the lost account. The ledger would have to remember each payee.
+A debt that comes after the pay-out, from a deferred lane or by `limits debit`, has [its own entry](bug-late-debt.md).

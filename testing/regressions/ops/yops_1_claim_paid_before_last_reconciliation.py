@@ -1,19 +1,25 @@
 # test: a_lost_accounts_claim_that_is_paid_between_two_reconciliations_is_not_paid_twice
 #   bug: yops-1
+# test: a_lost_accounts_debt_from_a_deferred_lane_is_taken_from_the_payee_of_its_claim
+#   arguments: --deferred
+#   bug: late-debt
 """A lost account's claim can be paid out before the lane on which it was spent is reconciled.
 
 A user opens an account after the backup, gets 500 from frankfurt, and pays that to new-york. After
 the restore new-york is down, so the governors go on with frankfurt, and pay its claim to the user's
 new account. They defer nothing. The later debit falls on the lost account, and is never collected.
 
+--deferred: they defer new-york, so the pay-out is admitted before the debt is known.
 --control: new-york is reconciled before the pay-out.
 """
 
 import re
+import sys
 
 from common import CONTROL, NAMES, main, need, until
 
 LANE = "frankfurt/london"
+DEFERRED = "--deferred" in sys.argv
 
 
 def play(net):
@@ -28,7 +34,7 @@ def play(net):
 
     def pay_out():
         net.show("limits", "claims", LANE)
-        net.show("limits", "pay-out", LANE, "--claim", 0, "--to", second, *net.keys(0))
+        return net.show("limits", "pay-out", LANE, "--claim", 0, "--to", second, *net.keys(0))
 
     net.start(ledgers=3, replicas=(1, 1, 1))
     opening = net.money("new-york/2")
@@ -44,10 +50,12 @@ def play(net):
     if CONTROL:
         reconcile(2)
     net.run("nodes", "stop", net.nodes(2))
+    if DEFERRED:
+        net.sign("reconcile", "plan.toml", 0, "--without", "new-york")
     reconcile(1)
     need(until(lambda: net.json("limits", "claims", LANE)["claims"], 60), "the claim")
     second = open_account()
-    pay_out()
+    need(pay_out().returncode == 0 or not DEFERRED, "the pay-out")
     net.run("nodes", "start", net.nodes(2))
     need(net.all_ready(), "the return of new-york")
     if not CONTROL:

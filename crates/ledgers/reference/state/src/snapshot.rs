@@ -46,6 +46,7 @@ impl LedgerState {
         (limiter, Vec::from_iter(sponsors.iter())).encode(&mut out);
         quotas.save(&mut out);
         self.application.restore.as_ref().inspect(|it| (it, &accounts.restores).encode(&mut out));
+        self.application.payees.as_ref().inspect(|it| it.encode(&mut out));
         out.into()
     }
 
@@ -66,13 +67,14 @@ impl LedgerState {
         if reader.remaining() > 0 {
             (restore, accounts.restores) = (Some(reader.read()?), reader.read()?);
         }
+        let payees = (reader.remaining() > 0).then(|| reader.read()).transpose()?;
         reader.finish()?;
         let mut sponsors = Sponsors::new(config.accounts() as usize);
         created.into_iter().for_each(|sponsor| sponsors.push(sponsor));
         let host = HostSnapshot { tip, lanes, history, limits, limiter };
         let (host, notices) = (Host::restore(config.host(), host)?, Vec::new());
         let application =
-            Application { config, accounts, contracts, sponsors, quotas, notices, restore };
+            Application { config, accounts, contracts, sponsors, quotas, notices, restore, payees };
         let upgraded_at = upgraded_at.unwrap_or(host.header().height);
         Ok(Self { host, application, since_snapshot, upgraded_at })
     }

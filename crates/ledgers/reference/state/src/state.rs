@@ -102,7 +102,11 @@ impl LedgerState {
         for item in block.items.iter().filter(|it| abandoning(it)) {
             let Item::Submission(order) = item else { continue };
             _ = execution.apply(order, application, verifier);
-            application.on_restored_era(execution.restored_era());
+            let keeps_payees = matches!(
+                &**order,
+                Submission::Recovery { lost: Some(lost), .. } if lost.until_ms.is_some()
+            );
+            application.on_restored_era(execution.restored_era(), keeps_payees);
         }
         for items in block.items.chunks(PREFETCH_MESSAGES) {
             application.prefetch_senders(items);

@@ -2,6 +2,7 @@
 //!
 //! This module applies inbound messages for the host, and its submodules execute transactions.
 
+mod payees;
 pub(crate) mod restore;
 mod state_growth;
 mod transactions;
@@ -11,7 +12,7 @@ use std::sync::Arc;
 use tidewater_host::{Call, CallOutput, Credit, Ledger, Recipient};
 use tidewater_protocol::{LimitChange, MessageId, VerifyError};
 
-use self::restore::Restore;
+use self::{payees::Payees, restore::Restore};
 use crate::contracts::{CallContext, Contracts, Draft, Program};
 use crate::{AccountId, AssetId, Body, LedgerConfig, MessageError, Sponsors};
 use crate::{
@@ -30,6 +31,8 @@ pub(crate) struct Application {
     pub notices: Vec<(AccountId, MessageId)>,
     /// What is left of the last restore from a backup, if there was one.
     pub restore: Option<Restore>,
+    /// Absent until a restore whose order has `until_ms`, since earlier releases' blocks must replay as they ran.
+    pub payees: Option<Payees>,
 }
 
 impl Application {
@@ -43,7 +46,8 @@ impl Application {
             contracts.install(account, account, program);
         }
         let quotas = Quotas::new(&config);
-        Self { config, accounts, contracts, sponsors, quotas, notices: Vec::new(), restore: None }
+        let (notices, restore, payees) = (Vec::new(), None, None);
+        Self { config, accounts, contracts, sponsors, quotas, notices, restore, payees }
     }
 
     /// Credits an account, and takes from that what it owes.

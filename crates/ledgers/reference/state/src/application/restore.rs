@@ -38,12 +38,16 @@ impl Restore {
 }
 
 impl Application {
-    /// Notes that the last restore began `era`, which is 0 if there was none.
-    pub fn on_restored_era(&mut self, era: Era) {
+    /// Notes that the last restore began `era`, which is 0 if there was none. Only an order that no
+    /// earlier release could have executed `keeps_payees`.
+    pub fn on_restored_era(&mut self, era: Era, keeps_payees: bool) {
         if era > self.restore.as_ref().map_or(Era(0), |it| it.era) {
             let debts = self.restore.take().map(|it| it.debts).unwrap_or_default();
             self.restore = Some(Restore { era, debts });
             self.accounts.number_apart(era.0.min(LAST_ERA));
+            if keeps_payees {
+                self.payees.get_or_insert_default();
+            }
         }
     }
 
@@ -55,6 +59,9 @@ impl Application {
             host.relay_state().successors().iter().filter(|it| it.1.index() >= known)
         {
             self.accounts.move_asset(old, new);
+            if let Some(payees) = &mut self.payees {
+                payees.move_asset(old, new);
+            }
             if let Some(Restore { debts, .. }) = &mut self.restore {
                 let debts = Arc::make_mut(debts);
                 let moved = Vec::from_iter(debts.extract_if(.., |(_, asset), _| *asset == old));
@@ -63,17 +70,24 @@ impl Application {
         }
     }
 
-    /// Debits the senders of lost payments again.
+    /// Debits the senders of lost payments again. A lost account's debt falls first on those who have
+    /// been paid its claims, as it would have if it had been known then.
     pub fn debit_lost_sends(&mut self, lost: &LostSends) {
         for send in &lost.sends {
-            if let Some((asset, amount)) = send.paid() {
-                self.add_debt(self.number(&send.from), asset, amount);
+            let Some((asset, mut rest)) = send.paid() else { continue };
+            let sender = self.number(&send.from);
+            while let Some((payee, share)) =
+                self.payees.as_mut().and_then(|it| it.take(sender, asset, rest))
+            {
+                self.add_debt(payee, asset, share);
+                rest -= share;
             }
+            self.add_debt(sender, asset, rest);
         }
     }
 
     /// Moves up to `amount` of the debt of `claimant` to `payee`, which has been paid that much of the
-    /// claimant's.
+    /// claimant's. If the claimant is lost, the payee stays liable for the rest.
     pub(super) fn pass_on_debt(
         &mut self,
         claimant: AccountId,
@@ -83,6 +97,11 @@ impl Application {
     ) {
         let taken = self.lower_debt(claimant, asset, amount);
         self.add_debt(payee, asset, taken);
+        if let Some(payees) = &mut self.payees
+            && self.accounts.may_be_lost(claimant)
+        {
+            payees.record(claimant, asset, payee, amount - taken);
+        }
     }
 
     /// Lowers a debt by up to `amount`, and returns by how much.

@@ -220,6 +220,51 @@ fn defer_c(net: &mut Network) {
     );
 }
 
+/// A lost account's claims of 20 and 30 are paid to Alice and Bob while C is deferred. C's records then
+/// show that it had spent 25, and an order to debit names 40 more. Returns what the two have kept, and
+/// what the lost account owes, after each.
+fn late_debts(until_ms: Option<u64>) -> [[u128; 3]; 2] {
+    let mut net = Network::new();
+    let backup = net.back_up(B);
+    let lost = open(&mut net);
+    net.send(A, [transfer(B, lost, 20), transfer(B, lost, 30), transfer(B, NOBODY, 1)]);
+    net.deliver_all(A, B);
+    net.deliver_all(B, A);
+    let (_, mut order) = restore(&mut net, backup);
+    let Submission::Recovery { recovery, lost: Some(abandoned) } = &mut order else { panic!() };
+    let digest = Abandonment::digest(recovery, until_ms, net.keys.genesis.network);
+    abandoned.until_ms = until_ms;
+    abandoned.approvals = (0..2).map(|it| (it, governor_key(B, it).sign_digest(&digest))).collect();
+    net.execute(B, order);
+    net.execute(B, reconciliation(&net, 2, &[]));
+    defer_c(&mut net);
+    net.deliver_all(A, B);
+    for (claim, payee, amount) in [(0, ALICE, 20), (1, BOB, 30)] {
+        let change = LimitChange::PayOut { claim, asset: AssetId(0), to: payee.address(), amount };
+        assert_eq!(order_next(&mut net, change), Ok(true));
+    }
+    let standing = |net: &Network| {
+        let [alice, bob] = [ALICE, BOB].map(|it| net.balance(B, it) - OPENING);
+        [alice, bob, net.of(B).debts(lost)[0]]
+    };
+    let with_c = |it: &mut Reconciliation| (it.lane.source, it.decided) = (C, Sequence(0));
+    net.execute(B, amended_reconciliation(&net, 2, &[paid(lost, 25)], with_c));
+    let reconciled = standing(&net);
+    let unlisted = paid(lost, 40).transfer().expect("a transfer");
+    assert_eq!(order_next(&mut net, LimitChange::DebitLost(vec![unlisted])), Ok(true));
+    [reconciled, standing(&net)]
+}
+
+#[test]
+fn a_lost_accounts_late_debt_is_taken_from_the_payees_of_its_claims_and_no_more_than_they_got() {
+    assert_eq!(late_debts(Some(1000)), [[0, 25, 0], [0, 0, 15]]);
+}
+
+#[test]
+fn after_an_earlier_releases_restore_a_late_debt_stays_with_the_lost_account_as_it_did() {
+    assert_eq!(late_debts(None), [[20, 30, 25], [20, 30, 65]]);
+}
+
 #[test]
 fn a_payment_that_a_lost_account_may_have_spent_is_not_refunded() {
     for (spent, with_c, reason) in [
