@@ -225,6 +225,17 @@ class Net:
         ]
         return self.run("send", "transfer", *flags, check=False).returncode == 0
 
+    def offers_backlog(self, source, destination):
+        """Whether a restored `destination`, which has reconciled this lane, has been offered its
+        backlog: it has applied all of it, or has paused at a message that must wait.
+        """
+        lanes = self.json("limits")["lanes"]
+        lane = next(
+            it for it in lanes if (it["source"], it["destination"]) == (source, destination)
+        )
+        cause = (lane["paused"] or {}).get("cause")
+        return cause == "restored" or self.pays(NAMES[source], NAMES[destination], 3)
+
     def data(self, ledger, replica):
         return self.host / f"data/ledger-{ledger}-{replica}"
 

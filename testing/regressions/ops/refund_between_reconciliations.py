@@ -5,7 +5,7 @@
 No account is lost and no lane is deferred, so it must be credited without a pay-out.
 """
 
-from common import main, need
+from common import main, need, until
 
 
 def play(net):
@@ -23,8 +23,9 @@ def play(net):
     net.sign("order", "plan.toml", 0)
     net.sign("reconcile", "plan.toml", 0, "--with", "frankfurt")
     net.sign("adopt", "plan.toml", 1, "--from", "london")
-    need(net.pays("frankfurt", "london", 60), "a payment after the restore")
+    need(until(lambda: net.offers_backlog(1, 0), 60), "the refund's arrival")
     net.sign("reconcile", "plan.toml", 0)
+    need(net.pays("frankfurt", "london", 60), "a payment after the restore")
     net.show("limits", "claims", "frankfurt/london")
     lacking = opening - net.money("london/7")
     return [f"the refund was not credited: its sender lacks {lacking} EUR"] * (lacking != 0)

@@ -5,7 +5,6 @@
 #   bug: uops-1
 # test: a_refund_that_arrives_between_two_reconciliations_is_not_credited_again
 #   arguments: --between
-#   fails with: BUG: the refund was paid twice
 #   bug: uops-1
 # test: a_lost_sends_refund_that_was_paid_out_is_not_kept_too
 #   arguments: --lost-send
@@ -31,7 +30,8 @@ from common import CONTROL, NAMES, main, need, until
 LANE = "frankfurt/london"
 LOST_SEND = "--lost-send" in sys.argv
 DEFERRED = "--deferred" in sys.argv
-HAS_THIRD = DEFERRED or "--between" in sys.argv
+BETWEEN = "--between" in sys.argv
+HAS_THIRD = DEFERRED or BETWEEN
 LEDGERS = NAMES if HAS_THIRD else NAMES[:2]
 
 
@@ -76,8 +76,11 @@ def play(net):
     reconciled = net.sign("reconcile", "plan.toml", 0, "--with", "frankfurt", run=net.show)
     need("is reconciled with" in reconciled.text, "the reconciliation")
     net.sign("adopt", "plan.toml", 1, "--from", "london")
+    if BETWEEN:
+        need(until(lambda: net.offers_backlog(1, 0), 60), "the refund's arrival")
+        net.sign("reconcile", "plan.toml", 0)
     need(net.pays("frankfurt", "london", 60), "a payment after the restore")
-    if HAS_THIRD:
+    if DEFERRED:
         net.sign("reconcile", "plan.toml", 0)
     net.show("limits", "claims", LANE)
     order("pay-out", "--claim", 0, "--to", account)

@@ -8,7 +8,7 @@ use tidewater_protocol::{
 
 use super::{BlockExecution, inbox::root_through};
 use crate::limits::{Cause, Claim};
-use crate::restore::LostOutcome;
+use crate::restore::{Arrival, LostOutcome};
 use crate::{
     AccountAddress, Body, Content, Event, Ledger, Loss, LostSends, MessageError, MessageFailure,
 };
@@ -184,6 +184,35 @@ impl<T> BlockExecution<'_, T> {
             && !self.is_of_earlier_release()
             && (ledger.any_lost_account_owes(asset))
                 .is_some_and(|owes| owes || restores.has_deferred_lane())
+    }
+
+    /// Section 6, "After a restore": pauses the lane at a refund for which [`Self::may_be_paid_out`] can
+    /// change with the debts that another lane's reconciliation brings. Returns whether it did.
+    #[inline]
+    pub(super) fn pause_at_refund(
+        &mut self,
+        id: MessageId,
+        body: Option<Body>,
+        arrival: Arrival,
+        ledger: &impl Ledger,
+    ) -> bool {
+        let Some(Content::Refusal { refund: Some((asset, _)), .. }) = body.map(|it| it.content)
+        else {
+            return false;
+        };
+        let state = &self.host.relay_state;
+        let awaited = state.awaited_reconciliation().filter(|other| {
+            arrival == Arrival::Fresh
+                && !state.is_closed(*other)
+                // Under an earlier release's reconciliation, blocks must replay as they ran.
+                && state.restores().may_have_listed_effect(id)
+                // Only a ledger that knows its lost accounts' debts makes a claim of such a refund.
+                && ledger.any_lost_account_owes(asset).is_some()
+                && !self.may_be_paid_out(id, asset, ledger)
+        });
+        let Some(other) = awaited else { return false };
+        self.host.relay_state.restores_mut().wait_for(id.lane.source, other);
+        true
     }
 
     /// If `body` repeats a refusal whose refund this ledger has lost in a restore of its own, makes

@@ -171,7 +171,7 @@ impl Restores {
         others: impl Iterator<Item = (LedgerId, Sequence, (Era, Sequence))>,
     ) {
         self.era = new_era;
-        self.records.values_mut().flatten().for_each(|it| it.awaited = None);
+        self.stop_waiting();
         for (other, sent, applied) in others {
             if !self.waiting.contains_key(&other) {
                 let transfers = self.transfers.entry(other).or_default();
@@ -226,7 +226,12 @@ impl Restores {
         // Section 6, "After a restore": this ledger's own governors approved that very page.
         order.verify(index, page, genesis)?;
         if order.is_deferral() {
-            return Ok((!std::mem::replace(&mut waiting.is_deferred, true), None));
+            let is_new = !std::mem::replace(&mut waiting.is_deferred, true);
+            if is_new {
+                // A refund waits no longer. A call pauses its lane again when it is next delivered.
+                self.stop_waiting();
+            }
+            return Ok((is_new, None));
         }
         let pages = waiting.pages.entry(digest).or_default();
         pages.push(Arc::new(page.clone()));
@@ -422,6 +427,11 @@ impl Restores {
     pub fn wait_for(&mut self, source: LedgerId, other: LedgerId) {
         let records = self.records.get_mut(&source).into_iter().flatten();
         records.filter(|it| it.lists_replies).for_each(|it| it.awaited = Some(other));
+    }
+
+    /// Lets each lane's next message be judged again.
+    fn stop_waiting(&mut self) {
+        self.records.values_mut().flatten().for_each(|it| it.awaited = None);
     }
 
     /// The ledger whose reconciliation the next message from `source` still needs.

@@ -286,6 +286,49 @@ fn a_payment_that_a_lost_account_may_have_spent_is_not_refunded() {
     }
 }
 
+/// Alice's refund is delivered again before `with_c`, where the lost account's debts may be. Returns
+/// whether its lane pauses until then, and its failures.
+fn early_refund(
+    lists_replies: bool,
+    with_c: fn(&mut Network, AccountId),
+) -> (bool, Vec<MessageError>) {
+    let mut net = Network::new();
+    net.send(B, [transfer(A, NOBODY, 20)]);
+    let backup = net.back_up(B);
+    let lost = open(&mut net);
+    net.deliver_all(B, A);
+    let (_, order) = restore(&mut net, backup);
+    net.execute(B, order);
+    let answered = |it: &mut Reconciliation| {
+        (it.answers_end, it.lists_replies) = (Sequence(1), lists_replies);
+    };
+    net.execute(B, amended_reconciliation(&net, 2, &[], answered));
+    let early = net.deliver_all(A, B);
+    let waits = net.of(B).pause(A) == Some(Pause::Restored);
+    with_c(&mut net, lost);
+    let failures = reasons(&if waits { net.deliver_all(A, B) } else { early });
+    assert_eq!(net.balance(B, ALICE), OPENING - 20 * failures.len() as u128);
+    (waits, failures)
+}
+
+fn reconcile_c_with_a_debt(net: &mut Network, lost: AccountId) {
+    let with_c = |it: &mut Reconciliation| (it.lane.source, it.decided) = (C, Sequence(0));
+    net.execute(B, amended_reconciliation(net, 2, &[paid(lost, 20)], with_c));
+}
+
+#[test]
+fn a_refund_waits_until_every_lane_is_reconciled_or_deferred() {
+    let held = (true, vec![MessageError::Suspended]);
+    assert_eq!(early_refund(true, reconcile_c_with_a_debt), held);
+    assert_eq!(early_refund(true, |net, _| defer_c(net)), held);
+    assert_eq!(early_refund(true, |net, _| reconcile_c(net)), (true, vec![]));
+}
+
+#[test]
+fn under_an_earlier_releases_reconciliation_a_refund_is_credited_at_once_as_it_was() {
+    assert_eq!(early_refund(false, reconcile_c_with_a_debt), (false, vec![]));
+}
+
 /// governors-90: A uses the numbers of refused payments again in era 1, and B adopts only era 2.
 #[test]
 fn a_new_message_of_a_skipped_era_does_not_get_a_lost_ones_outcome() {
