@@ -116,12 +116,12 @@ impl<T> BlockExecution<'_, T> {
     }
 
     /// Refines the `arrival` of a call whose source has no outcome: it was delivered if a reconciliation
-    /// lists what it sent. Returns `None`, and pauses the lane, if that reconciliation has yet to come.
+    /// lists what it sent. Returns `None`, and pauses the lane, if that is not known yet.
     #[inline]
     pub(super) fn classify_call(
         &mut self,
         id: MessageId,
-        body: Option<Body>,
+        (body, bytes): (Option<Body>, &[u8]),
         arrival: Arrival,
         batch: &MessageBatch,
         ledger: &impl Ledger,
@@ -136,10 +136,12 @@ impl<T> BlockExecution<'_, T> {
         {
             return Some(arrival);
         }
-        // Section 6, "After a restore": a reply names its call.
+        // Section 6, "After a restore": a reply names its call. After a restore of the source that the
+        // backup had not adopted, it may name a lost call with the same number.
+        let is_named = Body::era(bytes) <= state.restores().adopted_in_backup(source);
         let content = Content::Reply { of: id.sequence, fuel: 0, hops: 0, data: &[] };
         let reply = Body { from: body.to, to: body.from, expires_ms: None, content };
-        if state.lost_calls().has_reply(source, &reply) {
+        if is_named && state.lost_calls().has_reply(source, &reply) {
             return Some(Arrival::Decided(LostOutcome::Delivered));
         }
         let Some(expired_ms) = body.expires_ms.filter(|last| self.time_ms > *last) else {
@@ -151,9 +153,15 @@ impl<T> BlockExecution<'_, T> {
         let (burned, output) =
             ledger.call(Call { caller, contract: body.to, input, fuel, time_ms: self.time_ms });
         let outgoing = output.ok().and_then(|it| it.outgoing);
+        state.restores_mut().set_awaits_other_lanes(source, false);
         if let Some((destination, call)) = outgoing.as_ref().and_then(|it| onward_call(&body, it)) {
             // An equal call from after the expiry may be the work of a repeat.
             if state.lost_calls().has_call(destination, &call, expired_ms) {
+                // It may also be the work of another lane's message, which must take it first.
+                if state.other_lane_may_deliver_again(source) {
+                    state.restores_mut().set_awaits_other_lanes(source, true);
+                    return None;
+                }
                 return Some(Arrival::Decided(LostOutcome::Delivered));
             }
             if state.loss(destination).is_some() && !state.is_closed(destination) {

@@ -25,11 +25,24 @@ impl RelayState {
         &mut self.backups.lost_calls
     }
 
-    /// Whether the lane from `source` must wait for another's reconciliation, since its next message
+    /// Whether the lane from `source` must wait for another, since its next message
     /// cannot be decided without it, or could add a call to too many that wait.
     pub(crate) fn waits_for_another_lane(&self, source: LedgerId) -> bool {
         self.restores().awaited_by(source).is_some_and(|it| !self.is_closed(it))
             || (self.backups.lost_calls.is_full() && self.may_deliver_again(source))
+            || (self.restores().awaits_other_lanes(source)
+                && self.other_lane_may_deliver_again(source))
+    }
+
+    /// Whether a lost history may have applied the next message of a lane other than that from `source`.
+    /// A lane that waits for the others itself does not count, so two never wait for each other.
+    pub(crate) fn other_lane_may_deliver_again(&self, source: LedgerId) -> bool {
+        self.genesis().ledger_ids().any(|it| {
+            it != source
+                && !self.is_closed(it)
+                && !self.restores().awaits_other_lanes(it)
+                && self.may_deliver_again(it)
+        })
     }
 
     /// Drops the calls that wait for a closed lane, and the listed ones once nothing can repeat them.

@@ -83,6 +83,7 @@ const IS_DEFERRED: u8 = 1;
 const HAS_ALL_SENDS: u8 = 1;
 const LISTS_REPLIES: u8 = 2;
 const HAS_PERIOD: u8 = 4;
+const AWAITS_OTHER_LANES: u8 = 8;
 
 impl Encode for Waiting {
     fn encode(&self, out: &mut Vec<u8>) {
@@ -120,6 +121,8 @@ struct Record {
     lists_replies: bool,
     /// The last ledger whose reconciliation a message has had to wait for. Only if `lists_replies`.
     awaited: Option<LedgerId>,
+    /// Whether the next message waits until the other lanes are delivered again. Only if `lists_replies`.
+    awaits_other_lanes: bool,
     lost_period: Option<LostPeriod>,
 }
 
@@ -127,6 +130,7 @@ impl Encode for Record {
     fn encode(&self, out: &mut Vec<u8>) {
         let flags = u8::from(self.has_all_sends) * HAS_ALL_SENDS
             + u8::from(self.lists_replies) * LISTS_REPLIES
+            + u8::from(self.awaits_other_lanes) * AWAITS_OTHER_LANES
             + u8::from(self.lost_period.is_some()) * HAS_PERIOD;
         (self.source_era, self.known_from, self.decided, &self.refusals).encode(out);
         (self.lost_from, self.answers_end, flags, &self.refused_sends).encode(out);
@@ -141,7 +145,7 @@ impl Decode for Record {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         let (source_era, known_from, decided, refusals) = reader.read()?;
         let (lost_from, answers_end, flags, refused_sends): (_, _, u8, _) = reader.read()?;
-        if flags > HAS_ALL_SENDS | LISTS_REPLIES | HAS_PERIOD {
+        if flags > HAS_ALL_SENDS | LISTS_REPLIES | HAS_PERIOD | AWAITS_OTHER_LANES {
             return Err(DecodeError::UnknownTag(flags));
         }
         let lists_replies = flags & LISTS_REPLIES != 0;
@@ -156,6 +160,7 @@ impl Decode for Record {
             refused_sends,
             lists_replies,
             awaited: if lists_replies { reader.read()? } else { None },
+            awaits_other_lanes: flags & AWAITS_OTHER_LANES != 0,
             lost_period: (flags & HAS_PERIOD != 0).then(|| reader.read()).transpose()?,
         })
     }
@@ -256,6 +261,7 @@ impl Restores {
             refused_sends: Arc::new(refused_sends.map(|it| it.sequence).collect()),
             lists_replies: order.lists_replies,
             awaited: None,
+            awaits_other_lanes: false,
             lost_period: waiting.lost_period,
         });
         let incomplete_from = (!has_all_sends).then_some(waiting.loss.sent);
@@ -429,9 +435,26 @@ impl Restores {
         records.filter(|it| it.lists_replies).for_each(|it| it.awaited = Some(other));
     }
 
+    /// Notes whether the next message from `source` waits until the other lanes are delivered again.
+    pub fn set_awaits_other_lanes(&mut self, source: LedgerId, awaits: bool) {
+        let records = self.records.get_mut(&source).into_iter().flatten();
+        records.filter(|it| it.lists_replies).for_each(|it| it.awaits_other_lanes = awaits);
+    }
+
+    pub fn awaits_other_lanes(&self, source: LedgerId) -> bool {
+        self.records(source).any(|it| it.awaits_other_lanes)
+    }
+
+    /// The era of `source` that the last restore's backup had adopted.
+    pub fn adopted_in_backup(&self, source: LedgerId) -> Era {
+        self.transfers.get(&source).map_or(Era(0), |it| it.applied.0)
+    }
+
     /// Lets each lane's next message be judged again.
     fn stop_waiting(&mut self) {
-        self.records.values_mut().flatten().for_each(|it| it.awaited = None);
+        for record in self.records.values_mut().flatten() {
+            (record.awaited, record.awaits_other_lanes) = (None, false);
+        }
     }
 
     /// The ledger whose reconciliation the next message from `source` still needs.

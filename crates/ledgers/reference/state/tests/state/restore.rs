@@ -640,6 +640,36 @@ fn an_expired_call_is_delivered_again_only_if_its_onward_call_was_made_in_time()
     assert_eq!(expired_call(1501, true), (true, vec![MessageError::Expired]));
 }
 
+/// A and C have each sent an equal call that has expired, and the list has one onward call for both.
+#[test]
+fn two_lanes_with_expired_calls_do_not_wait_for_each_other_and_only_one_call_runs() {
+    let mut net = Network::new();
+    let onward = "(call $call (i32.const 2) (i64.const 1) (i32.const 0) (i32.const 8))";
+    let contract = crate::contracts::deploy(&mut net, B, onward);
+    let backup = net.back_up(B);
+    for source in [A, C] {
+        net.send(source, [SendRequest { expires_ms: Some(1500), ..call(B, contract, 50_000, "") }]);
+    }
+    let executed = net.deliver_all(A, B);
+    let batch = executed.sent.iter().find(|it| it.lane().destination == C).expect("a batch");
+    let (_, first) = batch.iter().next().expect("an onward call");
+    let body = LostSend::dated(Body::parse(first).expect("a body").lost_digest(), 1000);
+    let listed = [LostSend { body, value: None, ..paid(contract, 0) }];
+
+    let (_, order) = restore(&mut net, backup);
+    net.time_ms = 2000;
+    net.execute(B, order);
+    for (source, sends) in [(A, &[][..]), (C, &listed)] {
+        let undecided =
+            |it: &mut Reconciliation| (it.lane.source, it.answers_end) = (source, Sequence(1));
+        net.execute(B, amended_reconciliation(&net, 2, sends, undecided));
+    }
+    net.deliver_all(A, B);
+    assert_eq!(net.of(B).pause(A), Some(Pause::Restored));
+    let failures = [C, A].map(|source| reasons(&net.deliver_all(source, B)));
+    assert_eq!(failures, [vec![], vec![MessageError::Expired]]);
+}
+
 #[test]
 fn under_an_earlier_releases_reconciliation_a_call_expires_as_it_did() {
     assert_eq!(expired_call(1500, false), (false, vec![MessageError::Expired]));
