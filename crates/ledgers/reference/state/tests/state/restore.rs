@@ -220,6 +220,51 @@ fn defer_c(net: &mut Network) {
     );
 }
 
+/// A lost account's claims of 20 and 30 are paid to Alice and Bob while C is deferred. C's records then
+/// show that it had spent 25, and an order to debit names 40 more. Returns what the two have kept, and
+/// what the lost account owes, after each.
+fn late_debts(until_ms: Option<u64>) -> [[u128; 3]; 2] {
+    let mut net = Network::new();
+    let backup = net.back_up(B);
+    let lost = open(&mut net);
+    net.send(A, [transfer(B, lost, 20), transfer(B, lost, 30), transfer(B, NOBODY, 1)]);
+    net.deliver_all(A, B);
+    net.deliver_all(B, A);
+    let (_, mut order) = restore(&mut net, backup);
+    let Submission::Recovery { recovery, lost: Some(abandoned) } = &mut order else { panic!() };
+    let digest = Abandonment::digest(recovery, until_ms, net.keys.genesis.network);
+    abandoned.until_ms = until_ms;
+    abandoned.approvals = (0..2).map(|it| (it, governor_key(B, it).sign_digest(&digest))).collect();
+    net.execute(B, order);
+    net.execute(B, reconciliation(&net, 2, &[]));
+    defer_c(&mut net);
+    net.deliver_all(A, B);
+    for (claim, payee, amount) in [(0, ALICE, 20), (1, BOB, 30)] {
+        let change = LimitChange::PayOut { claim, asset: AssetId(0), to: payee.address(), amount };
+        assert_eq!(order_next(&mut net, change), Ok(true));
+    }
+    let standing = |net: &Network| {
+        let [alice, bob] = [ALICE, BOB].map(|it| net.balance(B, it) - OPENING);
+        [alice, bob, net.of(B).debts(lost)[0]]
+    };
+    let with_c = |it: &mut Reconciliation| (it.lane.source, it.decided) = (C, Sequence(0));
+    net.execute(B, amended_reconciliation(&net, 2, &[paid(lost, 25)], with_c));
+    let reconciled = standing(&net);
+    let unlisted = paid(lost, 40).transfer().expect("a transfer");
+    assert_eq!(order_next(&mut net, LimitChange::DebitLost(vec![unlisted])), Ok(true));
+    [reconciled, standing(&net)]
+}
+
+#[test]
+fn a_lost_accounts_late_debt_is_taken_from_the_payees_of_its_claims_and_no_more_than_they_got() {
+    assert_eq!(late_debts(Some(1000)), [[0, 25, 0], [0, 0, 15]]);
+}
+
+#[test]
+fn after_an_earlier_releases_restore_a_late_debt_stays_with_the_lost_account_as_it_did() {
+    assert_eq!(late_debts(None), [[20, 30, 25], [20, 30, 65]]);
+}
+
 #[test]
 fn a_payment_that_a_lost_account_may_have_spent_is_not_refunded() {
     for (spent, with_c, reason) in [
@@ -239,6 +284,49 @@ fn a_payment_that_a_lost_account_may_have_spent_is_not_refunded() {
         with_c(&mut net);
         assert_eq!(reasons(&net.deliver_all(A, B)), [reason]);
     }
+}
+
+/// Alice's refund is delivered again before `with_c`, where the lost account's debts may be. Returns
+/// whether its lane pauses until then, and its failures.
+fn early_refund(
+    lists_replies: bool,
+    with_c: fn(&mut Network, AccountId),
+) -> (bool, Vec<MessageError>) {
+    let mut net = Network::new();
+    net.send(B, [transfer(A, NOBODY, 20)]);
+    let backup = net.back_up(B);
+    let lost = open(&mut net);
+    net.deliver_all(B, A);
+    let (_, order) = restore(&mut net, backup);
+    net.execute(B, order);
+    let answered = |it: &mut Reconciliation| {
+        (it.answers_end, it.lists_replies) = (Sequence(1), lists_replies);
+    };
+    net.execute(B, amended_reconciliation(&net, 2, &[], answered));
+    let early = net.deliver_all(A, B);
+    let waits = net.of(B).pause(A) == Some(Pause::Restored);
+    with_c(&mut net, lost);
+    let failures = reasons(&if waits { net.deliver_all(A, B) } else { early });
+    assert_eq!(net.balance(B, ALICE), OPENING - 20 * failures.len() as u128);
+    (waits, failures)
+}
+
+fn reconcile_c_with_a_debt(net: &mut Network, lost: AccountId) {
+    let with_c = |it: &mut Reconciliation| (it.lane.source, it.decided) = (C, Sequence(0));
+    net.execute(B, amended_reconciliation(net, 2, &[paid(lost, 20)], with_c));
+}
+
+#[test]
+fn a_refund_waits_until_every_lane_is_reconciled_or_deferred() {
+    let held = (true, vec![MessageError::Suspended]);
+    assert_eq!(early_refund(true, reconcile_c_with_a_debt), held);
+    assert_eq!(early_refund(true, |net, _| defer_c(net)), held);
+    assert_eq!(early_refund(true, |net, _| reconcile_c(net)), (true, vec![]));
+}
+
+#[test]
+fn under_an_earlier_releases_reconciliation_a_refund_is_credited_at_once_as_it_was() {
+    assert_eq!(early_refund(false, reconcile_c_with_a_debt), (false, vec![]));
 }
 
 /// governors-90: A uses the numbers of refused payments again in era 1, and B adopts only era 2.
@@ -550,6 +638,36 @@ fn expired_call(certified_ms: u64, lists_replies: bool) -> (bool, Vec<MessageErr
 fn an_expired_call_is_delivered_again_only_if_its_onward_call_was_made_in_time() {
     assert_eq!(expired_call(1500, true), (true, vec![]));
     assert_eq!(expired_call(1501, true), (true, vec![MessageError::Expired]));
+}
+
+/// A and C have each sent an equal call that has expired, and the list has one onward call for both.
+#[test]
+fn two_lanes_with_expired_calls_do_not_wait_for_each_other_and_only_one_call_runs() {
+    let mut net = Network::new();
+    let onward = "(call $call (i32.const 2) (i64.const 1) (i32.const 0) (i32.const 8))";
+    let contract = crate::contracts::deploy(&mut net, B, onward);
+    let backup = net.back_up(B);
+    for source in [A, C] {
+        net.send(source, [SendRequest { expires_ms: Some(1500), ..call(B, contract, 50_000, "") }]);
+    }
+    let executed = net.deliver_all(A, B);
+    let batch = executed.sent.iter().find(|it| it.lane().destination == C).expect("a batch");
+    let (_, first) = batch.iter().next().expect("an onward call");
+    let body = LostSend::dated(Body::parse(first).expect("a body").lost_digest(), 1000);
+    let listed = [LostSend { body, value: None, ..paid(contract, 0) }];
+
+    let (_, order) = restore(&mut net, backup);
+    net.time_ms = 2000;
+    net.execute(B, order);
+    for (source, sends) in [(A, &[][..]), (C, &listed)] {
+        let undecided =
+            |it: &mut Reconciliation| (it.lane.source, it.answers_end) = (source, Sequence(1));
+        net.execute(B, amended_reconciliation(&net, 2, sends, undecided));
+    }
+    net.deliver_all(A, B);
+    assert_eq!(net.of(B).pause(A), Some(Pause::Restored));
+    let failures = [C, A].map(|source| reasons(&net.deliver_all(source, B)));
+    assert_eq!(failures, [vec![], vec![MessageError::Expired]]);
 }
 
 #[test]
