@@ -12,6 +12,6 @@ A flat 10⁸ would be only six days of a ledger that makes a step every 5 ms. Th
 
 **Tests.** `ufix_5_integer_steps.py`, `the_steps_after_a_restore_pass_those_of_a_busy_month_and_fit_an_integer` and `a_revision_keeps_the_steps_of_an_earlier_restore`.
 
-**What failed.** The quota of refused messages still took multiples of 10¹² off a step, so at first it deleted nothing after a restore. An outside check of the fix found that by reading. Its rows now have their heights: see `the_quota_of_refused_messages_holds_after_a_restore`.
+**What failed.** The quota of refused messages still took multiples of 10¹² off a step, so at first it deleted nothing after a restore: see [zclient-1](bug-zclient-1.md).
 
 **Limits.** An `integer` still overflows after about 20 restores, or one from a backup of four months. A database that already has an offset of 10¹² keeps it, but a backup from before that restore does not get it again.
