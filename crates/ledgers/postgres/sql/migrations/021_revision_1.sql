@@ -10,9 +10,13 @@ do $$ begin
         from tidewater_private.send_gate));
 end $$;
 
--- More of the copy in which the agent last made a step (send_gate.sql).
+-- More of the copy in which the agent last made a step (send_gate.sql). That step has vouched for any files that
+-- were moved or restored before it. Each step stores a record in log 0.
 do $$ begin
-    execute format('alter table tidewater_private.send_gate add files_restored_at timestamptz, add database oid default %L',
+    execute format('alter table tidewater_private.send_gate
+                    add files_restored_at timestamptz default to_timestamp(%s), add database oid default %L',
+                   extract(epoch from least(now(), (
+                       select stored_at from tidewater_private.records where log = 0 order by position desc limit 1))),
                    (select oid from pg_database where datname = current_database()));
 end $$;
 

@@ -1,6 +1,8 @@
 //! Upgrading a database that has schema version 6, 19, 20 or 21, and installing again.
 
-use tidewater_connector::api::{CommitRequest, ConnectorError};
+use std::{fs::File, time::SystemTime};
+
+use tidewater_connector::api::{CommitRequest, ConnectorError, Record};
 use tidewater_postgres::{
     Database, InstallOptions, Login, SCHEMA_VERSION, install, tokio_postgres::Client,
     try_migrations,
@@ -583,4 +585,34 @@ async fn a_revision_keeps_the_steps_of_an_earlier_restore() {
     }
     let steps = run(&owner, "select step from tidewater.received order by sequence").await;
     assert_eq!(steps, "1000000000002\n1000000000003\n1000100000004");
+}
+
+// zclient-2
+#[tokio::test]
+async fn a_revision_takes_moved_files_for_a_copy_only_if_no_step_has_followed() {
+    for has_step_followed in [true, false] {
+        let ledger = Ledger::start().await;
+        let owner = install_released(&ledger, VERSION_21).await;
+        let superuser = bank(&ledger, Login::Superuser).connect().await.unwrap();
+        run(&superuser, "grant execute on function pg_stat_file(text) to ledger_owner").await;
+        // This leaves a change time after the modification time, as `cp -a` and `rsync -a` do.
+        let folder = File::open(ledger.server.data_directory().join("pg_xact")).unwrap();
+        folder.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        let mut agent = Agent::new(bank(&ledger, Login::Agent));
+        agent.open().await.unwrap();
+        let records = vec![Record { log: 0, position: 2, data: "input".into() }];
+        agent.step(CommitRequest { records, ..Default::default() }).await;
+        if !has_step_followed {
+            let age = "update tidewater_private.records set stored_at = now() - interval '1 day'";
+            run(&owner, age).await;
+        }
+
+        install(&bank(&ledger, Login::Owner), InstallOptions::default()).await.unwrap();
+        let app = bank(&ledger, Login::App).connect().await.unwrap();
+        if !has_step_followed {
+            assert_fails(&app, &pay("rent", "alice", "5"), "restore check").await;
+            agent.take(1).await;
+        }
+        run(&app, &pay("rent", "alice", "5")).await;
+    }
 }
