@@ -6,7 +6,7 @@
 
 **Cause.** `tidewater.pay` called that function directly, where schema 20 had called `find_account`, which takes a rejection for "no account". The example's `ledger.pay` had always done so.
 
-**Fix.** `tidewater.pay` calls `find_account` again. The example's lets only a repeat pass, since an owner may rely on the error to stop new payments.
+**Fix.** `tidewater.pay` calls `find_account` again. The example's lets only a repeat pass, since an owner may rely on the error to stop new payments. At first `tidewater.pay` let those pass too: see [aclient-1](bug-aclient-1.md).
 
 Databases of schema 21 need the fix too. A schema 22 would have stopped their agents, and broken the upgrade of one node at a time. So a version now has revisions, which `install` adds beside a working agent.
 

@@ -554,6 +554,26 @@ async fn a_repeat_returns_its_id_although_the_owner_now_rejects_its_address() {
     }
 }
 
+// aclient-1
+#[tokio::test]
+async fn an_error_of_the_owners_account_stops_a_new_send_before_and_after_a_revision() {
+    let ledger = Ledger::start().await;
+    let owner = install_released(&ledger, VERSION_21).await;
+    let account = "create or replace function tidewater_private.account(address text) returns text
+                   language plpgsql immutable as $$ begin
+                       if address <> 'ALICE' then raise 'the address is blocked'; end if;
+                       return 'alice';
+                   end $$";
+    run(&owner, account).await;
+    let send = |key, sender| pay(key, sender, "5").replace("ledger.", "tidewater.");
+    for key in ["before", "after"] {
+        assert_fails(&owner, &send(key, "alice"), "the address is blocked").await;
+        let id = run(&owner, &send(key, "ALICE")).await;
+        install(&bank(&ledger, Login::Owner), InstallOptions::default()).await.unwrap();
+        assert_eq!(run(&owner, &send(key, "alice")).await, id);
+    }
+}
+
 #[tokio::test]
 async fn a_revision_stops_neither_the_agent_nor_an_application_and_keeps_the_owners_checks() {
     let ledger = Ledger::start().await;
