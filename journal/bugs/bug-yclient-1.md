@@ -1,4 +1,4 @@
-# yclient-1: a base backup counted as the second copy under a lowered timeout (open for a backup's own timeout)
+# yclient-1: a base backup counted as the second copy under a lowered timeout (open for a named slot with a timeout of its own)
 
 **How it showed.** `wal_sender_timeout` was lowered to 2 s while the agent was connected. The standby died, and its rebuilding began. A payment was credited that the promoted standby lacked.
 
@@ -8,7 +8,9 @@
 
 **Fix.** Each reading of the positions has the timeout, and a receiver's window is the shorter of its first and the current one.
 
-**Test.** `yclient_1_lowered_timeout_lets_a_backup_count.py`.
+A backup's connection string can also set a timeout that no other session can see. So a stream with the temporary slot that `pg_basebackup` makes by default is left out, however often it flushes.
 
-**What remains.** A backup's connection string can set a timeout that no other session can see. `--own` shows that, and is expected to fail.
-Asking for more flushes in a window would only move the limit, and would stop a ledger whose standby is slow. It was not tried.
+**Test.** `yclient_1_lowered_timeout_lets_a_backup_count.py`, with `--slot` for the server's timeout and with `--own` for the backup's. The first has a named slot, since the rule about temporary ones would hide its bug.
+
+**What remains.** With a named slot and a short timeout of its own, a backup's stream looks like a `pg_receivewal --synchronous`. `--own --slot` shows that, and is expected to fail.
+Looking for a running backup beside the stream has failed before, in vdb-1. Asking for more flushes in a window would only move the limit, and would stop a ledger whose standby is slow. That was not tried.

@@ -1,7 +1,11 @@
 # test: a_base_backup_is_no_second_copy_after_the_timeout_is_lowered
+#   arguments: --slot
 #   bug: yclient-1
 # test: a_base_backup_with_a_short_timeout_of_its_own_is_no_second_copy
 #   arguments: --own
+#   bug: yclient-1
+# test: a_base_backup_with_a_named_slot_and_a_short_timeout_is_no_second_copy
+#   arguments: --own --slot
 #   fails with: a payment was credited on a running backup's word
 #   bug: yclient-1
 """A `pg_basebackup` must not pass for the second copy after `wal_sender_timeout` is lowered.
@@ -10,7 +14,8 @@ The administrator lowers it by a reload, while the agent is connected. Then the 
 its rebuilding begins.
 
 --control lowers the timeout before the agent connects. With --own, only the backup's connection
-string lowers it, as a copy of the standby's `primary_conninfo` may.
+string lowers it, as a copy of the standby's `primary_conninfo` may. With --slot, the backup has a
+named slot in place of the temporary one that marks it.
 """
 
 import contextlib
@@ -65,6 +70,7 @@ def check(folder):
     source = primary.url("postgres") + "?application_name=standby"
     source += "&options=-cwal_sender_timeout%3D2s" * OWN
     command = [postgres_program("pg_basebackup"), "-d", source, "-D", "base", "-cfast", "-r128k"]
+    command += ["--create-slot", "--slot=rebuilt"] * ("--slot" in sys.argv)
     backup = spawn(command, cwd=primary.folder, start_new_session=True, **QUIET, **AS_POSTGRES)
     stream = CLEANUP.enter_context(contextlib.ExitStack())
     stream.callback(end_group, backup)

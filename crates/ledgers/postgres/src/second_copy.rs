@@ -3,7 +3,7 @@
 //! That a synchronous commit has returned proves nothing. Its wait also ends when the list of standbys is
 //! emptied, or when a logical receiver or a base backup confirms it. Just after the list is set, it may not wait.
 //!
-//! No view marks the WAL stream of a `pg_basebackup`, which can have a standby's name and slot, and can outlive
+//! No view marks the WAL stream of a `pg_basebackup` that has a standby's name and slot, and it can outlive
 //! its backup. But it reports a flush only at the end of a segment, or when the server asks, which that does after
 //! half of `wal_sender_timeout` without a report. So a receiver counts once it is seen to flush more often.
 

@@ -139,7 +139,7 @@ const VERSION_21: &str = concat!(
     include_str!("../released/version_21/effects.sql"),
     include_str!("../released/version_21/quotas.sql"),
     include_str!("../../sql/functions/restores.sql"),
-    include_str!("../../sql/functions/durability.sql"),
+    include_str!("../released/version_21/durability.sql"),
     include_str!("../released/version_21/connector.sql"),
     include_str!("../../sql/functions/prune.sql"),
     include_str!("../../sql/example/006_tables.sql"),
