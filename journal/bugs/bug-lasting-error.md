@@ -4,6 +4,6 @@
 
 **Cause.** The guide's own rule. The connector cannot tell an error that the owner will mend from one that this message will always cause.
 
-**Fix.** None was tried. Without the limit, any sender who finds such a message could hold a lane until the owner acts. Nothing is refused while the function also fails on an empty batch.
+**What failed.** The errors of class 42, such as a missing table or privilege, were made never to refuse. That mended the test below. But with a function that names a table after the recipient, a payment to an unknown one was then never refused, so any sender could hold a lane until the owner acts. The change was undone. Nothing is refused while the function also fails on an empty batch.
 
 **Test.** `a_table_that_is_missing_for_longer_than_the_hold_refuses_no_payment`, which is expected to fail.
