@@ -1,6 +1,8 @@
 //! Upgrading a database that has schema version 6, 19, 20 or 21, and installing again.
 
-use tidewater_connector::api::{CommitRequest, ConnectorError};
+use std::{fs::File, time::SystemTime};
+
+use tidewater_connector::api::{CommitRequest, ConnectorError, Record};
 use tidewater_postgres::{
     Database, InstallOptions, Login, SCHEMA_VERSION, install, tokio_postgres::Client,
     try_migrations,
@@ -137,7 +139,7 @@ const VERSION_21: &str = concat!(
     include_str!("../released/version_21/effects.sql"),
     include_str!("../released/version_21/quotas.sql"),
     include_str!("../../sql/functions/restores.sql"),
-    include_str!("../../sql/functions/durability.sql"),
+    include_str!("../released/version_21/durability.sql"),
     include_str!("../released/version_21/connector.sql"),
     include_str!("../../sql/functions/prune.sql"),
     include_str!("../../sql/example/006_tables.sql"),
@@ -552,6 +554,26 @@ async fn a_repeat_returns_its_id_although_the_owner_now_rejects_its_address() {
     }
 }
 
+// aclient-1
+#[tokio::test]
+async fn an_error_of_the_owners_account_stops_a_new_send_before_and_after_a_revision() {
+    let ledger = Ledger::start().await;
+    let owner = install_released(&ledger, VERSION_21).await;
+    let account = "create or replace function tidewater_private.account(address text) returns text
+                   language plpgsql immutable as $$ begin
+                       if address <> 'ALICE' then raise 'the address is blocked'; end if;
+                       return 'alice';
+                   end $$";
+    run(&owner, account).await;
+    let send = |key, sender| pay(key, sender, "5").replace("ledger.", "tidewater.");
+    for key in ["before", "after"] {
+        assert_fails(&owner, &send(key, "alice"), "the address is blocked").await;
+        let id = run(&owner, &send(key, "ALICE")).await;
+        install(&bank(&ledger, Login::Owner), InstallOptions::default()).await.unwrap();
+        assert_eq!(run(&owner, &send(key, "alice")).await, id);
+    }
+}
+
 #[tokio::test]
 async fn a_revision_stops_neither_the_agent_nor_an_application_and_keeps_the_owners_checks() {
     let ledger = Ledger::start().await;
@@ -583,4 +605,34 @@ async fn a_revision_keeps_the_steps_of_an_earlier_restore() {
     }
     let steps = run(&owner, "select step from tidewater.received order by sequence").await;
     assert_eq!(steps, "1000000000002\n1000000000003\n1000100000004");
+}
+
+// zclient-2
+#[tokio::test]
+async fn a_revision_takes_moved_files_for_a_copy_only_if_no_step_has_followed() {
+    for has_step_followed in [true, false] {
+        let ledger = Ledger::start().await;
+        let owner = install_released(&ledger, VERSION_21).await;
+        let superuser = bank(&ledger, Login::Superuser).connect().await.unwrap();
+        run(&superuser, "grant execute on function pg_stat_file(text) to ledger_owner").await;
+        // This leaves a change time after the modification time, as `cp -a` and `rsync -a` do.
+        let folder = File::open(ledger.server.data_directory().join("pg_xact")).unwrap();
+        folder.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        let mut agent = Agent::new(bank(&ledger, Login::Agent));
+        agent.open().await.unwrap();
+        let records = vec![Record { log: 0, position: 2, data: "input".into() }];
+        agent.step(CommitRequest { records, ..Default::default() }).await;
+        if !has_step_followed {
+            let age = "update tidewater_private.records set stored_at = now() - interval '1 day'";
+            run(&owner, age).await;
+        }
+
+        install(&bank(&ledger, Login::Owner), InstallOptions::default()).await.unwrap();
+        let app = bank(&ledger, Login::App).connect().await.unwrap();
+        if !has_step_followed {
+            assert_fails(&app, &pay("rent", "alice", "5"), "restore check").await;
+            agent.take(1).await;
+        }
+        run(&app, &pay("rent", "alice", "5")).await;
+    }
 }
