@@ -21,4 +21,13 @@ One pair would not do, since a later restore can abandon an era that had kept th
 **Cost.** A receipt that is over 5 s old needs a newer header, which calls share. So `wait` times out while the destination makes no blocks, and is delayed if this machine's clock is over 5 s ahead.
 If the pair is pruned, or an earlier release's agent did not store it, a kept receipt is "too old to know".
 
-**What remains.** `proof` does not check the source's blocks in this way, and a forgery's receipt is in a block that was kept.
+**The source's receipts.** `proof` checked only the destination's block, so it took a refund or an outcome from a block that the source had lost. It now checks the block of every receipt in a proof.
+Such a proof therefore needs a source that makes blocks. `api/python_proof_from_a_lost_block.py` failed before.
+
+**What remains.** An adoption reopens the numbers of forged or lost messages, and their old receipts are in blocks that were kept. A lying gateway can give those to `follow`, and to a call that has only an id.
+`api/python_follow_takes_a_replaced_receipt.py` shows it, and is expected to fail.
+
+We tried to have `follow` demand, for a receipt from before an adoption, a proof that the source's present lane extends the receipt's head. That stopped the lie. But through an honest gateway, `follow` then gave no kept receipt while the source was down, which the script's `--control` shows.
+By reading, it would also fail once the source has pruned that head, and for a true message that shares a receipt with forged ones. So we left it out.
+
+**Left to try.** The destination signs where each adoption reopened the lane, in its entry `Adopted`. If its nodes and the gateway served that entry's receipt, Python could refuse an older receipt of any number from there on.

@@ -30,7 +30,7 @@ from .gateway import PAUSE_S, Gateway, Problem, TooOld, hexadecimal
 from .genesis import Genesis
 from .header import Header, SignedHeader
 from .keys import Key
-from .outcome import BatchWithProof, BoundReceipt, OutcomeProof, Settled, read_proof_file
+from .outcome import BatchWithProof, BoundReceipt, OutcomeProof, read_proof_file
 from .receipt import REASONS, Accepted, Applied, Executed, Receipt, Verdict
 from .status import Status
 from .transaction import Account, Action, Call, Notice, Order, Send, Transaction, Transfer
@@ -391,8 +391,8 @@ class Client:
         """
         since_ms = _now_ms() - ERA_TTL_MS
         proof = self._proof(message)
-        if isinstance(proof.shown, Settled):
-            self._require_block_kept(proof.shown.receipt.signed_header.header, since_ms)
+        for receipt in proof.receipts:
+            self._require_block_kept(receipt.signed_header.header, since_ms)
         return proof
 
     def _proof(self, message: Message | MessageId | str) -> OutcomeProof:

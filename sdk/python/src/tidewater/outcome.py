@@ -274,6 +274,14 @@ class OutcomeProof(FileContent):
             batch = self.shown.certified.delivery.batch
         return batch.source, batch.destination
 
+    @property
+    def receipts(self) -> tuple[Receipt, ...]:
+        """Those on which its outcome rests. They still verify after a restore has lost them."""
+        shown = self.shown
+        if isinstance(shown, Settled) and shown.refund:
+            return shown.receipt, shown.refund.receipt
+        return (shown.receipt,) if isinstance(shown, Settled | FromSource) else ()
+
     def admitted(self, genesis: Genesis) -> Genesis:
         return self.chain.admit(genesis, *self.lane) if self.chain else genesis
 

@@ -1,0 +1,54 @@
+# test: python_follow_takes_no_receipt_that_an_adoption_has_replaced
+#   fails with: BUG: `follow` gave a replaced receipt
+#   bug: api-18
+"""A lying gateway gives Python's `follow` the old receipt of a number that an adoption reopened.
+
+The message that has the number now is thus left out. A restore reopens it here, as a recovery from
+a forgery would. --control: the gateway is honest, the backup has the payment, and london is down.
+"""
+
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+from common import CONTROL, Net, http, json, verdict
+from tidewater import Client, VerifyError, reported_genesis
+
+with Net() as net:
+    net.open(2)
+    genesis = reported_genesis(net.url)
+    if not CONTROL:
+        net.run("backup", "backup", "--ledger", "london")
+    paid = net.pay("london/1", "frankfurt/1")["message"]
+    status, receipt = http(f"{net.url}/v1/messages/{paid}/receipt?wait_ms=30000")
+    assert status == 200, receipt
+    if CONTROL:
+        net.run("backup", "backup", "--ledger", "london")
+        net.pay("london/1", "frankfurt/1")
+    net.restore("backup")
+    net.pay("london/1", "frankfurt/1")
+    if CONTROL:
+        net.run("nodes", "stop", "ledger/0/0..3")
+
+    class Liar(BaseHTTPRequestHandler):
+        def do_GET(self):
+            if "/receipts" in self.path:
+                status, text = 200, f"event: receipt\ndata: {json.dumps(receipt)}\n\n"
+            else:
+                status, answer = http(net.url + self.path)
+                text = json.dumps(answer)
+            self.send_response(status)
+            self.end_headers()
+            self.wfile.write(text.encode())
+
+        def log_message(self, *_):
+            pass
+
+    liar = ThreadingHTTPServer(("127.0.0.1", 0), Liar)
+    threading.Thread(target=liar.serve_forever, daemon=True).start()
+    url = net.url if CONTROL else f"http://127.0.0.1:{liar.server_port}"
+    try:
+        told = str(next(Client(url, genesis, patience_s=30).follow(0, 1)).message)
+    except VerifyError as error:
+        told = error.reason
+    is_old = told == paid
+    verdict(is_old == CONTROL, f"`follow` gave {'no kept' if CONTROL else 'a replaced'} receipt")
