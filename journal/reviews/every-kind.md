@@ -28,7 +28,7 @@ New keys during a drain, and a restore after a ledger has left, have [their own]
 | 2 | An action that lists a token could be executed just after a recovery had given its id to another asset. | Found by reading, and fixed before it was merged. |
 | 3 | Evidence that names validators was left unchecked if its chain had a retired key, so a recovery could have kept them. | The same. |
 | 4 | `verify` said that a receipt proves nothing when no ledger gave it a revision. | The same. |
-| 5 | The SQLite example takes only text as a recipient, so it cannot name most accounts of a chain. Such a payment is refunded. | Open. |
+| 5 | The SQLite example takes only text as a recipient, so it cannot name most accounts of a chain. Such a payment is refunded. | [Fixed](../bugs/bug-sqlite-addresses.md). |
 | 6 | With a retention of 30 s, starved sealers compared their accepted certificates 90 s late, and dropped those whose source had restarted and pruned. | It looks like [the known limit](../../docs/concepts/trust.md#losses-that-no-program-can-prevent). Why only sealers were late is not known. |
 
 Reading found nothing in `/v1/batches`, closing and leaving, `pay_many` beside restores, the checkpoints' pacer, the council's sum of nonces, or a prepared recovery that follows an earlier decision.

@@ -5,6 +5,7 @@ ledger's application. Both keep everything in one database, in the folder TIDEWA
 """
 
 import os
+import re
 import sqlite3
 import sys
 from collections import Counter
@@ -79,6 +80,11 @@ def balance(account, asset):
         return get_balance(db, account.encode(), asset)
 
 
+def address(text):
+    """`0x` and hexadecimal digits stand for the bytes that they spell, as an EVM chain's address does."""
+    return bytes.fromhex(text[2:]) if re.fullmatch("0x([0-9a-fA-F]{2})*", text) else text.encode()
+
+
 def send(sender, destination, recipient, asset, amount, data=""):
     """Debits the sender and stores a waiting send in one transaction. A notice has no asset or amount."""
     fields = [sender, destination, recipient, asset, amount]
@@ -97,7 +103,7 @@ def send(sender, destination, recipient, asset, amount, data=""):
         if asset:
             add_to_balance(db, sender, asset, -int(amount))
         insert = "INSERT INTO sends (destination, sender, recipient, asset, amount, data) VALUES (?, ?, ?, ?, ?, ?)"
-        return db.execute(insert, [destination, sender, recipient.encode(), asset, amount, data.encode()]).lastrowid
+        return db.execute(insert, [destination, sender, address(recipient), asset, amount, data.encode()]).lastrowid
 
 
 def show_send(column, send_id):

@@ -94,8 +94,7 @@ class Sqlite(Application):
 
     def submit(self, sender, order, network):
         value = (network.assets[order["asset"]].name, str(order["amount"])) if order["amount"] else ("", "")
-        # The example takes only text, so the play gives a chain's accounts addresses that are valid UTF-8.
-        to = wire.address(order["to"]).decode()
+        to = str(order["to"])
         try:
             return self.example.send(sender, network.ledgers[order["dest"]].name, to, *value, order["mark"])
         except SystemExit:
