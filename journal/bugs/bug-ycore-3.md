@@ -8,4 +8,8 @@
 
 **Test.** `a_restored_ledger_refunds_again_although_a_newcomer_is_gone`.
 
-**Left.** A ledger that an earlier release restored keeps the old rule. `recovery reconcile` still waits for the gone ledger and exits with 1, unless `--with` names the others.
+**Left.** A ledger that an earlier release restored keeps the old rule.
+
+**`recovery reconcile` waited for the gone ledger.** The same check saw it wait a minute and exit with 1, after the governors had gone on without that ledger. It also said, wrongly, that no transfer could leave.
+It now asks a gone ledger once, unless `--with` names it. A silent one counts as no failure if its lanes are closed, or if the plan has a quorum's order to go on without it. No ledger shows that order, so the command submits it again.
+Otherwise transfers do wait, and the command exits with 1 at once, and says what to do. The same test checks this, and failed before.

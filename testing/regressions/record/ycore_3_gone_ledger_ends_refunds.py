@@ -25,7 +25,11 @@ def play(net):
     net.both(1, "order", "plan.toml")
     if not CONTROL:
         net.both(1, "reconcile", "plan.toml", "--without", "new-york")
-    net.both(1, "reconcile", "plan.toml", *([] if CONTROL else ["--with", "london"]))
+    for governor in 0, 1:
+        done = net.show("recovery", "reconcile", "plan.toml", "--key", net.key(1, governor))
+    if done.returncode != 0:
+        yield "`reconcile` fails for a gone ledger, although the governors went on without it"
+        return
     net.both(0, "adopt", "plan.toml", "--from", "frankfurt")
     books.do("limits", "close", "new-york/frankfurt", *net.governors(1))
     books.deliver(0, 1)

@@ -7,8 +7,10 @@ use anyhow::{Context, Result};
 use serde_json::json;
 use tidewater_cli::Output;
 use tidewater_ledger_client::Client;
+use tidewater_ledger_state::Loss;
 use tidewater_protocol::{Lane, LedgerId, Reconciliation, ReconciliationPage, Submission};
 
+use super::plan::{Governor, Plan};
 use super::{REPEAT_ADVICE, SigningArgs};
 use crate::connection::retry;
 use crate::consent::ask_to_sign;
@@ -54,14 +56,41 @@ pub async fn run(
             )?;
             continue;
         }
-        let order =
-            Submission::Reconciliation { order, index: 0, page: ReconciliationPage::default() };
-        let submitted = governance.submit_until_executed(ledger, order, signing.wait).await;
-        submitted.map_err(|error| error.advising(|| REPEAT_ADVICE.into()))?;
+        submit(order, signing, governance).await?;
         writeln!(
             text,
             "Ledger {name} goes on without ledger {other}. The lanes between them still wait for their reconciliation."
         )?;
     }
     out.result(&json!({ "lanes": outcomes, "in_effect": in_effect }), text)
+}
+
+/// Returns whether a quorum has signed the deferral of `lane` in `plan`. No ledger shows its
+/// deferrals, so this submits that order again, to be sure that it is in effect.
+pub async fn confirm(
+    lane: Lane,
+    loss: Loss,
+    plan: &Plan,
+    governor: &Governor,
+    signing: &SigningArgs,
+    governance: &GovernanceClient,
+) -> Result<bool> {
+    let mut order = Reconciliation::deferral(lane, loss.new_era);
+    order.approvals = plan.approvals(governor, order.digest(governance.genesis.network));
+    if order.approvals.len() < governor.quorum {
+        return Ok(false);
+    }
+    submit(order, signing, governance).await.map(|()| true)
+}
+
+async fn submit(
+    order: Reconciliation,
+    signing: &SigningArgs,
+    governance: &GovernanceClient,
+) -> Result<()> {
+    let ledger = order.lane.destination;
+    let order = Submission::Reconciliation { order, index: 0, page: ReconciliationPage::default() };
+    let submitted = governance.submit_until_executed(ledger, order, signing.wait).await;
+    submitted.map_err(|error| error.advising(|| REPEAT_ADVICE.into()))?;
+    Ok(())
 }

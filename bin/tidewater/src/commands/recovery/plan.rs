@@ -278,6 +278,11 @@ format!("It has ledger {name} as {status:?}, with the revision {revision:.32} of
         if !self.signatures.contains(&own) {
             self.signatures.push(own);
         }
+        self.approvals(by, order)
+    }
+
+    /// The approvals that the governor's ledger has given `order`.
+    pub fn approvals(&self, by: &Governor, order: Digest) -> Vec<(u16, Signature)> {
         let of_ledger = self.signatures.iter().filter(|it| it.ledger == by.ledger);
         let offered = of_ledger.map(|it| (it.governor, it.signature));
         valid_approvals(&by.governors, order, offered).into_iter().collect()

@@ -20,13 +20,13 @@ use tidewater_ledger_client::Client;
 use tidewater_ledger_state::{Body, Content, Loss};
 use tidewater_net::durable_file;
 use tidewater_protocol::{
-    Bytes, Decimal, Era, Lane, LedgerId, LedgerKind, LostSend, MessageId, MessageName,
+    Bytes, Decimal, Era, Lane, LedgerId, LedgerKind, LostSend, MessageId, MessageName, Pause,
     Reconciliation, ReconciliationPage, RecoveryProof, Sequence, Submission,
 };
 
 use super::past_committees::known_committees;
 use super::plan::Plan;
-use super::{REPEAT_ADVICE, SigningArgs, abandoned, export, owed, statement};
+use super::{REPEAT_ADVICE, SigningArgs, abandoned, defer, export, owed, statement};
 use crate::connection::{retry, while_answering};
 use crate::consent::ask_to_sign;
 use crate::governance::GovernanceClient;
@@ -69,9 +69,19 @@ struct Row {
 #[derive(Serialize)]
 #[serde(tag = "stage", rename_all = "lowercase")]
 enum Stage {
-    Unanswered { why: String },
-    Signed { signed: usize, needed: usize, report: Report },
-    Reconciled { report: Option<Report> },
+    Unanswered {
+        why: String,
+    },
+    /// The other ledger is gone and silent, and only its own lanes wait for it.
+    Gone,
+    Signed {
+        signed: usize,
+        needed: usize,
+        report: Report,
+    },
+    Reconciled {
+        report: Option<Report>,
+    },
 }
 
 pub async fn run(
@@ -95,6 +105,8 @@ pub async fn run(
         }
         None => Statement::default(),
     };
+    let known = governance.genesis.ledger_ids().count();
+    let names_none = with.len() == known;
     let (mut stages, mut unadopted, mut text) = (Vec::new(), Vec::new(), String::new());
     for summary in lanes.iter().filter(|it| it.source != ledger && with.contains(&it.source)) {
         let (lane, other) =
@@ -115,6 +127,24 @@ pub async fn run(
             stages.push((lane, Stage::Reconciled { report: None }));
             continue;
         };
+        // A gone ledger is read if it runs again, but only `--with` waits for it.
+        let is_optional = names_none && governance.network.is_gone(lane.source);
+        if is_optional && client.newest(lane.source).await.is_err() {
+            // Rule 8.9: closing a lane defers its reconciliation.
+            if summary.pause == Some(Pause::Closed)
+                || defer::confirm(lane, loss, &plan, &governor, signing, governance).await?
+            {
+                writeln!(text, "Ledger {other} is gone, and ledger {name} goes on without it.")?;
+                stages.push((lane, Stage::Gone));
+                continue;
+            }
+            let why = format!(
+                "it is gone, and does not answer. If it has paid or been paid since the backup, start it again. If not, go on with `--without {other}`"
+            );
+            writeln!(text, "Nothing was signed about ledger {other}, so its lanes wait: {why}")?;
+            stages.push((lane, Stage::Unanswered { why }));
+            continue;
+        }
         let checked = async {
             let warning = abandoned::check(lane.reverse(), signing, client).await?;
             if statement.payments().iter().any(|it| it.message.lane == lane.reverse()) {
@@ -223,9 +253,8 @@ pub async fn run(
         stages.push((lane, Stage::Reconciled { report: Some(report) }));
     }
     // The ledger waits for each of its lanes, also for one whose source this command has not found.
-    let known = governance.genesis.ledger_ids().count();
     let unknown = lanes.iter().filter(|it| it.source.index() >= known && it.loss.is_some());
-    for source in unknown.map(|it| it.source).filter(|_| with.len() == known) {
+    for source in unknown.map(|it| it.source).filter(|_| names_none) {
         let why = "no ledger or validator has shown how it joined".to_owned();
         writeln!(text, "Nothing was signed about ledger {source}, so its lanes wait: {why}")?;
         stages.push((Lane { source, destination: ledger }, Stage::Unanswered { why }));
@@ -236,7 +265,8 @@ pub async fn run(
         #[serde(flatten)]
         stage: Stage,
     }
-    let in_effect = stages.iter().all(|(_, it)| matches!(it, Stage::Reconciled { .. }));
+    let in_effect =
+        stages.iter().all(|(_, it)| matches!(it, Stage::Reconciled { .. } | Stage::Gone));
     let is_unanswered = stages.iter().any(|(_, it)| matches!(it, Stage::Unanswered { .. }));
     let waits = |lane: &Lane| lanes.iter().any(|it| it.source == lane.source && it.loss.is_some());
     if stages.iter().any(|(lane, it)| matches!(it, Stage::Unanswered { .. }) && waits(lane)) {
