@@ -11,5 +11,7 @@ An ordinary request still fails, so nobody takes such a ledger's history for cur
 
 **Test.** `testing/regressions/record/yops_4_no_recovery_after_founders_left.py`, which failed before.
 
-**Cost, and what remains.** Without a quorum of validators, a governor's command makes one more read of each ledger, which gives up after 5 s.
-Until the first recovery is ordered, `health` still lists the founders as the silent validators.
+**Cost.** Without a quorum of validators, a governor's command makes one more read of each ledger, which gives up after 5 s.
+
+**`health` had the same fault.** Until the first recovery was ordered, it listed the founders as the silent validators. It now reads the stored changes too, if no ledger answers and one reports lost blocks. That takes at most 2 s.
+The same script checks this, and failed before.

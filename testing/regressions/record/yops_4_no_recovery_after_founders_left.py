@@ -28,7 +28,16 @@ def play(net):
         return len(re.findall("was restored", net.run("health", check=False).stdout)) == 2
 
     need(until(are_restored, 60, 1), "`health` does not show the restores")
+
+    def polls_the_sitting_committee():
+        health = net.json("health", check=False)
+        names = {it["name"] for it in health.get("validators", [])}
+        return names == {f"validator/{it}" for it in books.members} and not health["outgoing"]
+
+    is_current = until(polls_the_sitting_committee, 60, 1)
     net.show("health")
+    if not is_current:
+        return ["`health` lists the founding validators, who have left"]
     if net.show("recovery", "propose", "plan.toml").returncode != 0:
         return ["no recovery can be ordered: `recovery propose` cannot find the committee"]
     for step in "order", "reconcile":

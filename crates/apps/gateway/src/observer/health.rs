@@ -154,8 +154,22 @@ impl Observer {
         let histories = read_histories().await;
         let committee_history =
             CommitteeHistory::majority_view(&histories).expect("a network has a ledger");
-        let committee = committee_history.current();
-        let members = committee_history.current_validators();
+        // If every ledger awaits a recovery, none has served its history, which may be outdated.
+        let is_any_lost = conditions.iter().any(|it| it.lost_height.is_some());
+        let stored = match is_any_lost && !is_any_heard {
+            true => Some(self.stored_committees().await),
+            false => None,
+        };
+        let stored = stored.filter(|it| it.epoch() > committee_history.epoch());
+        let (epoch, quorum, members, histories) = match stored {
+            Some(it) => (it.epoch(), it.current().quorum(), it.validators(it.epoch()), &[][..]),
+            None => (
+                committee_history.epoch(),
+                committee_history.current().quorum(),
+                committee_history.current_validators(),
+                &histories[..],
+            ),
+        };
         let poll_validators = async {
             let answers = self.validators.call(&members, None).await;
             let tips = snapshots.iter().flatten().map(|it| &it.tip);
@@ -163,18 +177,14 @@ impl Observer {
             let lags = join_all(lags).await;
             (answers, lags)
         };
-        let (Lanes { ledgers, lanes }, (answers, lags), outgoing) = join3(
-            self.lanes_between(&snapshots),
-            poll_validators,
-            self.outgoing(&histories, committee_history.epoch()),
-        )
-        .await;
+        let (Lanes { ledgers, lanes }, (answers, lags), outgoing) =
+            join3(self.lanes_between(&snapshots), poll_validators, self.outgoing(histories, epoch))
+                .await;
         let answering = Vec::from_iter(answers.iter().map(Option::is_some));
         let validator = |(index, member): (usize, &ValidatorEntry)| {
             ValidatorHealth::of(member.name.to_string(), index, &answering, &lags)
         };
         let validators = Vec::from_iter(members.iter().enumerate().map(validator));
-        let (epoch, quorum) = (committee_history.epoch().0, committee.quorum());
         let voters =
             Vec::from_iter(self.network.ledgers().map(|it| voters(it, &validators, &lags)));
         let margin_of = |voters: usize| voters as i64 - quorum as i64;
@@ -182,7 +192,7 @@ impl Observer {
         let listed = snapshots.iter().flatten().map(|it| it.tip.outbound.len()).max();
         let health = Health {
             time_ms,
-            epoch,
+            epoch: epoch.0,
             rules: self.committees.get().current().rules().0,
             quorum,
             margin: outgoing.iter().map(|it| it.margin).fold(margin, i64::min),

@@ -34,7 +34,8 @@ use std::{
 use futures::future::{BoxFuture, join, join_all};
 use parking_lot::Mutex;
 use tidewater_aggregator::{CommitteeChain, CommitteeHistory, SharedChain};
-use tidewater_connector::{Destination, InboundLane, connect_all, replicas::CurrentState};
+use tidewater_connector::replicas::{CurrentState, Replicas};
+use tidewater_connector::{Destination, GrpcLedger, InboundLane, connect_all};
 use tidewater_ledger_client::{Client, Error, RecentHeaders, Resolution, Resolver, SourceCheck};
 use tidewater_net::{Dialer, Network};
 use tidewater_protocol::{Header, Lane, LedgerId, MessageName};
@@ -68,6 +69,7 @@ const EVIDENCE_TTL: Duration = Duration::from_secs(2);
 pub struct Observer {
     pub(crate) network: Network,
     pub(crate) client: Client,
+    dialer: Dialer,
     committees: SharedChain,
     pub(crate) ledgers: Vec<Ledger>,
     pub(crate) validators: ValidatorPoller,
@@ -146,6 +148,7 @@ impl Observer {
         Self {
             network: network.clone(),
             client: client.clone(),
+            dialer: dialer.clone(),
             committees: SharedChain::of(network),
             ledgers: sources
                 .into_iter()
@@ -245,6 +248,26 @@ impl Observer {
             history_read.or(read).await;
         }
         committee_history.lock().clone()
+    }
+
+    /// Returns the chain of committees, with the verified changes that the ledgers have stored. A
+    /// ledger that awaits its recovery serves those, but no history.
+    async fn stored_committees(&self) -> CommitteeChain {
+        self.committees.load_anchor().ok();
+        let read = async |ledger| {
+            let source = GrpcLedger::new(Replicas::of(&self.network, ledger, &self.dialer, 0));
+            loop {
+                let mut chain = self.committees.get();
+                let from = chain.epoch();
+                chain.extend_with(&source.stored_changes(from).await.unwrap_or_default());
+                if chain.epoch() == from {
+                    break;
+                }
+                self.committees.merge(&chain);
+            }
+        };
+        join_all(self.network.present_ledgers().map(|it| timeout(REPLY_TIMEOUT, read(it)))).await;
+        self.committees.get()
     }
 }
 
