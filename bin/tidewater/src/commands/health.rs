@@ -148,10 +148,13 @@ fn history(reach: &[Reach]) -> Option<String> {
     } else {
         "History reaches back"
     };
-    let ages = reach.iter().take(MAX_REACHES).map(|Reach { ledger, height, age_ms }| {
-        let age = HumanDuration(Duration::from_millis(*age_ms));
-        format!("{} {age} (to block {height})", names::ledger(*ledger))
-    });
+    let ages =
+        reach.iter().take(MAX_REACHES).map(|Reach { ledger, height, age_ms, has_all_lanes }| {
+            let age = HumanDuration(Duration::from_millis(*age_ms));
+            let doubt =
+                if *has_all_lanes { "" } else { ", or less on a lane that could not be read" };
+            format!("{} {age} (to block {height}{doubt})", names::ledger(*ledger))
+        });
     line(heading, abridged(ages))
 }
 
