@@ -6,7 +6,8 @@ mod driver;
 use driver::{SMALL, Workspace, eventually, holds_in_time};
 use tidewater_ledger_client::{Event, Session, SessionOptions};
 use tidewater_ledger_state::{AccountId, Action, AssetId, Payload, SendRequest, Transaction};
-use tidewater_protocol::LedgerId;
+use tidewater_net::checksummed_file;
+use tidewater_protocol::{LedgerId, SignedHeader};
 use tokio::runtime::Runtime;
 
 #[test]
@@ -45,6 +46,15 @@ fn a_session_gives_up_on_a_lost_message_and_gets_the_receipt_of_a_kept_one() {
     workspace.run("backup first");
     pay(1);
     await_event(("accepted", 1));
+    // Only a validator that has seen the block can show the restored replicas that they have lost it.
+    for validator in (0..4).map(|it| format!("validator/{it}")) {
+        let file = workspace.host().data(validator.parse().unwrap()).join("latest");
+        eventually(|| {
+            let saved: Vec<SignedHeader> =
+                checksummed_file::read(&file, 2).unwrap().unwrap_or_default();
+            saved.first().is_some_and(|proof| proof.header.outbound[1].size == 2)
+        });
+    }
 
     let replicas = [0, 1, 2, 3].map(|it| format!("ledger/0/{it}"));
     workspace.run("nodes stop ledger/0/0..3");

@@ -60,7 +60,7 @@ def play(net):
     for source in [], ["--from-source"]:
         net.run("proof", bid, "--out", f"{len(source)}.proof", *source, check=False)
         net.show("verify", f"{len(source)}.proof")
-    if (stage := books.stage(bid)) == "refused" or not stored():
+    if (stage := net.get(f"/v1/messages/{bid}")["stage"]) == "refused" or not stored():
         yield f"a delivered call is now {stage} and has lost its write"
 
 
