@@ -218,6 +218,26 @@ fn an_invalid_pair_only_delays_the_check_of_the_next_even_if_a_flood_follows() {
 }
 
 #[test]
+#[should_panic(expected = "it stays unnamed")] // Known issue core-2
+fn an_equivocator_is_named_although_an_invalid_pair_waits_before_its_valid_one() {
+    let (mut history, mut aggregator) = start();
+    for _ in 0..2 {
+        let decoy = next(&mut history);
+        insert(&mut aggregator, &decoy, 0..1);
+        aggregator.on_vote(ValidatorIndex(0), garbage(&falsify(&decoy), 0));
+        assert!(aggregator.poll(START).is_empty());
+    }
+    let checkpoint = next(&mut history);
+    insert(&mut aggregator, &checkpoint, 0..1);
+    insert(&mut aggregator, &falsify(&checkpoint), 0..1);
+    let mut outcomes = (1..60).flat_map(|it| aggregator.poll(Duration::from_secs(it)));
+    assert!(
+        outcomes.any(|it| matches!(it, AggregationOutcome::Equivocation(..))),
+        "it stays unnamed"
+    );
+}
+
+#[test]
 fn fourteen_twins_yield_two_certificates_that_share_exactly_them() {
     let (mut history, mut aggregator) = start();
     let checkpoint = next(&mut history);

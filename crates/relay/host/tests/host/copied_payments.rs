@@ -97,3 +97,19 @@ fn an_earlier_releases_payment_that_equals_a_lost_one_is_credited_too() {
     deliver(&mut net, &mut source);
     assert_eq!(net.balance(B, BOB), OPENING + 1000);
 }
+
+#[test]
+#[should_panic(expected = "credited twice")] // Known issue: journal/bugs/bug-copied-payment.md
+fn under_rules_1_an_earlier_releases_copied_payment_is_credited_once_too() {
+    let (mut net, mut source) = network(Rules::ONE);
+    let unstamped = |amount| transfer(B, BOB, amount).body(&ALICE.address()).to_bytes();
+    let mut forger = source.clone();
+    send(&mut forger, &[Bytes::new(), unstamped(500)]);
+    forge_and_recover(&mut net, forger, &mut source);
+    let mut forger = source.clone();
+    send(&mut source, &[unstamped(7), unstamped(500)]);
+    send(&mut forger, &[restored().to_bytes()]);
+    forge_and_recover(&mut net, forger, &mut source);
+    deliver(&mut net, &mut source);
+    assert!(net.balance(B, BOB) <= OPENING + 507, "credited twice");
+}

@@ -8,6 +8,7 @@ mod copied_payments;
 mod evidence;
 mod joins;
 mod jumped;
+mod known_issues;
 mod lane_orders;
 mod lanes;
 mod leaving;

@@ -12,6 +12,7 @@ mod golden_vectors;
 mod hostile_accounts;
 mod lanes;
 mod limit_orders;
+mod lost_messages;
 mod network;
 mod replaced_assets;
 mod restore;
