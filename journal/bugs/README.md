@@ -408,7 +408,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [xfix-1: a delivered call lost its writes because its onward lane had closed](bug-xfix-1.md)
 - [xfix-2, xfix-5: a restore forgot that a call without an outcome had run (partly open)](bug-xfix-2.md)
 - [xfix-3: a restored ledger waited for one that was gone](bug-xfix-3.md)
-- [yclient-1: a base backup counted as the second copy under a lowered timeout (open for a backup's own timeout)](bug-yclient-1.md)
+- [yclient-1: a base backup counted as the second copy under a lowered timeout (open for a named slot with a timeout of its own)](bug-yclient-1.md)
 - [yclient-2: `RESET ALL` undid the connector's settings](bug-yclient-2.md)
 - [yclient-3: a first pruning in a subtransaction made a database pass for a copy](bug-yclient-3.md)
 - [yclient-4: nothing named a dead standby](bug-yclient-4.md)
@@ -421,7 +421,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [xfix-4: `restore` left out a joined ledger whose backup had no admission](bug-xfix-4.md)
 - [`health` trusts its caller's clock (open)](bug-callers-clock.md)
 - [sweep-1: a backup that was lent to a repair cost it the later inbox records](bug-sweep-1.md)
-- [sweep-2: a lone store's lost oldest file passes for pruning (open)](bug-sweep-2.md)
+- [sweep-2: a lone store's lost oldest file passed for pruning](bug-sweep-2.md)
 - [tf-1: `restore` exited with 0 and left a ledger's only store damaged](bug-tf-1.md)
 - [wcore-3: a new disk did not find nodes that had moved and changed their keys](bug-wcore-3.md)
 - [wops-6: one damaged block made a repair delete the older ones](bug-wops-6.md)
@@ -430,6 +430,18 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [ycore-1: a refused call ran after a restore (partly open)](bug-ycore-1.md)
 - [ycore-2: a delivered call trapped after a restore (partly open)](bug-ycore-2.md)
 - [ycore-3: a gone ledger ended a restored one's refunds](bug-ycore-3.md)
-- [yops-1 to yops-3: three ways past the guard against paying a claim twice (partly open)](bug-yops-1.md)
+- [yops-1 to yops-3: three ways past the guard against paying a claim twice](bug-yops-1.md)
 - [yops-4: no recovery after every ledger's restore, once the founding validators had left](bug-yops-4.md)
 - [lead-21: `balance` failed while an asset joined](bug-lead-21.md)
+- [aclient-1: after a revision, an account that the owner's function rejected could pay](bug-aclient-1.md)
+- [acore-1, acore-2: after a restore, a call was taken to have run on another's record](bug-acore-1.md)
+- [acore-3, acore-4: a call's second run after a restore differs from its first (open)](bug-acore-3.md)
+- [aops-1, aops-2: a damaged mirror's repair collided with the backup, or did not use it](bug-aops-1.md)
+- [aops-3: a candidate that lost its number failed its host's backups](bug-aops-3.md)
+- [A lost account's debt was never collected if it came after the pay-out of its claim](bug-late-debt.md)
+- [lead-12: `backup` and `restore` failed on a mount point](bug-lead-12.md)
+- [ops-14: `health` said that history reached further than a peer's payments](bug-ops-14.md)
+- [The SQLite example could not pay most accounts of an EVM chain](bug-sqlite-addresses.md)
+- [zclient-1: after a restore, the quota of refused messages deleted nothing](bug-zclient-1.md)
+- [zclient-2: a revision took a database whose files were once moved for a copy](bug-zclient-2.md)
+- [zops-4: a mirror did not repair the files from before a gap](bug-zops-4.md)
