@@ -8,7 +8,9 @@ use tidewater_postgres::{
     try_migrations,
 };
 
-use crate::fixture::{Agent, Ledger, applying, assert_fails, pay, references, run, transfer};
+use crate::fixture::{
+    Agent, Ledger, applying, assert_fails, pay, references, run, transfer, try_run, wait_until,
+};
 
 /// What version 6 installed under the prefix `bank`, with a credit and an agent's lease.
 const VERSION_6: &str = concat!(
@@ -635,4 +637,21 @@ async fn a_revision_takes_moved_files_for_a_copy_only_if_no_step_has_followed() 
         }
         run(&app, &pay("rent", "alice", "5")).await;
     }
+}
+
+// aclient-3
+#[tokio::test]
+#[should_panic(expected = "a copy took a send")]
+async fn a_templates_copy_from_before_the_revision_takes_no_send() {
+    let ledger = Ledger::start().await;
+    drop(install_released(&ledger, VERSION_21).await);
+    let superuser = ledger.connect(Login::Superuser).await;
+    wait_until(&superuser, "select count(*) = 0 from pg_stat_activity where datname = 'bank'")
+        .await;
+    run(&superuser, "create database backup template bank owner ledger_owner").await;
+    run(&superuser, "drop database bank with (force)").await;
+    run(&superuser, "alter database backup rename to bank").await;
+    install(&bank(&ledger, Login::Owner), InstallOptions::default()).await.unwrap();
+    let app = bank(&ledger, Login::App).connect().await.unwrap();
+    assert!(try_run(&app, &pay("rent", "alice", "5")).await.is_err(), "a copy took a send");
 }
