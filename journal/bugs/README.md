@@ -445,3 +445,4 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [zclient-1: after a restore, the quota of refused messages deleted nothing](bug-zclient-1.md)
 - [zclient-2: a revision took a database whose files were once moved for a copy](bug-zclient-2.md)
 - [zops-4: a mirror did not repair the files from before a gap](bug-zops-4.md)
+- [aclient-3: a template's copy from before revision 1 takes sends (open)](bug-aclient-3.md)
