@@ -150,6 +150,8 @@ fn failures_of_a_call_that_ran(certified_ms: u64) -> Vec<MessageError> {
     restore(&mut net, backup, Some(2000));
     reconcile(&mut net, A, &[], |_| {});
     reconcile(&mut net, C, &[onward], |_| {});
+    // An expired call waits until the other lanes have been delivered again.
+    net.deliver_all(C, B);
     reasons(&net.deliver_all(A, B))
 }
 
