@@ -7,7 +7,7 @@ Without the oldest `pages` file, the start also removed the lane's archive, whic
 
 **Cause.** Pruning removes the oldest files, and a store does not record how far it has pruned. So it passed its verification.
 
-**Fix.** A backup of the same store shows the loss (`lost_files.rs`). A lane's archive rarely loses its first page to pruning, and the inbox archive loses only what exceeds its share of `keep_bytes`.
+**Fix.** A backup of the same store shows the loss (`lost_files.rs`). A lane's files count as lost if they lie before its archive, and inbox files if they also fit the inbox's share of `keep_bytes`.
 `restore` gives a stopped replica's store those files, log by log, if it passes its verification with them.
 
 **Rejected.**
@@ -18,7 +18,7 @@ Without the oldest `pages` file, the start also removed the lane's archive, whic
 **Test.** `testing/regressions/store/damage_sweep.py lone --only delete:inbox`, and `a_copy_shows_the_lost_oldest_file_of_each_log_but_none_that_would_be_pruned` in the store's tests.
 
 **Cost.** For each backup, `restore` reads the store's history and one inbox segment of each lane, so many backups make it slower. It verifies the store once more for each log that has lost a file.
-By reading, it also reports as lost, and brings back, archive chunks that expired after a change of committee.
+By reading, it also reports as lost, and brings back, archive chunks that had expired, until the replica expires them again. The fix wrongly took it that none ever does, as the comment of `lost_files.rs` still says.
 
 **What remains.** The replica itself still does not notice the loss. `restore` passes over a store that runs or has a gap. A backup from before the store's last repair or state sync may not fit it, and one that has only the beginning of a lost `pages` file does not.
 Nor does one that has a lost archive's range partly as `pages`, if the store has a later chunk: an outside check saw `restore` return nothing there, and exit with 0. No test shows these cases.
