@@ -13,7 +13,7 @@
 
 **What remains.** Under rules 1 both sequences are open for a true payment without a stamp. Its copy has the very bytes of a lost payment that a restored source has sent again, and that one must be credited.
 
-**Tests.** `copied_payments.rs` in the host's tests has both sequences, and the earlier release's case. `Adoption.t.sol` has the first. It replaces a test which required the very same bytes to be credited twice: its successor gives the second payment the era of the restore, as a source does. No test shows the bug on real processes.
+**Tests.** `copied_payments.rs` in the host's tests has both sequences, and the earlier release's case. `Adoption.t.sol` has the first. It replaces a test which required the very same bytes to be credited twice: its successor gives the second payment the era of the restore, as a source does. `under_rules_1_an_earlier_releases_copied_payment_is_credited_once_too` is expected to fail. No test shows the bug on real processes.
 Without the fix, and on the code of `5a7d5a61`, both sequences credit 1,007 for payments of 507.
 
 **Cost.** A lost history's leaves stay in the state until the source has confirmed as many messages, and on a chain for good.

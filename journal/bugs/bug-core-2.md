@@ -10,4 +10,4 @@
 
 **Test.** `an_equivocator_is_named_after_an_invalid_vote` and `an_invalid_pair_only_delays_the_check_of_the_next_even_if_a_flood_follows`.
 
-**Cost, and what remains.** Up to eight signature checks a second for each Byzantine validator. By reading, one that keeps sending invalid pairs can hide a valid pair among them, and votes at different heights are not compared here. Checking every pair would let 13 validators take all of a relayer's time.
+**Cost, and what remains.** Up to eight signature checks a second for each Byzantine validator. Two invalid pairs can hide a valid pair that follows them, and votes at different heights are not compared here. Checking every pair would let 13 validators take all of a relayer's time.

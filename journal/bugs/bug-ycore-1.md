@@ -12,4 +12,4 @@
 
 **Cost.** A second pass over those blocks. If they are pruned between two signatures, the first governor signs again.
 
-**Left.** By reading, the call still runs if those blocks are pruned, if it is behind a million other refusals, or on a private network, whose excerpts have no outcomes.
+**Left.** The call still runs if those blocks are pruned. By reading, it also does if it is behind a million other refusals, or on a private network, whose excerpts have no outcomes.
