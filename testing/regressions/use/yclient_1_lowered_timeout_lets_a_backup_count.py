@@ -35,6 +35,7 @@ from common import (
     postgres_program,
     spawn,
     until,
+    within,
 )
 
 QUIET = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
@@ -85,6 +86,9 @@ def check(folder):
         leases.add(primary.sql("select xmin from tidewater_private.lease"))
         return len(leases) > 2
 
+    if OWN and "--slot" in sys.argv:
+        # On a slow machine the agent may give up several times before this backup counts.
+        within(180, lambda: balance() != before)
     until("the agent's decision", lambda: has_given_up_twice() or balance() != before, 180)
     if balance() != before:
         assert "backup" in states()
