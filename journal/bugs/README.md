@@ -446,3 +446,6 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [zclient-2: a revision took a database whose files were once moved for a copy](bug-zclient-2.md)
 - [zops-4: a mirror did not repair the files from before a gap](bug-zops-4.md)
 - [aclient-3: a template's copy from before revision 1 takes sends (open)](bug-aclient-3.md)
+- [aclient-2: a chain with a slow node gets 503 for every denial (open)](bug-aclient-2.md)
+- [acore-5: one equivocating replica makes its honest peers say that they cannot keep up (open)](bug-acore-5.md)
+- [aops-4: a repair does not end although its replica is ready (open)](bug-aops-4.md)

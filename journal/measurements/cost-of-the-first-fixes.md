@@ -53,3 +53,13 @@ The method is the same, and all twelve audits were clean. Later fixes change onl
 | seconds that the processors waited for their host, over both scenarios | 71, 9, 11 | 35, 5, 8 | |
 
 The recovery of 13.8 s breaks the promise. The host was busy then, but we have not shown that no stall is left in it.
+
+## The main job after the last fixes
+
+The method is the same, and all six audits were clean. The databases were not timed again.
+
+| `main-job.toml` | `5a7d5a61` | `1762b388` | limit |
+| --- | --- | --- | --- |
+| p99 from send to receipt, ms | 189, 120, 108 | 81, 80, 82 | 50 |
+| cores | 20.3, 17.7, 17.7 | 16.7, 16.4, 17.2 | 14 |
+| seconds that the processors waited for their host | 33, 1, 1 | 2, 1, 2 | |

@@ -1,7 +1,7 @@
 # The last recorded check
 
 One run of `4117d8db`, with 40 validators and every kind of ledger, under load and 33 faults. **It lost, repeated and reordered no payment, and gave no wrong answer about one.
-It missed the promised ten seconds, on the database's lanes.** Separate trials found five wrong results of calls after a restore. Later commits are not covered.
+It missed the promised ten seconds, on the database's lanes.** Separate trials found five wrong results of calls after a restore. The first two are [fixed](../bugs/bug-acore-1.md).
 
 ## Method
 

@@ -1,7 +1,7 @@
 //! Finds the oldest files of a store's logs that only a backup still has.
 //!
-//! Their loss looks like pruning, so the store passes its verification. But a lane's archive never
-//! loses its first page to pruning, and the inbox archive loses only what exceeds its share.
+//! Their loss looks like pruning, so the store passes its verification. But a lane's archive loses
+//! its first page only when it expires, and the inbox archive only what exceeds its share.
 
 use std::cmp::Reverse;
 
