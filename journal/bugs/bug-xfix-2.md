@@ -12,4 +12,4 @@
 
 **Cost.** Reconciliations are longer. A lane pauses at an expired call until the lane of its onward call is reconciled or closed, even if that one is deferred. Such a call runs twice for one charge, so its block can take twice as long.
 
-**Left.** By reading, the call is still refused if its onward call was applied only under a certificate from after the expiry. Nothing tells that from a repeat's, until an onward call [names its cause](bug-ucore-1.md).
+**Left.** The call is still refused if its onward call was applied only under a certificate from after the expiry. Nothing tells that from a repeat's, until an onward call [names its cause](bug-ucore-1.md).

@@ -1,7 +1,7 @@
 # The last recorded check
 
 One run of `4117d8db`, with 40 validators and every kind of ledger, under load and 33 faults. **It lost, repeated and reordered no payment, and gave no wrong answer about one.
-It missed the promised ten seconds, on the database's lanes.** Separate trials found five wrong results of calls after a restore. The first two are [fixed](../bugs/bug-acore-1.md).
+It missed the promised ten seconds, on the database's lanes.** Separate trials found five wrong results of calls after a restore. The first two are [fixed](../bugs/bug-acore-1.md). [The same play after the last fixes](#after-the-last-fixes) was clean.
 
 ## Method
 
@@ -97,3 +97,16 @@ Of 342 promises, 71 held, 128 are broken and 143 were not exercised. Each is lis
 | held | The record has cases, and none breaks it. | P1, P22, P24, P25, P32, P38, P39, P41, P43, P47 to P49, P55, P62, P64, P74, P76, P77, P83, P139, P145, P228, P229, P231, P233, P246, P254, P257 |
 | held | The same, but the record covers only part of the line. | P15, P17, P30, P42, P45, P51, P88, P93, P106, P119, P148, P175, P178, P179, P181, P183, P185, P189, P198, P199, P202, P206, P209, P211, P212, P224, P225, P230, P232, P234, P236 to P239, P251, P255, P256, P258 to P260, P271, P304, P308 |
 | not exercised | The record has no case, or no check judges it. P6 needs twice this load. | P6, P16, P19, P31, P34, P53, P54, P58, P61, P67, P69, P71, P80, P84, P85, P87, P92, P95, P97, P99, P100, P102, P104, P105, P107, P110, P112 to P118, P120 to P123, P125, P126, P129 to P133, P135 to P138, P140, P141, P144, P146, P147, P149 to P151, P154 to P163, P167 to P174, P182, P184, P187, P191, P193, P196, P197, P203 to P205, P208, P217, P220, P222, P223, P240, P242, P243, P245, P249, P250, P252, P261 to P264, P268 to P270, P272 to P281, P283 to P287, P290, P292, P298, P301, P303, P306, P307, P310 to P314, P316, P317, P320, P330, P333 to P339, P341, P342 |
+
+## After the last fixes
+
+The authors repeated the play once, unchanged and with the same seed, on `1762b388`. Both checkers were clean.
+
+| | |
+| --- | --- |
+| record | 1,213,737 messages, 33 faults and 47,972 answers. All 96 balances were exact, and all 30 proofs verified. |
+| final to applied | p50 0.04 s, p99 9.5 s, at most 11.8 s. While promised, the p99 was 2.7 s, and the worst 4.5 s. |
+| until all was ready and current | At most 6.1 s after each step, which is why the run was shorter. |
+| load average | 26 to 35, against 46 to 141 above. |
+
+No fix between the two runs was aimed at failures 1 to 4, so they still count. The host took up to 59 % of the processors' time in the hour of the first run, which may explain them, but that was not measured during it.
