@@ -106,6 +106,7 @@ impl Test {
 
         let is_python = self.script.extension().is_some_and(|it| it == "py");
         let path = format!("{}:{}:/usr/sbin", python.display(), std::env::var("PATH").unwrap());
+        let modules = ["sdk/python/src", "testing/regressions"].map(|it| root().join(it));
         // A file and not a pipe, which a process that the script leaves behind would keep open.
         let log = work.path().join("output");
         let output = std::fs::File::create(&log).unwrap();
@@ -115,7 +116,7 @@ impl Test {
             .current_dir(self.script.parent().unwrap())
             .env_remove("TIDEWATER_DIR")
             .env("PATH", path)
-            .env("PYTHONPATH", root().join("sdk/python/src"))
+            .env("PYTHONPATH", std::env::join_paths(modules).unwrap())
             .env("TIDEWATER_BIN", tidewater)
             .env("TIDEWATER_HARNESS", harness)
             .env("TIDEWATER_SOURCE", root())
