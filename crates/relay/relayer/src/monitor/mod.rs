@@ -303,8 +303,18 @@ impl Monitor {
         certified: VerifiedCertificate,
         committee: Committee,
     ) {
+        self.add_suspect(destination, self.rank(certified.checkpoint()), certified, committee);
+    }
+
+    fn add_suspect(
+        &mut self,
+        destination: Option<LedgerId>,
+        rank: u64,
+        certified: VerifiedCertificate,
+        committee: Committee,
+    ) {
         if self.wants(destination, certified.checkpoint()) {
-            let key = (self.rank(certified.checkpoint()), certified.checkpoint().id());
+            let key = (rank, certified.checkpoint().id());
             let (due, pause) = (Some(Duration::ZERO), TIMERS.first_suspect_pause);
             let suspects = &mut self.queues.entry(destination).or_default().suspects;
             suspects.insert(key, Suspect { certified, committee, due, pause, is_disputed: false });
@@ -440,7 +450,8 @@ impl Monitor {
                 self.unmatched.insert(key, (certificate, due));
             } else if let Some(committee) = self.committee(checkpoint).cloned() {
                 match certificate.verify(&committee) {
-                    Ok(certified) => self.on_trusted(None, certified, committee),
+                    // It keeps the rank of its report, or later reports could tie with it and evict it.
+                    Ok(certified) => self.add_suspect(None, key.0, certified, committee),
                     Err(_) => failures += 1,
                 }
             }
