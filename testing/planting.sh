@@ -10,7 +10,7 @@ enter_copy() {
   rm -rf "$copy" && mkdir -p "$copy" && cp -R --parents Cargo.toml Cargo.lock bin crates packaging testing/{byzantine,costly-modules,e2e,harness,sim} "$copy"
   cd "$copy" || exit
   # With a version of its own, the copy shares the built libraries and none of our crates.
-  sed -i.orig "s/^version = \"\(.*\)\"/version = \"\1-$1\"/" Cargo.toml
+  sed -i.orig -E "/^(version|tidewater-)/s/(version = \"[^\"]*)/\1-$1/" Cargo.toml
   cat >>crates/relay/protocol/src/lib.rs <<'RUST'
 #[cfg(not(debug_assertions))]
 compile_error!("this copy of the source is only for tests");
@@ -26,6 +26,7 @@ plant() {
 }
 
 # Cargo reads its flags from the folder in which it runs, and other flags would rebuild every library.
+# With an example among its targets, it also gives the libraries the features that they have in the tests.
 cargo_on_copy() {
-  env --chdir "$root" cargo "$@" --manifest-path "$copy/Cargo.toml" --quiet --workspace --all-features
+  env --chdir "$root" cargo "$@" --manifest-path "$copy/Cargo.toml" --quiet --workspace --all-features --example memory_ledger
 }

@@ -11,7 +11,7 @@ use tidewater_deploy::Topology;
 
 use crate::network_dir::NetworkDirArg;
 
-const EXAMPLE: &str = include_str!("../../../../packaging/topology.toml");
+const EXAMPLE: &str = include_str!("../../topology.toml");
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 /// The contract's source text.
-pub const SOURCE: &str = include_str!("../../contracts/netting.wat");
+pub const SOURCE: &str = include_str!("../netting.wat");
 
 /// Enough fuel for any one call.
 pub const FUEL: u32 = 10_000;
