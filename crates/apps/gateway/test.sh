@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
 # Tests what other people's programs make of the gateway: Chromium, a validator, a client generator and
 # a fuzzer that read the OpenAPI description, and Prometheus. Uses TIDEWATER_BIN, or else the binary that `cargo test` built.
+# With --install, it only installs those programs.
 set -euo pipefail
 cd "$(dirname "$0")/../../.."
 target=$(realpath -e "${CARGO_TARGET_DIR:-target}")
-binary=$(realpath -e "${TIDEWATER_BIN:-$target/debug/tidewater}")
 tools=$target/explorer-tools tests=$PWD/crates/apps/gateway/tests
 
 if ! command -v chromium >/dev/null || ! python3 -c 'import ensurepip' || [ ! -x "$tools/usr/bin/promtool" ]; then
@@ -19,7 +19,9 @@ if [ ! -x "$tools/venv/bin/openapi-python-client" ]; then
   "$tools/venv/bin/pip" install --quiet playwright==1.66.1 schemathesis==4.32.5 \
     openapi-spec-validator==0.9.0 openapi-python-client==0.29.1
 fi
+[ "${1:-}" != --install ] || exit 0
 
+binary=$(realpath -e "${TIDEWATER_BIN:-$target/debug/tidewater}")
 "$tools/usr/bin/promtool" test rules packaging/prometheus/alerts_test.yml
 
 folder=$(mktemp -d) && cd "$folder"

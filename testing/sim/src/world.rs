@@ -41,14 +41,21 @@ pub const JOINING: std::ops::Range<u16> = 40..43;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
 pub enum SimRules {
     /// Rules 1 throughout.
-    #[default]
     #[value(name = "1")]
     One,
     /// Rules 2 from genesis.
+    #[default]
     #[value(name = "2")]
     Two,
     /// Rules 1, and a switch to rules 2 wherever a scenario would replace validators.
     Switch,
+}
+
+impl SimRules {
+    /// The rules under which a network begins.
+    pub fn at_genesis(self) -> Rules {
+        if self == Self::Two { Rules::TWO } else { Rules::ONE }
+    }
 }
 
 /// The process's rules. They can be set only before its first seed runs.
@@ -60,10 +67,7 @@ pub fn rules() -> SimRules {
 
 // Made once for all seeds, since 40 proofs of possession take long to check.
 pub static NETWORK: LazyLock<Testnet> = LazyLock::new(|| {
-    let mut network = match rules() {
-        SimRules::Two => Testnet::under(Rules::TWO, 40, LEDGERS.len() as u16),
-        _ => Testnet::new(40, LEDGERS.len() as u16),
-    };
+    let mut network = Testnet::under(rules().at_genesis(), 40, LEDGERS.len() as u16);
     network.genesis.recovery_delay_ms = 500;
     network
 });

@@ -36,7 +36,7 @@ fn evidence_is_counted_and_may_name_only_the_guilty() {
 
 #[test]
 fn a_dispute_against_a_committee_that_never_sat_is_caught() {
-    let (run, invented) = (InMemoryRun::played(), testing::committee(100..104));
+    let (run, invented) = (InMemoryRun::played(), crate::in_memory_run::committee(100..104));
     let broken = run.broken(|_, held| {
         let header = &held.ledgers[0].headers[0];
         let lie = Checkpoint { committee: invented.digest(), ..header.checkpoint() };

@@ -49,6 +49,11 @@ fn key(ledger: LedgerId, account: u64) -> SigningKey {
     SigningKey::from_seed(Digest::of(&(ledger, account).to_bytes()).0)
 }
 
+/// The committee of the validators with these numbers, with the rules and register of a run.
+pub fn committee(numbers: impl IntoIterator<Item = u16>) -> tidewater_protocol::Committee {
+    Testnet::new(1, LEDGERS).committee(numbers)
+}
+
 pub fn network() -> Network {
     let genesis = Testnet::new(7, LEDGERS).genesis;
     let ledgers = genesis.register.ledgers().iter().map(|info| LedgerEntry {
@@ -56,7 +61,7 @@ pub fn network() -> Network {
         ..LedgerEntry::new(info, std::iter::repeat("127.0.0.1:1".into()))
     });
     let description = NetworkFile {
-        rules: Default::default(),
+        rules: genesis.committee.rules(),
         earlier_changes: Vec::new(),
         addresses: Default::default(),
         access: None,

@@ -5,10 +5,10 @@ use tidewater_ledger_rpc::pb::FinalBlock;
 use tidewater_ledger_state::{Block, Item, UncachedVerifier};
 use tidewater_protocol::{
     Encode, Height, LedgerId, MemoryTree, Submission,
-    testing::{Testnet, adoption, committee, finalize},
+    testing::{Testnet, adoption, finalize},
 };
 
-use crate::in_memory_run::{books, network};
+use crate::in_memory_run::{books, committee, network};
 
 #[test]
 fn a_message_under_an_adopted_committee_is_proven() {

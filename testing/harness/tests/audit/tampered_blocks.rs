@@ -5,10 +5,10 @@ use tidewater_ledger_rpc::pb::FinalBlock;
 use tidewater_ledger_state::{Block, Item};
 use tidewater_protocol::{
     Decode, Delivery, Encode, Header, MessageBatch, SignedHeader, Submission,
-    testing::{certify, certify_by, committee, finalize, finalize_by},
+    testing::{certify, certify_by, finalize, finalize_by},
 };
 
-use crate::in_memory_run::InMemoryRun;
+use crate::in_memory_run::{InMemoryRun, committee};
 
 fn header(block: &FinalBlock) -> Header {
     SignedHeader::from_bytes(block.finality.clone()).unwrap().header

@@ -4,12 +4,12 @@ use std::ops::{Index, IndexMut};
 
 use anyhow::Result;
 use tidewater_protocol::testing::{Testnet, edit_register};
-use tidewater_protocol::{Lane, LedgerId, LedgerKind, Rules};
+use tidewater_protocol::{Lane, LedgerId, LedgerKind};
 
 use super::ledger::Ledger;
 use crate::Counters;
 use crate::rng::SimRng;
-use crate::world::{SimRules, rules};
+use crate::world::rules;
 
 pub const LEDGERS: [LedgerId; 3] = [LedgerId(0), LedgerId(1), LedgerId(2)];
 
@@ -34,10 +34,7 @@ pub struct Network {
 
 impl Network {
     pub fn new(rng: SimRng) -> Result<Self> {
-        let mut keys = match rules() {
-            SimRules::Two => Testnet::under(Rules::TWO, 4, LEDGERS.len() as u16),
-            _ => Testnet::new(4, LEDGERS.len() as u16),
-        };
+        let mut keys = Testnet::under(rules().at_genesis(), 4, LEDGERS.len() as u16);
         keys.genesis.recovery_delay_ms = 300;
         edit_register(&mut keys.genesis, |entries| {
             for entry in entries.ledgers.iter_mut().filter(|_| rng.percent(50)) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidewater_aggregator::{CommitteeChain, CommitteeHistory};
 use tidewater_connector::{AwaitedHandover, Handovers};
 use tidewater_net::ValidatorEntry;
-pub use tidewater_protocol::testing::{committee, identity_key, vote_key};
+pub use tidewater_protocol::testing::{identity_key, vote_key};
 use tidewater_protocol::*;
 
 pub const SOURCE: LedgerId = LedgerId(0);
@@ -26,6 +26,11 @@ pub fn ledger_keys(ledger: LedgerId) -> LedgerInfo {
 
 pub fn genesis(validators: u16) -> Arc<Genesis> {
     Arc::new(testing::Testnet::new(validators, 2).genesis)
+}
+
+/// The committee of the validators with these numbers, with the rules and register of [`genesis`].
+pub fn committee(numbers: impl IntoIterator<Item = u16>) -> Committee {
+    testing::Testnet::new(1, 2).committee(numbers)
 }
 
 pub fn vote(checkpoint: &Checkpoint, signer: u16) -> Vote {
@@ -163,7 +168,7 @@ impl History {
             outbound: vec![TreeHead::empty(), self.lane.head()],
             applied: vec![TreeHead::empty(); 2],
             settled: vec![0; 2],
-            form: tidewater_protocol::HeaderForm::Old,
+            form: HeaderForm::first(self.committee.rules()),
             adopted: vec![Era(0); 2],
             is_checkpoint: true,
         });

@@ -1,7 +1,7 @@
 //! Evidence: what is recorded, what it freezes, and how governors resume a frozen lane.
 
 use tidewater_host::*;
-use tidewater_protocol::testing::{adoption, committee, finalize, vote};
+use tidewater_protocol::testing::{adoption, finalize, vote};
 use tidewater_protocol::*;
 
 use crate::network::*;

@@ -2,7 +2,7 @@
 
 use tidewater_host::{Event, InvalidSend, MessageError, Payload, SendRequest, UncachedVerifier};
 use tidewater_protocol::testing::{
-    adding, adoption, certify, committee, finalize, finalize_by, ledger_info, replica_key,
+    adding, adoption, certify, finalize, finalize_by, ledger_info, replica_key,
 };
 use tidewater_protocol::*;
 
@@ -280,8 +280,10 @@ fn no_quorum_can_alter_drop_or_shadow_an_entry() {
         ))
     };
     for next in [impostor(), committee(0..4), adding(&committee(0..4), &[ledger_info(D)], &[])] {
-        assert_eq!(net.would_apply(A, &by_quorum(&next)), Err(VerifyError::RegisterAltered));
-        assert_eq!(net.would_apply(B, &forged(&next)), Err(VerifyError::RegisterAltered));
+        // A step can only append entries, so it does not lead to the committee that was signed.
+        for refusal in [net.would_apply(A, &by_quorum(&next)), net.would_apply(B, &forged(&next))] {
+            assert!(matches!(refusal, Err(VerifyError::WrongCommittee { .. })), "{refusal:?}");
+        }
     }
     for name in ["london", "Tokyo", "1"] {
         let shadow = LedgerInfo { name: name.into(), ..ledger_info(LedgerId(9)) };

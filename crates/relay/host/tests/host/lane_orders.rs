@@ -93,6 +93,6 @@ fn an_order_that_fails_on_one_lane_changes_none() {
 
 #[test]
 fn rules_1_have_no_order_for_many_lanes() {
-    let mut net = Network::new();
+    let mut net = Network::under(Rules::ONE);
     assert!(net.execute(A, order(&net, &[(B, 0)], &[LimitChange::Pause], 2)).events.is_empty());
 }

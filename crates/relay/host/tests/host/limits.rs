@@ -71,7 +71,7 @@ impl Network {
 
     /// A recovers, and B reopens the lane from its start, where it has applied `leaves`.
     fn adopt(&mut self, leaves: &MemoryTree) -> Output {
-        let recovery = recover(self, A, &testing::committee(4..8));
+        let recovery = recover(self, A, &committee(4..8));
         let adoption = testing::adoption(B, &recovery, self.resumption(0, leaves));
         self.execute(B, Submission::Adoption(adoption))
     }

@@ -48,6 +48,11 @@ pub fn reasons(executed: &Output) -> Vec<MessageError> {
     applied(executed).failures.iter().map(|failure| failure.reason).collect()
 }
 
+/// The committee of the validators with these numbers, with the rules and register of [`Network::new`].
+pub fn committee(numbers: impl IntoIterator<Item = u16>) -> Committee {
+    Testnet::new(4, 3).committee(numbers)
+}
+
 /// An empty outbox, with a lane to a ledger that may join.
 fn outbox(ledger: LedgerId) -> TestSource {
     Testnet::new(4, 4).source(ledger)
@@ -66,6 +71,10 @@ pub struct Network {
 impl Network {
     pub fn new() -> Self {
         Self::with(|_| {})
+    }
+
+    pub fn under(rules: Rules) -> Self {
+        Self::of_keys(Testnet::under(rules, 4, 3), |_| {})
     }
 
     pub fn with(amend: impl Fn(&mut HostConfig)) -> Self {

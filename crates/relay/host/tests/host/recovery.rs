@@ -1,7 +1,7 @@
 //! Governance recovery: what a ledger's governors can and cannot do.
 
 use tidewater_host::Event;
-use tidewater_protocol::testing::{TestSource, adoption, committee, finalize};
+use tidewater_protocol::testing::{TestSource, adoption, finalize};
 use tidewater_protocol::*;
 
 use crate::evidence::recover;

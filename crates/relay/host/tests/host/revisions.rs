@@ -145,7 +145,7 @@ fn neither_the_validators_nor_the_governors_alone_can_take_a_ledger() {
 
 #[test]
 fn a_key_proof_reaches_a_ledger_that_is_behind_a_switch_and_awaits_a_recovery() {
-    let mut net = Network::new();
+    let mut net = Network::under(Rules::ONE);
     let recovery = net.keys.recovery(B, Era(1), Epoch(1), &net.keys.committee(8..12));
     net.execute(B, Submission::Recovery { recovery, lost: None });
     let (rotation, rotated) = net.step(B, |it| reseating(it, 4..8));

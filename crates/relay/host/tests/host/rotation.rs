@@ -1,6 +1,6 @@
 //! Committee rotation: how a ledger carries out the validators' decision on the next committee.
 
-use tidewater_protocol::testing::{certify_by, committee, finalize};
+use tidewater_protocol::testing::{certify_by, finalize};
 use tidewater_protocol::*;
 
 use crate::network::*;

@@ -33,7 +33,7 @@ pub fn sent(submission: Submission) -> Submission {
 
 #[test]
 fn a_ledger_that_has_not_switched_delays_only_the_lanes_into_it() {
-    let mut net = Network::new();
+    let mut net = Network::under(Rules::ONE);
     net.send(A, [transfer(B, BOB, 1), transfer(C, BOB, 1)]);
     let handover = net.switch(A);
     assert_eq!(net.of(A).header().rules(), Rules::ONE);
@@ -57,7 +57,7 @@ fn a_ledger_that_has_not_switched_delays_only_the_lanes_into_it() {
 
 #[test]
 fn a_block_is_judged_by_the_rules_that_its_ledger_had_before_it() {
-    let mut net = Network::new();
+    let mut net = Network::under(Rules::ONE);
     let handover = net.switch(A);
     let (change, _) = net.step(B, |it| net.keys.switched(it));
     net.execute_block(
@@ -70,7 +70,7 @@ fn a_block_is_judged_by_the_rules_that_its_ledger_had_before_it() {
 
 #[test]
 fn no_recovery_takes_a_ledger_back_to_rules_that_it_has_left() {
-    let mut net = Network::new();
+    let mut net = Network::under(Rules::ONE);
     let order = |net: &Network, ledger| {
         let recovery = net.keys.recovery(ledger, Era(1), Epoch(5), &net.keys.committee(4..8));
         Submission::Recovery { recovery, lost: None }

@@ -172,11 +172,11 @@ fn an_adoption_finds_the_forged_leaves_in_the_state_and_must_list_them() {
 
 #[test]
 fn a_source_that_never_signs_pauses_its_own_lane_before_its_leaves_fill_the_state() {
-    let mut net = Network::with(|config| {
-        let mut entries = config.genesis.register.genesis_entries().clone();
-        entries.ledgers[B.index()].kind = LedgerKind::Connector;
-        config.genesis.register = Register::new(entries);
+    let mut keys = testing::Testnet::new(4, 3);
+    testing::edit_register(&mut keys.genesis, |it| {
+        it.ledgers[B.index()].kind = LedgerKind::Connector
     });
+    let mut net = Network::of_keys(keys, |_| {});
     // Each is an answer, so that none is refused.
     let (mut source, answer) = (net.keys.source(A), Body::disclaiming(Sequence(0)).to_bytes());
     (0..1 << 19).for_each(|_| _ = source.send(B, &answer));

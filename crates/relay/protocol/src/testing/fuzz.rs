@@ -15,9 +15,9 @@ pub const SENT: u64 = 5;
 /// The only body that the vectors' corrupt committees ever put in the place of a true one.
 pub const FORGED: &[u8] = b"forged";
 
-/// The network of the golden vectors.
+/// The network of the golden vectors of rules 1.
 pub fn network() -> Testnet {
-    Testnet::new(7, 3)
+    network_under(Rules::ONE)
 }
 
 /// The same network, begun under `rules`.

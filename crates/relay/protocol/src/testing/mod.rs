@@ -160,7 +160,8 @@ pub fn decide(network: NetworkId, proposal: Proposal, current: &Committee) -> Co
     CommitteeChange { proposal, attempt: 0, commits: quorum_signature(current, &digest) }
 }
 
-/// The committee of the validators with these numbers.
+/// The committee of the validators with these numbers, under rules 1. [`Testnet::committee`] makes
+/// one under a network's own rules.
 pub fn committee(numbers: impl IntoIterator<Item = u16>) -> Committee {
     Committee::new(numbers.into_iter().map(member).collect()).expect("distinct numbers")
 }
@@ -262,12 +263,18 @@ pub struct Testnet {
 }
 
 impl Testnet {
-    /// A network of so many validators and ledgers. A committee may shrink to four.
+    /// A network of so many validators and ledgers, under the rules that a new network gets.
+    /// A committee may shrink to four.
     pub fn new(validators: u16, ledgers: u16) -> Self {
+        Self::under(Rules::NEWEST, validators, ledgers)
+    }
+
+    /// Like [`new`](Self::new), for a network that begins under `rules`.
+    pub fn under(rules: Rules, validators: u16, ledgers: u16) -> Self {
         let assets = AssetInfo::defaults(ledgers);
         let ledgers = (0..ledgers).map(LedgerId).map(ledger_info).collect();
         let committee = committee(0..validators);
-        let genesis = Genesis {
+        let mut genesis = Genesis {
             anchors: Vec::new(),
             earlier_changes: Vec::new(),
             ring: KeyRing::default(),
@@ -279,12 +286,6 @@ impl Testnet {
             min_committee: validators.min(4),
             handover_deadline_ms: 7 * 24 * 3_600_000,
         };
-        Self { genesis }
-    }
-
-    /// Like [`new`](Self::new), for a network that begins under `rules`.
-    pub fn under(rules: Rules, validators: u16, ledgers: u16) -> Self {
-        let Self { mut genesis } = Self::new(validators, ledgers);
         let committee = genesis.committee_under(rules, &genesis.committee, Default::default());
         genesis.committee = committee.expect("rules that the program has");
         Self { genesis }

@@ -1,8 +1,11 @@
 //! Attacks that have worked on other bridges, against a committee of 40. Each fails with a specific
 //! error, and leaves the light client unchanged.
 
+#[path = "attacks/batch_verification.rs"]
 mod batch_verification;
+#[path = "attacks/keys.rs"]
 mod keys;
+#[path = "attacks/quorum.rs"]
 mod quorum;
 
 use std::sync::LazyLock;
@@ -11,9 +14,10 @@ use tidewater_protocol::testing::fuzz::{FORGED, LANE};
 use tidewater_protocol::testing::{self, Outcome, TestSource, Testnet};
 use tidewater_protocol::*;
 
+use super::RULES;
 use crate::fixtures::{TO, changed, forge, name, run, source};
 
-static NET: LazyLock<Testnet> = LazyLock::new(|| Testnet::new(40, 6));
+static NET: LazyLock<Testnet> = LazyLock::new(|| Testnet::under(RULES, 40, 6));
 
 /// A new destination, and the honest delivery of the first 3 of 11 messages.
 struct Target {
@@ -33,6 +37,11 @@ impl Target {
 
     /// The result of submitting `bytes` to a copy of the client.
     fn verdict(&self, bytes: &[u8]) -> Result<Outcome, VerifyError> {
+        // Rules 2 keep a payload that they cannot decode, and no ledger applies it.
+        if let Submission::Undecoded { .. } = Submission::from_bytes(Bytes::copy_from_slice(bytes))?
+        {
+            return Err(DecodeError::Invalid("payload").into());
+        }
         let mut client = self.client.clone();
         let verdict = testing::submit(&mut client, &NET.genesis, 0, Bytes::copy_from_slice(bytes));
         assert!(matches!(verdict, Ok(Outcome::Applied(_))) || client == self.client);

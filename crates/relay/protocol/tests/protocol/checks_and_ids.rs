@@ -26,7 +26,8 @@ fn one_ed25519_signature_holds_only_for_its_key_tag_and_message() {
 
 #[test]
 fn a_proposal_is_approved_only_by_the_current_quorum_and_only_as_it_was_signed() {
-    let (genesis, next) = (Testnet::new(4, 2).genesis, committee(1..5));
+    let net = Testnet::new(4, 2);
+    let (genesis, next) = (net.genesis.clone(), net.committee(1..5));
     let current = &genesis.committee;
     let approved_by = |next: &Committee, signers| {
         testing::approve(genesis.network, testing::proposal(Epoch(0), current, next), signers)
@@ -34,7 +35,7 @@ fn a_proposal_is_approved_only_by_the_current_quorum_and_only_as_it_was_signed()
     let approved = approved_by(&next, current);
     assert_eq!(approved.verify(&genesis, current), Ok(()));
     let other_expiry = changed(&approved, |it| it.expires_ms -= 1);
-    let too_small = approved_by(&committee(0..3), current);
+    let too_small = approved_by(&net.committee(0..3), current);
     let of_others =
         testing::approve(genesis.network, testing::proposal(Epoch(0), &next, &next), current);
     for refused in [other_expiry, too_small, of_others, approved_by(&next, &next)] {
@@ -101,8 +102,9 @@ fn a_proved_batch_shows_the_tree_before_it_and_gives_a_message_only_if_it_holds_
 
 #[test]
 fn headers_and_handovers_say_where_they_stand() {
-    let (mut source, next) = (Testnet::new(4, 3).source(TO), committee(1..5));
-    let header = source.recover(&committee(0..4)).signed_header.header;
+    let net = Testnet::new(4, 3);
+    let (mut source, next) = (net.source(TO), net.committee(1..5));
+    let header = source.recover(&net.committee(0..4)).signed_header.header;
     let handover = source.hand_over(&next);
     assert_eq!([header.position(), header.checkpoint().position()], [(Era(1), Height(1)); 2]);
     assert_eq!([header.next_epoch(), source.header.next_epoch()], [Epoch(1), Epoch(2)]);
@@ -144,7 +146,7 @@ fn evidence_is_about_the_first_checkpoint_that_validators_signed() {
 fn a_recovery_cannot_name_an_epoch_so_great_that_later_handovers_would_overflow() {
     let net = Testnet::new(4, 2);
     let verdict =
-        |epoch| net.recovery(TO, Era(1), Epoch(epoch), &committee(0..4)).verify(&net.genesis);
+        |epoch| net.recovery(TO, Era(1), Epoch(epoch), &net.committee(0..4)).verify(&net.genesis);
     assert!(
         verdict(u32::MAX.into()).is_ok() && verdict(1 << 32).is_err() && verdict(u64::MAX).is_err()
     );

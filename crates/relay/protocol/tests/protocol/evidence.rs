@@ -3,15 +3,16 @@
 use std::sync::LazyLock;
 
 use proptest::prelude::*;
-use tidewater_protocol::testing::fuzz::{LANE, network};
+use tidewater_protocol::testing::fuzz::{LANE, network_under};
 use tidewater_protocol::testing::{
-    Testnet, certify, certify_by, committee, finalize, finalize_by, member, vote,
+    Testnet, certify, certify_by, finalize, finalize_by, member, vote,
 };
 use tidewater_protocol::*;
 
+use super::RULES;
 use crate::fixtures::{TO, changed, forge, indices, send, source};
 
-static NET: LazyLock<Testnet> = LazyLock::new(network);
+static NET: LazyLock<Testnet> = LazyLock::new(|| network_under(RULES));
 
 /// Verifies the evidence from its bytes, as a third party would.
 fn verify_evidence(
@@ -48,7 +49,7 @@ fn nothing_in_an_honest_history_is_evidence() {
             attestations.push(finalize_by(&header, 1..4).into());
             batches.push(source.batch(TO, 1..size, size));
         }
-        let next = committee(epoch..epoch + 4);
+        let next = NET.committee(epoch..epoch + 4);
         match epoch {
             1 => attestations.push(source.recover(&next).signed_header.into()),
             _ => handovers.push(source.hand_over(&next)),
@@ -66,7 +67,8 @@ fn nothing_in_an_honest_history_is_evidence() {
 fn a_retired_committee_at_its_successors_height_is_exposed_by_its_own_handover() {
     let mut source = source(&NET, 3);
     let mut lingering = forge(&source, 1);
-    let handovers = [source.hand_over(&committee(10..14)), source.hand_over(&committee(20..24))];
+    let handovers =
+        [source.hand_over(&NET.committee(10..14)), source.hand_over(&NET.committee(20..24))];
     lingering.header.height = source.header.height;
     let (truth, lie) = (source.cut().checkpoint(), lingering.cut().checkpoint());
     let lie = certify_by(&lie, &NET.genesis.committee, 2..7);
@@ -81,8 +83,8 @@ fn a_retired_committee_at_its_successors_height_is_exposed_by_its_own_handover()
 fn two_committees_for_one_epoch_expose_the_committee_that_named_both() {
     let mut source = source(&NET, 3);
     let mut fork = source.clone();
-    let usurpers = committee(100..104);
-    let handovers = [source.hand_over(&committee(10..14)), fork.hand_over(&usurpers)];
+    let usurpers = NET.committee(100..104);
+    let handovers = [source.hand_over(&NET.committee(10..14)), fork.hand_over(&usurpers)];
     let (truth, lie) = (source.cut().checkpoint(), fork.cut().checkpoint());
     let verified =
         verify_evidence(source.certify(&truth), fork.certify(&lie), &handovers, &[]).unwrap();
@@ -99,7 +101,7 @@ fn two_committees_for_one_epoch_expose_the_committee_that_named_both() {
 fn a_forged_handover_is_disputed_by_the_sources_next_header() {
     let mut source = source(&NET, 3);
     let mut fork = source.clone();
-    let forged = [fork.hand_over(&committee(100..104))];
+    let forged = [fork.hand_over(&NET.committee(100..104))];
     let accepted = fork.cut().checkpoint();
     source.header.height = Height(50);
     let quiet = changed(&source.cut(), |header| header.is_checkpoint = false);
@@ -165,7 +167,7 @@ fn a_handover_at_a_height_that_never_comes_is_exposed_once_the_sources_clock_pas
     let mut source = source(&NET, 3);
     let mut fork = source.clone();
     (fork.header.height, fork.header.time_ms) = (Height(1 << 60), 2000);
-    let forged = fork.hand_over(&committee(100..107)).attestation();
+    let forged = fork.hand_over(&NET.committee(100..107)).attestation();
     let mut at = |time_ms| {
         source.header.time_ms = time_ms;
         let truth = source.cut().checkpoint();
@@ -202,7 +204,7 @@ fn a_validator_who_signed_an_abandoned_branch_may_serve_on_the_recovered_one() {
 
 #[test]
 fn a_forged_committee_cannot_put_an_honest_name_on_a_guilty_key() {
-    let forged = Committee::new([100, 0, 101, 102].map(member).to_vec()).unwrap();
+    let forged = NET.committee([100, 0, 101, 102]);
     let mut source = source(&NET, 1);
     let handovers = [source.hand_over(&forged)];
     let one = source.cut().checkpoint();
@@ -308,7 +310,8 @@ fn no_conflict_that_an_accuser_can_name_holds_between_true_certificates() {
 #[test]
 fn an_offence_is_told_apart_by_its_source_and_committee_and_not_by_its_height() {
     let verified = |ledger, height, epoch, signer| {
-        let (mut one, current) = (NET.source(LedgerId(ledger)).cut().checkpoint(), committee(0..4));
+        let (mut one, current) =
+            (NET.source(LedgerId(ledger)).cut().checkpoint(), NET.committee(0..4));
         (one.height, one.epoch, one.committee) = (Height(height), Epoch(epoch), current.digest());
         let [a, b] =
             [changed(&one, |it| it.time_ms += 1), one].map(|it| vote(&it, &current, signer));

@@ -56,3 +56,9 @@ pub fn indices(verified: &VerifiedEvidence) -> Vec<u16> {
 pub fn unchecked_committee(members: &[ValidatorInfo]) -> Committee {
     Committee::from_bytes((members, RegisterEntries::default()).to_bytes()).unwrap()
 }
+
+/// The same, with the rules and the register of `net`.
+pub fn unchecked_committee_in(net: &Testnet, members: &[ValidatorInfo]) -> Committee {
+    let (genesis, seated) = (&net.genesis, unchecked_committee(members));
+    genesis.committee_under(genesis.committee.rules(), &seated, Default::default()).unwrap()
+}

@@ -1,9 +1,10 @@
 //! What the light client keeps for a monitor, and what it does when its source begins a new era.
 
 use tidewater_protocol::testing::fuzz::{LANE, body};
-use tidewater_protocol::testing::{self, TestSource, Testnet, adoption, committee};
+use tidewater_protocol::testing::{self, TestSource, Testnet, adoption};
 use tidewater_protocol::*;
 
+use super::RULES;
 use crate::fixtures::{TO, changed, forge, send, source};
 
 /// A client that has applied the three messages of its source.
@@ -29,7 +30,7 @@ fn deliver(
 
 #[test]
 fn an_acknowledgement_may_cover_all_that_was_sent_and_counts_only_if_it_is_higher() {
-    let (mut client, mut source) = following(&Testnet::new(4, 2));
+    let (mut client, mut source) = following(&Testnet::under(RULES, 4, 2));
     source.applied[TO.index()].size = 5;
     let [first, again] = [(); 2].map(|()| certified(&mut source));
     assert_eq!(
@@ -43,7 +44,7 @@ fn an_acknowledgement_may_cover_all_that_was_sent_and_counts_only_if_it_is_highe
 
 #[test]
 fn a_monitor_is_shown_the_certificate_under_which_the_cursor_last_moved() {
-    let (mut client, mut source) = following(&Testnet::new(4, 2));
+    let (mut client, mut source) = following(&Testnet::under(RULES, 4, 2));
     send(&mut source, 2);
     let moved = deliver(&mut client, &mut source).unwrap();
     deliver(&mut client, &mut source).unwrap();
@@ -53,9 +54,9 @@ fn a_monitor_is_shown_the_certificate_under_which_the_cursor_last_moved() {
 
 #[test]
 fn only_its_own_sources_valid_recovery_ends_an_era_and_then_nothing_of_that_era_is_believed() {
-    let net = Testnet::new(4, 2);
+    let net = Testnet::under(RULES, 4, 2);
     let (mut client, mut source) = following(&net);
-    let (mut old_era, successors) = (source.clone(), committee(10..14));
+    let (mut old_era, successors) = (source.clone(), net.committee(10..14));
     let proof = source.recover(&successors);
     let unapproved = changed(&proof, |it| it.recovery.approvals.truncate(1));
     for false_proof in [unapproved, net.source(TO).recover(&successors)] {
@@ -79,11 +80,10 @@ fn only_its_own_sources_valid_recovery_ends_an_era_and_then_nothing_of_that_era_
 
 #[test]
 fn a_monitor_is_shown_the_kept_certificates_the_last_handover_and_one_page_of_handovers() {
-    let (mut client, mut source) = following(&Testnet::new(4, 2));
+    let net = Testnet::under(RULES, 4, 2);
+    let (mut client, mut source) = following(&net);
     (0..3).for_each(|_| {
-        client
-            .apply_handover(&source.hand_over(&committee(0..4)), &Testnet::new(4, 2).genesis)
-            .unwrap()
+        client.apply_handover(&source.hand_over(&net.committee(0..4)), &net.genesis).unwrap()
     });
     let heights = client.trusted_certificates(1..2).map(|it| it.checkpoint.height.0);
     assert_eq!(Vec::from_iter(heights), [1, 4, 3]);
@@ -91,7 +91,8 @@ fn a_monitor_is_shown_the_kept_certificates_the_last_handover_and_one_page_of_ha
 
 #[test]
 fn a_fork_freezes_whatever_committee_it_names_and_an_invented_committee_freezes_nothing() {
-    let (net, attackers) = (Testnet::new(4, 2), committee(10..14));
+    let net = Testnet::under(RULES, 4, 2);
+    let attackers = net.committee(10..14);
     let (mut client, source) = following(&net);
     let one = changed(&source.header, |it| it.committee = attackers.digest());
     let both = [changed(&one, |it| it.time_ms += 1), one];
@@ -113,9 +114,9 @@ fn a_fork_freezes_whatever_committee_it_names_and_an_invented_committee_freezes_
 
 #[test]
 fn the_pages_of_an_adoption_are_each_needed_once_and_leave_no_gap() {
-    let net = Testnet::new(4, 2);
+    let net = Testnet::under(RULES, 4, 2);
     let (mut client, mut source) = following(&net);
-    let (proof, tree) = (source.recover(&committee(0..4)), source.tree(TO));
+    let (proof, tree) = (source.recover(&net.committee(0..4)), source.tree(TO));
     let page = |number| {
         let resumption = Resumption {
             first: Sequence(number),
@@ -137,11 +138,11 @@ fn the_pages_of_an_adoption_are_each_needed_once_and_leave_no_gap() {
 
 #[test]
 fn an_adoption_may_leave_unlisted_only_numbers_that_the_source_never_sent() {
-    let net = Testnet::new(4, 2);
+    let net = Testnet::under(RULES, 4, 2);
     let (mut client, mut source) = following(&net);
     let mut fork = forge(&source, 2);
     deliver(&mut client, &mut fork).unwrap();
-    let proof = source.recover(&committee(0..4));
+    let proof = source.recover(&net.committee(0..4));
     let listing_nothing = |from| {
         let Resumption { from, proof: begins, .. } = source.resumption(TO, from, fork.tree(TO));
         let page = adoption(TO, &proof, Resumption::at(from, begins, Sequence(5)));
@@ -163,12 +164,12 @@ fn a_long_list_of_leaves_is_cut_into_pages_that_cover_it_once_from_the_end() {
 
 #[test]
 fn a_true_certificate_of_another_source_or_a_retired_committee_acknowledges_nothing() {
-    let net = Testnet::new(4, 3);
+    let net = Testnet::under(RULES, 4, 3);
     let (mut client, mut source) = following(&net);
     let mut other = net.source(LedgerId(2));
     (source.applied[TO.index()].size, other.applied[TO.index()].size) = (5, 5);
     let mut retired = source.clone();
-    client.apply_handover(&source.hand_over(&committee(4..8)), &net.genesis).unwrap();
+    client.apply_handover(&source.hand_over(&net.committee(4..8)), &net.genesis).unwrap();
     for signer in [&mut other, &mut retired] {
         assert!(client.acknowledge(&certified(signer), Era(0), 5).is_err());
     }
@@ -176,8 +177,8 @@ fn a_true_certificate_of_another_source_or_a_retired_committee_acknowledges_noth
 
 #[test]
 fn one_ledgers_recovery_installs_no_committee_for_another() {
-    let net = Testnet::new(4, 2);
-    let chain = Chain::from(net.source(TO).recover(&committee(10..14)));
+    let net = Testnet::under(RULES, 4, 2);
+    let chain = Chain::from(net.source(TO).recover(&net.committee(10..14)));
     assert!(EpochState::from_chain(&net.genesis, TO, &chain).is_ok());
     assert!(EpochState::from_chain(&net.genesis, LANE.source, &chain).is_err());
     assert!(EpochState::from_chain(&net.genesis, LedgerId(2), &Chain::EMPTY).is_err());
@@ -185,7 +186,7 @@ fn one_ledgers_recovery_installs_no_committee_for_another() {
 
 #[test]
 fn a_monitor_is_shown_each_of_the_recent_certificates_once_and_no_older_ones() {
-    let (mut client, mut source) = following(&Testnet::new(4, 2));
+    let (mut client, mut source) = following(&Testnet::under(RULES, 4, 2));
     let accepted = Vec::from_iter((1..=RECENT_CERTIFICATES as u64).map(|count| {
         source.applied[TO.index()].size = count;
         if count % 2 == 0 {

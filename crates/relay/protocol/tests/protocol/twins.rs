@@ -2,9 +2,10 @@
 //! one.
 
 use rand::prelude::*;
-use tidewater_protocol::testing::{Testnet, certify_by, committee};
+use tidewater_protocol::testing::{Testnet, certify_by};
 use tidewater_protocol::*;
 
+use super::RULES;
 use crate::fixtures::{forge, indices, source};
 
 /// What each branch can certify at one height, and the twins' members. Odd seeds fork at a handover.
@@ -18,7 +19,7 @@ fn play(net: &Testnet, twins: usize, seed: u64) -> ([Option<Certificate>; 2], Ve
     let mut left = source(net, rng.random_range(0..20));
     let right = forge(&left, 1).cut().checkpoint();
     let left = if seed % 2 == 1 {
-        left.hand_over(&committee(40..44)).checkpoint()
+        left.hand_over(&net.committee(40..44)).checkpoint()
     } else {
         left.cut().checkpoint()
     };
@@ -34,7 +35,7 @@ fn play(net: &Testnet, twins: usize, seed: u64) -> ([Option<Certificate>; 2], Ve
 
 #[test]
 fn fourteen_twins_fork_a_lane_and_exactly_they_are_named() {
-    let net = Testnet::new(40, 2);
+    let net = Testnet::under(RULES, 40, 2);
     for seed in 0..20 {
         let ([left, right], twins) = play(&net, 14, seed);
         let (_, verified) =
@@ -46,7 +47,7 @@ fn fourteen_twins_fork_a_lane_and_exactly_they_are_named() {
 
 #[test]
 fn thirteen_twins_cannot_fork_a_lane() {
-    let net = Testnet::new(40, 2);
+    let net = Testnet::under(RULES, 40, 2);
     for seed in 0..20 {
         assert!(matches!(play(&net, 13, seed).0, [None, Some(_)]), "seed {seed}");
     }

@@ -5,12 +5,17 @@ use std::{sync::Arc, time::Duration};
 use tidewater_aggregator::CommitteeHistory;
 use tidewater_connector::{AwaitedHandover, CheckpointUpdate, Handovers};
 use tidewater_protocol::{
-    testing::{TestSource, Testnet, certify_by, committee, finalize, finalize_by, vote},
+    testing::{TestSource, Testnet, certify_by, finalize, finalize_by, vote},
     *,
 };
 use tidewater_relayer::{Detection, EvidenceInputs, EvidencePool, Monitor};
 
 const TO: LedgerId = LedgerId(1);
+
+/// The committee of the validators with these numbers, in a network of two ledgers.
+fn committee(numbers: impl IntoIterator<Item = u16>) -> Committee {
+    Testnet::new(1, 2).committee(numbers)
+}
 
 /// A monitor of a source with seven validators, of whom five make a quorum.
 struct Fixture {
@@ -431,7 +436,7 @@ fn a_replaced_committee_cannot_use_up_the_room_for_evidence_of_the_next_era() {
         // The same keys under another identity make another committee.
         let identity = testing::identity_key(100 + number).verifying_key();
         let changed = [ValidatorInfo { identity, ..members[0].clone() }];
-        let next = Committee::new([&changed, &members[1..]].concat()).unwrap();
+        let next = net.genesis.committee.with_members([&changed, &members[1..]].concat()).unwrap();
         let mut invented = source.clone();
         invented.hand_over(&next);
         let (evidence, verified) = conflict(&net, &invented, Offence::GuiltyCommittee);
@@ -453,8 +458,9 @@ fn the_largest_evidence_fits_in_a_submission() {
         let checkpoint = Checkpoint { time_ms, ..header.checkpoint() };
         let votes = Vec::from_iter(largest.indices().map(|index| {
             let other = Checkpoint { height: Height(index.0.into()), ..header.checkpoint() };
-            let batch =
-                [checkpoint.clone()].into_iter().chain(vec![other; max_batch(Rules::ONE) - 1]);
+            let others = (1..max_batch(largest.rules()) as u64)
+                .map(|later| Checkpoint { time_ms: 2 + later, ..other.clone() });
+            let batch = [checkpoint.clone()].into_iter().chain(others);
             let batch = Vec::from_iter(batch.map(|it| (it, index)));
             Vote::sign_batch(&batch, &testing::vote_key(index.0)).swap_remove(0)
         }));

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use tidewater_connector::{CheckpointUpdate, InboundLane};
 use tidewater_protocol::{
     Delivery, Era, LedgerId, Nodes, Sequence, Submission,
-    testing::{Testnet, adoption, committee, finalize},
+    testing::{Testnet, adoption, finalize},
 };
 use tidewater_relayer::{Action, ClaimResponse, DeliveryScheduler};
 
@@ -261,7 +261,7 @@ fn a_destination_that_was_away_follows_every_handover_in_order() {
     sim.behaviour = DestinationBehaviour::Down;
     for first in 1..=3 {
         sim.publish(10);
-        let handover = sim.source.hand_over(&committee(first..first + 4));
+        let handover = sim.source.hand_over(&Testnet::new(4, 2).committee(first..first + 4));
         sim.schedulers[0].on_handover(handover);
         sim.run(SECOND);
     }
@@ -278,13 +278,13 @@ fn a_recovery_makes_the_scheduler_forget_the_handovers_and_heights_of_the_losing
     let net = Testnet::new(4, 2);
     let mut losing = net.source(LANE.source);
     for first in 1..=2 {
-        sim.schedulers[0].on_handover(losing.hand_over(&committee(first..first + 4)));
+        sim.schedulers[0].on_handover(losing.hand_over(&net.committee(first..first + 4)));
     }
     let checkpoint = losing.cut().checkpoint();
     let certified = losing.certify(&checkpoint).verify(losing.committee()).unwrap();
     sim.schedulers[0].on_certified(sim.now, certified);
 
-    let recovery = sim.source.recover(&committee(4..8));
+    let recovery = sim.source.recover(&net.committee(4..8));
     sim.schedulers[0].on_recovery(LANE.source, recovery.recovery.era);
     let sent = sim.source.tree(LANE.destination);
     let cursor = sim.client.cursor().0;

@@ -53,7 +53,13 @@ fn appended_subtrees_stand_for_proofs_only_from_the_checkpoint_that_was_signed()
 
 #[test]
 fn a_log_among_64_ledgers_stays_small_and_remembers_every_row_of_the_newest_votes() {
-    let (network, folder) = (Testnet::new(4, 64), tempfile::tempdir().unwrap());
+    log_among_64_ledgers(Rules::ONE, 9);
+    // A history also remembers its first checkpoint under rules 2.
+    log_among_64_ledgers(Rules::TWO, 10);
+}
+
+fn log_among_64_ledgers(rules: Rules, most_remembered: usize) {
+    let (network, folder) = (Testnet::under(rules, 4, 64), tempfile::tempdir().unwrap());
     let (genesis, path) = (Arc::new(network.genesis.clone()), folder.path().join("journal"));
     let mut sources = Vec::from_iter(genesis.ledger_ids().map(|it| network.source(it)));
     let mut newest = Vec::from_iter(sources.iter_mut().map(|it| cut(it, &genesis, &[])));
@@ -62,7 +68,7 @@ fn a_log_among_64_ledgers_stays_small_and_remembers_every_row_of_the_newest_vote
         let mut log = VoteLog::open_file(&path, &genesis).unwrap();
         let remembered = log.histories().values().filter_map(|it| Some(it.newest()?.to_bytes()));
         assert!(restart == 0 || remembered.eq(newest.iter().map(|it| it.checkpoint().to_bytes())));
-        assert!(log.histories().values().all(|it| it.remembered().count() <= 9));
+        assert!(log.histories().values().all(|it| it.remembered().count() <= most_remembered));
         let mut signer = Signer::new(&genesis, vote_key(0), log.histories());
         for _ in 0..10 {
             for (source, last) in sources.iter_mut().zip(&mut newest) {

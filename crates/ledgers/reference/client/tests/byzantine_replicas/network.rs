@@ -62,8 +62,7 @@ impl TestNetwork {
         let port = |_| listen(([127, 0, 0, 1], 0).into()).expect("a free port");
         let ledgers = [0, 1].map(|ledger| (LedgerId(ledger), [0; 4].map(port)));
         let network_file = NetworkFile {
-            // Only the second rules have headers without rows.
-            rules: if matches!(behaviour, Behaviour::HidesRows) { Rules::TWO } else { Rules::ONE },
+            rules: Rules::NEWEST,
             earlier_changes: Vec::new(),
             addresses: Default::default(),
             access: None,

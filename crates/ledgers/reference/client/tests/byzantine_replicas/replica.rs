@@ -326,8 +326,8 @@ serving! { Relay {
 
     /// Only slow replicas hold the handover's certificate. A forger serves it without holding it.
     async fn handovers(&self, _: Request<pb::HandoversRequest>) -> Reply<pb::HandoversReply> {
-        let mut source = testing::Testnet::new(4, 2).source(LedgerId(0));
-        let handover = source.hand_over(&testing::committee(1..5)).to_bytes();
+        let net = testing::Testnet::new(4, 2);
+        let handover = net.source(LedgerId(0)).hand_over(&net.committee(1..5)).to_bytes();
         let shows_it = matches!(self.1, Behaviour::Slow | Behaviour::Forger);
         let certified = Vec::from_iter(shows_it.then_some(handover));
         self.reply(pb::HandoversReply { certified, ..Default::default() }).await

@@ -74,7 +74,7 @@ mod tests {
     use tidewater_ledger_state::{AccountId, Action, Transaction};
     use tidewater_protocol::testing::Testnet;
     use tidewater_protocol::{
-        BatchPath, CertificateSignature, Epoch, Era, LedgerId, MAX_MEMBERS, Signature,
+        BatchPath, CertificateSignature, Epoch, Era, IndexedPath, LedgerId, MAX_MEMBERS, Signature,
         SignatureGroup, SigningKey, ValidatorIndex,
     };
 
@@ -135,7 +135,11 @@ mod tests {
         let checkpoint = source.cut().checkpoint();
         let mut certificate = source.certify(&checkpoint);
         let group = SignatureGroup {
-            path: BatchPath::Sided(vec![Default::default(); 6]),
+            path: BatchPath::Indexed {
+                count: 64,
+                index: 0,
+                path: IndexedPath(vec![Default::default(); 6]),
+            },
             signatures: vec![(ValidatorIndex(0), Signature([0; 64]))],
         };
         certificate.signature = CertificateSignature::Batch(vec![group; MAX_MEMBERS]);

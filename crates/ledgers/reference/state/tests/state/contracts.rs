@@ -328,7 +328,7 @@ fn code_that_goes_on_after_the_end_of_its_function_is_refused() {
 #[test]
 fn poly_network_a_certified_call_cannot_reach_the_committee_or_a_cursor() {
     let mut net = Network::new();
-    let (sitting, next) = (testing::committee(0..4), testing::committee(4..8));
+    let (sitting, next) = (net.keys.committee(0..4), net.keys.committee(4..8));
     let coup = Submission::CommitteeChange(net.keys.change(Epoch(0), &sitting, &next)).to_bytes();
     let targets = [ALICE, NETTING, NOBODY].map(|to| call(A, to, netting::FUEL, coup.clone()));
     net.send(B, targets.into_iter().chain([transfer(A, BOB, 1)]));

@@ -2,7 +2,7 @@
 //! it cannot decode.
 
 use tidewater_ledger_state::*;
-use tidewater_protocol::testing::{abandonment, finalize};
+use tidewater_protocol::testing::{Testnet, abandonment, finalize};
 use tidewater_protocol::*;
 
 use crate::network::*;
@@ -10,7 +10,7 @@ use crate::network::*;
 /// In the first release, `lost` was a signed header alone.
 #[test]
 fn a_restores_order_of_the_earlier_layout_can_be_decoded() {
-    let net = Network::new();
+    let net = Network::under(Testnet::under(Rules::ONE, 4, 3), |_| {});
     let recovery = net.keys.recovery(A, Era(1), Epoch(0), &net.keys.genesis.committee);
     let (lost, action) = (finalize(net.of(A).header()), Action::Send(vec![transfer(B, BOB, 1)]));
     let payment =

@@ -1,7 +1,7 @@
 //! A guilty committee has given an asset a number that a recovery gives to another.
 
 use tidewater_ledger_state::*;
-use tidewater_protocol::testing::{adding, committee, governor_key};
+use tidewater_protocol::testing::{adding, governor_key};
 use tidewater_protocol::*;
 
 use crate::network::*;
@@ -31,7 +31,7 @@ fn a_replaced_assets_balances_and_positions_move_to_its_successor() {
     net.send(A, [request(B, ALICE, francs)]);
     net.deliver_all(A, B);
 
-    let mended = adding(&committee(4..8), &[], &[asset("CHF", C), asset("CHF-2", A)]);
+    let mended = adding(&net.keys.committee(4..8), &[], &[asset("CHF", C), asset("CHF-2", A)]);
     for (ledger, other, balance, position) in [(A, B, OPENING - 5, -5), (B, A, 5, 5)] {
         let recovery = net.keys.recovery(ledger, Era(1), Epoch(2), &mended);
         net.execute(ledger, Submission::Recovery { recovery, lost: None });

@@ -127,7 +127,9 @@ impl Ledger {
         let signed =
             Transaction::sign(last.network, last.ledger, account, height.0, action, &payer());
         let mut items = vec![Item::Transaction(signed.unwrap())];
-        items.extend(inbound.into_iter().map(|it| Item::Submission(it.into())));
+        // A submission's bytes hold fewer rows than its sender has at hand.
+        let received = inbound.iter().map(|it| Submission::from_bytes(it.to_bytes()).unwrap());
+        items.extend(received.map(|it| Item::Submission(it.into())));
         let (parent, time_ms) = (last.block, height.0 * 1000);
         let block = Block {
             parent,

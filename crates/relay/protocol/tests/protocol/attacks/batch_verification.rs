@@ -2,11 +2,11 @@
 //! certificates, so a result that depended on the rest of the batch would split a ledger.
 
 use blst::min_pk::{AggregateSignature, Signature as Point};
-use tidewater_protocol::testing::{certify, certify_by, committee, vote_key};
+use tidewater_protocol::testing::{certify, certify_by, vote_key};
 use tidewater_protocol::*;
 
 use super::{NET, Target};
-use crate::fixtures::{changed, unchecked_committee};
+use crate::fixtures::{changed, unchecked_committee_in};
 
 fn together(all: &[&Certificate]) -> Option<Vec<VerifiedCertificate>> {
     let all = Vec::from_iter(all.iter().map(|&it| (it, &NET.genesis.committee)));
@@ -36,7 +36,7 @@ fn sum(signatures: [CompactSignature; 2]) -> CompactSignature {
 
 #[test]
 fn true_certificates_pass_together_each_under_its_own_committee() {
-    let ([first, second], others) = (two_heights(), committee(100..104));
+    let ([first, second], others) = (two_heights(), NET.committee(100..104));
     agrees_on(&first, &second);
     let theirs = certify(&changed(&second.checkpoint, |c| c.committee = others.digest()), &others);
     let (current, secret) = (&NET.genesis.committee, Digest::of(b"secret"));
@@ -82,7 +82,7 @@ fn an_honest_key_cannot_join_with_anothers_batch_key() {
     let (honest, attacker) = (testing::member(0), vote_key(99));
     assert!(Committee::new(vec![honest.clone()]).is_ok());
     let framed = changed(&honest, |it| it.batch_key = attacker.batch_key().verifying_key());
-    let attackers = unchecked_committee(&[framed]);
+    let attackers = unchecked_committee_in(&NET, &[framed]);
     attackers.inherit_possession(&NET.genesis.committee);
     let lie = changed(&Target::new().checkpoint, |it| it.committee = attackers.digest());
     let vote = Vote::sign_batch(&[(lie.clone(), ValidatorIndex(0))], &attacker).remove(0);
@@ -126,7 +126,7 @@ fn a_committee_without_possession_certifies_nothing_in_company_either() {
     let [honest, other] = two_heights();
     let mut members = Vec::from_iter((0..4).map(testing::member));
     members[1].possession = members[0].possession;
-    let unproven = unchecked_committee(&members);
+    let unproven = unchecked_committee_in(&NET, &members);
     let named = changed(&other.checkpoint, |c| c.committee = unproven.digest());
     let all = [(&honest, &NET.genesis.committee), (&certify(&named, &unproven), &unproven)];
     assert_eq!(Certificate::verify_all(&all, &Digest::of(b"secret")), None);

@@ -5,7 +5,7 @@ use tidewater_protocol::testing::{member, vote, vote_key};
 use tidewater_protocol::*;
 
 use super::{NET, Target};
-use crate::fixtures::{changed, unchecked_committee};
+use crate::fixtures::{changed, unchecked_committee_in};
 
 fn negated(key: PublicKey) -> PublicKey {
     PublicKey::from_bytes(changed(&key.to_bytes().to_vec(), |bytes| bytes[0] ^= 0x20).into())
@@ -77,7 +77,7 @@ fn a_rogue_key_cannot_sign_for_an_honest_member() {
 
     let members = vec![honest, changed(&member(1), |member| member.key = rogue)];
     let error = VerifyError::NoPossession { signer: ValidatorIndex(1) };
-    let decoded = unchecked_committee(&members);
+    let decoded = unchecked_committee_in(&NET, &members);
     assert_eq!(
         decoded.verify(&digest, decoded.indices(), &attacker.sign(&digest)),
         Err(error.clone())
@@ -115,8 +115,10 @@ fn only_canonical_points_of_the_subgroup_are_signatures() {
     let outside = (1..=255).map(|x| point(0x80, x)).find(on_curve).unwrap();
     for bytes in [point(0xc0, 0), point(0xe0, 0), outside, [0; 96], [0xff; 96]] {
         target.refuses("BadSignature", |d| {
-            d.certificate.signature =
-                CertificateSignature::Aggregate(BatchPath::Direct, CompactSignature(bytes))
+            d.certificate.signature = CertificateSignature::Aggregate(
+                BatchPath::alone(super::super::RULES),
+                CompactSignature(bytes),
+            )
         });
     }
     let compressed = vote_key(0).sign(&Digest::default()).compact().0;
@@ -142,12 +144,15 @@ fn one_bad_signature_in_a_batch_spoils_only_itself() {
 #[test]
 fn nobody_can_install_a_committee_without_possession() {
     let Target { mut client, mut source, .. } = Target::new();
-    let unproved = unchecked_committee(&[
-        changed(&member(0), |m| m.possession = member(1).possession),
-        member(1),
-        member(2),
-        member(3),
-    ]);
+    let unproved = unchecked_committee_in(
+        &NET,
+        &[
+            changed(&member(0), |m| m.possession = member(1).possession),
+            member(1),
+            member(2),
+            member(3),
+        ],
+    );
     let (genesis, refused) =
         (&NET.genesis, Err(VerifyError::NoPossession { signer: ValidatorIndex(0) }));
     assert_eq!(client.apply_handover(&source.hand_over(&unproved), genesis), refused);

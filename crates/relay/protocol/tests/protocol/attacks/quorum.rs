@@ -1,7 +1,7 @@
 //! Attacks on who must sign, and how many.
 
 use tidewater_protocol::testing::fuzz::LANE;
-use tidewater_protocol::testing::{certify, certify_by, committee};
+use tidewater_protocol::testing::{certify, certify_by};
 use tidewater_protocol::*;
 
 use super::{NET, Target};
@@ -10,7 +10,7 @@ use crate::fixtures::{TO, changed, forge, name};
 #[test]
 fn wormhole_outsiders_cannot_bring_their_own_committee() {
     let mut target = Target::new();
-    let outsiders = committee(100..140);
+    let outsiders = NET.committee(100..140);
     let theirs = changed(&target.checkpoint, |c| c.committee = outsiders.digest());
     target.refuses("WrongCommittee", |d| d.certificate = certify(&theirs, &outsiders));
     target.refuses("BadSignature", |d| d.certificate = certify(&target.checkpoint, &outsiders));
@@ -51,9 +51,10 @@ fn ronin_a_mistaken_genesis_makes_no_quorum_of_zero() {
     assert_eq!(genesis.check(), Err(VerifyError::UnsoundLedger { ledger: LedgerId(0) }));
     let unsigned = testing::finalize_by(&Target::new().source.header, []);
     assert_eq!(unsigned.verify(&genesis), Err(VerifyError::TooFewSigners { found: 0, needed: 1 }));
-    let recovery = changed(&NET.recovery(LedgerId(0), Era(1), Epoch(0), &committee(0..4)), |r| {
-        r.approvals.truncate(1)
-    });
+    let recovery =
+        changed(&NET.recovery(LedgerId(0), Era(1), Epoch(0), &NET.committee(0..4)), |r| {
+            r.approvals.truncate(1)
+        });
     assert_eq!(recovery.verify(&genesis), Err(VerifyError::TooFewSigners { found: 1, needed: 2 }));
 }
 
@@ -76,7 +77,7 @@ fn a_valid_certificate_vouches_for_no_other_root_at_its_height() {
 #[test]
 fn no_minority_can_change_the_committee() {
     let (genesis, current) = (&NET.genesis, &NET.genesis.committee);
-    let decided = NET.change(Epoch(0), current, &committee(1..5));
+    let decided = NET.change(Epoch(0), current, &NET.committee(1..5));
     assert_eq!(decided.verify(genesis, current).map(drop), Ok(()));
     let error = |change: fn(&mut CommitteeChange)| {
         name(&changed(&decided, change).verify(genesis, current).unwrap_err())
@@ -86,7 +87,8 @@ fn no_minority_can_change_the_committee() {
     assert_eq!(error(|it| it.attempt = 1), "BadSignature");
     assert_eq!(error(|it| it.proposal.epoch = Epoch(1)), "BadSignature");
     assert_eq!(
-        error(|it| it.proposal.next = NextCommittee::Whole(committee(2..6))),
+        error(|it| it.proposal.next =
+            testing::proposal(Epoch(0), &NET.genesis.committee, &NET.committee(2..6)).next),
         "BadSignature"
     );
     assert_eq!(error(|it| it.proposal.addresses.validators[0].endpoint.push('0')), "BadSignature");
@@ -96,7 +98,7 @@ fn no_minority_can_change_the_committee() {
 
 #[test]
 fn a_signature_counts_only_for_the_committee_that_its_checkpoint_names() {
-    let (checkpoint, outsiders) = (Target::new().checkpoint, committee(100..104));
+    let (checkpoint, outsiders) = (Target::new().checkpoint, NET.committee(100..104));
     let error =
         VerifyError::WrongCommittee { found: checkpoint.committee, expected: outsiders.digest() };
     assert_eq!(testing::vote(&checkpoint, &outsiders, 0).verify(&outsiders), Err(error.clone()));

@@ -100,7 +100,7 @@ pub fn signed_headers(cases: &mut Cases<impl FnMut(Bytes) -> Result<Value, Verif
     cases.valid("a header of a later epoch, which lists a newcomer", &finalize(&founder.cut()));
     let unknown = finalize(&joined.newcomer().cut());
     cases.refused("a newcomer's header, from genesis alone", "UnknownLedger", &unknown);
-    let few = Testnet::new(7, 2).source(LANE.source).cut();
+    let few = Testnet::under(Rules::ONE, 7, 2).source(LANE.source).cut();
     cases.refused("fewer lanes than genesis has ledgers", "LaneCount", &finalize(&few));
 }
 

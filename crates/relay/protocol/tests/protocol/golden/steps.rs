@@ -197,7 +197,7 @@ fn addresses() -> Value {
 }
 
 fn switches() -> Value {
-    let net = &Testnet::new(7, 3);
+    let net = &Testnet::under(Rules::ONE, 7, 3);
     let connector = LedgerInfo { kind: LedgerKind::Connector, ..ledger_info(NEWCOMER) };
     let current = &adding(&net.genesis.committee, &[connector], &[]);
     let (mut cases, switched) = (changes(net, current), &net.switched(current));
