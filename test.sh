@@ -1,41 +1,22 @@
 #!/usr/bin/env bash
 # Runs every test, after installing what a fresh machine lacks. CONTRIBUTING.md describes the stages.
 #
-#   ./test.sh --quick        only the pure tests
-#   ./test.sh ARGUMENTS      only the Rust tests that `cargo nextest run ARGUMENTS` selects
-#   KEEP_GOING=1 ./test.sh   goes on past a stage that fails, and fails at the end
+#   ./test.sh --quick           only the pure tests
+#   ./test.sh ARGUMENTS         only the Rust tests that `cargo nextest run ARGUMENTS` selects
+#   KEEP_GOING=1 ./test.sh      goes on past a stage that fails, and fails at the end
+#   NETWORK_SLOTS=20 ./test.sh  runs fewer networks at once
 #
-# shellcheck disable=SC2317 # `stage` and `together` call the functions.
+# shellcheck disable=SC2317 # `stage`, `together` and `background` call the functions.
 set -euo pipefail
 cd "$(dirname "$0")"
 source testing/stages.sh
+source testing/tools.sh
 
-if ! command -v cargo >/dev/null; then
-  echo "Tidewater needs Rust 1.95 or later: see https://rustup.rs" >&2
-  exit 1
-fi
-
-# The cryptography libraries bring C and assembly of their own, some tests look for processes with `ps`,
-# some run PostgreSQL servers of their own, and the scripts of testing/regressions use a few more programs.
-missing=()
-command -v cc >/dev/null || missing+=(build-essential)
-command -v ps >/dev/null || missing+=(procps)
-for program in curl jq openssl; do command -v $program >/dev/null || missing+=("$program"); done
-PATH=$PATH:/usr/sbin:/sbin command -v ip >/dev/null || missing+=(iproute2)
-python3 -c 'import ensurepip' 2>/dev/null || missing+=(python3-venv)
-command -v "${TIDEWATER_POSTGRES_BIN:+$TIDEWATER_POSTGRES_BIN/}initdb" >/dev/null ||
-  compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null || missing+=(postgresql)
-testing/install "${missing[@]}"
-
-PATH=$PATH:$target/tools/bin
-command -v cargo-nextest >/dev/null || cargo install --quiet --locked --root "$target/tools" cargo-nextest@0.9.143
-testing/regressions/venv.sh
-crates/ledgers/evm/contracts/tools/install.sh >/dev/null
-
-# The cores that the Rust tests divide by their weights, which are in .config/nextest.toml.
-# The rest is left to the jobs beside them.
-rust_cores=$cores
-if has_many_cores; then rust_cores=$((cores * 5 / 8)); fi
+# The slots that a stage's Rust tests divide by their weights, which are in .config/nextest.toml.
+# A small network mostly waits, and uses less than a core.
+slots=$cores network_slots=$cores deadline_slots=$cores disk_slots=$((cores < 12 ? cores : 12))
+if has_many_cores; then network_slots=$((cores * 9 / 8)) deadline_slots=$((cores * 3 / 4)); fi
+network_slots=${NETWORK_SLOTS:-$network_slots}
 
 # Every test is a process of its own, in a session and a network namespace of its own.
 rust_tests() {
@@ -45,11 +26,13 @@ rust_tests() {
     profile=unprivileged
     echo "The tests that need root are left out: those named as_root." >&2
   fi
-  env "CARGO_TARGET_${host}_RUNNER=$PWD/testing/own-session $PWD/testing/isolate" NEXTEST_TEST_THREADS="${NEXTEST_TEST_THREADS:-$rust_cores}" \
+  env "CARGO_TARGET_${host}_RUNNER=$PWD/testing/own-session $PWD/testing/timed" NEXTEST_TEST_THREADS="${NEXTEST_TEST_THREADS:-$slots}" \
     cargo nextest run --profile $profile --workspace --all-features --locked "$@"
 }
 
+build_tools
 if [ $# != 0 ] && [ "$*" != --quick ]; then
+  test_tools
   rust_tests "$@"
   exit
 fi
@@ -65,98 +48,102 @@ deadline="($deadline | test(/^front_running::/) | test(/^public::.*_the_agents_(
 networks='package(tidewater-e2e) - binary(dependency_rules) - binary(module_cycles)'
 networks="($networks) | (package(tidewater-postgres) & kind(test)) | binary(transport) | binary(eviction) | binary(supervisor)"
 
-build() { rust_tests --no-run; }
+rust_build() { cargo test --no-run --quiet --workspace --all-features --locked; }
+options=$*
+tools() {
+  test_tools
+  [ "$options" = --quick ] || outside_tools
+}
+build() { together rust_build tools; }
 
-rust_pure() { rust_cores=$cores rust_tests --filterset "not (($networks) | ($deadline) | ($drain))"; }
+rust_pure() { rust_tests --filterset "not (($networks) | ($deadline) | ($drain))"; }
 rust_documentation() { cargo test --quiet --workspace --all-features --locked --doc; }
 contracts() { crates/ledgers/evm/contracts/test.sh; }
 pure_tests() { together rust_pure rust_documentation contracts; }
 
+# These read no clock, so they run beside the stages, on the processor time that those leave.
+simulation() { testing/when-idle testing/sim/play-seeds "$target/debug/tidewater-sim"; }
+planted_bugs() {
+  altered_build planted testing/sim/plant-bugs
+  rm -rf "$target/ci/planted"
+}
+next_release() { altered_build next testing/next-release/build; }
+# Each builds in a folder of its own, so that no altered program can replace one under test.
+# The folder begins with links to the built libraries, which the compiler never changes in place.
+altered_build() {
+  local folder=$target/ci/$1
+  rm -rf "$folder"
+  mkdir -p "$folder/debug/deps"
+  cp -a "$target"/debug/{.fingerprint,build} "$folder/debug"
+  find "$target/debug/deps" -maxdepth 1 -name 'lib*' ! -name 'libtidewater*' -exec ln --target-directory "$folder/debug/deps" {} +
+  CARGO_TARGET_DIR=$folder CARGO_INCREMENTAL=0 testing/when-idle "$2"
+}
+
 # Many networks at once saturate one disk. This puts a job's data into memory, if that has room for it
 # and lets the tests load the libraries that they build there.
 prefer_memory() {
-  local needed_kib=$((48 << 20)) shared_kib free_kib
+  local needed_gib=48 shared_kib
+  [ -z "${TMPDIR:-}" ] || return 0
   shared_kib=$(df --output=avail /dev/shm | tail --lines 1) || shared_kib=0
-  free_kib=$(awk '/^MemAvailable/ { print $2 }' /proc/meminfo)
-  if [ -z "${TMPDIR:-}" ] && ((shared_kib > needed_kib && free_kib > needed_kib)) &&
+  if ((shared_kib >> 20 >= needed_gib && $(free_memory_gib) >= needed_gib)) &&
     ! grep --quiet " /dev/shm .*noexec" /proc/mounts; then
     TMPDIR=$(mktemp --directory /dev/shm/twXXX)
     export TMPDIR
     trap 'rm -rf "$TMPDIR"' EXIT
     chmod 1777 "$TMPDIR"
+  else
+    echo "There is no room for the data in memory, so it goes to the disk."
   fi
 }
 
 rust_networks() {
   prefer_memory
-  rust_tests --filterset "($networks) - ($deadline) - ($drain) - ($disk)"
+  slots=$network_slots rust_tests --filterset "($networks) - ($deadline) - ($drain) - ($disk)"
 }
 # These share the machine's ports, so they run one after another.
 python_tests() {
-  sdk/python/test.sh
-  crates/ledgers/sqlite-example/test.sh
+  local code=0
+  testing/own-session sdk/python/test.sh || code=1
+  testing/own-session crates/ledgers/sqlite-example/test.sh || code=1
+  return $code
 }
-# The simulation reads no clock, so it runs on the processor time that the networks leave: 300 seeds,
-# 30 each with a recovery, a join, lost disks and an absence, and every later one that ever failed.
-# Further seeds run under rules 2, among them 300 with restores.
-# Linux wakes other threads on a core that runs only idle work, but not on one that runs nice work.
-simulation() {
-  grep -v '^#' testing/sim/failed-seeds.txt | xargs -n 1 | awk '$1 >= 300' |
-    xargs chrt --idle 0 "$target/debug/tidewater-sim" 0..300 1000000..1000030 3000000..3000030 4000000..4000030 5000000..5000030 || return
-  for rules in 2 switch; do
-    chrt --idle 0 "$target/debug/tidewater-sim" --rules "$rules" 0..60 1000000..1000008 3000000..3000008 \
-      1000000000..1000000006 2000000000..2000000008 || return
-  done
-  chrt --idle 0 "$target/debug/tidewater-sim" --rules 2 8000000..8000020
-  chrt --idle 0 "$target/debug/tidewater-sim" --rules 2 9000000..9000020 10000000..10000300
-}
-planted_bugs() { chrt --idle 0 testing/sim/plant-bugs 0..300; }
-next_release() { chrt --idle 0 testing/next-release/build; }
-# These build in a folder of their own, so that no altered program can replace one under test.
-altered_copies() {
-  rm -rf "$target/ci/debug"
-  mkdir -p "$target/ci/debug/deps"
-  cp -a "$target"/debug/{.fingerprint,build} "$target/ci/debug"
-  cp -a "$target"/debug/deps/lib* "$target/ci/debug/deps"
-  export CARGO_TARGET_DIR=$target/ci
-  together planted_bugs next_release
-}
-network_tests() { together rust_networks python_tests simulation altered_copies; }
+network_tests() { together rust_networks python_tests; }
 
-# Nothing else runs meanwhile, and the weights of these never add up to more cores than there are.
-deadline_tests() {
-  prefer_memory
-  if has_many_cores; then rust_cores=$((cores * 3 / 4)); fi
-  rust_tests --filterset "$deadline"
-}
+rust_disks() { slots=$disk_slots rust_tests --filterset "$disk"; }
+checker() { testing/own-session testing/isolate testing/checker/run "${TIDEWATER_BIN:-$target/debug/tidewater}"; }
 gateway() {
   prefer_memory
-  crates/apps/gateway/test.sh
+  testing/own-session crates/apps/gateway/test.sh
 }
-checker() {
-  # The first call installs its libraries, which the second could not reach from its namespace.
-  testing/checker/run --help >/dev/null
-  testing/isolate testing/checker/run "${TIDEWATER_BIN:-$target/debug/tidewater}"
-}
-outside_tests() { together gateway checker; }
-
 rolling_upgrade() {
   prefer_memory
-  TIDEWATER_BIN=${TIDEWATER_BIN:-$target/debug/tidewater} testing/isolate testing/regressions/.venv/bin/python \
-    testing/next-release/rolling_upgrade.py "$target/ci/debug/tidewater-next"
+  TIDEWATER_BIN=${TIDEWATER_BIN:-$target/debug/tidewater} testing/own-session testing/isolate \
+    testing/regressions/.venv/bin/python testing/next-release/rolling_upgrade.py "$target/ci/next/debug/tidewater-next"
+  rm -rf "$target/ci/next"
+}
+disk_and_outside_tests() { together rust_disks checker gateway rolling_upgrade; }
+
+# Nothing else runs beside these two, and their weights never add up to more cores than there are.
+deadline_tests() {
+  prefer_memory
+  slots=$deadline_slots rust_tests --filterset "$deadline"
+}
+drain_tests() {
+  if has_many_cores; then slots=$((cores * 5 / 8)); fi
+  rust_tests --filterset "$drain"
 }
 
-drain_tests() { rust_tests --filterset "$drain"; }
-disk_tests() { rust_cores=$((rust_cores < 12 ? rust_cores : 12)) rust_tests --filterset "$disk"; }
-
+need_disk
+begin
 KEEP_GOING=0 stage build
+if [ $# = 0 ]; then background next_release planted_bugs simulation; fi
 stage pure_tests
 if [ $# = 0 ]; then
-  stage drain_tests
-  stage disk_tests
-  stage deadline_tests
-  stage outside_tests
   stage network_tests
-  stage rolling_upgrade
+  await next_release
+  stage disk_and_outside_tests
+  await planted_bugs simulation
+  stage deadline_tests
+  stage drain_tests
 fi
 finish
