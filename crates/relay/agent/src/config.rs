@@ -26,6 +26,10 @@ pub struct Config {
     /// disk loses signed steps.
     #[serde(default)]
     pub single_copy: bool,
+    /// The owner's word that the agent's journal is on another machine than the store, and so is its
+    /// second copy. The store then needs no synchronous standby.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub journal_is_second_copy: bool,
     /// The listen address for nodes and listed clients.
     pub listen: SocketAddr,
     /// The address at which other nodes reach this one, once it has moved (docs/operating/moving.md).
@@ -76,6 +80,7 @@ impl Config {
             key,
             connector: None,
             single_copy: false,
+            journal_is_second_copy: false,
             listen,
             announce: None,
             public: PublicAccess::default(),
@@ -90,6 +95,11 @@ impl Config {
             skip_validator_checks: false,
             proxy: None,
         }
+    }
+
+    /// Whether the store itself must have a synchronous second copy.
+    pub fn needs_standby(&self) -> bool {
+        !self.single_copy && !self.journal_is_second_copy
     }
 
     /// Reads the file, whose paths are relative to its own directory.

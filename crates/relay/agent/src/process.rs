@@ -65,7 +65,7 @@ async fn run_with_current_keys(
     connector: Arc<dyn Connector>,
 ) -> Result<Infallible, AgentError> {
     let connector =
-        if config.single_copy { connector } else { Arc::new(WithSecondCopy(connector)) };
+        if config.needs_standby() { Arc::new(WithSecondCopy(connector)) } else { connector };
     let mut process = Process::new(config, connector).await?;
     let _metrics_thread = process.node.serve_metrics()?;
     let (mut was_fenced, mut last_error) = (false, String::new());

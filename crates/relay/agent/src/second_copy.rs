@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tidewater_connector::api::{
-    CommitRequest, Connector, ConnectorError, LoadReply, LoadRequest, OpenRequest, PollReply,
-    PollRequest, StepResult, async_trait,
+    CommitRequest, Connector, ConnectorError, DescribeRequest, LoadReply, LoadRequest, OpenRequest,
+    PollReply, PollRequest, StepResult, StoreStatus, async_trait,
 };
 
 /// A connector whose `Poll` fails unless it has `has_second_copy`.
@@ -38,5 +38,13 @@ impl Connector for WithSecondCopy {
 
     async fn load(&self, request: LoadRequest) -> Result<LoadReply, ConnectorError> {
         self.0.load(request).await
+    }
+
+    async fn show(&self, step: u64) -> Result<(), ConnectorError> {
+        self.0.show(step).await
+    }
+
+    async fn describe(&self, request: DescribeRequest) -> Result<StoreStatus, ConnectorError> {
+        self.0.describe(request).await
     }
 }

@@ -20,6 +20,8 @@ use crate::recall::{Fate, Recall};
 /// The most bytes of a send's data, and of each of its other fields (connector.proto, `Outgoing`).
 const MAX_DATA: usize = 1 << 20;
 pub const MAX_FIELD: usize = 255;
+/// The most bytes of each field that only a replay needs.
+const MAX_KEY: usize = 1024;
 /// The whole ledger is one sponsor. Its connector decides the order among its own users.
 const SPONSOR: AccountId = AccountId(0);
 
@@ -100,7 +102,8 @@ impl SendQueues {
         }
         let mut ids = HashSet::<_>::from_iter(self.0.iter().flat_map(|it| &it.last_taken));
         let mut used = vec![(0, 0); takes.destinations.len()];
-        for Outgoing { id, destination, sender, recipient, asset, amount, data, .. } in sends {
+        for send in sends {
+            let Outgoing { id, destination, sender, recipient, asset, amount, data, .. } = send;
             let index = takes.destinations.iter().position(|it| it == destination);
             let longest =
                 [sender.len(), recipient.len(), asset.len(), amount.len()].into_iter().max();
@@ -109,6 +112,9 @@ impl SendQueues {
                 Some(_) if !ids.insert(id) => "which was taken before",
                 Some(_) if data.len() > MAX_DATA || longest > Some(MAX_FIELD) => {
                     "which is oversized"
+                }
+                Some(_) if send.key.len().max(send.extra.len()) > MAX_KEY => {
+                    "whose key is oversized"
                 }
                 Some((count, bytes)) if *count >= takes.max_sends || *bytes >= takes.max_bytes => {
                     "which is more than the agent asked for"

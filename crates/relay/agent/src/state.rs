@@ -129,6 +129,16 @@ pub fn deliveries_of(step: u64, stored: Option<(u64, StepInput)>) -> Vec<Deliver
     input.flat_map(|(_, input)| input.submissions).filter_map(delivery).collect()
 }
 
+/// The digest of a result, without the fields that only a replay needs. So a header does not depend on
+/// whether the connector has begun to report those.
+fn digest_of(result: &StepResult) -> Digest {
+    let mut result = result.clone();
+    for send in &mut result.sends {
+        (send.key, send.extra) = Default::default();
+    }
+    Digest::of(&result.encode_to_vec())
+}
+
 type Snapshot = (HostSnapshot, SendQueues, Vec<Outbox>, (Outcomes, Retention, Tail));
 
 /// The end of a snapshot. Earlier releases left out the last fields, or all.
@@ -465,7 +475,7 @@ impl State {
             .map_err(|problem| AgentError::BadResult { step, problem })?;
         (self.next, self.result) = (CommitRequest::default(), result.encode_to_vec().into());
         let ids = Vec::from_iter(input.submissions.iter().map(Submission::id));
-        let contents = (input.parent, input.time_ms, ids, Digest::of(&self.result));
+        let contents = (input.parent, input.time_ms, ids, digest_of(&result));
         // The digest is public, and without the seed it would confirm a guess of the step's sends.
         let digest = match input.seed {
             Some(seed) => Digest::tagged("tidewater/agent-block/2", &(contents, seed).to_bytes()),

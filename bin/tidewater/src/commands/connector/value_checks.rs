@@ -91,7 +91,7 @@ pub async fn takes(ledger: &mut Ledger) -> Result<()> {
             asset: only_transfer("EUR".into()),
             amount: only_transfer(amount.to_string()),
             data: data.as_bytes().to_vec().into(),
-            expires_ms: 0,
+            ..Outgoing::default()
         });
     }
     let to_tokyo = ledger.send("tokyo", 100, "").await?;

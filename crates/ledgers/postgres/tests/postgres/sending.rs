@@ -32,7 +32,7 @@ async fn the_debit_and_the_send_commit_together_and_a_repeat_is_harmless() {
         asset: "EUR".into(),
         amount: "1250".into(),
         data: b"rent".to_vec().into(),
-        expires_ms: 0,
+        ..Outgoing::default()
     };
     assert_eq!(ledger.agent.take(10).await, std::slice::from_ref(&expected));
     assert_eq!(ledger.agent.open().await.unwrap().sends, [expected]);

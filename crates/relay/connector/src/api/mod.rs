@@ -13,9 +13,10 @@ mod generated {
 }
 
 pub use generated::{
-    AssetInfo, CommitRequest, Effect, EffectKind, EffectRefusal, LedgerInfo, LoadReply,
-    LoadRequest, LogPrefix, LostPayment, Numbered, OpenRequest, Outgoing, PollReply, PollRequest,
-    Recalled, Record, RefusalReason, Refused, Returned, Settled, StepResult, Take,
+    AssetInfo, CommitRequest, DescribeRequest, Effect, EffectKind, EffectRefusal, LedgerInfo,
+    LoadReply, LoadRequest, LogPrefix, LostPayment, Numbered, OpenGateReply, OpenGateRequest,
+    OpenRequest, Outgoing, PollReply, PollRequest, Recalled, Record, RefusalReason, Refused,
+    ReplayReply, Returned, Settled, StepResult, StoreStatus, Take,
 };
 pub use tonic::async_trait;
 
@@ -47,6 +48,31 @@ pub trait Connector: Send + Sync + 'static {
 
     /// Reads records of one log. It may be called while any other call is running.
     async fn load(&self, request: LoadRequest) -> Result<LoadReply, ConnectorError>;
+
+    /// Lets applications see the steps up to `step`, which the agent's journal now has. The agent calls
+    /// it after each commit and each replayed step. A connector behind a socket has no such call.
+    async fn show(&self, _step: u64) -> Result<(), ConnectorError> {
+        Ok(())
+    }
+
+    /// Describes the store. It may be called while any other call is running.
+    async fn describe(&self, _: DescribeRequest) -> Result<StoreStatus, ConnectorError> {
+        Ok(StoreStatus::default())
+    }
+
+    /// Performs a recorded step, with its recorded result.
+    async fn replay(&self, _: CommitRequest) -> Result<ReplayReply, ConnectorError> {
+        Err(cannot_replay())
+    }
+
+    /// Lets applications send again after a replay.
+    async fn open_gate(&self, _: OpenGateRequest) -> Result<OpenGateReply, ConnectorError> {
+        Err(cannot_replay())
+    }
+}
+
+fn cannot_replay() -> ConnectorError {
+    ConnectorError::Misconfigured("it cannot replay steps".into())
 }
 
 /// The failure of a call to a connector. Each variant holds a message for the operator.
@@ -61,6 +87,9 @@ pub enum ConnectorError {
     /// A passing failure. A step may or may not have been committed.
     #[error("the connector is unavailable: {0}")]
     Unavailable(String),
+    /// A replayed send has the id, or the sender and key, of another send. Nothing changed.
+    #[error("a recorded send conflicts with one in the store: {0}")]
+    Conflict(String),
     /// The ledger can neither apply nor refuse an effect yet. Nothing changed, so the agent makes the
     /// step again without that lane. Over a socket it becomes [`Self::Unavailable`].
     #[error("the ledger cannot yet apply a message from {lane}: {message}")]
@@ -86,6 +115,7 @@ impl From<ConnectorError> for Status {
             ConnectorError::Fenced(message) => Self::aborted(message),
             ConnectorError::Misconfigured(message) => Self::failed_precondition(message),
             ConnectorError::Unavailable(message) => Self::unavailable(message),
+            ConnectorError::Conflict(message) => Self::already_exists(message),
             held @ ConnectorError::Held { .. } => Self::unavailable(held.to_string()),
         }
     }

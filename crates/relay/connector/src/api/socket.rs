@@ -18,12 +18,13 @@ use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use tonic::body::Body;
 use tonic::codegen::{Service, StdError, http};
-use tonic::{Request, Response, Status};
+use tonic::{Code, Request, Response, Status};
 
 use super::generated::{connector_client::ConnectorClient, connector_server};
 use super::{
-    CommitRequest, Connector, ConnectorError, LoadReply, LoadRequest, MAX_MESSAGE_BYTES,
-    OpenRequest, PollReply, PollRequest, StepResult, async_trait,
+    CommitRequest, Connector, ConnectorError, DescribeRequest, LoadReply, LoadRequest,
+    MAX_MESSAGE_BYTES, OpenGateReply, OpenGateRequest, OpenRequest, PollReply, PollRequest,
+    ReplayReply, StepResult, StoreStatus, async_trait, one_line,
 };
 
 /// Returns the connector that listens at `path`. It connects anew for each `Open`, since another
@@ -102,13 +103,18 @@ impl Service<http::Request<Body>> for Channel {
 
 struct Server(Arc<dyn Connector>);
 
-/// Implements each call for the client, and for the server.
+/// Implements each call for the client, and for the server. A call may give a status code a meaning of
+/// its own.
 macro_rules! calls {
-    ($($name:ident($request:ty) -> $reply:ty;)+) => {
+    ($($name:ident($request:ty) -> $reply:ty $(, $code:path => $meaning:expr)?;)+) => {
         #[async_trait]
         impl Connector for ConnectorClient<Channel> {$(
             async fn $name(&self, request: $request) -> Result<$reply, ConnectorError> {
-                Ok(Self::$name(&mut self.clone(), request).await?.into_inner())
+                match Self::$name(&mut self.clone(), request).await {
+                    Ok(reply) => Ok(reply.into_inner()),
+                    $(Err(status) if status.code() == $code => $meaning(status),)?
+                    Err(status) => Err(status.into()),
+                }
             }
         )+}
 
@@ -126,4 +132,16 @@ calls! {
     commit(CommitRequest) -> StepResult;
     poll(PollRequest) -> PollReply;
     load(LoadRequest) -> LoadReply;
+    describe(DescribeRequest) -> StoreStatus, Code::Unimplemented => undescribed;
+    replay(CommitRequest) -> ReplayReply, Code::AlreadyExists => conflict;
+    open_gate(OpenGateRequest) -> OpenGateReply;
+}
+
+/// What is known of a store whose connector lacks the optional calls.
+fn undescribed(_: Status) -> Result<StoreStatus, ConnectorError> {
+    Ok(StoreStatus::default())
+}
+
+fn conflict(status: Status) -> Result<ReplayReply, ConnectorError> {
+    Err(ConnectorError::Conflict(one_line(status.message())))
 }

@@ -107,7 +107,7 @@ impl FileLedger {
                     asset,
                     amount,
                     data,
-                    expires_ms: 0,
+                    ..Outgoing::default()
                 };
                 store.sends.push(Send { outgoing, state: "waiting".into(), sequence: 0 });
                 id.to_string()
