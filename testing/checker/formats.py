@@ -74,6 +74,7 @@ Adopted = namedtuple("Adopted", "source era head")
 LaneState = namedtuple("LaneState", "source state")
 Listed = namedtuple("Listed", "destination start end")
 EraKnown = namedtuple("EraKnown", "source era answers_end")
+Vouched = namedtuple("Vouched", "after")
 HandedOver = namedtuple("HandedOver", "epoch committee")
 Convicted = namedtuple("Convicted", "source evidence")
 Frozen = namedtuple("Frozen", "source")
@@ -581,10 +582,10 @@ class Reader:
     def block(self):
         """Its submissions, and an outline of the whole. Transactions are too many to keep, but for their ids."""
         parent, height, _view, time_ms, flags = self.hash(), self.u64(), self.u64(), self.u64(), self.u8()
-        if flags & ~5 != 10:
+        if flags & ~21 != 10:
             raise ValueError("a block without a seed or windows")
         cut, seed = flags & 1, self.hash()
-        greetings, fields = self.many(self.u64), self.data[:56] + bytes([flags & 11]) + self.data[57 : self.at]
+        greetings, fields = self.many(self.u64), self.data[:56] + bytes([flags & 27]) + self.data[57 : self.at]
         self.table = self.many(self.approvals) if flags & 4 else None
         ids, submissions, transaction_bytes = [], [], 0
         for _ in range(self.number(4)):
@@ -610,6 +611,8 @@ class Reader:
             return Listed(self.u16(), *self.span())
         if self.skip(bytes([21])):
             return EraKnown(self.u16(), self.u64(), self.u64())
+        if self.skip(bytes([22])):
+            return Vouched(self.u64())
         return self.choice(
             self.outcome,
             self.applied,

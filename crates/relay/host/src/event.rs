@@ -113,6 +113,12 @@ pub enum Event<T> {
         /// Their sequence numbers.
         sequences: Range<Sequence>,
     },
+    /// The ledger went on by its operator's word that no later block was signed, since too few of its
+    /// own copies could prove that. Rules 1 have no such event.
+    Vouched {
+        /// The height of the previous block.
+        after: Height,
+    },
 }
 
 canonical!(enum Event<T> {
@@ -131,13 +137,14 @@ canonical!(enum Event<T> {
     19 => Revised { ledger, number },
     20 => Listed { peer, sequences },
     21 => EraKnown { source, era, answers_end },
+    22 => Vouched { after },
 });
 
 impl<T> Event<T> {
     /// The ledger to whose lane log the event belongs (rule 9.1).
     pub fn peer(&self) -> Option<LedgerId> {
         match *self {
-            Self::Transaction(_) | Self::HandedOver { .. } => None,
+            Self::Transaction(_) | Self::HandedOver { .. } | Self::Vouched { .. } => None,
             Self::Settled(Settled { destination, .. }) => Some(destination),
             Self::LaneState { peer, .. } | Self::Listed { peer, .. } => Some(peer),
             Self::Applied(Applied { source, .. })
@@ -153,6 +160,14 @@ impl<T> Event<T> {
         }
     }
 
+    /// Whether the validators must see a checkpoint of this event's block or a later one, so that they
+    /// can refute a restore that lacks it.
+    ///
+    /// Acknowledgements and outcomes only repeat what a peer has signed, and relayers bring them again.
+    pub fn needs_checkpoint(&self) -> bool {
+        !matches!(self, Self::Acknowledged { .. } | Self::Settled(_))
+    }
+
     /// The first rules that have this kind of event.
     pub(crate) fn first_rules(&self) -> Rules {
         let is_new = matches!(
@@ -163,6 +178,7 @@ impl<T> Event<T> {
                 | Self::Listed { .. }
                 | Self::Revised { .. }
                 | Self::EraKnown { .. }
+                | Self::Vouched { .. }
         );
         if is_new { Rules::TWO } else { Rules::ONE }
     }

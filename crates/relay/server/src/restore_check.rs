@@ -14,6 +14,10 @@
 //! - If n - f confirming validators have their logs, a silent witness is awaited only briefly. The
 //!   logs may be old copies, but no ledger may be able to stop another by its silence.
 //! - If the quorum needs a validator that has [lost](Memory::Lost) its log, every witness must answer.
+//!
+//! Validators see only checkpoints, so a ledger also needs a proof from its own copies. Its operator's
+//! word may [stand in](Polls::permit_word) for that proof, and a setting for
+//! [missing answers](Polls::waives_silence). Neither outweighs a signed header.
 
 use tidewater_connector::pb::Memory;
 use tidewater_protocol::{
@@ -48,6 +52,18 @@ pub struct Report {
     pub retired: bool,
     /// Whether the validator may have signed more than it reports.
     pub memory: Memory,
+}
+
+impl Report {
+    /// Whether the validator would know of any vote that its key has cast on this ledger. A log without
+    /// one may be an empty disk beside a restored marker of the first start.
+    fn is_from_own_log(&self) -> bool {
+        match self.memory {
+            Memory::Current => true,
+            Memory::FromDisk => self.signed.is_some(),
+            Memory::Lost => false,
+        }
+    }
 }
 
 /// A verified proof that the ledger once made a header final.
@@ -121,12 +137,26 @@ pub struct Polls {
     pub ordered: Option<Poll>,
     /// The other ledgers.
     pub witnesses: Testimony,
+    /// Whether the operator has said that the committee or a witness is gone for good, or lies. Once
+    /// they have had their time to answer, only a signed header then bars the ledger.
+    pub waives_silence: bool,
 }
 
 impl Polls {
     /// Checks a ledger that goes on in its own `era`.
     pub fn check(&self, era: Era, has: impl Fn(HeaderId) -> bool) -> RestoreCheck {
         self.check_by(&self.own, era, &has)
+    }
+
+    /// Whether the operator's word may stand in for the ledger's own proof that it has every block: the
+    /// check passes, and a quorum of validators with their own logs know no later block.
+    ///
+    /// Witnesses cannot make up for lost logs here. They may have been restored too, and a false word
+    /// would then have validators sign against their own forgotten votes.
+    pub fn permit_word(&self, era: Era, has: impl Fn(HeaderId) -> bool) -> bool {
+        let mut strict = Self { waives_silence: false, ..self.clone() };
+        strict.own.reports.iter_mut().for_each(|it| it.retired |= !it.is_from_own_log());
+        matches!(strict.check(era, has), RestoreCheck::Current)
     }
 
     /// Whether the ledger may begin `era` by the waiting recovery. Either committee can confirm that.
@@ -176,7 +206,9 @@ impl Polls {
         let is_quorum = |counts: fn(Memory) -> bool| {
             memories.iter().filter(|it| counts(**it)).count() >= poll.quorum
         };
-        if is_quorum(|it| it == Memory::Current) {
+        if self.waives_silence && *is_overdue {
+            RestoreCheck::Current
+        } else if is_quorum(|it| it == Memory::Current) {
             // An honest signer of each true certificate is among them, so one that they all deny is forged.
             RestoreCheck::Current
         } else if let Some(lost) = newest_lost(certificates) {
@@ -208,7 +240,11 @@ mod tests {
 
     fn polls(groups: &[(usize, Report)], witnesses: Testimony) -> Polls {
         let reports = groups.iter().flat_map(|(count, report)| vec![report.clone(); *count]);
-        Polls { own: Poll { reports: reports.collect(), quorum: 27 }, ordered: None, witnesses }
+        Polls {
+            own: Poll { reports: reports.collect(), quorum: 27 },
+            witnesses,
+            ..Polls::default()
+        }
     }
 
     fn decide(groups: &[(usize, Report)], era: u64, has_up_to: u64) -> RestoreCheck {
@@ -269,6 +305,51 @@ mod tests {
         assert!(matches!(beside_one(Memory::Current, one_silent(false)), RestoreCheck::Current));
         assert!(matches!(beside_one(Memory::FromDisk, one_silent(false)), RestoreCheck::Undecided));
         assert!(matches!(beside_one(Memory::FromDisk, one_silent(true)), RestoreCheck::Current));
+    }
+
+    fn overdue() -> Testimony {
+        Testimony { is_overdue: true, ..Testimony::default() }
+    }
+
+    fn signed_header() -> Report {
+        let network = Testnet::new(4, 2);
+        let proof = finalize(&network.source(LedgerId(0)).cut()).verify(&network.genesis).unwrap();
+        Report { finality: Some(proof), ..signed(0) }
+    }
+
+    #[test]
+    fn a_word_counts_only_beside_a_quorum_that_has_its_own_logs_and_knows_no_later_block() {
+        let permits = |last: Report| {
+            let mut polls = polls(&[(26, signed(0)), (1, last)], overdue());
+            [false, true].map(|waives_silence| {
+                polls.waives_silence = waives_silence;
+                polls.permit_word(Era(0), |id| id.height.0 == 0)
+            })
+        };
+        assert_eq!(permits(signed(0)), [true; 2]);
+        assert_eq!(permits(Report { memory: Memory::FromDisk, ..signed(0) }), [true; 2]);
+        let empty = Report { signed: None, memory: Memory::FromDisk, ..signed(0) };
+        for last in
+            [signed(1), signed_header(), empty, Report { memory: Memory::Lost, ..signed(0) }]
+        {
+            assert_eq!(permits(last), [false; 2]);
+        }
+    }
+
+    #[test]
+    fn a_signed_header_refutes_a_word_even_from_a_validator_that_has_lost_its_log() {
+        let groups = [(39, signed(0)), (1, Report { memory: Memory::Lost, ..signed_header() })];
+        assert!(!polls(&groups, overdue()).permit_word(Era(0), |id| id.height.0 == 0));
+    }
+
+    #[test]
+    fn waiving_silence_leaves_the_validators_their_time_and_overrides_no_signed_header() {
+        let waived = |groups: &[(usize, Report)], witnesses| {
+            Polls { waives_silence: true, ..polls(groups, witnesses) }.check(Era(0), |_| false)
+        };
+        assert!(matches!(waived(&[], one_silent(false)), RestoreCheck::Undecided));
+        assert!(matches!(waived(&[], one_silent(true)), RestoreCheck::Current));
+        assert!(matches!(waived(&[(1, signed_header())], overdue()), RestoreCheck::Lacks(_)));
     }
 
     #[test]

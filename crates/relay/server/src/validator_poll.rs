@@ -130,6 +130,11 @@ pub trait PollListener: Send + Sync + 'static {
     /// Returns whether the ledger has yet to start signing, and so needs the validators' reports.
     fn is_starting(&self) -> bool;
 
+    /// Returns whether `skip_validator_checks` is set: see [`Polls::waives_silence`].
+    fn waives_silence(&self) -> bool {
+        false
+    }
+
     /// Reports how far the validators' median clock is ahead of this machine's.
     fn on_clock_offset(&self, offset_ms: i64);
 
@@ -210,8 +215,8 @@ async fn poll_once(
     let mut asking_witnesses = pin!(witnesses.run());
     while runtime.now() < end {
         let is_starting = listener.is_starting();
-        let needs_witnesses =
-            is_starting && reports.values().any(|it: &Report| it.memory != Memory::Current);
+        let is_in_doubt = reports.values().any(|it: &Report| it.memory != Memory::Current);
+        let needs_witnesses = is_starting && (is_in_doubt || listener.waives_silence());
         tokio::select! {
             biased;
             Some((index, Answer { report, offset_ms, ledgers, sizes })) = pending.next() => {
@@ -252,6 +257,7 @@ async fn poll_once(
                 own: poll(0..members.len()),
                 ordered: second,
                 witnesses: witnesses.testimony(),
+                waives_silence: listener.waives_silence(),
             };
             shown.merge(&mut polls);
             let (handle, receiver, save) = (ledger.clone(), listener.clone(), shown.save(true));

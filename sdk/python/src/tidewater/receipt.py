@@ -465,6 +465,14 @@ class EraKnown:
     answers_end: U64
 
 
+@dataclass(frozen=True)
+class Vouched:
+    """The ledger went on by its operator's word that it had signed no block after this height."""
+
+    TAG: ClassVar[int] = 22
+    after: U64
+
+
 Entry = (
     Executed
     | Applied
@@ -481,6 +489,7 @@ Entry = (
     | LaneState
     | Listed
     | EraKnown
+    | Vouched
 )
 
 Salt = Annotated[bytes, Width(16)]

@@ -154,6 +154,7 @@ impl BlockVerifier {
                 | LedgerEvent::Adopted { .. }
                 | LedgerEvent::Revised { .. }
                 | LedgerEvent::EraKnown { .. }
+                | LedgerEvent::Vouched { .. }
                 | LedgerEvent::EvidenceRecorded { .. }
                 | LedgerEvent::Acknowledged { .. } => {}
                 LedgerEvent::LimitsChanged { source, change, .. } => limits.push((source, change)),

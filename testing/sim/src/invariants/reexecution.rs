@@ -155,6 +155,7 @@ impl Chain {
                 | LedgerEvent::Adopted { .. }
                 | LedgerEvent::Revised { .. }
                 | LedgerEvent::EraKnown { .. }
+                | LedgerEvent::Vouched { .. }
                 | LedgerEvent::EvidenceRecorded { .. }
                 | LedgerEvent::Acknowledged { .. }
                 | LedgerEvent::LimitsChanged { .. } => {}

@@ -47,6 +47,9 @@ pub struct ReplicaCondition {
     /// Whether too few replicas have their own data to show that the ledger has lost no final block.
     #[serde(skip)]
     pub unproven: bool,
+    /// Whether no operator's word could make up for that, since too few validators have their own logs.
+    #[serde(skip)]
+    pub word_is_barred: bool,
     /// How far the replica's clock is ahead of the validators' clocks, or 0 if it is within the
     /// allowed skew.
     pub clock_error_ms: i64,
@@ -227,7 +230,9 @@ impl ReplicaDiagnostics {
             lost_committee,
             lacks_voted_block,
             has_current_store: _,
+            is_vouched_for: _,
             unproven,
+            word_is_barred,
             loss_statement,
             waiting_at,
         } = reply;
@@ -251,6 +256,7 @@ impl ReplicaDiagnostics {
             awaits_operator,
             lacks_voted_block,
             unproven,
+            word_is_barred,
             awaits_ledgers: self
                 .network
                 .ledgers()

@@ -80,8 +80,10 @@ pub struct Block {
     /// Whether the last release with seeds and without windows made it. It is executed under that
     /// release's rules, and no replica votes for it.
     pub predates_windows: bool,
+    /// Whether it records that the ledger has gone on by its operator's word.
+    pub records_word: bool,
     /// Random nonces from replicas that have just started. A replica that finds its own knows that
-    /// the block is recent.
+    /// the block is recent. Any nonce makes the next request for a checkpoint succeed.
     pub recovery_nonces: Vec<u64>,
     /// The items, in the order of their execution.
     pub items: Vec<Item>,
@@ -94,6 +96,8 @@ const HAS_SEED: u8 = 2;
 const HAS_VOTE_TABLE: u8 = 4;
 /// Only a block with a seed has this one.
 const HAS_WINDOWS: u8 = 8;
+/// Only a block with windows has this one.
+const RECORDS_WORD: u8 = 16;
 
 impl Encode for Block {
     fn encode(&self, out: &mut Vec<u8>) {
@@ -120,7 +124,9 @@ impl Decode for Block {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         let (parent, height, view, time_ms, flags): (_, _, _, _, u8) = reader.read()?;
         let release = flags & (HAS_SEED | HAS_WINDOWS);
-        if flags > CHECKPOINT_REQUESTED | HAS_VOTE_TABLE | release || release == HAS_WINDOWS {
+        let word = if flags & HAS_WINDOWS != 0 { RECORDS_WORD } else { 0 };
+        let known = CHECKPOINT_REQUESTED | HAS_VOTE_TABLE | release | word;
+        if flags & !known != 0 || release == HAS_WINDOWS {
             return Err(DecodeError::UnknownTag(flags));
         }
         Ok(Self {
@@ -131,6 +137,7 @@ impl Decode for Block {
             checkpoint_requested: flags & CHECKPOINT_REQUESTED != 0,
             seed: (flags & HAS_SEED != 0).then(|| reader.read()).transpose()?,
             predates_windows: release == HAS_SEED,
+            records_word: flags & RECORDS_WORD != 0,
             recovery_nonces: reader.list(MAX_MEMBERS)?,
             items: if flags & HAS_VOTE_TABLE != 0 {
                 read_table_and_items(reader)?
@@ -206,6 +213,7 @@ impl Block {
         let flags = u8::from(self.checkpoint_requested) * CHECKPOINT_REQUESTED
             + u8::from(self.seed.is_some()) * HAS_SEED
             + u8::from(!self.is_of_earlier_release()) * HAS_WINDOWS
+            + u8::from(self.records_word) * RECORDS_WORD
             + more_flags;
         (self.parent, self.height, self.view, self.time_ms, flags).encode(out);
         self.seed.inspect(|seed| seed.encode(out));

@@ -124,6 +124,9 @@ impl LedgerState {
                 }
             }
         }
+        if block.records_word {
+            execution.record_operators_word();
+        }
         // A replica that has just started may have no checkpoint to serve, so it is given one.
         if !block.recovery_nonces.is_empty() {
             execution.mark_dirty();

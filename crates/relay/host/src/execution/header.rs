@@ -26,6 +26,12 @@ impl<T: Encode> BlockExecution<'_, T> {
         self.host.dirty = true;
     }
 
+    /// Records that the ledger goes on by its operator's word, and makes the validators see that.
+    pub fn record_operators_word(&mut self) {
+        self.events.push(Event::Vouched { after: self.host.header.height });
+        self.mark_dirty();
+    }
+
     /// Ends the block. Its `digest` must cover its contents and its parent's digest.
     ///
     /// It is a checkpoint if it ends an epoch or begins an era, or if one is requested and there is
