@@ -13,7 +13,7 @@ notarized block, or at the first sealed block after a gap, which catch-up asks t
 empty ones. The proof of a handover or of an era's first header is not skipped until the ledger's state holds it.
 
 **Tests.** `a_chain_of_over_256_blocks_that_is_decided_at_once_reaches_the_replica_that_was_down`, its sibling with 100 blocks,
-`a_replica_holds_a_bounded_amount_of_undecided_blocks` and `a_block_whose_finality_proof_was_skipped_reaches_the_replica_that_was_down` in the node's `nemesis` tests, and
+`a_replica_holds_a_bounded_amount_of_undecided_blocks` and `a_block_whose_signatures_were_withheld_reaches_the_replica_that_was_down` in the node's `nemesis` tests, and
 `testing/e2e/tests/skipped_handover_proof.rs`.
 
 **A remainder that the simulation found.** Seed 5,000,863 of the [absences](bug-simulation-absences.md) halted a ledger for good with a chain of exactly 258 blocks. A full batch

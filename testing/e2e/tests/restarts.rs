@@ -173,7 +173,6 @@ fn a_ledger_that_boots_an_hour_fast_keeps_the_right_time_and_its_receipts() {
     assert!(!health(workspace).contains("clock"));
 }
 
-/// A replica that catches up skips the missing finality proofs of blocks beyond the retention.
 #[test]
 fn a_replica_that_was_down_for_longer_than_the_retention_serves_its_blocks_without_a_gap() {
     play(

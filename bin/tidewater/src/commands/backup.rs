@@ -111,7 +111,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
             ),
             _ if backup.lacks_history => format!(
                 "Ledger {name} is copied up to {newest}, but its store has yet to fetch older \
-                 history. Let this host's replica run until it is ready, or back up another host."
+                 history or receipts. Let this host's replica run until it is ready, or back up another host."
             ),
             _ => format!("Ledger {name} is copied and verified, up to {newest}."),
         }

@@ -235,6 +235,8 @@ impl ReplicaDiagnostics {
             word_is_barred,
             loss_statement,
             waiting_at,
+            single_copy: _,
+            has_mirror: _,
         } = reply;
         let lost = lost.and_then(|it| self.verify_loss(ledger, it, lost_committee));
         let has_problem = lost.is_some()

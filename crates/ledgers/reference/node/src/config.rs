@@ -26,11 +26,14 @@ pub struct Config {
     pub key: PathBuf,
     /// The data directory.
     pub data: PathBuf,
-    // Lets a ledger of one replica lose a disk and no block. It is off because it doubles the writes,
-    // and a ledger of four has four copies. Turn it on for a ledger of one. See
-    // journal/decisions/backup-and-restore.md.
+    // Lets a replica lose a disk and no block. It is off because it doubles the writes, and replicas on
+    // four hosts are four copies. Turn it on if one host has most of a ledger's replicas. See
+    // journal/decisions/failure-domains.md.
     /// A folder on another volume, to which the store is written as well.
     pub mirror: Option<PathBuf>,
+    /// The owner's declaration that the ledger may have all its copies in one failure domain.
+    #[serde(default)]
+    pub single_copy: bool,
     /// The listen address for nodes and listed clients.
     pub listen: SocketAddr,
     /// The address at which other nodes reach this one, once it has moved (docs/operating/moving.md).

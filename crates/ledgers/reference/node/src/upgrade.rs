@@ -109,7 +109,7 @@ fn replay(mut config: LedgerConfig, store: &Store) -> Result<Vec<CommitteeChange
     let (first, last) = (store.snapshot_height().unwrap_or_default(), store.committed());
     // A quorum has executed a sealed block. Each of them has this snapshot, a later one, or fails the
     // check below, so a replica with an older one is outvoted.
-    if store.first_unsealed() <= first {
+    if store.first_unsealed() <= first && store.finality(first)?.found().is_none() {
         return Err(UpgradeError::UnfinishedSnapshot(first));
     }
     // A replica would take a block that it cannot decode for damage, and no peer could repair that.

@@ -37,6 +37,11 @@ impl Store {
         Ok(!current.lanes().iter().all(|lane| lane.is_archived_back_to(old_ms)))
     }
 
+    /// Whether a block lacks its finality proof although a later one has its own. It then has no receipts.
+    pub fn lacks_proofs(&self) -> bool {
+        self.oldest_without_gap() > self.oldest()
+    }
+
     /// Fails unless every kept block, and every kept page of every lane, can be found. Nothing may
     /// prune the store meanwhile.
     pub fn check_complete(&self) -> Result<()> {

@@ -31,11 +31,11 @@ impl Store {
         self.current().history.view().first_unsealed
     }
 
-    /// The oldest height from which the finality proofs have no gap. A replica that was far behind
-    /// may have skipped the proofs of blocks that were older than the retention period.
+    /// The oldest height from which the finality proofs have no gap. An earlier release skipped the
+    /// proofs of some old blocks, and they are missing until the replica has collected them.
     pub fn oldest_without_gap(&self) -> Height {
         let view = self.current().history.view();
-        view.oldest().max(view.after_gap)
+        if view.first_unsealed < view.after_gap { view.after_gap } else { view.oldest() }
     }
 
     /// Why a committed height has no finality proof: it was skipped, or is yet to come.

@@ -252,6 +252,11 @@ impl Store {
         *self.extra_retention_ms.lock()
     }
 
+    /// Whether every write goes to a mirror as well.
+    pub fn has_mirror(&self) -> bool {
+        self.root.disk().has_mirror()
+    }
+
     /// The retention period of the history.
     pub fn retention_ms(&self) -> u64 {
         self.options.retention_ms

@@ -28,7 +28,7 @@ pub struct Backup {
     /// The newest block that is known to have existed when the copy began, on this host or another.
     #[serde(skip)]
     pub wanted: Position,
-    /// Whether its replica had yet to fetch older data that the ledger retains.
+    /// Whether its replica had yet to fetch finality proofs, or older data that the ledger retains.
     pub lacks_history: bool,
     /// How many ledgers the network had at the copy's newest block.
     #[serde(skip)]
@@ -77,7 +77,7 @@ impl LedgerCopies {
                     known = known.max(self.newest_quarantined(&folder).unwrap_or_default());
                     if let Ok(Some(copy)) = self.read(&folder).map_err(&mut pass_over) {
                         known = known.max(copy.newest);
-                        let is_whole = has_finished || !self.lacks_past(&copy, config);
+                        let is_whole = self.is_whole(&copy, config, has_finished);
                         sources.push((copy, is_whole));
                     }
                 }
@@ -118,10 +118,14 @@ impl LedgerCopies {
         Err(failure)
     }
 
-    /// See [`Store::lacks_past`]. Damage is left for the verification to report.
-    fn lacks_past(&self, copy: &StoreCopy, config: &Config) -> bool {
+    /// Whether `copy` has every kept block's receipts, and the older data that its replica should
+    /// retain, which it has if its backfill `has_finished`. Damage is left for the verification to report.
+    fn is_whole(&self, copy: &StoreCopy, config: &Config, has_finished: bool) -> bool {
         let keep_bytes = config.last_keep_bytes();
-        let open = |disk| Store::open(disk, Options { keep_bytes, ..self.options });
-        copy.files.copy_on_write().and_then(open).and_then(|it| it.lacks_past()).unwrap_or(false)
+        let lacks = |disk| {
+            let store = Store::open(disk, Options { keep_bytes, ..self.options })?;
+            Ok(store.lacks_proofs() || (!has_finished && store.lacks_past()?))
+        };
+        !copy.files.copy_on_write().and_then(lacks).unwrap_or(false)
     }
 }

@@ -2,7 +2,8 @@
 //! signatures are the block's finality proof (protocol.md, section 4).
 //!
 //! Blocks are published in order, each only with its proof. A header is a function of the chain, so
-//! a replica that lost its disk signs the same header again. Lost signatures are requested again.
+//! a replica that lost its disk signs the same header again. Lost signatures are requested again,
+//! and [`crate::sync::missing_proofs`] gets those on headers that the peers have pruned.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -12,7 +13,6 @@ use tidewater_ledger_state::{Block, ExecutedBlock, LedgerState, ScheduledRecover
 use tidewater_protocol::{Height, Signature, SignedHeader, VerifiedHeader};
 use tokio::sync::mpsc;
 
-use crate::clock::LedgerClock;
 use crate::error::FatalError;
 use crate::ledger::Ledger;
 use crate::oldest_revision::OldestRevision;
@@ -46,7 +46,7 @@ pub enum SealerInput {
     Restored(Height),
     /// A peer's signature on the header at a height.
     Signature(u16, Height, Signature),
-    /// A complete finality proof, which a peer sent in response to a resent signature.
+    /// A complete finality proof, not yet verified.
     Proof(Box<SignedHeader>),
 }
 
@@ -54,7 +54,6 @@ pub struct Sealer {
     ledger: Arc<Ledger>,
     progress: Arc<Progress>,
     peers: Peers,
-    clock: LedgerClock,
     workers: Workers,
     oldest_revision: OldestRevision,
     waiting: VecDeque<DurableBlock>,
@@ -66,12 +65,11 @@ impl Sealer {
         ledger: Arc<Ledger>,
         progress: Arc<Progress>,
         peers: Peers,
-        clock: LedgerClock,
         workers: Workers,
         oldest_revision: OldestRevision,
     ) -> Self {
         let (waiting, signatures) = Default::default();
-        Self { ledger, progress, peers, clock, workers, oldest_revision, waiting, signatures }
+        Self { ledger, progress, peers, workers, oldest_revision, waiting, signatures }
     }
 
     pub async fn run(
@@ -161,9 +159,6 @@ impl Sealer {
         while let Some(mut durable) = self.waiting.pop_front() {
             let is_live = durable.proof.is_none();
             let Some(finality) = durable.proof.take().or_else(|| self.assemble(&durable)) else {
-                if self.may_skip_proof(&durable) {
-                    continue;
-                }
                 self.waiting.push_front(durable);
                 break;
             };
@@ -189,27 +184,6 @@ impl Sealer {
             }
         }
         Ok(())
-    }
-
-    /// Whether to skip a block's proof, which the peers may have pruned. This is allowed if the
-    /// block is older than the retention period, and a later block's proof shows that it is final.
-    /// The proof of a handover or of an era's first header is awaited until the state holds it.
-    fn may_skip_proof(&self, durable: &DurableBlock) -> bool {
-        let horizon_ms = self.ledger.store.horizon_ms(self.clock.time_ms());
-        durable.executed.header.time_ms <= horizon_ms
-            && self.waiting.iter().any(|later| later.proof.is_some())
-            && !self.is_awaited_by_state(durable.block.height)
-    }
-
-    /// Whether the state must keep the proof at `height` for ever, and does not have it yet.
-    fn is_awaited_by_state(&self, height: Height) -> bool {
-        let state = self.ledger.state.read();
-        let relay = state.relay_state();
-        let handovers = relay.epoch_changes().iter().map(|it| (&it.header, &it.signed_header));
-        let recoveries = relay.recoveries().iter().map(|it| (&it.header, &it.signed_header));
-        handovers
-            .chain(recoveries)
-            .any(|(header, proof)| header.height == height && proof.is_none())
     }
 
     /// Assembles a finality proof. It batch-verifies a quorum of signatures, and checks them one by

@@ -7,7 +7,9 @@ use bytes::Bytes;
 use tidewater_ledger_rpc::Class;
 use tidewater_ledger_state::Block;
 use tidewater_ledger_store::state_sync;
-use tidewater_protocol::{Digest, Era, Height, LedgerId, Signature, SignedHeader, canonical};
+use tidewater_protocol::{
+    Digest, Era, Header, Height, LedgerId, Signature, SignedHeader, canonical,
+};
 
 pub use crate::p2p::compact_block::CompactBlock;
 use crate::view::View;
@@ -73,6 +75,9 @@ pub enum PeerRequest {
     /// Requests signatures on the headers at these heights, under the peer's current key. It may find
     /// them in the inbox archive of this source.
     Signatures(Vec<Height>, Option<LedgerId>),
+    /// Requests signatures on consecutive headers, oldest first. The peer must store the last one, or
+    /// have made this signature on it. The response is [`PeerResponse::Signatures`].
+    SignAncestors(Vec<Header>, Option<Signature>),
 }
 
 /// The response to the [`PeerRequest`] variant of the same name.
@@ -130,7 +135,8 @@ canonical!(struct Status {
     has_current_store, keep_bytes
 });
 canonical!(enum PeerRequest {
-    0 => Status(nonce), 1 => StateSync(request), 2 => Signatures(heights, source)
+    0 => Status(nonce), 1 => StateSync(request), 2 => Signatures(heights, source),
+    3 => SignAncestors(headers, signed)
 });
 canonical!(enum PeerResponse {
     0 => Status(status), 1 => StateSync(response), 2 => Signatures(all)

@@ -47,6 +47,8 @@ impl Diagnostics for Replica {
             has_current_store: self.progress.has_current_store(),
             unproven: refusal == Some(RestartRefusal::Unproven),
             voting: self.progress.is_voting(),
+            single_copy: self.single_copy,
+            has_mirror: self.store().has_mirror(),
             ..report_loss(self, lost)
         }))
     }

@@ -133,5 +133,8 @@ fn a_skipped_proof_counts_as_pruned_and_still_does_after_a_restart() {
         assert_eq!(store.oldest_without_gap(), Height(5));
         let reasons = [4, 7].map(|height| store.missing_proof::<()>(Height(height)));
         assert_eq!(reasons, [Lookup::Pruned, Lookup::NotYet]);
+        assert!(store.lacks_proofs());
+        [4, 3].iter().for_each(|&height| store.seal(&step(height).finality).unwrap());
+        assert!(!store.lacks_proofs() && store.oldest_without_gap() == Height(1));
     }
 }
