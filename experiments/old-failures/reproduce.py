@@ -36,6 +36,7 @@ LOAD = """network = { ledgers = 2, validators = 4, relayers = 1 }
 traffic.accounts = 200
 phase = [{ name = "beyond a snapshot", seconds = 25, rate = 10000 }]"""
 SHORT_RETENTION = """accounts = 200
+single_copy = true
 retention_s = 1
 parameters.snapshot_ms = 500
 [[host]]

@@ -59,7 +59,7 @@ class Network:
         self.ports = iter(range(first + 2 * len(nodes), first + PORTS, 2))
         host = f'name = "local"\naddress = "127.0.0.1"\nfirst_port = {first}\nnodes = {nodes}'
         settings = f"rules = {rules}\n" if rules else ""
-        settings += f"open = true\naccounts = {self.size.accounts}\n[parameters]\nrecovery_delay_ms = 0"
+        settings += f"single_copy = true\nopen = true\naccounts = {self.size.accounts}\n[parameters]\nrecovery_delay_ms = 0"
         settings += "\n[parameters.limits]\nbytes_per_s = 4_194_304\nfuel_per_s = 8_000_000"  # What the plays exceed.
         (self.folder / "topology.toml").write_text(f"{settings}\n[[host]]\n{host}\n")
         await self.command("init", self.folder / "topology.toml")

@@ -11,6 +11,7 @@ mod consent;
 mod deadline;
 mod era_recovery;
 mod evm_ledger;
+mod failure_domains;
 mod governance;
 mod host_ledgers;
 mod http_listener;

@@ -16,5 +16,5 @@ pub fn placement(address: &str) -> Result<Placement, &'static str> {
         _ => Ipv4Addr::UNSPECIFIED.into(),
     };
     let metrics = (Ipv4Addr::LOCALHOST, port + 1).into();
-    Ok(Placement { address: address.into(), listen: (listen, port).into(), metrics })
+    Ok(Placement { address: address.into(), listen: (listen, port).into(), metrics, mirror: None })
 }

@@ -304,7 +304,8 @@ fn text_of(workspace: &Workspace, line: &str) -> String {
 #[test]
 fn init_shows_the_cap_in_the_units_of_each_asset() {
     let workspace = Workspace::new();
-    let topology = "accounts = 2\nparameters.limits.cap = 50000\n[[host]]\nname = 'a'\n\
+    let topology = "single_copy = true\naccounts = 2\nparameters.limits.cap = 50000\n\
+                    [[host]]\nname = 'a'\n\
                     address = '127.0.0.1'\nnodes = ['ledger/0/0', 'ledger/1/0', 'validator/0']";
     std::fs::write(workspace.path("topology.toml"), topology).unwrap();
     let said = text_of(&workspace, "init topology.toml");

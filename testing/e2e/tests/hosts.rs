@@ -27,6 +27,7 @@ fn workspace(scenario: &str) -> Workspace {
         )
     };
     let topology = [
+        "single_copy = true\n".into(),
         host("north", port, "'ledger/0/0', 'validator/0..1', 'relayer/0'"),
         host("south", port + 8, "'ledger/1/0', 'validator/2..3', 'relayer/1'"),
         host("load-0", port, ""),

@@ -87,6 +87,7 @@ fn two_hosts_make_one_network_though_one_operator_keeps_its_keys_to_itself() {
     fs::write(workspace.path("accounts.keys"), owner.0).unwrap();
     let topology = format!(
         "accounts = 20
+         single_copy = true
          [[host]]
          name = 'ours'
          address = '127.0.0.1'

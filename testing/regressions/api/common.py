@@ -109,6 +109,7 @@ class Net:
             [*(nodes or [f"ledger/0..{ledgers - 1}/0..3"]), "validator/0..3", "relayer/0"]
         )
         (self.root / "topology.toml").write_text(
+            "single_copy = true\n"
             f"accounts = {20 * ledgers}\n{top}\n[parameters]\ncheckpoint_ms = 100\n{tables}\n"
             f'[[host]]\nname = "local"\naddress = "127.0.0.1"\nnodes = {nodes}\n'
         )

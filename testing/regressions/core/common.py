@@ -78,6 +78,7 @@ class Net:
         ]
         (self.root / "logs").mkdir()
         (self.root / "topology.toml").write_text(
+            "single_copy = true\n"
             f"accounts = {100 * ledgers}\n{top}\n[parameters]\ncheckpoint_ms = 100\n{parameters}\n"
             "[[host]]\nname = 'local'\naddress = '127.0.0.1'\nfirst_port = 7100\n"
             f"nodes = {nodes}\n{tail}\n"
@@ -247,6 +248,7 @@ class Net:
             name,
             "--accounts",
             100,
+            "--single-copy",
             "--address",
             *(f"127.0.0.1:{7400 + 10 * number + 2 * it}" for it in range(4)),
         )

@@ -17,6 +17,7 @@ ANVIL = (
 )
 TOPOLOGY = """
 accounts = 20
+single_copy = true
 [[host]]
 name = "local"
 address = "127.0.0.1"

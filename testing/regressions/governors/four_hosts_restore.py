@@ -17,7 +17,7 @@ HOST = "[[host]]\nname = '{}'\naddress = '127.0.0.1'\nfirst_port = {}\nnodes = {
 
 def play(net):
     others = ["ledger/1/0..3", "validator/0..3", "relayer/0"]
-    topology = "accounts = 200\n[parameters]\ncheckpoint_ms = 100\n"
+    topology = "single_copy = true\naccounts = 200\n[parameters]\ncheckpoint_ms = 100\n"
     topology += f"[parameters.limits]\ncap = {10**12}\n" + HOST.format("local", 3000, others)
     topology += "".join(HOST.format(f"h{n}", 3100 + 10 * n, [f"ledger/0/{n}"]) for n in range(4))
     (net.root / "topology.toml").write_text(topology)

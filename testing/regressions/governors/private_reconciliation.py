@@ -18,6 +18,7 @@ def start(net):
     first = next(it for it in starts if all(map(is_free, range(it, it + 125))))
     nodes = ["ledger/0..1/0..3", "ledger/2/0", "database/2", "validator/0..3", "relayer/0"]
     (net.root / "topology.toml").write_text(
+        "single_copy = true\n"
         "accounts = 300\n[parameters]\ncheckpoint_ms = 100\n[ledger.2]\nkind = 'postgres'\n"
         f"[[host]]\nname = 'local'\naddress = '127.0.0.1'\nfirst_port = {first}\nnodes = {nodes}\n"
     )

@@ -85,7 +85,7 @@ def start(net):
     london = "'ledger/0/0', 'database/0'" if IS_DATABASE else "'ledger/0/0..3'"
     (net.root / "topology.toml").write_text(
         "rules = 1\n" * bool(SWITCH)
-        + f"open = true\naccounts = 200\nretention_s = {RETENTION_S}\n[parameters]\ncheckpoint_ms = 100\nsnapshot_ms = 1000\n[parameters.limits]\ncap = {10**12}\nbytes_per_s = {64 << 20}\n"
+        + f"single_copy = true\nopen = true\naccounts = 200\nretention_s = {RETENTION_S}\n[parameters]\ncheckpoint_ms = 100\nsnapshot_ms = 1000\n[parameters.limits]\ncap = {10**12}\nbytes_per_s = {64 << 20}\n"
         + "[ledger.0]\nkind = 'postgres'\n" * IS_DATABASE
         + f"[[host]]\nname = 'local'\naddress = '127.0.0.1'\nfirst_port = {first}\nnodes = [{london}, 'ledger/1/0..3', 'validator/0..3', 'relayer/0']\n")
     net.run("init", "topology.toml")

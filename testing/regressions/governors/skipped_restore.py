@@ -41,6 +41,7 @@ def play(net):
 
 def start(net):
     (net.root / "topology.toml").write_text(
+        "single_copy = true\n"
         f"accounts = 300\nkeep_bytes = 0\nretention_s = 5\n[parameters]\ncheckpoint_ms = 100\nsnapshot_ms = 1000\nrecovery_delay_ms = 1000\n[parameters.limits]\nbytes_per_s = {64 << 20}\n"
         "[[host]]\nname = 'local'\naddress = '127.0.0.1'\nfirst_port = 3000\nnodes = ['ledger/0..2/0..3', 'validator/0..3', 'relayer/0']\n")
     net.run("init", "topology.toml")

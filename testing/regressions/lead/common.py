@@ -155,6 +155,7 @@ class Net:
             "relayer/0",
         ]
         (self.root / "topology.toml").write_text(
+            "single_copy = true\n"
             f"accounts = {accounts * len(replicas)}\n{top}\n[parameters]\n"
             f"checkpoint_ms = {checkpoint_ms}\n{tables}\n"
             f"[[host]]\nname = 'local'\naddress = '127.0.0.1'\nfirst_port = 7100\nnodes = {nodes}\n"

@@ -139,6 +139,7 @@ class Net:
             *extra,
         ]
         (self.root / "topology.toml").write_text(
+            "single_copy = true\n"
             f"accounts = {20 * ledgers}\n{top}\n[parameters]\ncheckpoint_ms = 100\n{parameters}\n"
             f"{tables}\n"
             f"[[host]]\nname = 'local'\naddress = '127.0.0.1'\nfirst_port = 7100\nnodes = {nodes}\n"

@@ -28,6 +28,7 @@ def play(net):
         "ledger",
         "candidate",
         "madrid",
+        "--single-copy",
         "--address",
         *addresses,
         "--governors",

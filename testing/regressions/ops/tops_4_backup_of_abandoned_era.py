@@ -16,6 +16,7 @@ from common import CONTROL, main, need, until
 
 def play(net):
     (net.root / "topology.toml").write_text("""accounts = 40
+single_copy = true
 [parameters]
 checkpoint_ms = 100
 [[host]]

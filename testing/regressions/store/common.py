@@ -108,6 +108,8 @@ class Net:
         """Two ledgers, london and frankfurt, four validators and a relayer."""
         self.replicas = replicas
         nodes = [f"ledger/0..1/0..{replicas - 1}", "validator/0..3", "relayer/0"]
+        if os.environ.get("TIDEWATER_OLD_BIN") != BIN:
+            top = f"single_copy = true\n{top}"
         (self.root / "topology.toml").write_text(
             f"accounts = 80\n{top}\n[parameters]\ncheckpoint_ms = 100\nsnapshot_ms = 1000\n"
             "recovery_delay_ms = 1000\n"

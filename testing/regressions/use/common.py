@@ -105,6 +105,7 @@ class Network:
         topology = folder.with_suffix(".toml")
         topology.write_text(f"""
             accounts = 20
+            {"single_copy = true" if os.environ.get("TIDEWATER_OLD_BIN") != BIN else ""}
             [parameters]
             checkpoint_ms = 200
             [[host]]

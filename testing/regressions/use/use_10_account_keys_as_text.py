@@ -13,6 +13,7 @@ from common import BIN, CONTROL, Bug, main, run
 
 TOPOLOGY = """
 accounts = 20
+single_copy = true
 [[host]]
 name = "one"
 address = "127.0.0.1"

@@ -12,6 +12,7 @@ from common import BIN, CONTROL, Bug, Network, main, run, stop
 
 TOPOLOGY = """
 accounts = 20
+single_copy = true
 [parameters]
 checkpoint_ms = 200
 [[host]]

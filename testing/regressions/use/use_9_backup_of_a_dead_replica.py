@@ -13,6 +13,7 @@ from common import BIN, CONTROL, Bug, Network, main, run, spawn
 
 TOPOLOGY = """
 accounts = 20
+single_copy = true
 [parameters]
 checkpoint_ms = 200
 [[host]]

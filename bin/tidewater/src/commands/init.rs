@@ -7,7 +7,8 @@ use std::process::ExitCode;
 
 use serde_json::json;
 use tidewater_cli::Output;
-use tidewater_deploy::Topology;
+use tidewater_deploy::{Kind, Topology};
+use tidewater_net::NodeName;
 
 use crate::network_dir::NetworkDirArg;
 
@@ -70,6 +71,19 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<ExitCode> {
     )?;
     if cap > parameters.opening_balance {
         text += "That is more than an account's opening balance: check `[parameters.limits]` in the topology.\n";
+    }
+    for plan in &topology.hosts {
+        let is_replica = |name: &NodeName| matches!(name, NodeName::Replica(id, _) if topology.ledger(*id).kind == Kind::Reference);
+        let mirrors = plan.nodes.iter().filter(|(name, _)| is_replica(name));
+        let mirrors = mirrors.flat_map(|(_, it)| &it.mirror).map(|it| it.display().to_string());
+        let mirrors = Vec::from_iter(mirrors).join(" ");
+        if !mirrors.is_empty() {
+            writeln!(
+                text,
+                "\nOn {}, mount the mirrors' volume, and run:\n  mkdir -p {mirrors}",
+                plan.name
+            )?;
+        }
     }
     text += "\nCopy each host's directory to that host only, preserving file modes (`rsync -a`), and run there:\n";
     text += "  tidewater up --host NAME --dir DIRECTORY";

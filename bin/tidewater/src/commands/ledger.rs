@@ -57,6 +57,9 @@ struct CandidateArgs {
     /// next port [default: free ports on loopback]
     #[arg(long, value_name = "HOST:PORT", value_parser = placement, num_args = 1..)]
     address: Vec<Placement>,
+    /// Accept that all copies of the ledger are in one failure domain, whose loss ends it
+    #[arg(long)]
+    single_copy: bool,
     /// The public keys of its governors [default: three from the faucet]
     #[arg(long, value_name = "KEY", num_args = 2..)]
     governors: Option<Vec<VerifyingKey>>,
@@ -127,7 +130,7 @@ fn candidate(args: CandidateArgs, dir: &NetworkDir, out: Output) -> Result<()> {
         database,
         socket,
         chain,
-        single_copy: is_local,
+        single_copy: is_local || args.single_copy,
         governors,
         governor_quorum,
         account_keys,

@@ -19,6 +19,7 @@ use tidewater_protocol::{CommitteeChange, Digest, LedgerId};
 use tidewater_validator::ConvertedLog;
 
 use super::postgres::read_url_file;
+use crate::failure_domains;
 use crate::network_dir::NetworkDirArg;
 
 #[derive(clap::Args)]
@@ -63,6 +64,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
             Err(error) => problems.push(format!("{name}: {error:#}")),
         }
     }
+    problems.extend(failure_domains::check_upgrade(&host, dir.network())?);
     ensure!(
         problems.is_empty(),
         "this host cannot be upgraded yet, and nothing was changed:\n{}",
@@ -82,6 +84,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         for file in [dir.network_path(), host.network_path()] {
             list_changes(&file, &earlier_changes)?;
         }
+        failure_domains::declare_local_network(&host)?;
         // A database's conversion is the likeliest to fail, so it precedes the others.
         passed.sort_by_key(|(_, it)| !matches!(it, Checked::Database(_)));
         for (name, checked) in passed {

@@ -188,6 +188,7 @@ impl Host {
                 }
                 node_config::agent_text(id, plan, placement, settings)
             }
+            NodeName::Replica(..) => node_config::replica_text(name, plan, placement, settings),
             _ => node_config::text(name, placement, settings),
         };
         files::write(&self.config(name), text)

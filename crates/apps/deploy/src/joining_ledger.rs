@@ -10,13 +10,14 @@ use tidewater_protocol::{Digest, LedgerId, VerifyingKey};
 
 use crate::account_keys;
 use crate::error::{Error, Result};
+use crate::failure_domains::check_failure_domains;
 use crate::faucet::Faucet;
 use crate::files;
 use crate::layout::{NETWORK_FILE, governor_key};
 use crate::network_dir::NetworkDir;
 use crate::node_config::ReplicaSettings;
 use crate::node_keys::PublicKeys;
-use crate::topology::{Kind, LedgerPlan, Placement};
+use crate::topology::{Kind, LedgerPlan, MAX_ACCOUNTS, Placement};
 
 /// The settings of a ledger that is to join.
 pub struct JoiningLedger {
@@ -71,6 +72,19 @@ impl JoiningLedger {
         let (kind, has_replicas) = (self.plan.kind, self.plan.kind.has_replicas());
         if !has_replicas && names.len() != 1 {
             return Err(Error::Invalid(format!("a {kind} ledger has one agent: give one address")));
+        }
+        if kind == Kind::Reference && !self.plan.single_copy {
+            let machines = self.placements.iter().map(Placement::machine);
+            check_failure_domains(names.len(), machines).map_err(|error| {
+                Error::Invalid(format!(
+                    "{} has one failure domain: {error}. Put its replicas on more machines. To accept \
+                     that this loss ends the ledger, or to give them mirrors later, add --single-copy",
+                    self.name
+                ))
+            })?;
+        }
+        if has_replicas && self.accounts > MAX_ACCOUNTS {
+            return Err(Error::Invalid(format!("a ledger has at most {MAX_ACCOUNTS} accounts")));
         }
         let account_keys = if has_replicas { self.account_keys(dir)? } else { Vec::new() };
         let governors = self.governors(dir)?;

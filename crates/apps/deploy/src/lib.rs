@@ -9,6 +9,7 @@ mod account_keys;
 mod chain;
 mod database;
 mod error;
+mod failure_domains;
 mod faucet;
 mod files;
 mod host;
@@ -27,6 +28,7 @@ mod temporary_process;
 mod topology;
 
 pub use error::{Error, Result};
+pub use failure_domains::{TooFewCopies, check_failure_domains};
 pub use faucet::Faucet;
 pub use host::{Host, HostLock};
 pub use host_runner::HostRunner;
@@ -39,5 +41,6 @@ pub use node_keys::PublicKeys;
 pub use process_tree::children;
 pub use supervisor::{Exit, Launch, Supervisor};
 pub use topology::{
-    AssetPlan, DEFAULT_RULES, HostPlan, Kind, LOCAL, LedgerPlan, Names, Placement, Shape, Topology,
+    AssetPlan, DEFAULT_RULES, HostPlan, Kind, LOCAL, LedgerPlan, MAX_ACCOUNTS, Names, Placement,
+    Shape, Topology,
 };

@@ -11,7 +11,7 @@ use crate::layout::{
 };
 use crate::topology::{LedgerPlan, Placement};
 
-/// The line with which an agent accepts a store that has no second copy.
+/// The line with which a ledger's owner accepts that it has one failure domain.
 pub const SINGLE_COPY: &str = "single_copy = true";
 
 /// The topology's settings that apply to every replica.
@@ -63,6 +63,18 @@ pub fn text(name: NodeName, placement: &Placement, settings: ReplicaSettings) ->
     }
     lines.push(quoted("metrics", &placement.metrics));
     lines.join("\n") + "\n"
+}
+
+/// The configuration of a reference ledger's replica.
+pub fn replica_text(
+    name: NodeName,
+    plan: &LedgerPlan,
+    placement: &Placement,
+    settings: ReplicaSettings,
+) -> String {
+    let mirror = placement.mirror.as_ref().map(|folder| quoted("mirror", &folder.display()));
+    let lines = mirror.into_iter().chain(plan.single_copy.then(|| SINGLE_COPY.into()));
+    lines.fold(text(name, placement, settings), |text, line| text + &line + "\n")
 }
 
 /// The configuration of a ledger's agent. It has no `data`, because an agent has no disk of its own.

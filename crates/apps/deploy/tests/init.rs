@@ -12,6 +12,7 @@ use tidewater_protocol::LedgerId;
 const SMALL: Shape = Shape { ledgers: 2, replicas: 4, validators: 4, relayers: 1, accounts: 9 };
 
 const TWO_HOSTS: &str = "accounts = 10
+single_copy = true
 [[host]]
 name = 'a'
 address = 'a.example.net'
@@ -173,17 +174,43 @@ fn a_mistake_in_a_topology_is_named() {
     for (right, wrong, complaint) in [
         ("validator/2..3", "validator/3", "a validator/3 but no validator/2"),
         ("validator/2..3", "validator/1..3", "validator/1 is on both a and b"),
-        ("validator/2..3", "validators/2", "line 9"),
+        ("validator/2..3", "validators/2", "line 10"),
         ("ledger/1/0..3", "relayer/1", "at least two ledgers"),
         ("name = 'b'", "name = '../b'", "cannot name a host"),
         ("2001:db8::2", "a.example.net", "two nodes are at a.example.net:7100"),
         ("a.example.net", "a.example.net:80", "with no port"),
         ("a.example.net", "", "`address` must be a name or an IP"),
         ("accounts", "acounts", "unknown field"),
+        ("accounts = 10", "accounts = 1000000000000000", "at most 100000000"),
+        ("accounts = 10", "ledger.0.accounts = 1000000000000000", "at most 100000000"),
+        ("ledger/1/0..3", "ledger/0..65535/0..65535", "names more than 65536 nodes"),
+        ("name = 'b'", "name = 'b'\nmirrors = 'second'", "must be an absolute path"),
     ] {
         let error = topology(folder.path(), &TWO_HOSTS.replace(right, wrong)).unwrap_err();
         assert!(error.to_string().contains(complaint), "{wrong}: {error}");
     }
+}
+
+#[test]
+fn a_ledger_on_one_machine_needs_mirrors_or_its_owners_word() {
+    let folder = tempfile::tempdir().unwrap();
+    let undeclared = TWO_HOSTS.replace("single_copy = true\n", "");
+    let refusal = |text: &str| topology(folder.path(), text).unwrap_err().to_string();
+    let error = refusal(&undeclared);
+    assert!(error.contains("write `single_copy = true` under [ledger.0]"), "{error}");
+    let mirrored = undeclared.replace("name = 'a'", "name = 'a'\nmirrors = '/mnt/second'");
+    assert!(refusal(&mirrored).contains("ledger 1 has one failure domain"));
+
+    let text = format!("{mirrored}[ledger.1]\nsingle_copy = true");
+    let dir = init(&topology(folder.path(), &text).unwrap(), folder.path()).unwrap();
+    let config = |host, node: &str| {
+        let path = dir.host(host).unwrap().config(node.parse().unwrap());
+        std::fs::read_to_string(path).unwrap().parse::<toml::Table>().unwrap()
+    };
+    let (first, second) = (config("a", "ledger/0/2"), config("b", "ledger/1/2"));
+    assert_eq!(first["mirror"].as_str(), Some("/mnt/second/ledger-0-2"));
+    assert_eq!(second["single_copy"].as_bool(), Some(true));
+    assert!(!first.contains_key("single_copy") && !second.contains_key("mirror"));
 }
 
 #[test]

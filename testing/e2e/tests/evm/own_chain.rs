@@ -26,6 +26,7 @@ fn init(rpc: SocketAddr) -> (Workspace, String) {
     let (workspace, first_port) = (Workspace::new(), driver::free_run_of_ports(shape));
     let topology = format!(
         "accounts = 20
+         single_copy = true
          ledger.0 = {{ kind = 'evm', chain = {{ rpc = 'http://{rpc}/secret', chain_id = {CHAIN_ID}, finality = 'latest' }} }}
          ledger.1.max_clock_skew_ms = 600_000
          [[host]]

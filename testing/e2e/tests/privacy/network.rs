@@ -40,6 +40,7 @@ impl PrivateNetwork {
             });
         let topology = format!(
             "accounts = 300
+             single_copy = true
              [[host]]
              name = 'local'
              address = '127.0.0.1'

@@ -52,7 +52,11 @@ impl Join {
         let joining = JoiningLedger {
             id: ledger,
             name: LedgerInfo::default_name(ledger),
-            plan: LedgerPlan { kind, ..LedgerPlan::default() },
+            plan: LedgerPlan {
+                kind,
+                single_copy: kind == Kind::Reference,
+                ..LedgerPlan::default()
+            },
             accounts: scenario.unrecorded_accounts().end,
             placements: JoiningLedger::local_placements(if kind.has_replicas() {
                 scenario.network.replicas

@@ -40,7 +40,7 @@ pub struct LocalNetworkArgs {
     relayers: Option<u16>,
 
     /// The number of funded accounts, over all ledgers. An EVM ledger has at most 1000 [default: 2000000]
-    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..=100_000_000))]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..=tidewater_deploy::MAX_ACCOUNTS))]
     accounts: Option<u64>,
 
     /// The checkpoint interval [default: 40, or longer on a machine with fewer than 20 cores]

@@ -212,8 +212,9 @@ impl Up {
         let external = ExternalLedgers::of(network, host)?;
         text += &external.to_string();
         let has = |kind| network.file().ledgers[..2].iter().any(|it| it.kind == kind);
-        let tips: &[_] = match self.args.host {
-            Some(_) => &["nodes", "lanes"],
+        let nodes = self.args.host.as_ref().map(|name| format!("nodes --host {name}"));
+        let tips: &[&str] = match &nodes {
+            Some(nodes) => &[nodes, "lanes"],
             None if has(LedgerKind::Connector) => {
                 &["lanes", "nodes", "nodes stop validator/0", "health"]
             }

@@ -12,6 +12,7 @@ use tidewater_protocol::{LedgerId, Rules};
 use super::{AssetPlan, DEFAULT_RULES, HostPlan, LedgerPlan, Names, Placement, Shape, Topology};
 use crate::error::{Error, Result};
 use crate::files::read_toml;
+use crate::layout::file_stem;
 
 const FIRST_PORT: u16 = 7100;
 
@@ -31,6 +32,8 @@ struct TopologyFile {
     #[serde(default)]
     open: bool,
     #[serde(default)]
+    single_copy: bool,
+    #[serde(default)]
     parameters: Parameters,
     host: Vec<HostSection>,
     #[serde(default)]
@@ -49,6 +52,7 @@ struct HostSection {
     first_port: Option<u16>,
     nodes: Vec<Names>,
     public_keys: Option<PathBuf>,
+    mirrors: Option<PathBuf>,
 }
 
 impl Topology {
@@ -86,6 +90,7 @@ impl Topology {
             listed: Vec::new(),
             open: keys.open,
             timings: keys.timings,
+            single_copy: keys.single_copy,
         };
         topology.check().map_err(invalid)?;
         let written: toml::Table = read_toml(path)?;
@@ -114,6 +119,9 @@ impl HostSection {
             _ => return Err(format!("{name}'s `address` must be a name or an IP, with no port")),
         };
 
+        if self.mirrors.as_ref().is_some_and(|folder| folder.is_relative()) {
+            return Err(format!("{name}'s `mirrors` must be an absolute path on that host"));
+        }
         let mut ports = self.first_port.unwrap_or(FIRST_PORT).max(1)..=u16::MAX;
         let mut nodes = BTreeMap::new();
         for &node in self.nodes.iter().flat_map(|names| &names.0) {
@@ -129,6 +137,7 @@ impl HostSection {
                 address: format!("{machine}:{port}"),
                 listen: (ip, port).into(),
                 metrics: (self.metrics.unwrap_or(Ipv4Addr::LOCALHOST.into()), metrics).into(),
+                mirror: self.mirrors.as_ref().map(|folder| folder.join(file_stem(node))),
             };
             if nodes.insert(node, placement).is_some() {
                 return Err(format!("{name} lists {node} twice"));

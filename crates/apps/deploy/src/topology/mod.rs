@@ -13,12 +13,13 @@ use serde::{Deserialize, Serialize};
 use tidewater_evm::ChainFile;
 use tidewater_net::{NodeName, Parameters};
 use tidewater_protocol::{
-    AccountAddress, AssetInfo, EntryLimits, LedgerId, LedgerInfo, Rules, VerifyingKey,
+    AccountAddress, AssetInfo, EntryLimits, LedgerId, LedgerInfo, MAX_LEDGERS, Rules, VerifyingKey,
 };
 
 pub use self::kind::Kind;
 pub use self::names::Names;
 use crate::error::{Error, Result};
+use crate::failure_domains::check_failure_domains;
 use crate::node_keys::PublicKeys;
 use crate::ports;
 
@@ -34,6 +35,9 @@ const AGENTS_CHECKPOINT_MS: NonZeroU64 = NonZeroU64::new(20).unwrap();
 const HEADERS_PER_MS: u64 = 10;
 /// The longest default checkpoint interval, with which a payment still takes well under a second.
 const LONGEST_CHECKPOINT_MS: u64 = 250;
+
+/// The most funded accounts that a network begins with. Their keys are made in memory.
+pub const MAX_ACCOUNTS: u64 = 100_000_000;
 
 /// The rules under which a new network begins, unless its topology names others.
 pub const DEFAULT_RULES: Rules = Rules::NEWEST;
@@ -99,6 +103,8 @@ pub struct Topology {
     pub open: bool,
     /// Whether replicas record when each block became final and was stored.
     pub timings: bool,
+    /// Whether every reference ledger may have all its copies in one failure domain.
+    pub single_copy: bool,
 }
 
 /// One host in a topology.
@@ -121,6 +127,8 @@ pub struct Placement {
     pub listen: SocketAddr,
     /// The address of the node's metrics endpoint.
     pub metrics: SocketAddr,
+    /// The folder of a replica's mirror, if it has one.
+    pub mirror: Option<PathBuf>,
 }
 
 /// The keys and settings that a ledger's operator may supply.
@@ -138,7 +146,7 @@ pub struct LedgerPlan {
     pub socket: Option<PathBuf>,
     /// An existing EVM chain. Without it, the sealers' host runs `chain/N`.
     pub chain: Option<ChainFile>,
-    /// Whether that database or connector may run without a synchronous second copy.
+    /// Whether the ledger may have all its copies in one failure domain.
     #[serde(default)]
     pub single_copy: bool,
     /// How many funded accounts the ledger opens with. The default is an equal share of all.
@@ -221,6 +229,7 @@ impl Topology {
             listed: Vec::new(),
             open: ip.is_loopback(),
             timings: false,
+            single_copy: true,
         };
         topology.check().map_err(Error::Invalid)?;
         topology.fit_checkpoint_interval();
@@ -253,7 +262,9 @@ impl Topology {
 
     /// The settings of `ledger`.
     pub fn ledger(&self, ledger: LedgerId) -> LedgerPlan {
-        self.ledgers.get(&ledger).cloned().unwrap_or_default()
+        let mut plan = self.ledgers.get(&ledger).cloned().unwrap_or_default();
+        plan.single_copy |= self.single_copy && plan.kind == Kind::Reference;
+        plan
     }
 
     /// The name of `ledger`.
@@ -313,15 +324,45 @@ impl Topology {
         for host in &self.hosts {
             host.nodes.keys().try_for_each(|&name| self.check_kind(host, name))?;
         }
+        let keyed = self.ledgers.values().filter(|it| it.database.is_none() && it.socket.is_none());
+        let own_accounts = keyed.flat_map(|it| it.accounts).fold(0, u64::saturating_add);
         if ledgers.len() < 2 {
             Err("a network needs at least two ledgers, each with at least one replica".into())
         } else if !nodes.contains_key(&NodeName::Validator(0)) {
             Err("a network needs at least one validator".into())
         } else if self.accounts == 0 {
             Err("a network needs at least one account".into())
+        } else if self.accounts.max(own_accounts) > MAX_ACCOUNTS {
+            Err(format!("`accounts` may be at most {MAX_ACCOUNTS}"))
+        } else if ledgers.len() > MAX_LEDGERS {
+            Err(format!("a network has at most {MAX_LEDGERS} ledgers"))
         } else {
-            Ok(())
+            ledgers.into_iter().try_for_each(|id| self.check_copies(id, &nodes))
         }
+    }
+
+    /// Checks that a reference ledger has two failure domains, unless its owner has declared one.
+    fn check_copies(
+        &self,
+        id: LedgerId,
+        nodes: &BTreeMap<NodeName, &Placement>,
+    ) -> std::result::Result<(), String> {
+        let plan = self.ledger(id);
+        if plan.kind != Kind::Reference || plan.single_copy {
+            return Ok(());
+        }
+        let replicas = nodes.range(NodeName::Replica(id, 0)..=NodeName::Replica(id, u16::MAX));
+        let unmirrored = replicas.clone().filter(|(_, it)| it.mirror.is_none());
+        check_failure_domains(replicas.count(), unmirrored.map(|(_, it)| it.machine())).map_err(
+            |error| {
+                format!(
+                    "ledger {id} has one failure domain: {error}. Put its replicas on more machines, \
+                     or give that host `mirrors = \"FOLDER\"` on another volume. To accept that this \
+                     loss ends the ledger, write `single_copy = true` under [ledger.{id}], or as the \
+                     file's first line for every reference ledger"
+                )
+            },
+        )
     }
 
     /// Checks that a node suits the kind of its ledger.
@@ -357,6 +398,11 @@ impl Topology {
 }
 
 impl Placement {
+    /// The machine in the node's address.
+    pub fn machine(&self) -> &str {
+        self.address.rsplit_once(':').map_or(&self.address, |(machine, _)| machine)
+    }
+
     /// Reserves free ports for `count` nodes on this machine.
     pub(crate) fn free(ip: IpAddr, count: usize) -> Result<Vec<Self>> {
         let reachable = if ip.is_unspecified() { Ipv4Addr::LOCALHOST.into() } else { ip };
@@ -364,6 +410,7 @@ impl Placement {
             address: SocketAddr::new(reachable, port).to_string(),
             listen: (ip, port).into(),
             metrics: (ip, metrics).into(),
+            mirror: None,
         };
         Ok(ports::reserve_any(ip, 2 * count)?.as_chunks().0.iter().map(placement).collect())
     }

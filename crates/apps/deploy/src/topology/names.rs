@@ -6,6 +6,9 @@ use serde::Deserialize;
 use tidewater_net::NodeName;
 use tidewater_protocol::LedgerId;
 
+/// The most nodes that one name selects. A host has no ports for so many.
+const MAX_NAMES: usize = 1 << 16;
+
 /// The nodes that a name with ranges selects, like `ledger/0..5/3`. A range includes both ends.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(try_from = "String")]
@@ -37,6 +40,9 @@ impl FromStr for Names {
             ["chain", which] => numbers(which)?.map(LedgerId).map(NodeName::Chain).collect(),
             ["ledger", ledgers, indices] => {
                 let indices = numbers(indices)?;
+                if numbers(ledgers)?.len() * indices.len() > MAX_NAMES {
+                    return Err(format!("`{text}` names more than {MAX_NAMES} nodes"));
+                }
                 let of = |id| indices.clone().map(move |at| NodeName::Replica(LedgerId(id), at));
                 numbers(ledgers)?.flat_map(of).collect()
             }
