@@ -124,7 +124,9 @@ mod tests {
         let mebibyte = Submission::Delivery(source.delivery(&checkpoint, LedgerId(0), 0..16));
         assert!(fits(&block_of(&mebibyte, 23)));
         let mut block = block_of(&mebibyte, 24);
-        assert!(!fits(&block) && size(&block) == block.to_bytes().len());
+        // The limit is on the submissions written out, which a table of votes would shorten.
+        let written_out = block.items.iter().map(|it| it.to_bytes().len()).sum::<usize>();
+        assert!(!fits(&block) && size(&block) == Block::default().to_bytes().len() + written_out);
         truncate(&mut block);
         assert_eq!(block.items.len(), 23);
     }
@@ -144,6 +146,8 @@ mod tests {
         };
         certificate.signature = CertificateSignature::Batch(vec![group; MAX_MEMBERS]);
         let block = block_of(&Submission::Acknowledgement(certificate), BLOCK_SUBMISSIONS);
-        assert!(!fits(&block) && size(&block) == block.to_bytes().len());
+        // The limit is on the submissions written out, which a table of votes would shorten.
+        let written_out = block.items.iter().map(|it| it.to_bytes().len()).sum::<usize>();
+        assert!(!fits(&block) && size(&block) == Block::default().to_bytes().len() + written_out);
     }
 }
