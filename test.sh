@@ -43,6 +43,9 @@ drain='test(/^drain::/) | test(a_backlog_of_large_notices_drains)'
 disk='binary(disks) | binary(backups) | binary(copied_votes) | (test(/^deadline::/) - test(/^deadline::heavy::/))'
 # The others that hold real processes to a time.
 deadline='test(/^deadline::/) | binary(hostile_backlogs) | binary(leader_ahead)'
+# These have a limit or a timeout that a starved network has missed.
+deadline+=' | test(/^(a_leader_whose_blocks_seem|leaders_that_omit_work|metrics_call_no_healthy_ledger_down)/)'
+deadline+=' | test(/ten_thousand_long_polls|while_a_crowd_floods_the_handshakes|^a_waiting_delivery_does_not_keep/)'
 deadline="($deadline | test(/^front_running::/) | test(/^public::.*_the_agents_(store|memory)_/)) - ($drain) - ($disk)"
 # Those that start nodes, servers or databases.
 networks='package(tidewater-e2e) - binary(dependency_rules) - binary(module_cycles)'
@@ -105,7 +108,7 @@ python_tests() {
   local code=0
   testing/own-session sdk/python/test.sh || code=1
   testing/own-session crates/ledgers/sqlite-example/test.sh || code=1
-  return $code
+  return "$code"
 }
 network_tests() { together rust_networks python_tests; }
 

@@ -58,16 +58,18 @@ need_disk() {
   }
 }
 
+strictly() (
+  set -e
+  "$1"
+)
+
 # job FUNCTION: runs it, and records its result and times. Call it in a subshell, and never as a
 # condition, in which bash would ignore the errors inside the function.
 job() {
   local began code result=passed wall user system TIMEFORMAT='%0R %0U %0S'
   began=$(now)
   set +e
-  { time (
-    set -e
-    "$1"
-  ) 2>&1; } 2>"$logs/$1.time"
+  { time { strictly "$1" 2>&1; }; } 2>"$logs/$1.time"
   code=$?
   [ $code = 0 ] || result=FAILED
   read -r wall user system < <(tail --lines 1 "$logs/$1.time")

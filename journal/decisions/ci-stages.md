@@ -70,3 +70,22 @@ All these trials shared 32 cores and one disk with builds and other networks, at
 The last row is now the stage `disk_tests`, which takes about 160 s. The 18 other deadline tests and the scripts of restores stay in memory, since they have not had ten trials on a quiet machine. None of these misses was forced.
 
 We guessed that `up` waits for the thousand syncs of `initdb`. One `syncfs` in their place took 69 s against 53 s under that load, and 1.5 s against 1.9 s in a lull, so we left it.
+
+## Overlapping the stages
+
+**Problem.** A run took 34 to 39 minutes in nine stages, one after another, and no run had recorded where the time went. One run failed on a full disk.
+
+| option | numbers | verdict |
+| --- | --- | --- |
+| Record each job's and each test's wall time and processor time | The wrapper adds one shell to each test. nextest's JUnit report has no processor time. | Chosen. |
+| More networks at once | Thirty scripts, drawn at random, used 0.7 of a core each on four cores. The six that weigh three cores used 0.2 to 0.9. | 36 slots in place of 20. The Rust tests, whose networks are busier, get at most 16. |
+| The simulation and the altered builds beside four stages | They had run beside one, and the two builds had waited for each other. | Chosen. Idle priority alone was too little: Linux shares the processor among sessions first, so their sessions also get the least weight. |
+| The checker, the browser and the upgrade beside the tests of disks | They are three small networks, beside 12 slots, on 32 cores. | Chosen. |
+| Tools installed beside the build | The checker's and the browser's took 89 s. | Chosen. |
+| One test program for each crate | Two small programs of `testing/e2e` took 1.4 s each to compile and link, on a busy machine. The 41 such files would save a few core-minutes, or under 10 s of a run, and each edit would then compile all of them. | Rejected. We had guessed that linking was dear. |
+| A built cargo-deny | The registries have none of the pinned version. Its build is beside the workspace's, and shorter. | Rejected. |
+| Events in place of the scripts' fixed sleeps | Those of 5 s or more add up to about 20 minutes of one slot, or 35 s of a run. Many are a fault's length, or the time in which something must not happen. | Left, since a changed wait is a changed test. |
+
+`cargo build --bin` resolves features without the development dependencies, so the stand-in for the next release had compiled tokio, hyper and what depends on them a second time. An example among its targets prevents that.
+
+Six tests of `network_tests` had missed a limit or a timeout [when they were starved](../bugs/bug-checks-on-busy-cores.md). Two of them, on Byzantine leaders, failed again with six tests on four cores. All six now run in `deadline_tests`, unchanged.
