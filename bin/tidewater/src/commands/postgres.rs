@@ -130,8 +130,8 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
                     tidewater_postgres::install(&database, options).await?;
                 if let Some(role) = role_without_stats {
                     tracing::warn!(
-                        "a standby without a replication slot counts as the second copy only after \
-                         an administrator has run: GRANT pg_read_all_stats TO {role}"
+                        "a standby counts as the second copy only after an administrator has run: \
+                         GRANT pg_read_all_stats TO {role}"
                     );
                 }
                 let verb = if found == SCHEMA_VERSION { "Found" } else { "Installed" };

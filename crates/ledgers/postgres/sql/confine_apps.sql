@@ -23,8 +23,6 @@ begin
         delete from pg_init_privs where classoid = 'pg_proc'::regclass and objoid = any (replaced);
         insert into pg_init_privs select oid, tableoid, 0, 'i', proacl from pg_proc where oid = any (replaced);
     end if;
-    -- With this, send_gate.sql recognises a copy of the server's files.
-    execute format('grant execute on function pg_stat_file(text) to %I', owner);
     -- EXPLAIN ANALYZE CREATE TABLE fires no event trigger, so there must be nowhere to create one.
     execute format('revoke temporary on database %I from public', current_database());
     if to_regnamespace('public') is not null then

@@ -95,6 +95,18 @@ impl Database {
         (0..count).map(at_host).collect()
     }
 
+    /// The first host, its port and the database, as in `db2:5432/bank`.
+    pub(crate) fn name(&self) -> String {
+        let config = &self.config;
+        let host = match (config.get_hosts().first(), config.get_hostaddrs().first()) {
+            (Some(Host::Tcp(name)), _) => name.clone(),
+            (Some(Host::Unix(path)), _) => path.display().to_string(),
+            (None, address) => address.map(IpAddr::to_string).unwrap_or_default(),
+        };
+        let port = config.get_ports().first().unwrap_or(&5432);
+        format!("{host}:{port}/{}", config.get_dbname().or(config.get_user()).unwrap_or_default())
+    }
+
     /// Opens a connection, which a background task drives until the client is dropped.
     pub async fn connect(&self) -> Result<Client, Error> {
         Ok(self.connect_abortable().await?.0)

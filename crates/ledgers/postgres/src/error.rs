@@ -19,6 +19,9 @@ pub enum Error {
     /// Another agent has the lease, or the step is not the next one.
     #[error("{0}")]
     Fenced(String),
+    /// A replayed send has the id, or the sender and key, of another. Nothing changed.
+    #[error("{0}")]
+    RivalSend(String),
     /// The owner's function has failed on a message, and has not said why. Nothing changed.
     #[error("{message}")]
     Held {
@@ -44,12 +47,22 @@ pub enum Error {
 }
 
 impl Error {
+    /// One error for the `failures` of all the hosts of a connection string.
+    pub(crate) fn of_all_hosts(failures: &[Self]) -> Self {
+        let message = Vec::from_iter(failures.iter().map(Self::to_string)).join("; ");
+        match failures.iter().any(|it| matches!(it, Self::Misconfigured(_))) {
+            true => Self::Misconfigured(message),
+            false => Self::Unavailable(message),
+        }
+    }
+
     /// Puts `context` before the message.
     pub(crate) fn context(mut self, context: impl std::fmt::Display) -> Self {
         let (Self::Misconfigured(message)
         | Self::Unavailable(message)
         | Self::Contended(message)
         | Self::Fenced(message)
+        | Self::RivalSend(message)
         | Self::Conflict { message, .. }
         | Self::Held { message, .. }) = &mut self;
         *message = format!("{context}: {message}");
@@ -77,6 +90,7 @@ impl From<tokio_postgres::Error> for Error {
                 sequence: reported.column().and_then(|it| it.parse().ok()).unwrap_or(0),
                 message,
             },
+            ("TW006", _) => Self::RivalSend(message),
             ("40001" | "40P01" | "55P03", _) => Self::Contended(message),
             // Another object depends on what a migration changes, and only the detail names it.
             ("0A000" | "2BP01", _) if let Some(detail) = reported.detail() => {
@@ -98,6 +112,7 @@ impl From<Error> for ConnectorError {
             Error::Misconfigured(message) => Self::Misconfigured(message),
             Error::Unavailable(message) | Error::Contended(message) => Self::Unavailable(message),
             Error::Fenced(message) => Self::Fenced(message),
+            Error::RivalSend(message) => Self::Conflict(message),
             Error::Held { lane, message, .. } => Self::Held { lane, conflict: None, message },
             Error::Conflict { lane, sequence, message } => {
                 Self::Held { lane, conflict: Some(sequence), message }

@@ -1,4 +1,4 @@
-//! How long an unexplained error in the owner's function holds a lane before it refuses a message.
+//! How long an unexplained error in the owner's function holds a lane before its message becomes unposted.
 //!
 //! A failed step leaves nothing in the database, so the times are kept here. A restart forgets them,
 //! which only holds the lane for longer.
@@ -12,7 +12,7 @@ use tidewater_connector::api::Effect;
 pub(crate) const HOLD_LIMIT: Duration = Duration::from_secs(60);
 /// How much longer a lost connection, a lack of resources or an I/O error may take to mend.
 const RESOURCE_FACTOR: u32 = 60;
-/// How long an error of bad data that has outlasted its hold goes on refusing at once. Otherwise each
+/// How long an error of bad data that has outlasted its hold goes on making its messages unposted at once. Otherwise each
 /// message that breaks a constraint would hold its lane anew.
 const KNOWN_FOR: Duration = Duration::from_secs(60 * 60);
 /// The time after which any other error is forgotten, if its lane has not been tried again.
@@ -37,7 +37,7 @@ struct Hold {
 }
 
 /// The holds, by lane and by cause. A cause begins with its SQLSTATE, and is empty for an error that
-/// must never refuse.
+/// must hold its lane for as long as it lasts.
 pub(crate) struct Holds {
     limit: Duration,
     holds: BTreeMap<(String, String), Hold>,
@@ -55,7 +55,7 @@ impl Holds {
         Self { limit, holds: BTreeMap::new(), first_seen: BTreeMap::new() }
     }
 
-    /// Returns, by lane, the causes for which a step with these `effects` refuses a message.
+    /// Returns, by lane, the causes for which a step with these `effects` keeps a message as unposted.
     pub fn overdue(&mut self, effects: &[Effect], now: Instant) -> BTreeMap<String, Vec<String>> {
         // A lane has moved on if the agent itself has refused its message, as for an expiry.
         self.holds.retain(|(lane, cause), hold| {
@@ -99,7 +99,7 @@ impl Holds {
     }
 
     /// Returns whether an error must be tried in a newer session than the one that `began` then: soon
-    /// after it appears, and again before it refuses. A session keeps compiled functions and plans,
+    /// after it appears, and again before its hold ends. A session keeps compiled functions and plans,
     /// which a change of a table can make fail for good.
     pub fn needs_new_session(
         &mut self,

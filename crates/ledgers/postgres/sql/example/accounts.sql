@@ -29,10 +29,13 @@ begin
 end $$;
 
 -- Charges a send to an account's rate limit, with the generic cell rate algorithm. Its clock is the
--- transaction's start, so an open transaction cannot save up sends.
+-- transaction's start, so an open transaction cannot save up sends. A send that a replay debits again is free.
 create or replace function ledger_private.limit_rate(payer text, cost interval) returns void
 language plpgsql as $$
 begin
+    if tidewater_private.is_in_step() then
+        return;
+    end if;
     insert into ledger_private.usage as u values (payer, now() + cost)
     on conflict (account) do update set busy_until = greatest(u.busy_until, now()) + cost
     where u.busy_until < now() + interval '10 s';

@@ -2,8 +2,15 @@
 --
 -- An effect is refused only if the function returns it, or rejects it with a RAISE statement. Any other
 -- error may pass, so the step fails with SQLSTATE TW003, and the agent holds that effect's lane. The
--- connector names the errors that have lasted too long in `overdue`, and then they refuse too.
--- No error ever refuses a return.
+-- connector names the errors that have lasted too long in `overdue`, and then the effect becomes unposted.
+--
+-- The effects whose index is below `standing` have an outcome already: returns, unposted entries, and all of a
+-- replayed step. No error refuses or holds one. A refusal without a reason means that its effect is offered again.
+
+-- The detail of such a refusal if its effect was left out of a batch that failed.
+create or replace function tidewater_private.untried() returns text
+language sql immutable
+return 'it fails only together with others, or has not been tried alone';
 
 -- What decides which rows a relation's name stands for, as the caller's snapshot shows it.
 create or replace function tidewater_private.definition(relation oid) returns text
@@ -118,14 +125,11 @@ when others or assert_failure then
 end $$;
 
 -- Returns the refusal of an effect on which the owner's function fails, or else holds the effect's lane.
--- A return's refusal has no reason, which means that it is to be offered again.
-create or replace function tidewater_private.judge(effect tidewater_private.effect, failure tidewater_private.failure, overdue jsonb)
-returns tidewater_private.refusal
+create or replace function tidewater_private.judge(effect tidewater_private.effect, failure tidewater_private.failure,
+                                                   overdue jsonb, standing integer) returns tidewater_private.refusal
 language plpgsql as $$
 begin
-    if effect.kind = 'return' then
-        return (effect.index, null::text, failure.message);
-    elsif (failure.is_explicit or overdue -> effect.source ? failure.cause) is not true then
+    if effect.index >= standing and (failure.is_explicit or overdue -> effect.source ? failure.cause) is not true then
         raise sqlstate 'TW003' using message = failure.message, detail = coalesce(failure.cause, ''), hint = effect.source,
                                      column = coalesce(effect.sequence::text, '');
     -- The catalog is read once in a step.
@@ -136,17 +140,18 @@ begin
         end if;
         perform set_config('tidewater.has_read_types', 'true', true);
     end if;
-    return (effect.index, case failure.state when '22003' then 'overflow' else 'declined' end, failure.message);
+    return (effect.index, case when effect.index >= standing and failure.is_explicit
+                               then case failure.state when '22003' then 'overflow' else 'declined' end end, failure.message);
 end $$;
 
--- The error, if any, of a call with the `accepted` effects and some `candidates`. Returns come first in a call.
+-- The error, if any, of a call with the `accepted` effects and some `candidates`. A call has them in the order of their indexes.
 create or replace function tidewater_private.probe(accepted tidewater_private.effect[], candidates tidewater_private.effect[])
 returns tidewater_private.failure
 language plpgsql as $$
 declare
     effects tidewater_private.effect[] := accepted || candidates;
 begin
-    if (effects[cardinality(effects)]).kind = 'return' then
+    if (effects[cardinality(effects)]).index < (effects[1]).index then
         effects := array(select e from unnest(effects) e order by e.index);
     end if;
     return (tidewater_private.call_owner(effects, true)).failure;
@@ -155,18 +160,18 @@ end $$;
 -- Like `judge`, for an effect that fails after others which pass. Unless a RAISE rejects it, it is to blame only
 -- if it fails alone in the same way. Otherwise the step fails with SQLSTATE TW004, and the agent gives it a later one.
 create or replace function tidewater_private.judge_after_others(effect tidewater_private.effect, failure tidewater_private.failure,
-                                                                overdue jsonb) returns tidewater_private.refusal
+                                                                overdue jsonb, standing integer) returns tidewater_private.refusal
 language plpgsql as $$
 declare
     alone tidewater_private.failure;
 begin
-    if failure.is_explicit and effect.kind <> 'return' then
-        return tidewater_private.judge(effect, failure, overdue);
+    if failure.is_explicit and effect.index >= standing then
+        return tidewater_private.judge(effect, failure, overdue, standing);
     end if;
     alone := tidewater_private.probe('{}', array[effect]);
-    if alone.cause = failure.cause or effect.kind = 'return' and alone.state is not null then
-        return tidewater_private.judge(effect, failure, overdue);
-    elsif effect.kind = 'return' then
+    if alone.cause = failure.cause or effect.index < standing and alone.state is not null then
+        return tidewater_private.judge(effect, failure, overdue, standing);
+    elsif effect.index < standing then
         return (effect.index, null::text, 'it fails only together with another: ' || failure.message);
     end if;
     raise sqlstate 'TW004' using message = failure.message, hint = effect.source, column = coalesce(effect.sequence::text, '');
@@ -197,7 +202,7 @@ end $$;
 
 -- Judges many failures in one pass, which is undone. That pass calls the owner's function many times, so it counts
 -- only if each effect that failed in it also fails alone in the same way. Otherwise this returns null.
-create or replace function tidewater_private.judge_in_one_pass(effects tidewater_private.effect[], overdue jsonb)
+create or replace function tidewater_private.judge_in_one_pass(effects tidewater_private.effect[], overdue jsonb, standing integer)
 returns tidewater_private.refusal[]
 language plpgsql as $$
 declare
@@ -222,7 +227,7 @@ begin
         if tidewater_private.probe('{}', pass.failed[place : place]) is distinct from pass.failures[place] then
             return null;
         end if;
-        refusals := refusals || tidewater_private.judge(pass.failed[place], pass.failures[place], overdue);
+        refusals := refusals || tidewater_private.judge(pass.failed[place], pass.failures[place], overdue, standing);
     end loop;
     return refusals;
 end $$;
@@ -232,7 +237,7 @@ end $$;
 --
 -- That would take quadratic time, so one pass is tried after the second effect that fails behind accepted ones. If that
 -- does not count, the step fails with SQLSTATE TW004 after `max_repeats` of them, and the agent leaves the rest to later steps.
-create or replace function tidewater_private.find_failures(effects tidewater_private.effect[], overdue jsonb)
+create or replace function tidewater_private.find_failures(effects tidewater_private.effect[], overdue jsonb, standing integer)
 returns tidewater_private.refusal[]
 language plpgsql as $$
 declare
@@ -259,16 +264,16 @@ begin
         elsif failing is distinct from probed then
             -- A prefix must fail twice, since the first call may have met a table that was being rewritten.
             failing := probed;
-        elsif repeats >= max_repeats and (effects[probed]).kind <> 'return' then
+        elsif repeats >= max_repeats and (effects[probed]).index >= standing then
             raise sqlstate 'TW004' using message = failure.message, hint = (effects[probed]).source,
                                          column = coalesce((effects[probed]).sequence::text, '');
         else
             repeats := repeats + least(cardinality(accepted), 1);
-            refusals := refusals || case when cardinality(accepted) = 0 then tidewater_private.judge(effects[probed], failure, overdue)
-                                         else tidewater_private.judge_after_others(effects[probed], failure, overdue) end;
-            if repeats = 2 and probed < cardinality(effects) and (effects[probed]).kind <> 'return' then
+            refusals := refusals || case when cardinality(accepted) = 0 then tidewater_private.judge(effects[probed], failure, overdue, standing)
+                                         else tidewater_private.judge_after_others(effects[probed], failure, overdue, standing) end;
+            if repeats = 2 and probed < cardinality(effects) and (effects[probed]).index >= standing then
                 rest := tidewater_private.judge_in_one_pass(
-                    accepted || array(select e from unnest(effects[probed + 1:]) e where e.kind <> 'return'), overdue);
+                    accepted || array(select e from unnest(effects[probed + 1:]) e where e.index >= standing), overdue, standing);
                 if rest is not null then
                     return refusals || rest;
                 end if;
@@ -282,7 +287,7 @@ begin
 end $$;
 
 -- Applies a batch, without the effects that fail, in the only call of the owner's function that is kept.
-create or replace function tidewater_private.apply_batch(effects tidewater_private.effect[], overdue jsonb)
+create or replace function tidewater_private.apply_batch(effects tidewater_private.effect[], overdue jsonb, standing integer)
 returns tidewater_private.refusal[]
 language plpgsql as $$
 declare
@@ -298,20 +303,21 @@ begin
             return failed || call.refusals;
         end if;
         broken := (tidewater_private.call_owner('{}', true)).failure;
-        -- Any other return can wait, so a batch that fails keeps one for each of at most 64 accounts.
+        -- Effects that stand can wait, so a batch that fails keeps one for each of at most 64 accounts.
         surplus := array(
-            select (e.index, null, 'it fails only together with others, or has not been tried alone')::tidewater_private.refusal
-            from unnest(effects) e where e.kind = 'return' and e.index not in (
-                select min(r.index) from unnest(effects) r where r.kind = 'return' group by r.recipient order by 1 limit 64));
+            select (e.index, null, tidewater_private.untried())::tidewater_private.refusal
+            from unnest(effects) e where e.index < standing and e.index not in (
+                select min(r.index) from unnest(effects) r where r.index < standing group by r.recipient order by 1 limit 64));
         if broken.state is not null then
             -- A function that fails even on an empty batch refuses nothing, however long that lasts.
             broken := (broken.state, broken.message, null::text, false);
-            return failed || array(select tidewater_private.judge(e, broken, '{}') from unnest(effects) e);
+            return failed || array(select tidewater_private.judge(e, broken, '{}', standing) from unnest(effects) e);
         elsif surplus <> '{}' then
             failed := failed || surplus;
         else
-            -- The later of two effects gives way, so the returns come last here.
-            judged := tidewater_private.find_failures(array(select e from unnest(effects) e order by e.kind = 'return', e.index), overdue);
+            -- The later of two effects gives way, so those that stand come last here.
+            judged := tidewater_private.find_failures(
+                array(select e from unnest(effects) e order by e.index < standing, e.index), overdue, standing);
             if judged = '{}' then
                 raise serialization_failure using message = 'the owner''s function failed, and then passed: ' || (call.failure).message;
             end if;

@@ -1,11 +1,11 @@
--- The four calls of connector.proto, which only the agent's role may make.
+-- The calls of connector.proto for ordinary steps, which only the agent's role may make.
 --
 -- SQLSTATE TW001 means that the caller is fenced, and TW002 that the operator must act.
 -- The planner settings and the LATERAL subqueries force lookups by key. Otherwise a plan that was cached
 -- while a table was small would scan all of it in every step.
 
 create or replace function tidewater_private.result(last tidewater_private.last_step) returns tidewater_private.step_result
-language plpgsql set enable_seqscan = off set plan_cache_mode = force_generic_plan as $$
+language plpgsql set enable_seqscan = off set plan_cache_mode = force_generic_plan set timezone = 'UTC' as $$
 declare
     result tidewater_private.step_result := (
         select (last.step, last.refused, last.reasons, array_agg(id), array_agg(destination), array_agg(sender),
@@ -13,7 +13,10 @@ declare
                 -- `send` rounds an amount to its asset's decimals, so its digits are the minor units.
                 array_agg(coalesce(ltrim(replace(amount::text, '.', ''), '0'), '')),
                 array_agg(tidewater_private.to_bytes(reference)),
-                array_agg(coalesce(floor(extract(epoch from expires_at) * 1000)::bigint, 0)))::tidewater_private.step_result
+                array_agg(coalesce(floor(extract(epoch from expires_at) * 1000)::bigint, 0)), array_agg(key),
+                -- What else a replay needs to store the same row again (replay.sql).
+                array_agg(json_build_array(login, sent_at, expires_at, starts_with(recipient, E'\\x'),
+                                           starts_with(reference, E'\\x'))::text))::tidewater_private.step_result
         from (select s.* from unnest(last.taken) with ordinality t (id, place),
                    lateral (select * from tidewater_private.sends where id = t.id limit 1) s
               order by place) sends);
@@ -91,6 +94,16 @@ language sql stable security definer set search_path = pg_catalog, pg_temp as $$
     select name, decimals from tidewater_private.assets
 $$;
 
+-- Fails unless the lease is current. The row lock excludes `open` and every other step until this transaction ends.
+create or replace function tidewater_private.lock_lease(held_lease bigint) returns void
+language plpgsql as $$
+begin
+    perform from tidewater_private.lease where lease = held_lease and lease <> 0 for update;
+    if not found then
+        raise sqlstate 'TW001' using message = 'another agent has taken the lease';
+    end if;
+end $$;
+
 -- Checks the lease and the step's number, and stores the register and the records.
 create or replace function tidewater_private.begin_step(held_lease bigint, this_step bigint, request jsonb,
                                              logs integer[], positions bigint[], blobs bytea[])
@@ -100,11 +113,7 @@ declare
     last tidewater_private.last_step;
     prefix record;
 begin
-    -- The row lock excludes `open` and every other step until this transaction ends.
-    perform from tidewater_private.lease where lease = held_lease and lease <> 0 for update;
-    if not found then
-        raise sqlstate 'TW001' using message = 'another agent has taken the lease';
-    end if;
+    perform tidewater_private.lock_lease(held_lease);
     delete from tidewater_private.last_step where step = this_step - 1 returning * into last;
     if not found then
         raise sqlstate 'TW001' using message = format('step %s is not the next step', this_step);
@@ -150,7 +159,11 @@ declare
     -- The step that `resolve` and `return_doubt` have given their outcomes.
     expected_step bigint;
     shown_step bigint;
-    is_copy boolean;
+    is_replay constant boolean := request ? 'recorded_sends';
+    skipped_ids bigint;
+    due tidewater_private.unposted[];
+    credits tidewater_private.unposted[] := '{}';
+    debits tidewater_private.unposted[] := '{}';
     -- The connector's settings (connection.rs), which a RESET ALL in the owner's code would undo for the session.
     settings constant jsonb := (
         select jsonb_object_agg(name, current_setting(name, true))
@@ -164,8 +177,9 @@ begin
     perform set_config('tidewater.raises', request ->> 'raises', true);
     last := tidewater_private.begin_step(held_lease, this_step, request, logs, positions, blobs);
     last.step := this_step;
-    is_copy := (select tidewater_private.is_copy(g, g.xmin) from tidewater_private.send_gate g);
-    perform tidewater_private.set_gate(request @> '{"is_restoring": true}');
+    if not is_replay then
+        skipped_ids := tidewater_private.set_gate(this_step, request @> '{"is_restoring": true}');
+    end if;
     expected_step := this_step + tidewater_private.era_offset();
     perform tidewater_private.mark_restored_sends(coalesce((request ->> 'numbered_era')::numeric, 0));
     shown_step := this_step + tidewater_private.era_offset();
@@ -185,28 +199,41 @@ begin
     end if;
     last.refused := '{}';
     last.reasons := '{}';
-    if effects <> '{}' or request -> 'returned' <> '[]'
+    if (select min(retry_at) from tidewater_private.unposted) <= now() then
+        due := tidewater_private.due_unposted((request ->> 'max_returns')::integer);
+        credits := array(select u from unnest(due) u where u.kind <> 'debit');
+        debits := array(select u from unnest(due) u where u.kind = 'debit');
+    end if;
+    if effects <> '{}' or credits <> '{}' or request -> 'returned' <> '[]'
        or (select min(retry_at) from tidewater_private.pending_returns) <= now() then
-        received := tidewater_private.receive(shown_step, request, effects);
+        received := tidewater_private.receive(shown_step, request, credits, effects);
         if received.refused is not null then
             last.refused := received.refused;
             last.reasons := received.reasons;
             perform tidewater_private.limit_refusals(shown_step, last.released);
         end if;
     end if;
-    last.taken := tidewater_private.take_all(request -> 'takes');
+    -- Debits follow the credits, which may cover them.
+    if debits <> '{}' then
+        perform tidewater_private.post_debits(debits);
+    end if;
+    if is_replay then
+        last.taken := tidewater_private.put_back_sends(shown_step, request);
+        perform tidewater_private.shut_gate(this_step);
+    else
+        last.taken := tidewater_private.take_all(request -> 'takes');
+    end if;
     insert into tidewater_private.last_step select (last).*;
     perform tidewater_private.restore_durability();
     perform set_config(key, value, false) from jsonb_each_text(settings) where value <> current_setting(key, true);
-    -- A copy that lacks no step may still lack sends, whose ids must not be used again. No rollback undoes
-    -- this, so it follows all that may fail.
-    if is_copy then
-        perform setval('tidewater_private.sends_id_seq', nextval('tidewater_private.sends_id_seq') + 100000000);
+    -- No rollback undoes this, so it follows all that may fail.
+    if skipped_ids > 0 then
+        perform setval('tidewater_private.sends_id_seq', nextval('tidewater_private.sends_id_seq') + skipped_ids);
     end if;
     return tidewater_private.result(last);
 end $$;
 
--- `Poll`. A return that is due counts as a waiting send, so that the agent makes a step for it.
+-- `Poll`. A return or an unposted entry that is due counts as a waiting send, so that the agent makes a step for it.
 create or replace function tidewater_private.poll(held_lease bigint) returns text[]
 language plpgsql security definer set search_path = pg_catalog, pg_temp set jit = off
 set enable_seqscan = off set enable_bitmapscan = off set plan_cache_mode = force_generic_plan as $$
@@ -215,7 +242,8 @@ begin
         raise sqlstate 'TW001' using message = 'another agent has taken the lease';
     end if;
     return array(select l.name from tidewater_private.ledgers l, tidewater_private.take(l.name, 0, 0) t
-                 where t.has_more or (select min(retry_at) from tidewater_private.pending_returns) <= now() limit 1024);
+                 where t.has_more or (select min(retry_at) from tidewater_private.pending_returns) <= now()
+                    or (select min(retry_at) from tidewater_private.unposted) <= now() limit 1024);
 end $$;
 
 -- `Load`.

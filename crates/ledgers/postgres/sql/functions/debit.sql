@@ -44,7 +44,7 @@ begin
     return answers = 1 or tidewater_private.refuse_debit(payment.sender, null, null);
 end $$;
 
--- Debits as many of the payments as it can, and returns the errors of the others.
+-- Debits as many of the payments as it can, and returns the errors of the others. Those that `are_new` must pass the gate.
 --
 -- A call that does not debit all of its payments is undone, and each half is tried in turn. So the owner's
 -- function may refuse or fail as a whole, and a refused payment leaves nothing in the books. The payments
@@ -52,7 +52,8 @@ end $$;
 --
 -- Each half that passes leaves a version of its account's row, so many failures take quadratic time. A refusal
 -- is therefore final if the call has debited another payment of that sender and asset, and the rest are tried together.
-create or replace function tidewater_private.debit_each(payments tidewater_private.payment[]) returns tidewater.result[]
+create or replace function tidewater_private.debit_each(payments tidewater_private.payment[], are_new boolean)
+returns tidewater.result[]
 language plpgsql as $$
 declare
     half integer := cardinality(payments) / 2;
@@ -61,7 +62,7 @@ declare
     refusals text[];
     refused tidewater.result[];
 begin
-    if (select xmin = tidewater_private.open_gate_version() from tidewater_private.send_gate) is not true then
+    if are_new and (select xmin = tidewater_private.open_gate_version() from tidewater_private.send_gate) is not true then
         perform tidewater_private.require_open_gate(array(select distinct sender collate "C" from unnest(payments)));
     end if;
     if payments = '{}' then
@@ -93,7 +94,7 @@ exception when others or assert_failure then
         where is_final and refusal is not null);
     if refused <> '{}' then
         return refused || tidewater_private.debit_each(
-            array(select p from unnest(payments) p where index not in (select index from unnest(refused))));
+            array(select p from unnest(payments) p where index not in (select index from unnest(refused))), are_new);
     end if;
-    return tidewater_private.debit_each(payments[:half]) || tidewater_private.debit_each(payments[half + 1:]);
+    return tidewater_private.debit_each(payments[:half], are_new) || tidewater_private.debit_each(payments[half + 1:], are_new);
 end $$;

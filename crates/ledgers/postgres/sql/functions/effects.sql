@@ -18,10 +18,11 @@ begin
              lateral (
                  select max(s.id) as refunded
                  from tidewater_private.numbered_sends((e).source, refund_of, refund_of) run,
-                      lateral (select * from tidewater_private.outcomes where send = run.sends[1] limit 1) o,
-                      lateral (select * from tidewater_private.sends where id = o.send limit 1) s
-                 where (o.step, o.status, s.sender, s.asset, s.amount)
-                     = ((e).step, 'refused', (e).recipient, (e).asset, (e).amount)) link
+                      lateral (select step from tidewater_private.outcomes where send = run.sends[1] and status = 'refused'
+                               union all
+                               select step from tidewater_private.corrections where send = run.sends[1] limit 1) o,
+                      lateral (select * from tidewater_private.sends where id = run.sends[1] limit 1) s
+                 where (o.step, s.sender, s.asset, s.amount) = ((e).step, (e).recipient, (e).asset, (e).amount)) link
         where refunded is not null order by refunded, (e).index);
 end $$;
 
@@ -69,48 +70,55 @@ begin
         detail = excluded.detail;
 end $$;
 
--- Records the refusals of a batch, and returns one for each refused effect, in their order.
-create or replace function tidewater_private.record_refusals(effects tidewater_private.effect[], return_count integer,
-                                                             refusals tidewater_private.refusal[]) returns tidewater_private.refusal[]
+-- Records the refusals of a batch. `eras` has the effects' eras, by index.
+create or replace function tidewater_private.record_refusals(effects tidewater_private.effect[], eras jsonb, return_count integer,
+                                                             refusals tidewater_private.refusal[]) returns void
 language plpgsql set plan_cache_mode = force_generic_plan as $$
 begin
-    refusals := array(select distinct on (index) (index, reason, detail)::tidewater_private.refusal
-                      from unnest(refusals) with ordinality order by index, ordinality desc);
     insert into tidewater_private.received
-    select (e).*, statement_timestamp(), reason, detail
+    select (e).*, statement_timestamp(), reason, detail, coalesce((eras ->> (e).index::text)::numeric, 0)
     from (select effects[index + 1] as e, reason, detail from unnest(refusals) where reason is not null offset 0) given;
     if return_count > 0 then
         perform tidewater_private.postpone_returns(effects[:return_count], (
             select jsonb_object_agg(index, jsonb_build_array(reason, detail)) from unnest(refusals) where index < return_count));
     end if;
-    return refusals;
 end $$;
 
 -- Stores the `size` effects that are not null, and returns whether there are any.
-create or replace function tidewater_private.store_batch(this_step bigint, size integer, effects tidewater_private.effect[]) returns boolean
+create or replace function tidewater_private.store_batch(this_step bigint, size integer, effects tidewater_private.effect[],
+                                                         eras jsonb) returns boolean
 language plpgsql set plan_cache_mode = force_generic_plan as $$
 begin
-    insert into tidewater_private.received_batches (step, size, effects) select this_step, size, effects where size > 0;
+    insert into tidewater_private.received_batches (step, size, effects, eras) select this_step, size, effects, eras where size > 0;
     return found;
 end $$;
 
--- Puts a step's `returns` before its other effects, which it numbers anew.
-create or replace function tidewater_private.after_returns(returns tidewater_private.effect[], effects tidewater_private.effect[])
+-- Puts the `earlier` effects of a step before its other ones, which it numbers anew.
+create or replace function tidewater_private.prepend(earlier tidewater_private.effect[], effects tidewater_private.effect[])
 returns tidewater_private.effect[]
 language sql
-return returns || array(select (step, index + cardinality(returns), kind, source, sequence, sender, recipient, asset, amount,
+return earlier || array(select (step, index + cardinality(earlier), kind, source, sequence, sender, recipient, asset, amount,
                                 reference, send)::tidewater_private.effect from unnest(effects));
 
--- Applies and records a step's batch: first the sends that were returned, and then the verified messages,
--- which are `effects`. It returns the indexes that the refused ones have there.
-create or replace function tidewater_private.receive(this_step bigint, request jsonb, effects tidewater_private.effect[],
-                                                     out refused integer[], out reasons text[])
+-- Applies and records a step's batch: the sends that were returned, the unposted `credits` that are due, and the
+-- verified messages, which are `effects`. It returns the indexes that the refused messages have in `effects`.
+create or replace function tidewater_private.receive(this_step bigint, request jsonb, credits tidewater_private.unposted[],
+                                                     effects tidewater_private.effect[], out refused integer[], out reasons text[])
 language plpgsql as $$
 declare
-    returns tidewater_private.effect[] := tidewater_private.due_returns(this_step, request);
+    is_replay constant boolean := request ? 'recorded_sends';
+    earlier tidewater_private.effect[] := tidewater_private.due_returns(this_step, request);
+    return_count constant integer := cardinality(earlier);
+    first_message constant integer := return_count + cardinality(credits);
+    eras jsonb := coalesce(request -> 'eras', '{}');
+    -- The effects that are left out of the call of the owner's function.
+    decided tidewater_private.refusal[] := '{}';
+    offered tidewater_private.effect[];
+    -- Every effect that was not applied. Each is in `refusals` or in `unposted`, or is one of `credits`.
+    failed tidewater_private.refusal[];
+    refusals tidewater_private.refusal[] := '{}';
+    unposted tidewater_private.refusal[];
     refund tidewater_private.effect;
-    known tidewater_private.effect[];
-    refusals tidewater_private.refusal[];
     refusal tidewater_private.refusal;
 begin
     if request -> 'refunds' <> '[]' then
@@ -118,24 +126,66 @@ begin
             effects[refund.index + 1] := refund;
         end loop;
     end if;
-    if returns <> '{}' then
-        effects := tidewater_private.after_returns(returns, effects);
+    if credits <> '{}' then
+        earlier := earlier || array(
+            select (this_step, return_count + ordinality - 1, kind, ledger, sequence, sender, recipient, asset, amount,
+                    reference, send)::tidewater_private.effect from unnest(credits) with ordinality);
+        -- An entry that has failed before is first tried alone, which is cheaper than a search of the batch.
+        decided := array(
+            select tidewater_private.judge(e, failure, '{}', first_message)
+            from (select earlier[return_count + ordinality] as e,
+                         tidewater_private.probe('{}', array[earlier[return_count + ordinality]]) as failure
+                  from unnest(credits) with ordinality where retry_at > '-infinity' offset 0) alone
+            where (failure).state is not null);
     end if;
-    if request -> 'unknown_assets' <> '[]' then
-        refusals := array(select (index::integer + cardinality(returns), 'unknown_asset', null)::tidewater_private.refusal
-                          from jsonb_array_elements(request -> 'unknown_assets') index);
-        known := array(select e from unnest(effects) e where e.index not in (select index from unnest(refusals)));
+    if first_message > 0 then
+        effects := tidewater_private.prepend(earlier, effects);
+        eras := (select coalesce(jsonb_object_agg(index, era), '{}') from (
+                     select key::integer + first_message, value::numeric from jsonb_each(eras)
+                     union all
+                     select return_count + ordinality - 1, era from unnest(credits) with ordinality where era <> 0) given (index, era));
     end if;
-    refusals := tidewater_private.apply_batch(coalesce(known, effects), request -> 'overdue') || refusals;
-    if refusals <> '{}' or returns <> '{}' then
-        refusals := tidewater_private.record_refusals(effects, cardinality(returns), refusals);
+    if request -> 'decided' <> '[]' then
+        decided := decided || array(select (index + first_message, reason, null)::tidewater_private.refusal
+                                    from jsonb_to_recordset(request -> 'decided') d (index integer, reason text));
+    end if;
+    if decided <> '{}' then
+        offered := array(select e from unnest(effects) e where e.index not in (select index from unnest(decided)));
+    end if;
+    failed := tidewater_private.apply_batch(coalesce(offered, effects), request -> 'overdue',
+                                            case when is_replay then cardinality(effects) else first_message end) || decided;
+
+    if failed <> '{}' then
+        failed := array(select distinct on (index) (index, reason, detail)::tidewater_private.refusal
+                        from unnest(failed) with ordinality order by index, ordinality desc);
+        -- After a replay the books may lack an account that took a return before.
+        unposted := array(
+            select f from unnest(failed) f
+            where case when f.index < return_count
+                       then f.reason is not null and (is_replay or (select replayed_from <> 0 from tidewater_private.send_gate))
+                       when f.index >= first_message
+                       then f.reason is null or is_replay and f.index not in (select index from unnest(decided)) end);
+        refusals := array(select f from unnest(failed) f
+                          where (f.index < return_count or f.index >= first_message)
+                            and f.index not in (select index from unnest(unposted)));
+        perform tidewater_private.keep_credits(effects, eras, unposted);
+    end if;
+    if credits <> '{}' then
+        perform tidewater_private.settle_unposted(credits, (
+            select jsonb_object_agg(index - return_count + 1, coalesce(detail, reason)) from unnest(failed)
+            where index >= return_count and index < first_message));
+    end if;
+    if refusals <> '{}' or return_count > 0 then
+        perform tidewater_private.record_refusals(effects, eras, return_count, refusals);
     end if;
     foreach refusal in array refusals loop
-        effects[refusal.index + 1] := null;
-        if refusal.index >= cardinality(returns) then
-            refused := refused || refusal.index - cardinality(returns);
+        if refusal.index >= first_message then
+            refused := refused || refusal.index - first_message;
             reasons := reasons || refusal.reason;
         end if;
     end loop;
-    found := tidewater_private.store_batch(this_step, cardinality(effects) - cardinality(refusals), effects);
+    foreach refusal in array failed loop
+        effects[refusal.index + 1] := null;
+    end loop;
+    found := tidewater_private.store_batch(this_step, cardinality(effects) - cardinality(failed), effects, eras);
 end $$;

@@ -93,7 +93,7 @@ begin
     end if;
     if payments <> '{}' then
         has_passed := tidewater_private.require_first_send(ids[1], had_written);
-        failures := tidewater_private.debit_each(payments);
+        failures := tidewater_private.debit_each(payments, true);
     end if;
     if failures <> '{}' or undone <> '{}' then
         delete from tidewater_private.sends where id = any (undone || array(select ids[index] from unnest(failures)));

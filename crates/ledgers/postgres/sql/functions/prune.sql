@@ -18,10 +18,14 @@ begin
                  from (select *, sum(1 + cardinality(more)) over (order by step rows unbounded preceding) - cardinality(more) as place
                        from tidewater_private.outcomes o
                        where not exists (select from tidewater_private.pending_returns where send = o.send)
+                         and not exists (select from tidewater_private.corrections c
+                                         where c.send = any (o.send || o.more) and (c.at >= cutoff or c.step > shown))
                        order by step limit max_rows) oldest
                  where at < cutoff and step <= shown and place <= max_rows);
     delete from tidewater_private.outcomes where send = any (ids);
     delete from tidewater_private.doubts where send = any (ids);
+    delete from tidewater_private.corrections where send = any (ids);
+    delete from tidewater_private.put_back where send = any (ids);
     with pruned as (delete from tidewater_private.sends where id = any (ids) returning *)
     insert into tidewater_private.pruned_keys
     select tidewater_private.hash(sender, key),

@@ -1,56 +1,39 @@
--- Refuses new sends in a database that may have lost payments, whose keys and debits it has forgotten.
+-- The gate, which refuses new sends in a database that may have lost payments, with their keys and debits.
 --
--- The agent makes a step only after its restore check, so each step vouches for the copy of the database
--- that it is made in. A restart or a crash leaves the same copy, which needs no agent to accept sends.
+-- Nothing in a database tells a restart from the restore of a disk's snapshot. So the gate is open only in the
+-- run of the server, and in the copy of the database, in which the agent has made a step. The agent makes one
+-- only after its restore check. After a replay the gate also waits for the owner.
 
--- Identifies a row by what a dump or a recovery changes: its table, its transaction and the WAL's timeline.
-create or replace function tidewater_private.written_as(relation oid, writer xid) returns text
-language sql
-return concat_ws('/', relation, writer, left(pg_walfile_name(pg_current_wal_insert_lsn()), 8));
-
--- The change time of a file that the server never writes, which any copy of the files changes. It is null
--- unless a superuser has let the owner read it, as `install --confine-apps` does.
-create or replace function tidewater_private.files_made_at() returns timestamptz
-language plpgsql as $$
-begin
-    if not has_function_privilege('pg_stat_file(text)'::regprocedure, 'execute') then
-        return null;
-    end if;
-    return (pg_stat_file('PG_VERSION')).change;
-end $$;
-
--- When files were last restored over this server's, or null. That leaves the files alone that never change. But a
--- tool that keeps modification times makes the others' change times the later ones, until the server writes them.
--- `pg_xact` is written once in a million transactions. The index is for a tool that changes no directory.
-create or replace function tidewater_private.files_restored_at() returns timestamptz
-language plpgsql as $$
-begin
-    if not has_function_privilege('pg_stat_file(text)'::regprocedure, 'execute') then
-        return null;
-    end if;
-    return (select max(change) from unnest(array['pg_xact', pg_relation_filepath('tidewater_private.records_pkey')]) path,
-                                    pg_stat_file(path) where change > modification);
--- A server may keep its tables elsewhere than in files.
-exception when undefined_file then
-    return null;
-end $$;
-
--- This tells a database from its template, which has the same rows and tables.
-create or replace function tidewater_private.this_database() returns oid
+-- Identifies this run of the server and this copy of the database. The database's id tells it from its template,
+-- and a restored dump has a new version of each row.
+create or replace function tidewater_private.this_run() returns text
 language plpgsql stable as $$
 begin
-    return (select oid from pg_database where datname = current_database());
+    return concat_ws('/', extract(epoch from pg_postmaster_start_time()),
+                     (select oid from pg_database where datname = current_database()),
+                     (select tableoid || '/' || xmin from tidewater_private.installation));
 end $$;
 
--- Whether this is another copy of the database than the one in which `writer` wrote the gate's row. Null means no.
-create or replace function tidewater_private.is_copy(gate tidewater_private.send_gate, writer xid) returns boolean
+-- Fails unless this is the run that the owner has named.
+create or replace function tidewater_private.require_run(run text) returns void
 language plpgsql as $$
 begin
-    return gate.written_as <> tidewater_private.written_as('tidewater_private.send_gate'::regclass, writer)
-        or gate.written_as is not null and gate.database <> tidewater_private.this_database()
-        or gate.files_made_at <> tidewater_private.files_made_at()
-        or gate.files_made_at is not null
-           and tidewater_private.files_restored_at() > coalesce(gate.files_restored_at, '-infinity');
+    if run is distinct from tidewater_private.this_run() then
+        raise sqlstate 'TW001' using message = 'the server has been restarted or replaced since the command began';
+    end if;
+end $$;
+
+-- What the gate's row must hold if the transaction `writer` has written it in this run.
+create or replace function tidewater_private.written_as(relation oid, writer xid) returns text
+language sql stable as $$
+    select concat_ws('/', tidewater_private.this_run(), relation, writer)
+$$;
+
+-- Whether the agent has made a step in this run, and since the last replayed one.
+create or replace function tidewater_private.is_checked(gate tidewater_private.send_gate, writer xid) returns boolean
+language plpgsql stable as $$
+begin
+    return gate.written_as is not distinct from tidewater_private.written_as('tidewater_private.send_gate'::regclass, writer);
 end $$;
 
 -- Where the shown steps begin since the latest restore: above any that a lost history has used.
@@ -107,38 +90,60 @@ begin
     end if;
 end $$;
 
--- Records that a step is being made in this copy, and whether a restore is still under way.
-create or replace function tidewater_private.set_gate(restoring boolean) returns void
+-- Records that a step is being made in this run, and whether a restore is still under way. It returns how many
+-- send ids to skip: a database that lacks no step may still lack waiting sends, whose ids must not be used again.
+-- A replay skips more, since the lost copy skipped some at each of its own restarts.
+create or replace function tidewater_private.set_gate(this_step bigint, restoring boolean) returns bigint
 language plpgsql as $$
+declare
+    gate record;
 begin
-    update tidewater_private.send_gate g
-    set is_restoring = restoring, files_made_at = tidewater_private.files_made_at(),
-        files_restored_at = tidewater_private.files_restored_at(), database = tidewater_private.this_database(),
-        written_as = tidewater_private.written_as(g.tableoid, pg_current_xact_id()::xid)
-    where (g.is_restoring, g.files_made_at, g.written_as) is distinct from
-          (restoring, tidewater_private.files_made_at(), tidewater_private.written_as(g.tableoid, g.xmin))
-       or tidewater_private.is_copy(g, g.xmin);
+    select g.is_restoring, g.written_as, tidewater_private.is_checked(g, g.xmin) into gate from tidewater_private.send_gate g;
+    if gate.is_restoring <> restoring or not gate.is_checked then
+        update tidewater_private.send_gate g
+        set is_restoring = restoring, written_as = tidewater_private.written_as(g.tableoid, pg_current_xact_id()::xid);
+    end if;
+    -- The first step of a new database skips none.
+    return case when gate.is_checked or this_step = 1 then 0 when gate.written_as = 'replayed' then 1e10 else 1e8 end;
 end $$;
 
--- Records what is not yet known of this copy, so that a backup from before the next step is recognised too.
--- The installer calls it.
-create or replace function tidewater_private.initialize_gate() returns void
+-- Shuts the gate for a replayed step, until the agent has made a step of its own and the owner has opened it.
+create or replace function tidewater_private.shut_gate(replayed_step bigint) returns void
 language sql as $$
-    select tidewater_private.set_gate(g.is_restoring) from tidewater_private.send_gate g
-    where g.files_made_at is null and tidewater_private.is_copy(g, g.xmin) is not true
+    update tidewater_private.send_gate set written_as = 'replayed', replayed_from = coalesce(nullif(replayed_from, 0), replayed_step)
+    where written_as is distinct from 'replayed' or replayed_from = 0
 $$;
 
--- Makes sends look for pruned keys from now on. The new version of the row vouches for no other copy than the old.
+-- Lets the gate's row, which this transaction has just updated, vouch for what its `earlier` version did.
+create or replace function tidewater_private.keep_check(earlier xid) returns void
+language sql as $$
+    -- Only the new row tells the id of a subtransaction.
+    update tidewater_private.send_gate g set written_as = tidewater_private.written_as(g.tableoid, g.xmin)
+    where g.written_as = tidewater_private.written_as(g.tableoid, earlier)
+$$;
+
+-- `OpenGate`: the owner's word that applications may send again after a replay.
+create or replace function tidewater_private.open_gate(run text) returns void
+language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
+declare
+    earlier xid := (select xmin from tidewater_private.send_gate where replayed_from <> 0 for no key update);
+begin
+    perform tidewater_private.require_run(run);
+    if earlier is not null then
+        update tidewater_private.send_gate set replayed_from = 0;
+        perform tidewater_private.keep_check(earlier), tidewater_private.retry_unposted();
+    end if;
+end $$;
+
+-- Makes sends look for pruned keys from now on.
 create or replace function tidewater_private.note_pruned_keys() returns void
 language plpgsql as $$
 declare
     earlier xid := (select xmin from tidewater_private.send_gate where not has_pruned_keys for no key update);
 begin
     if earlier is not null then
-        -- Only the new row tells the id of a subtransaction.
         update tidewater_private.send_gate set has_pruned_keys = true;
-        update tidewater_private.send_gate g set written_as = tidewater_private.written_as(g.tableoid, g.xmin)
-        where g.written_as = tidewater_private.written_as(g.tableoid, earlier);
+        perform tidewater_private.keep_check(earlier);
     end if;
 end $$;
 
@@ -157,30 +162,38 @@ declare
     gate record;
     problem text;
 begin
-    select g.is_restoring, tidewater_private.is_copy(g, g.xmin),
-           (select sender from tidewater_private.lost_payments where sender = any (accounts collate "C") limit 1) as debtor
+    select g.is_restoring, g.replayed_from, tidewater_private.is_checked(g, g.xmin),
+           (select sender from tidewater_private.lost_payments where sender = any (accounts collate "C") limit 1) as debtor,
+           (select sender from tidewater_private.unposted
+            where kind = 'debit' and sender collate "C" = any (accounts collate "C") limit 1) as unposted
     into gate from tidewater_private.send_gate g;
-    if gate.is_restoring then
-        problem := 'this database was restored to an earlier time, and takes no send until its lanes are reconciled or deferred';
-    elsif gate.is_copy then
-        problem := 'this database was copied, restored or promoted, and takes no send until its agent has passed the restore check';
+    if gate.replayed_from <> 0 then
+        problem := 'this database was restored and replayed, and takes no send until its owner has opened the gate';
+    elsif gate.is_restoring then
+        problem := 'this database was restored to an earlier time, and takes no send until it is replayed, '
+                   'or its lanes are reconciled or deferred';
+    elsif not gate.is_checked then
+        problem := 'this database was restarted, restored or promoted, and takes no send until its agent has passed the restore check';
+    elsif gate.unposted is not null then
+        problem := format('%L has made a payment whose debit is unposted, and sends nothing until that is posted', gate.unposted);
     elsif gate.debtor is not null then
         problem := format('%L made payments that a restore has lost, and sends nothing until the owner has debited them', gate.debtor);
     else
         return true;
     end if;
     raise object_not_in_prerequisite_state using message = problem,
-        hint = 'Nothing was sent. See "After a restore to an earlier time" in docs/building/postgres.md.';
+        hint = 'Nothing was sent. Repeat the send later, with the same key. See "The gate" in docs/building/postgres.md.';
 end $$;
 
 -- The version of the gate's row, if it lets every account send, and otherwise null.
 --
 -- It is declared immutable so that a session works it out once, when it plans a send. That is safe because
--- no session outlasts its copy of the database, and whatever closes the gate writes a new version.
+-- no session outlasts its run of the server, and whatever closes the gate writes a new version.
 create or replace function tidewater_private.open_gate_version() returns xid
 language plpgsql immutable as $$
 declare
-    version xid := (select xmin from tidewater_private.send_gate where not exists (select from tidewater_private.lost_payments));
+    version xid := (select xmin from tidewater_private.send_gate where not exists (select from tidewater_private.lost_payments)
+                      and not exists (select from tidewater_private.unposted where kind = 'debit'));
 begin
     return case when tidewater_private.require_open_gate('{}') then version end;
 exception when object_not_in_prerequisite_state then

@@ -34,30 +34,34 @@ select id from tidewater_private.sends s
 where s.login = session_user::text collate "C"
    or exists (select from tidewater_private.assignments a where a.address = s.sender and a.login = session_user::text collate "C");
 
--- One row for each send of each run. The join lets a condition on `send` or on `step` use an index.
+-- One row for each send of each run, and one for each correction. The join lets a condition on `send` or on `step` use an index.
 create or replace view tidewater_private.all_outcomes as
 select s.id as send, o.step, o.at, o.status, o.reason, o.detail
 from tidewater_private.outcomes o
-join tidewater_private.sends s on s.id = any (o.send || o.more) and o.send between s.id & -64 and s.id + 0;
+join tidewater_private.sends s on s.id = any (o.send || o.more) and o.send between s.id & -64 and s.id + 0
+union all
+select send, step, at, 'refused', reason, detail from tidewater_private.corrections;
 
 create or replace view tidewater_private.all_received as
 select * from tidewater_private.received
 union all
 select b.step, e.index, e.kind, e.source, e.sequence, e.sender, e.recipient, e.asset, e.amount, e.reference, e.send, b.at,
-       null as refusal, null as detail
+       null as refusal, null as detail, case when b.eras is not null then coalesce((b.eras ->> e.index::text)::numeric, 0) end as era
 from tidewater_private.received_batches b, unnest(b.effects) e where e.index is not null;
 
 -- The outcome of a send that was in doubt is the owner's own word, so its status awaits no step.
 create or replace view tidewater_private.all_sends as
 select s.id, s.key, s.sender, s.destination, s.recipient, s.asset, s.amount, s.reference,
        s.sent_at, s.expires_at, m.sequence,
-       coalesce(o.status, case when m.send is not null then 'sent' when d.send is not null then 'in_doubt' else 'waiting' end) as status,
-       o.reason, o.detail, o.at as ended_at, m.era
+       case when c.send is not null then 'refused' when o.send is not null then o.status when m.send is not null then 'sent'
+            when d.send is not null then 'in_doubt' else 'waiting' end as status,
+       coalesce(c.reason, o.reason) as reason, coalesce(c.detail, o.detail) as detail, coalesce(c.at, o.at) as ended_at, m.era
 from tidewater_private.sends s
 left join lateral (
     select send, sequence + array_position(send || more, s.id) - 1 as sequence, era, step from tidewater_private.messages
     where send between s.id & -64 and s.id and (send = s.id or s.id = any (more)) order by send desc limit 1
 ) m on m.step <= (select max(step) from tidewater_private.watermark)
+left join tidewater_private.corrections c on c.send = s.id and c.step <= (select max(step) from tidewater_private.watermark)
 left join tidewater_private.doubts d on d.send = s.id and d.step <= (select max(step) from tidewater_private.watermark)
 left join lateral (
     select * from tidewater_private.outcomes
@@ -97,7 +101,7 @@ where tidewater_private.check_isolation() and (select sees_all from tidewater_pr
 union all
 select r.step, r.index, own.*
 from tidewater_private.all_received r, lateral (
-    select r.kind, r.source, r.sequence, r.sender, r.recipient, r.asset, r.amount, r.reference, r.send, r.at, r.refusal, r.detail
+    select r.kind, r.source, r.sequence, r.sender, r.recipient, r.asset, r.amount, r.reference, r.send, r.at, r.refusal, r.detail, r.era
     where exists (select from tidewater_private.assignments a
                   where a.address = r.recipient and a.login = session_user::text collate "C" offset 0)
        or exists (select from tidewater_private.assignments a

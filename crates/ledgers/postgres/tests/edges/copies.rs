@@ -1,14 +1,12 @@
 //! The second copy that an agent requires, and the sends that a restored copy refuses.
 
-use std::time::Duration;
-
 use tidewater_connector::api::{
     CommitRequest, Connector, ConnectorError, LostPayment, PollRequest, Record,
 };
 use tidewater_postgres::{InstallOptions, Login, PostgresConnector, install};
 
 use crate::fixture::{
-    Ledger, applying, assert_fails, pay, references, run, taking, transfer, wait_until,
+    Ledger, applying, assert_fails, pay, pay_many, request, run, taking, transfer, wait_until,
 };
 use crate::standby;
 
@@ -20,29 +18,31 @@ async fn start_again(ledger: &mut Ledger) {
 }
 
 #[tokio::test]
-async fn a_restart_needs_no_agent_to_take_sends_and_a_copy_of_the_files_does() {
+async fn after_a_restart_only_repeats_pass_until_the_agents_next_step_and_no_id_is_used_again() {
     let mut ledger = Ledger::start().await;
-    ledger.process = None;
-    start_again(&mut ledger).await;
-    let id = run(&ledger.app, &pay("crashed", "alice", "1")).await;
-    ledger.process.take().unwrap().stop();
-    start_again(&mut ledger).await;
-    run(&ledger.app, &pay("stopped", "alice", "1")).await;
-
-    ledger.process.take().unwrap().stop();
-    // PostgreSQL gives a file's times in whole seconds.
-    tokio::time::sleep(Duration::from_secs(1)).await;
-    let (data, folder) = (ledger.server.data_directory(), ledger.directory.path());
-    standby::copy_data(&data, &folder.join("backup"));
-    std::fs::rename(&data, folder.join("lost")).unwrap();
-    std::fs::rename(folder.join("backup/data"), &data).unwrap();
-    start_again(&mut ledger).await;
-    assert_fails(&ledger.app, &pay("copied", "alice", "1"), UNCHECKED).await;
-    assert_eq!(run(&ledger.app, &pay("crashed", "alice", "1")).await, id);
-    ledger.agent.open().await.unwrap();
-    assert_fails(&ledger.app, &pay("copied", "alice", "1"), UNCHECKED).await;
-    assert_eq!(references(&ledger.agent.take(9).await), ["crashed", "stopped"]);
-    run(&ledger.app, &pay("copied", "alice", "1")).await;
+    let first = run(&ledger.app, &pay("first", "alice", "1")).await;
+    let mut last: u64 = first.parse().unwrap();
+    for key in ["crashed", "stopped"] {
+        let process = ledger.process.take().unwrap();
+        if key == "stopped" {
+            process.stop()
+        } else {
+            drop(process)
+        }
+        start_again(&mut ledger).await;
+        ledger.agent.open().await.unwrap();
+        let error = ledger.app.batch_execute(&pay(key, "alice", "1")).await.unwrap_err();
+        let error = error.as_db_error().unwrap();
+        assert!(error.code().code() == "55000" && error.message().contains(UNCHECKED), "{error}");
+        assert!(
+            run(&ledger.app, &pay_many([request(key, "alice", "1")])).await.contains("|55000|")
+        );
+        assert_eq!(run(&ledger.app, &pay("first", "alice", "1")).await, first);
+        assert_eq!(ledger.agent.take(9).await.len(), 1);
+        // The server may have been rolled back, and have lost waiting sends.
+        let id = run(&ledger.app, &pay(key, "alice", "1")).await.parse().unwrap();
+        assert!(id > std::mem::replace(&mut last, id) + 100_000_000);
+    }
     assert_eq!(ledger.balance("alice").await, "997.00");
 }
 
@@ -76,7 +76,7 @@ async fn no_step_is_made_while_commits_wait_for_no_standby() {
     let mut ledger = Ledger::start().await;
     let connector = PostgresConnector::new(ledger.server.database(Login::Agent).unwrap());
     ledger.agent.connector = connector.with_second_copy(true);
-    let is_refusal = |error| matches!(error, ConnectorError::Misconfigured(it) if it.contains("single_copy = true"));
+    let is_refusal = |error| matches!(error, ConnectorError::Unavailable(it) if it.contains("single_copy = true"));
     assert!(is_refusal(ledger.agent.open().await.unwrap_err()));
 
     ledger.process.take().unwrap().stop();

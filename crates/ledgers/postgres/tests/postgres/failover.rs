@@ -25,6 +25,7 @@ async fn add_standby(ledger: &mut Ledger) -> (LocalServer, RunningServer) {
     let both = standby::url_of_both(&standby, &ledger.server, Login::Agent);
     ledger.agent = Agent::new(Database::new(&both).unwrap());
     ledger.agent.open().await.unwrap();
+    ledger.agent.step(CommitRequest::default()).await;
     ledger.app = ledger.connect(Login::App).await;
     (standby, process)
 }
@@ -119,7 +120,7 @@ async fn a_step_that_is_visible_on_the_primary_alone_is_never_reported() {
     let (result, ()) = tokio::join!(ledger.agent.try_step(taking(9)), cancel);
     assert!(matches!(result, Err(ConnectorError::Unavailable(_))), "{result:?}");
     let owner = ledger.server.connect(Login::Owner).await.unwrap();
-    wait_until(&owner, "select step = 2 from tidewater_private.last_step").await;
+    wait_until(&owner, "select step = 3 from tidewater_private.last_step").await;
 
     // `Open` can see that step, and waits for the standby before it says so.
     let crash = async {
@@ -139,7 +140,7 @@ async fn a_step_that_is_visible_on_the_primary_alone_is_never_reported() {
         is_ready()
     }));
     promote(&standby);
-    assert_eq!(ledger.agent.open().await.unwrap().step, 1);
+    assert_eq!(ledger.agent.open().await.unwrap().step, 2);
     assert_eq!(references(&ledger.agent.take(9).await), ["once"]);
 }
 

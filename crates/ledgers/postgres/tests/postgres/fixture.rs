@@ -70,12 +70,19 @@ impl Agent {
     pub async fn open(&mut self) -> Result<StepResult, ConnectorError> {
         self.lease = rand::random_range(1..1 << 63);
         let request = OpenRequest { version: VERSION, lease: self.lease, ledger: "london".into() };
-        self.connector.open(request).await.inspect(|result| self.step = result.step)
+        let result = self.connector.open(request).await?;
+        self.show(result.step).await.map(|()| result)
     }
 
     pub async fn try_step(&mut self, request: CommitRequest) -> Result<StepResult, ConnectorError> {
         let request = CommitRequest { lease: self.lease, step: self.step + 1, ..request };
-        self.connector.commit(request).await.inspect(|result| self.step = result.step)
+        let result = self.connector.commit(request).await?;
+        self.show(result.step).await.map(|()| result)
+    }
+
+    pub async fn show(&mut self, step: u64) -> Result<(), ConnectorError> {
+        self.step = step;
+        self.connector.show(step).await
     }
 
     pub async fn step(&mut self, request: CommitRequest) -> StepResult {

@@ -58,8 +58,8 @@ async fn an_application_can_neither_mint_nor_change_a_message_or_an_outcome() {
         ("tidewater_sender", "pay pay_many"),
         (
             "tidewater_agent",
-            "advance_wal close_gate commit confirm decimals end_blocking_sessions has_lease load open poll
-             replication replication_as_owner require_standby schema_version",
+            "close_gate commit confirm decimals describe end_blocking_sessions has_lease load open open_gate poll
+             replay replication replication_as_owner require_standby schema_version",
         ),
     ] {
         let public = "check_isolation find_account request";

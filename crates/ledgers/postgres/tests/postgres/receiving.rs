@@ -65,7 +65,7 @@ async fn each_effect_of_a_batch_is_applied_or_refused_with_its_reason() {
 }
 
 #[tokio::test]
-async fn an_error_or_a_deferred_constraint_that_lasts_refuses_only_the_effect_that_causes_it() {
+async fn an_error_or_a_deferred_constraint_that_lasts_leaves_only_its_own_effect_unposted() {
     let mut ledger = Ledger::start().await;
     let hook = "if new.amount = 0.13 then raise 'unlucky'; end if;
                 if new.amount = 0.50 then perform 32767::int2 + 1::int2; end if;
@@ -81,7 +81,7 @@ async fn an_error_or_a_deferred_constraint_that_lasts_refuses_only_the_effect_th
     for expected in ["out of range", "no_such_function"] {
         assert_held(ledger.agent.try_step(step(0..100)).await, expected);
     }
-    // The third needs two effects, so the later one is refused only once it fails alone.
+    // The third needs two effects, so the later one is judged only once it fails alone.
     for _ in 0..2 {
         let result = ledger.agent.try_step(step(0..100)).await;
         assert!(
@@ -89,11 +89,12 @@ async fn an_error_or_a_deferred_constraint_that_lasts_refuses_only_the_effect_th
             "{result:?}"
         );
     }
-    use RefusalReason::{Declined, Overflow};
     let result = ledger.agent.step(step(0..71)).await;
-    assert_eq!(refusals(&result), [(13, Declined), (50, Overflow), (60, Declined)]);
+    assert_eq!(refusals(&result), [(13, RefusalReason::Declined)]);
     assert_held(ledger.agent.try_step(step(71..100)).await, "duplicate key");
-    assert_eq!(refusals(&ledger.agent.step(step(71..100)).await), [(0, Declined)]);
+    assert_eq!(refusals(&ledger.agent.step(step(71..100)).await), []);
+    let unposted = "select sequence from tidewater_private.unposted order by 1";
+    assert_eq!(run(&ledger.owner, unposted).await, "50\n60\n71");
     assert_eq!(ledger.balance("bob").await, "1047.56");
     let detail = "select detail from tidewater.received where sequence = 13";
     assert_eq!(run(&ledger.app, detail).await, "unlucky");

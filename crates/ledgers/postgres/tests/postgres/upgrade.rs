@@ -1,8 +1,6 @@
 //! Upgrading a database that has schema version 6, 19, 20 or 21, and installing again.
 
-use std::{fs::File, time::SystemTime};
-
-use tidewater_connector::api::{CommitRequest, ConnectorError, Record};
+use tidewater_connector::api::{CommitRequest, ConnectorError};
 use tidewater_postgres::{
     Database, InstallOptions, Login, SCHEMA_VERSION, install, tokio_postgres::Client,
     try_migrations,
@@ -128,31 +126,31 @@ const VERSION_21: &str = concat!(
     include_str!("../../sql/migrations/019_tables.sql"),
     include_str!("../../sql/migrations/020_tables.sql"),
     include_str!("../../sql/migrations/021_tables.sql"),
-    include_str!("../../sql/functions/keys.sql"),
-    include_str!("../../sql/functions/views.sql"),
+    include_str!("../released/version_21/keys.sql"),
+    include_str!("../released/version_21/views.sql"),
     include_str!("../released/version_21/send_gate.sql"),
     include_str!("../../sql/functions/requests.sql"),
-    include_str!("../../sql/functions/debit.sql"),
+    include_str!("../released/version_21/debit.sql"),
     include_str!("../released/version_21/pay.sql"),
-    include_str!("../../sql/functions/pay_many.sql"),
-    include_str!("../../sql/functions/sequencer.sql"),
-    include_str!("../../sql/functions/outcomes.sql"),
-    include_str!("../../sql/functions/apply.sql"),
+    include_str!("../released/version_21/pay_many.sql"),
+    include_str!("../released/version_21/sequencer.sql"),
+    include_str!("../released/version_21/outcomes.sql"),
+    include_str!("../released/version_21/apply.sql"),
     include_str!("../released/version_21/effects.sql"),
     include_str!("../released/version_21/quotas.sql"),
-    include_str!("../../sql/functions/restores.sql"),
+    include_str!("../released/version_21/restores.sql"),
     include_str!("../released/version_21/durability.sql"),
     include_str!("../released/version_21/connector.sql"),
-    include_str!("../../sql/functions/prune.sql"),
+    include_str!("../released/version_21/prune.sql"),
     include_str!("../../sql/example/006_tables.sql"),
     include_str!("../../sql/example/019_tables.sql"),
     include_str!("../../sql/example/020_tables.sql"),
     include_str!("../../sql/example/021_tables.sql"),
-    include_str!("../../sql/example/accounts.sql"),
+    include_str!("../released/version_21/example_accounts.sql"),
     include_str!("../../sql/example/credits.sql"),
     include_str!("../../sql/example/views.sql"),
     include_str!("../released/version_21/example_pay.sql"),
-    include_str!("../../sql/roles.sql"),
+    include_str!("../released/version_21/roles.sql"),
     r#"
     insert into tidewater_private.migrations values (21);
     grant bank_agent to ledger_agent; grant bank_app to ledger_app;
@@ -161,6 +159,29 @@ const VERSION_21: &str = concat!(
     select tidewater_private.commit(7, 1, '{"releases": {}, "ledgers": [{"name": "paris", "max_data": 99}],
         "assets": [{"name": "EUR", "decimals": 2, "home": "paris"}], "effects": []}', '{}', '{}', '{}')"#,
 );
+
+/// What the first revision of version 21 added.
+const REVISION_1: &str = concat!(
+    include_str!("../../sql/migrations/021_revision_1.sql"),
+    include_str!("../released/version_21/revision_1/send_gate.sql"),
+    include_str!("../released/version_21/revision_1/pay.sql"),
+    include_str!("../released/version_21/revision_1/effects.sql"),
+    include_str!("../released/version_21/revision_1/quotas.sql"),
+    include_str!("../released/version_21/revision_1/durability.sql"),
+    include_str!("../released/version_21/revision_1/connector.sql"),
+    include_str!("../../sql/example/senders.sql"),
+    include_str!("../../sql/example/021_revision_1.sql"),
+    "update tidewater_private.migrations set revision = 1",
+);
+
+/// Upgrades the database `bank`, and makes the step after which it takes sends.
+async fn upgrade(ledger: &Ledger) -> Agent {
+    install(&bank(ledger, Login::Owner), InstallOptions::default()).await.unwrap();
+    let mut agent = Agent::new(bank(ledger, Login::Agent));
+    agent.open().await.unwrap();
+    agent.step(CommitRequest::default()).await;
+    agent
+}
 
 fn bank(ledger: &Ledger, login: Login) -> Database {
     let url = ledger.server.url(login);
@@ -256,10 +277,7 @@ async fn an_upgrade_from_19_keeps_keys_and_balances_and_stops_each_old_wrapper()
     assert_fails(&owner, "select tidewater_private.poll(7)", "another agent").await;
     assert_fails(&owner, "select public.old()", "does not exist").await;
     assert_eq!(run(&app, &pay("rent", "alice", "10")).await, id);
-    run(&app, &format!("begin; {}; rollback", pay("no agent", "alice", "1"))).await;
-    // A restore writes every row anew.
-    run(&owner, "update tidewater_private.send_gate set is_restoring = false").await;
-    assert_fails(&app, &pay("in a copy", "alice", "1"), "restore check").await;
+    assert_fails(&app, &pay("no agent", "alice", "1"), "restore check").await;
     let mut agent = Agent::new(bank(&ledger, Login::Agent));
     agent.open().await.unwrap();
     agent.step(applying([transfer(0, "alice", 500)])).await;
@@ -275,10 +293,12 @@ async fn an_upgrade_from_19_keeps_keys_and_balances_and_stops_each_old_wrapper()
 async fn an_upgraded_schema_has_the_functions_views_and_columns_of_a_new_one() {
     let definitions = "set search_path = pg_catalog;
         select pg_get_functiondef(oid) from pg_proc where pronamespace::regnamespace::text ~ '^tidewater(_private)?$'
+                                                       or proname = 'limit_rate'
         union all select definition from pg_views where schemaname ~ '^(tidewater|ledger)'
         union all select concat_ws(' ', table_schema, table_name, column_name, udt_name)
                   from information_schema.columns where table_schema ~ '^(tidewater|ledger)' order by 1";
-    for schema in [VERSION_6, VERSION_19, VERSION_20, VERSION_21] {
+    let revised = [VERSION_21, REVISION_1].join(";");
+    for schema in [VERSION_6, VERSION_19, VERSION_20, VERSION_21, &revised] {
         let ledger = Ledger::start().await;
         let owner = install_released(&ledger, schema).await;
         install(&bank(&ledger, Login::Owner), InstallOptions::default()).await.unwrap();
@@ -302,7 +322,7 @@ async fn an_upgrade_does_not_overwrite_a_function_that_the_owner_has_changed() {
         assert!(error.contains(&format!("you have changed {name}, which")), "{error}");
         run(&owner, &format!("alter function {name} rename to own")).await;
     }
-    install(&database, InstallOptions::default()).await.unwrap();
+    upgrade(&ledger).await;
     let app = bank(&ledger, Login::App).connect().await.unwrap();
     let notify = "select ledger.notify('n', 'alice', 'paris', 'carol', 'hello')";
     assert_fails(&app, notify, "permission denied").await;
@@ -391,9 +411,8 @@ async fn an_upgrade_from_20_keeps_keys_balances_waiting_sends_and_privileges() {
     assert_fails(&owner, "select tidewater_private.poll(7)", "another agent").await;
     assert_eq!(run(&app, &pay("pruned", "alice", "5")).await, pruned);
     assert_eq!(run(&app, &pay("rent", "alice", "5")).await, waiting);
+    let mut agent = upgrade(&ledger).await;
     run(&app, &pay("rest", "alice", "90")).await;
-    let mut agent = Agent::new(bank(&ledger, Login::Agent));
-    agent.open().await.unwrap();
     agent.step(applying([transfer(0, "alice", 500)])).await;
     assert_fails(&app, &pay("too much", "alice", "5.01"), "has 5.00 EUR").await;
     assert_eq!(references(&agent.take(9).await), ["rent", "rest"]);
@@ -416,7 +435,7 @@ async fn an_upgrade_from_20_neither_breaks_nor_bypasses_the_owners_own_pay() {
     let error = install(&database, InstallOptions::default()).await.unwrap_err();
     assert!(error.to_string().contains("would break ledger.checked_pay:"), "{error}");
     run(&owner, &own.replace(", batch => true", "")).await;
-    install(&database, InstallOptions::default()).await.unwrap();
+    upgrade(&ledger).await;
     let app = bank(&ledger, Login::App).connect().await.unwrap();
     run(&app, &pay("rent", "alice", "5").replace(".pay", ".checked_pay")).await;
     assert_fails(&app, "select ledger.pay_many('{}')", "permission denied").await;
@@ -438,7 +457,7 @@ async fn an_upgrade_bypasses_no_pay_that_the_owner_has_given_other_arguments() {
     run(&owner, own).await;
     let app = bank(&ledger, Login::App).connect().await.unwrap();
     for _ in 0..2 {
-        install(&bank(&ledger, Login::Owner), InstallOptions::default()).await.unwrap();
+        upgrade(&ledger).await;
         assert_fails(&app, &pay("unchecked", "alice", "5"), "permission denied").await;
         assert_fails(&app, "select ledger.pay_many('{}')", "permission denied").await;
         run(&app, "select ledger.pay('rent', 'approved')").await;
@@ -549,7 +568,7 @@ async fn a_repeat_returns_its_id_although_the_owner_now_rejects_its_address() {
                      create or replace function tidewater_private.account(address text) returns text
                      language plpgsql stable as $$ begin raise 'the account is closed'; end $$";
         run(&owner, close).await;
-        install(&bank(&ledger, Login::Owner), InstallOptions::default()).await.unwrap();
+        upgrade(&ledger).await;
         assert_eq!(run(&owner, &rent.replace("ledger.", "tidewater.")).await, id);
         assert_eq!(run(&app, &rent).await, id);
         assert_fails(&app, &pay("new", "alice", "5"), "the account is closed").await;
@@ -558,7 +577,7 @@ async fn a_repeat_returns_its_id_although_the_owner_now_rejects_its_address() {
 
 // aclient-1
 #[tokio::test]
-async fn an_error_of_the_owners_account_stops_a_new_send_before_and_after_a_revision() {
+async fn an_error_of_the_owners_account_stops_a_new_send_before_and_after_an_upgrade() {
     let ledger = Ledger::start().await;
     let owner = install_released(&ledger, VERSION_21).await;
     let account = "create or replace function tidewater_private.account(address text) returns text
@@ -571,78 +590,68 @@ async fn an_error_of_the_owners_account_stops_a_new_send_before_and_after_a_revi
     for key in ["before", "after"] {
         assert_fails(&owner, &send(key, "alice"), "the address is blocked").await;
         let id = run(&owner, &send(key, "ALICE")).await;
-        install(&bank(&ledger, Login::Owner), InstallOptions::default()).await.unwrap();
+        upgrade(&ledger).await;
         assert_eq!(run(&owner, &send(key, "alice")).await, id);
     }
 }
 
 #[tokio::test]
-async fn a_revision_stops_neither_the_agent_nor_an_application_and_keeps_the_owners_checks() {
-    let ledger = Ledger::start().await;
-    let owner = install_released(&ledger, VERSION_21).await;
-    let source = run(&owner, "select pg_get_functiondef('ledger.pay'::regproc)").await;
-    run(&owner, &source.replace("begin", "begin assert amount < 50, 'too much';")).await;
-    let app = bank(&ledger, Login::App).connect().await.unwrap();
-    let mut agent = Agent::new(bank(&ledger, Login::Agent));
-    agent.open().await.unwrap();
-    for key in ["before", "revised", "installed again"] {
-        run(&app, &pay(key, "alice", "5")).await;
-        assert_fails(&app, &pay("large", "alice", "50"), "too much").await;
-        assert_eq!(references(&agent.take(9).await), [key]);
-        install(&bank(&ledger, Login::Owner), InstallOptions::default()).await.unwrap();
+async fn an_upgrade_from_21_keeps_keys_sends_receipts_and_the_owners_checks() {
+    for schema in [VERSION_21.into(), [VERSION_21, REVISION_1].join(";")] {
+        let ledger = Ledger::start().await;
+        let owner = install_released(&ledger, &schema).await;
+        let source = run(&owner, "select pg_get_functiondef('ledger.pay'::regproc)").await;
+        run(&owner, &source.replace("begin", "begin assert amount < 50, 'too much';")).await;
+        let app = bank(&ledger, Login::App).connect().await.unwrap();
+        let id = run(&app, &pay("before", "alice", "5")).await;
+        run(&owner, &step_of_21(2, 0)).await;
+
+        let mut agent = upgrade(&ledger).await;
+        assert_fails(&owner, "select tidewater_private.poll(7)", "another agent").await;
+        assert_eq!(run(&app, &pay("before", "alice", "5")).await, id);
+        agent.step(applying([transfer(3, "alice", 1)])).await;
+        // Version 21 did not record an era.
+        let received = "select sequence, era, amount from tidewater.received order by step";
+        assert_eq!(run(&app, received).await, "2||0.01\n3|0|0.01");
+        for key in ["upgraded", "installed again"] {
+            run(&app, &pay(key, "alice", "5")).await;
+            assert_fails(&app, &pay("large", "alice", "50"), "too much").await;
+            install(&bank(&ledger, Login::Owner), InstallOptions::default()).await.unwrap();
+        }
+        assert_eq!(references(&agent.take(9).await), ["before", "upgraded", "installed again"]);
+        assert_eq!(run(&app, "select balance from ledger.balances").await, "85.02");
     }
 }
 
+/// A step of version 21 in `era`, which credits `alice` with a cent.
+fn step_of_21(step: u64, era: u64) -> String {
+    format!(
+        r#"select tidewater_private.commit(7, {step}, '{{"releases": {{}}, "numbered_era": {era}}}', '{{}}', '{{}}', '{{}}',
+               '{{"({step},0,transfer,paris,{step},carol,alice,EUR,0.01,rent,)"}}');
+           select tidewater_private.confirm({step}, true)"#
+    )
+}
+
 #[tokio::test]
-async fn a_revision_keeps_the_steps_of_an_earlier_restore() {
+async fn an_upgrade_keeps_the_steps_of_an_earlier_restore() {
     let ledger = Ledger::start().await;
     let owner = install_released(&ledger, VERSION_21).await;
+    run(&owner, &step_of_21(2, 1)).await;
+    install(&bank(&ledger, Login::Owner), InstallOptions::default()).await.unwrap();
     let mut agent = Agent::new(bank(&ledger, Login::Agent));
     agent.open().await.unwrap();
-    for (sequence, numbered_era) in (0..).zip([1, 1, 2]) {
+    for (sequence, numbered_era) in [(3, 1), (4, 2)] {
         agent
             .step(CommitRequest { numbered_era, ..applying([transfer(sequence, "alice", 1)]) })
             .await;
-        install(&bank(&ledger, Login::Owner), InstallOptions::default()).await.unwrap();
     }
     let steps = run(&owner, "select step from tidewater.received order by sequence").await;
     assert_eq!(steps, "1000000000002\n1000000000003\n1000100000004");
 }
 
-// zclient-2
-#[tokio::test]
-async fn a_revision_takes_moved_files_for_a_copy_only_if_no_step_has_followed() {
-    for has_step_followed in [true, false] {
-        let ledger = Ledger::start().await;
-        let owner = install_released(&ledger, VERSION_21).await;
-        let superuser = bank(&ledger, Login::Superuser).connect().await.unwrap();
-        run(&superuser, "grant execute on function pg_stat_file(text) to ledger_owner").await;
-        // This leaves a change time after the modification time, as `cp -a` and `rsync -a` do.
-        let folder = File::open(ledger.server.data_directory().join("pg_xact")).unwrap();
-        folder.set_modified(SystemTime::UNIX_EPOCH).unwrap();
-        let mut agent = Agent::new(bank(&ledger, Login::Agent));
-        agent.open().await.unwrap();
-        let records = vec![Record { log: 0, position: 2, data: "input".into() }];
-        agent.step(CommitRequest { records, ..Default::default() }).await;
-        if !has_step_followed {
-            let age = "update tidewater_private.records set stored_at = now() - interval '1 day'";
-            run(&owner, age).await;
-        }
-
-        install(&bank(&ledger, Login::Owner), InstallOptions::default()).await.unwrap();
-        let app = bank(&ledger, Login::App).connect().await.unwrap();
-        if !has_step_followed {
-            assert_fails(&app, &pay("rent", "alice", "5"), "restore check").await;
-            agent.take(1).await;
-        }
-        run(&app, &pay("rent", "alice", "5")).await;
-    }
-}
-
 // aclient-3
 #[tokio::test]
-#[should_panic(expected = "a copy took a send")]
-async fn a_templates_copy_from_before_the_revision_takes_no_send() {
+async fn a_templates_copy_from_before_the_upgrade_takes_no_send() {
     let ledger = Ledger::start().await;
     drop(install_released(&ledger, VERSION_21).await);
     let superuser = ledger.connect(Login::Superuser).await;

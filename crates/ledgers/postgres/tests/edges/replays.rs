@@ -1,0 +1,251 @@
+//! Replays of recorded steps. A second server that has only the first step stands for the backup.
+
+use tidewater_connector::api::{
+    CommitRequest, Connector, ConnectorError, DescribeRequest, Effect, EffectKind, Numbered,
+    OpenGateRequest, Refused, ReplayReply, Returned, Settled, StepResult, StoreStatus,
+};
+use tidewater_postgres::Login;
+
+use crate::fixture::{
+    Ledger, applying, assert_fails, pay, references, run, taking, transfer, wait_until,
+};
+
+const BOOKS: &str = "select account, asset, round(balance, 2) from ledger.balances order by 1, 2;
+    select send, debit, credit, asset, round(amount, 2) from ledger.entries order by 1, 2, 3, 4, 5;
+    select id, key, sender, recipient, amount, reference, expires_at, sequence, status, reason from tidewater.sends order by id;
+    select step, kind, source, era, sequence, recipient, amount, send, refusal from tidewater.received order by step, index";
+
+/// A ledger whose steps are recorded, and its backup.
+struct Twins {
+    original: Ledger,
+    backup: Ledger,
+    journal: Vec<CommitRequest>,
+}
+
+impl Twins {
+    async fn start() -> Self {
+        Self { original: Ledger::start().await, backup: Ledger::start().await, journal: Vec::new() }
+    }
+
+    async fn step(&mut self, request: CommitRequest) -> StepResult {
+        let result = self.original.agent.step(request.clone()).await;
+        self.journal.push(CommitRequest {
+            step: result.step,
+            takes: Vec::new(),
+            recorded_refusals: result.refusals.clone(),
+            recorded_sends: result.sends.clone(),
+            ..request
+        });
+        result
+    }
+
+    async fn status(&self) -> StoreStatus {
+        self.backup.agent.connector.describe(DescribeRequest {}).await.unwrap()
+    }
+
+    /// Replays the steps that the backup lacks, and returns their replies as one.
+    async fn replay(&mut self, cancels_conflicts: bool) -> Result<ReplayReply, ConnectorError> {
+        let (run, agent) = (self.status().await.run, &mut self.backup.agent);
+        let (mut all, last) = (ReplayReply::default(), agent.step);
+        for recorded in self.journal.iter().filter(|it| it.step > last) {
+            let (lease, run) = (agent.lease, run.clone());
+            let request = CommitRequest { lease, run, cancels_conflicts, ..recorded.clone() };
+            let reply = agent.connector.replay(request).await?;
+            all.inserted.extend(reply.inserted);
+            all.cancelled.extend(reply.cancelled);
+            agent.show(recorded.step).await?;
+        }
+        Ok(all)
+    }
+
+    async fn open_gate(&self) {
+        let run = self.status().await.run;
+        self.backup.agent.connector.open_gate(OpenGateRequest { run }).await.unwrap();
+    }
+
+    async fn assert_same_books(&self) {
+        assert_eq!(run(&self.backup.app, BOOKS).await, run(&self.original.app, BOOKS).await);
+    }
+}
+
+#[tokio::test]
+async fn a_replayed_backup_has_its_twins_books_and_a_repeated_key_pays_nothing() {
+    let mut twins = Twins::start().await;
+    let odd = r"select ledger.pay('\xé', 'bob', 'paris', '\x41', 'EUR', 3.5, '\x00ff', '2999-01-01 00:00:00.123456+02')";
+    let notice = "select ledger.notify('hello', 'bob', 'paris', 'carol', 'hello')".to_owned();
+    let sends = [pay("waits", "alice", "1"), pay("lost", "alice", "2"), odd.into(), notice];
+    run(&twins.backup.app, &sends[0]).await;
+    // A replay is faster than any rate limit.
+    run(&twins.backup.owner, "select ledger.assign('{bob}', 'ledger_app', 1)").await;
+    let mut ids = Vec::new();
+    for send in &sends {
+        ids.push(run(&twins.original.app, send).await);
+    }
+    let credits = [transfer(0, "bob", 700), Effect { era: 3, ..transfer(1, "nobody", 9) }];
+    let taken = twins.step(CommitRequest { takes: taking(9).takes, ..applying(credits) }).await;
+    let paris = || "paris".to_owned();
+    let number = |(sequence, send)| Numbered { send, destination: paris(), sequence };
+    twins
+        .step(CommitRequest {
+            numbered: (0..).zip([1, 2, 4]).map(number).collect(),
+            returned: vec![Returned { send: 3, reason: "over_cap".into(), ..Default::default() }],
+            ..Default::default()
+        })
+        .await;
+    let refund =
+        Effect { kind: EffectKind::Refund.into(), refund_of: 1, ..transfer(2, "alice", 200) };
+    let last = twins
+        .step(CommitRequest {
+            refused: vec![Refused {
+                destination: paris(),
+                sequence: 1,
+                reason: "declined".into(),
+                ..Default::default()
+            }],
+            settled: vec![Settled { destination: paris(), start: 0, before: 3 }],
+            ..applying([refund])
+        })
+        .await;
+
+    // The account that the lost copy lacked changes no recorded refusal.
+    run(&twins.backup.owner, "insert into ledger_private.accounts values ('nobody')").await;
+    let later = twins.journal.split_off(1);
+    assert_eq!(twins.replay(false).await.unwrap().inserted, [2, 3, 4]);
+    assert_eq!(twins.backup.agent.open().await.unwrap(), taken);
+    twins.journal = later;
+    twins.replay(false).await.unwrap();
+    assert_eq!(twins.backup.agent.open().await.unwrap(), last);
+    assert_eq!(run(&twins.backup.owner, "table tidewater_private.put_back").await, "2\n3\n4");
+    twins.assert_same_books().await;
+
+    twins.backup.agent.take(9).await;
+    twins.open_gate().await;
+    for (send, id) in sends.iter().zip(ids) {
+        assert_eq!(run(&twins.backup.app, send).await, id);
+    }
+    assert_eq!(twins.backup.agent.take(9).await, []);
+    twins.assert_same_books().await;
+    assert_eq!(twins.status().await.unposted, 0);
+}
+
+#[tokio::test]
+async fn after_a_replay_a_send_needs_a_step_and_the_owners_word_and_gets_an_unused_id() {
+    for is_owner_first in [true, false] {
+        let mut twins = Twins::start().await;
+        for ledger in [&twins.original, &twins.backup] {
+            run(&ledger.app, &pay("left", "alice", "1")).await;
+            run(&ledger.app, &pay("waits", "alice", "1")).await;
+        }
+        twins.step(taking(1)).await;
+        let lost: u64 =
+            run(&twins.original.app, &pay("never left", "bob", "1")).await.parse().unwrap();
+        twins.replay(false).await.unwrap();
+        assert_eq!(twins.status().await.replayed_from, 2);
+        let new = pay("new", "alice", "1");
+        if is_owner_first {
+            twins.open_gate().await;
+            assert_fails(&twins.backup.app, &new, "restore check").await;
+        }
+        assert_eq!(references(&twins.backup.agent.take(9).await), ["waits"]);
+        if !is_owner_first {
+            assert_fails(&twins.backup.app, &new, "until its owner has opened the gate").await;
+            twins.open_gate().await;
+        }
+        assert!(run(&twins.backup.app, &new).await.parse::<u64>().unwrap() > lost + 1_000_000_000);
+        assert_eq!(twins.backup.balance("alice").await, "997.00");
+    }
+}
+
+#[tokio::test]
+async fn what_the_books_now_refuse_stands_as_unposted_and_is_posted_once() {
+    let mut twins = Twins::start().await;
+    let local = "select ledger.deposit('{alice,dora}', 'EUR', 500)";
+    run(&twins.original.owner, local).await;
+    run(&twins.original.app, &pay("large", "alice", "1200")).await;
+    run(&twins.original.app, &pay("small", "bob", "1")).await;
+    let credits = [transfer(0, "dora", 700), transfer(1, "bob", 300)];
+    let result = twins.step(CommitRequest { takes: taking(9).takes, ..applying(credits) }).await;
+    twins.replay(false).await.unwrap();
+    assert_eq!(twins.backup.agent.open().await.unwrap(), result);
+    twins.backup.agent.take(9).await;
+    twins.open_gate().await;
+
+    let entries =
+        "select step, index, kind, amount, detail from tidewater_private.unposted order by index";
+    assert_eq!(
+        run(&twins.backup.owner, entries).await,
+        "2|-1|debit|1200.00|'alice' has 1000 EUR, and cannot pay 1200\n2|0|transfer|7.00|unknown_recipient"
+    );
+    assert_eq!(twins.status().await.unposted, 2);
+    assert_fails(&twins.backup.app, &pay("again", "alice", "1"), "debit is unposted").await;
+    run(&twins.backup.app, &format!("begin; {}; rollback", pay("other", "bob", "1"))).await;
+
+    // An application that has locked the account holds up no step.
+    run(&twins.backup.owner, local).await;
+    run(&twins.backup.owner, "begin; lock ledger_private.totals").await;
+    twins.backup.agent.take(9).await;
+    run(&twins.backup.owner, "commit").await;
+    assert_eq!(twins.status().await.unposted, 1);
+    wait_until(&twins.backup.owner, "select retry_at < now() from tidewater_private.unposted")
+        .await;
+    assert_ne!(twins.backup.agent.poll().await.unwrap(), [""; 0]);
+    for _ in 0..2 {
+        twins.backup.agent.take(9).await;
+        for account in ["alice", "bob", "dora"] {
+            assert_eq!(twins.backup.balance(account).await, twins.original.balance(account).await);
+        }
+    }
+    assert_eq!(twins.status().await.unposted, 0);
+    run(&twins.backup.app, &pay("again", "alice", "1")).await;
+}
+
+#[tokio::test]
+async fn a_send_with_a_recorded_id_or_key_stops_the_replay_until_the_owner_cancels_it() {
+    let mut twins = Twins::start().await;
+    run(&twins.original.app, &pay("rent", "alice", "1000")).await;
+    twins.step(taking(9)).await;
+    // A snapshot of a server's memory takes sends before its replay.
+    run(&twins.backup.app, &pay("other", "bob", "5")).await;
+    run(&twins.backup.app, &pay("rent", "alice", "1000")).await;
+    let Err(ConnectorError::Conflict(named)) = twins.replay(false).await else { panic!() };
+    assert!(
+        named.contains("recorded send 1 of 'alice' with the key 'rent', and the stored send"),
+        "{named}"
+    );
+    assert_eq!(twins.backup.agent.open().await.unwrap().step, 1);
+
+    let reply = twins.replay(true).await.unwrap();
+    let mut cancelled = references(&reply.cancelled);
+    cancelled.sort();
+    assert_eq!((reply.inserted, cancelled), (vec![1], vec!["other".into(), "rent".into()]));
+    assert_eq!(twins.backup.agent.take(9).await, []);
+    twins.open_gate().await;
+    assert_eq!(run(&twins.backup.app, &pay("rent", "alice", "1000")).await, "1");
+    assert_eq!(twins.backup.balance("alice").await, "0.00");
+    assert_eq!(twins.backup.balance("bob").await, "1000.00");
+    assert_eq!(twins.status().await.unposted, 0);
+}
+
+#[tokio::test]
+async fn no_replay_cancels_a_send_that_has_left_or_goes_on_in_another_run_of_the_server() {
+    let mut twins = Twins::start().await;
+    twins.step(taking(9)).await;
+    run(&twins.original.app, &pay("rent", "alice", "1")).await;
+    twins.step(taking(9)).await;
+    run(&twins.backup.app, &pay("other", "bob", "5")).await;
+    twins.backup.agent.take(9).await;
+    let result = twins.replay(true).await;
+    assert!(matches!(&result, Err(ConnectorError::Conflict(it)) if it.contains("no longer waits")));
+
+    let run = twins.status().await.run;
+    twins.backup.process.take().unwrap().stop();
+    twins.backup.process = Some(twins.backup.server.start().unwrap());
+    twins.backup.connect(Login::App).await;
+    let agent = &mut twins.backup.agent;
+    agent.open().await.unwrap();
+    let request =
+        CommitRequest { lease: agent.lease, step: 3, run: run.clone(), ..Default::default() };
+    assert!(matches!(agent.connector.replay(request).await, Err(ConnectorError::Fenced(_))));
+    let result = agent.connector.open_gate(OpenGateRequest { run }).await;
+    assert!(matches!(result, Err(ConnectorError::Fenced(_))));
+}

@@ -1,0 +1,122 @@
+-- The function with which the owner's code makes a set of sends.
+--
+-- It takes all keys in one order, and then all accounts in one order, so concurrent calls cannot deadlock.
+
+-- Stores each valid request whose key no stored send has, under the id at its place in `ids`, which ascend.
+-- It returns them in the order of their senders and assets.
+create or replace function tidewater_private.store_sends(requests tidewater.request[], ids bigint[],
+                                                         out payments tidewater_private.payment[])
+language plpgsql as $$
+begin
+    with stored as (
+        insert into tidewater_private.sends (id, key, sender, destination, recipient, asset, amount, reference, expires_at)
+        overriding system value
+        select ids[ordinality], key, sender, destination, recipient, asset, round(amount, a.decimals), reference, expires_at
+        from unnest(requests) with ordinality
+        left join (select * from tidewater_private.ledgers offset 0) l on l.name = destination
+        left join (select * from tidewater_private.assets offset 0) a on a.name = asset
+        where tidewater_private.broken_rule(
+            tidewater.request(key, sender, destination, recipient, asset, amount, reference, expires_at), l.max_data, a.decimals) is null
+        order by sender, key, ordinality
+        on conflict (sender, key) do nothing
+        returning *)
+    select array(select (width_bucket(id, ids), id, sender, destination, recipient, asset, amount, reference)::tidewater_private.payment
+                 from stored order by sender, asset, id)
+    into payments;
+end $$;
+
+-- The result of a request that was not stored: the id of the send that it repeats, or its error.
+create or replace function tidewater_private.unstored_result(index integer, r tidewater.request) returns tidewater.result
+language plpgsql as $$
+declare
+    earlier bigint;
+begin
+    perform tidewater_private.require_valid(r);
+    earlier := tidewater_private.earlier_send(r);
+    if earlier is null then
+        raise check_violation using message = format('an earlier row of this set has the key %L too, and has failed', r.key);
+    end if;
+    return (index, earlier, null, null)::tidewater.result;
+exception when data_exception or integrity_constraint_violation then
+    return (index, null, sqlstate, sqlerrm)::tidewater.result;
+end $$;
+
+-- Makes each send of a set as `tidewater.pay` would, and returns a row for each, in their order. The row
+-- has the send's id, or the error with which `pay` would have failed. All that it sends counts as one new send.
+create or replace function tidewater.pay_many(requests tidewater.request[])
+returns setof tidewater.result
+language plpgsql security definer set search_path = pg_catalog, pg_temp set jit = off set enable_seqscan = off
+set plan_cache_mode = force_generic_plan as $$
+declare
+    -- This comes before anything is read.
+    has_passed boolean := current_setting('transaction_isolation') <> 'serializable' or tidewater_private.check_isolation();
+    had_written constant boolean := pg_current_xact_id_if_assigned() is not null;
+    max_requests constant integer := 100000;
+    respelled text[] collate "C";
+    ids bigint[];
+    payments tidewater_private.payment[];
+    failures tidewater.result[] := '{}';
+    undone bigint[] := '{}';
+begin
+    if requests is null or array_ndims(requests) > 1 or cardinality(requests) > max_requests then
+        raise invalid_parameter_value using message = format('a set must be a list of at most %s requests', max_requests);
+    end if;
+    respelled := array(select sender from (select distinct sender from unnest(requests) offset 0) senders
+                       where tidewater_private.find_account(sender) <> sender);
+    if respelled <> '{}' then
+        requests := array(
+            select (key, case when sender in (select unnest(respelled)) and tidewater_private.is_utf8(key || ' ' || sender)
+                              then tidewater_private.key_owner(sender, key) else sender end,
+                    destination, recipient, asset, amount, reference, expires_at)::tidewater.request
+            from unnest(requests));
+    end if;
+
+    ids := array(select nextval('tidewater_private.sends_id_seq') from generate_series(1, cardinality(requests)));
+    begin
+        payments := tidewater_private.store_sends(requests, ids);
+    exception when data_exception then
+        payments := tidewater_private.store_sends(
+            array(select case when tidewater_private.is_valid(r) then r end from unnest(requests) r), ids);
+    end;
+
+    -- The insert has waited for any `prune` that was moving a key, so the check must follow it.
+    if current_setting('transaction_isolation') <> 'read committed' then
+        undone := array(select id from (select * from tidewater_private.sends where id = any (ids) offset 0) new
+                        where tidewater_private.is_pruned(sender, key));
+    elsif (select has_pruned_keys from tidewater_private.send_gate) then
+        undone := array(select id from (select id, tidewater_private.hash(sender, key) from tidewater_private.sends
+                                        where id = any (ids) offset 0) new
+                        where (select * from tidewater_private.seen_as_pruned(hash)));
+    end if;
+    if undone <> '{}' then
+        payments := array(select p from unnest(payments) p where send not in (select unnest(undone)));
+    end if;
+    if payments <> '{}' then
+        has_passed := tidewater_private.require_first_send(ids[1], had_written);
+        failures := tidewater_private.debit_each(payments);
+    end if;
+    if failures <> '{}' or undone <> '{}' then
+        delete from tidewater_private.sends where id = any (undone || array(select ids[index] from unnest(failures)));
+        payments := array(select p from unnest(payments) p where index not in (select index from unnest(failures)));
+    end if;
+    insert into tidewater_private.queue (destination, xid, send, bytes)
+    select destination, (select pg_current_xact_id()::text::bigint), send, length(tidewater_private.to_bytes(reference))
+    from unnest(payments);
+
+    if cardinality(payments) = cardinality(requests) then
+        return query select index::integer, id, null, null from unnest(ids) with ordinality new (id, index);
+        return;
+    end if;
+    perform tidewater_private.await_standby();
+    return query
+    with known as (
+        select index, send as id, null as error_code, null as error from unnest(payments)
+        union all
+        select * from unnest(failures)
+    ), others as materialized (
+        select tidewater_private.unstored_result(index, r) as result
+        from (select unnest(requests) as r, generate_series(1, cardinality(requests)) as index) given
+        where index not in (select index from known))
+    select index, id, error_code, case when tidewater_private.is_utf8(error) then error else 'SQLSTATE ' || error_code end
+    from (select * from known union all select (result).* from others) results order by index;
+end $$;

@@ -1,0 +1,105 @@
+-- Durable commits, and the watermark, which keeps the views from showing a step before it is durable.
+--
+-- A commit is visible before a synchronous standby has it if its wait is cancelled, or if the primary
+-- restarts. So the views show only the steps that the connector has confirmed in a second transaction.
+
+-- Fails unless a commit of this transaction will be durable, and pins the setting against a reload.
+create or replace function tidewater_private.require_durability() returns void
+language plpgsql as $$
+declare
+    level text := current_setting('synchronous_commit');
+begin
+    if current_setting('fsync') = 'off' then
+        raise sqlstate 'TW002' using message =
+            'fsync is off, so a power loss could undo a step that the agent has signed: set fsync = on';
+    elsif level = 'off' or (level <> all ('{on,remote_apply}') and current_setting('synchronous_standby_names') <> '') then
+        raise sqlstate 'TW002' using message = format(
+            'synchronous_commit is %s, so a crash or a failover could undo a step that the agent has signed: '
+            'run ALTER ROLE %I SET synchronous_commit = on', level, session_user);
+    end if;
+    perform set_config('synchronous_commit', level, true);
+end $$;
+
+-- Fails unless the server's settings make each commit wait for a standby.
+create or replace function tidewater_private.require_standby() returns void
+language plpgsql as $$
+begin
+    if current_setting('synchronous_standby_names') = '' or current_setting('max_wal_senders') = '0' then
+        raise sqlstate 'TW002' using message =
+            'the server has no synchronous standby, so a lost disk would lose signed payments: name a standby or a '
+            'pg_receivewal --synchronous in synchronous_standby_names and keep max_wal_senders above 0, or write '
+            'single_copy = true in the agent''s configuration';
+    end if;
+end $$;
+
+-- What the server shows the caller of the physical receivers of its WAL, for second_copy.rs. Positions are in bytes.
+--
+-- `positions` has what each of `pids` has flushed. Unless the caller inherits from pg_read_all_stats, PostgreSQL
+-- hides the receivers (`is_hidden`), and shows only their slots' positions. A base backup's stream is left out if it has
+-- the temporary slot that `pg_basebackup` makes by default.
+create or replace function tidewater_private.replication(out flushed bigint, out pids integer[], out positions bigint[],
+                                                         out is_hidden boolean)
+language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
+begin
+    perform tidewater_private.require_standby();
+    flushed := pg_current_wal_flush_lsn() - '0/0';
+    select coalesce(array_agg(pid) filter (where is_physical and lsn is not null), '{}'),
+           coalesce(array_agg(lsn - '0/0') filter (where is_physical and lsn is not null), '{}'),
+           coalesce(bool_or(r.state is null), false)
+    into pids, positions, is_hidden
+    from pg_stat_replication r join pg_stat_activity a using (pid) left join pg_replication_slots s on s.active_pid = pid,
+         lateral (select coalesce(s.slot_type = 'physical', a.datid is null),
+                         case when r.state is null then s.restart_lsn else r.flush_lsn end) shown (is_physical, lsn)
+    where (s.temporary and starts_with(s.slot_name, 'pg_basebackup_')) is not true;
+end $$;
+
+-- The same, as the server shows it to the owner.
+create or replace function tidewater_private.replication_as_owner(out flushed bigint, out pids integer[], out positions bigint[],
+                                                                  out is_hidden boolean)
+language sql security definer set search_path = pg_catalog, pg_temp as $$
+    select * from tidewater_private.replication()
+$$;
+
+-- Gives the receivers something to flush. Its commit waits for none of them.
+create or replace function tidewater_private.advance_wal() returns void
+language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
+begin
+    set local synchronous_commit = local;
+    perform pg_logical_emit_message(true, 'tidewater', '');
+end $$;
+
+-- Makes this transaction's commit durable, and a cancelled wait for the standby visible, whatever the
+-- owner's code has set. Call it last: the deferred triggers are the owner's code too, so they run here.
+create or replace function tidewater_private.restore_durability() returns void
+language plpgsql as $$
+begin
+    set constraints all immediate;
+    set client_min_messages = warning;
+    reset synchronous_commit;
+    perform tidewater_private.require_durability();
+end $$;
+
+-- Raises the watermark to a step whose `commit` or `open` has returned, and returns the number that the views show.
+-- It returns null for a step that changed no view. The write is itself durable, so that a crash hides
+-- no row that was shown.
+create or replace function tidewater_private.confirm(durable_step bigint, has_changed_views boolean) returns bigint
+language plpgsql security definer set search_path = pg_catalog, pg_temp set jit = off
+set enable_seqscan = off set plan_cache_mode = force_generic_plan as $$
+declare
+    previous bigint := (select max(step) from tidewater_private.watermark);
+    shown_step bigint := durable_step + tidewater_private.era_offset();
+begin
+    if shown_step <= previous then
+        return case when has_changed_views then shown_step end;
+    elsif not (has_changed_views or exists (select from tidewater_private.received where step = shown_step)
+               or exists (select from tidewater_private.received_batches where step = shown_step)
+               or exists (select from tidewater_private.outcomes where step = shown_step)) then
+        return null;
+    end if;
+    -- A new agent ends the sessions that hold this lock, so this one cannot block it.
+    perform from tidewater_private.lease for update;
+    delete from tidewater_private.watermark where step = previous;
+    insert into tidewater_private.watermark values (shown_step) on conflict do nothing;
+    perform tidewater_private.restore_durability();
+    return shown_step;
+end $$;
