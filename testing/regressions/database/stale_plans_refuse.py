@@ -44,4 +44,4 @@ with Bank() as net:
     pay(london, "after", "frankfurt")
     need(ended(london, 120), "the send did not end")
     print(sql(frankfurt.app, "select reference, refusal, detail from tidewater.received order by step"))
-    verdict(status(london, "after") == "delivered", "a good payment was finally refused for a plan that only the agent's session holds")
+    verdict(status(london, "after") == "delivered" and is_posted(frankfurt), "a good payment was finally refused for a plan that only the agent's session holds")

@@ -42,4 +42,4 @@ with Bank() as net:
     need(ended(london, 120), "the last send did not end")
     rows = sql(frankfurt.app, "select reference, refusal, detail from tidewater.received order by step")
     print(rows)
-    verdict(not any(it[1] for it in rows), "good payments were finally refused for a type that only the agent's session holds")
+    verdict(len(rows) == 3 and not any(it[1] for it in rows), "good payments were finally refused for a type that only the agent's session holds")

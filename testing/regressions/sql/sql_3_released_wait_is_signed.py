@@ -3,7 +3,7 @@
 """A step that waits for a dead standby is signed when `synchronous_standby_names` is emptied.
 
 The standby dies while a confirmed send waits, and the step that takes that send waits for it. The
-administrator unblocks the server in the usual way. The agent should stop with nothing more signed.
+administrator unblocks the server in the usual way. The agent should wait with nothing more signed.
 
 The control cancels the step's wait first, which the agent does notice.
 """
@@ -65,12 +65,15 @@ with Bank(checkpoint_ms=1000) as net:
         sql(london.root, f"select pg_cancel_backend(pid) from ({WAITING}) it")
         time.sleep(0.1)
     name_standbys("")
-    need(until(lambda: agent.poll() is not None, 30), "the agent did not stop")
+    said = net.root / "agent.err"
+    need(until(lambda: "no synchronous standby" in said.read_text(), 30), "the agent did not wait")
     time.sleep(2)
     arrived = one(
         frankfurt.app, "select count(*) from tidewater.received where reference = 'second'"
     )
-    print("the agent stopped:", (net.root / "agent.err").read_text().strip().splitlines()[-1][:130])
+    print("the agent waits:", said.read_text().strip().splitlines()[-1][:130])
+    agent.kill()
+    agent.wait()
 
     # The primary is lost. The standby has everything that the agent may have signed.
     net.run("nodes", "stop", "database/0")

@@ -5,11 +5,10 @@
 #   bug: sql-7
 # test: a_database_that_is_restored_from_a_disks_snapshot_takes_no_send
 #   arguments: --snapshot
-#   fails with: BUG: a restored database took a new send
 #   bug: sql-7
 """Files that are restored in place, as by `rsync -a --delete`, must be recognised as a copy.
 
-The owner has `pg_stat_file`. An account spends all that it has after the backup, and again after
+An account spends all that it has after the backup, and again after
 the restore, before the agent is started. The script uses rsync if it is installed, and otherwise
 copies by rsync's rule.
 
@@ -22,7 +21,6 @@ import os
 import shutil
 import subprocess
 import sys
-import time
 from pathlib import Path
 
 from common import (
@@ -32,7 +30,6 @@ from common import (
     ended,
     is_up,
     need,
-    one,
     pay,
     sql,
     try_pay,
@@ -83,7 +80,6 @@ def await_no_session():
 
 
 def start_server():
-    time.sleep(1.1)
     net.run("nodes", "start", "database/0")
     need(until(lambda: is_up(london.port), 60), "the server did not start")
 
@@ -97,10 +93,6 @@ with Bank() as net:
     )
     by_template = "--template" in sys.argv and not CONTROL
     sql(london.owner, "select ledger.deposit('{alice}', 'EUR', 300)")
-    need(
-        one(london.owner, "select files_made_at from tidewater_private.send_gate"),
-        "the owner lacks pg_stat_file",
-    )
     net.run("nodes", "stop", "ledger/0/0")
     if by_template:
         await_no_session()

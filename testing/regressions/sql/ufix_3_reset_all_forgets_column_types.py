@@ -1,10 +1,10 @@
 # test: a_widened_column_is_seen_after_reset_all
 #   bug: ufix-3
 """`RESET ALL` in the owner's code also erases `tidewater.column_types`, so a good payment is
-refused.
+not posted.
 
 A counter overflows for a minute, and the owner then widens it. The agent should connect anew before
-it refuses again (database-32). With the setting gone, it never sees the change.
+it gives up on another (database-32). With the setting gone, it never sees the change.
 
 The control resets only the setting that it changed.
 """
@@ -29,16 +29,21 @@ begin
     reset {"work_mem" if CONTROL else "all"};
 end $$"""
 
+UNPOSTED = "select reference from tidewater_private.unposted"
+
 with Bank() as net:
     london, frankfurt = net.db
+    sql(frankfurt.owner, OWNER)
 
     def outcome(key, amount):
         pay(london, key, "frankfurt", amount=amount)
         need(ended(london, 120), f"{key} did not end")
         return status(london, key)
 
-    sql(frankfurt.owner, OWNER)
-    need(outcome("overflows", 10) == "refused", "the overflow")
+    def unposted():
+        return [it for (it,) in sql(frankfurt.owner, UNPOSTED)]
+
+    need(outcome("overflows", 10) == "delivered" and unposted() == ["overflows"], "the overflow")
     need(outcome("fits", 1) == "delivered", "the small payment")
     sql(frankfurt.owner, "alter table ledger_private.turnover alter cents type bigint")
     later = [outcome(f"later-{n}", 10) for n in range(3)]
@@ -47,4 +52,5 @@ with Bank() as net:
             frankfurt.app, "select reference, refusal, detail from tidewater.received order by step"
         )
     )
-    verdict(set(later) == {"delivered"}, f"after the column was widened, good payments are {later}")
+    is_right = set(later) == {"delivered"} and set(unposted()) <= {"overflows"}
+    verdict(is_right, f"after the column was widened, payments are {later}, and not {unposted()}")

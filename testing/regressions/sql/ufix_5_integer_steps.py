@@ -34,4 +34,5 @@ with Bank() as net:
     pay(frankfurt, "new", "london")
     need(ended(frankfurt, 90), "the payment did not end")
     outcome = status(frankfurt, "new")
-    verdict(outcome == "delivered", f"after the restore a good payment is {outcome}")
+    is_posted = len(sql(london.owner, "table ledger_private.lines")) == 2
+    verdict(outcome == "delivered" and is_posted, f"after the restore a good payment is {outcome}")

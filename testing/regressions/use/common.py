@@ -215,9 +215,8 @@ class Server:
     def install(self, *flags, login="owner", check=True):
         return run([BIN, "postgres", "install", "--database", self.url(login), *flags], check)
 
-    def show_only_by_slot(self, standby):
-        """Hides the receivers from the owner, and gives `standby` the slot of that name."""
-        self.sql("revoke pg_read_all_stats from owner", "postgres")
+    def give_slot(self, standby):
+        """Gives `standby` the replication slot of that name."""
         self.sql("select pg_create_physical_replication_slot('standby', true)", "postgres")
         standby.set("primary_slot_name", "standby")
         is_active = "select active from pg_replication_slots where slot_name = 'standby'"

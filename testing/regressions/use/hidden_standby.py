@@ -18,7 +18,8 @@ def check(folder):
     if NOINHERIT:
         primary.sql("alter role owner noinherit", "postgres")
     primary.set_up_ledger()
-    Server(folder / "standby", standby_of=primary)
+    # A slot does not show whether its receiver is a standby or a base backup.
+    primary.give_slot(Server(folder / "standby", standby_of=primary))
     primary.set("synchronous_standby_names", "standby")
     network = Network.with_database(folder / "net", primary.url("relay"), single_copy=False)
     primary.pay_and_wait("before")

@@ -12,7 +12,7 @@ Its stream of WAL is a physical receiver, which reports each full segment as flu
 replace the store, and deletes its folder when the primary is lost. `archive_timeout` stands for
 whatever else fills segments.
 
---control takes no backup. With --slot it uses the standby's slot, and the receivers are hidden.
+--control takes no backup. With --slot it uses the standby's slot.
 --named lists the standby by name, and the backup has that name, as when it rebuilds that standby.
 --busy adds a long transaction of another application, so that segments keep ending.
 """
@@ -43,7 +43,7 @@ def check(folder):
     primary.set_up_ledger()
     standby = Server(folder / "standby", standby_of=primary)
     if SLOT:
-        primary.show_only_by_slot(standby)
+        primary.give_slot(standby)
     primary.set("synchronous_standby_names", "standby" if NAMED else "*")
     network = Network.with_database(folder / "net", primary.url("relay"), single_copy=False)
     primary.pay_and_wait("before")

@@ -1,16 +1,12 @@
-# test: a_change_feed_is_no_second_copy_where_positions_are_shown
-#   arguments: --shown
-#   bug: use-2
 # test: a_change_feed_is_no_second_copy
 #   bug: use-2
 """With `*` as the list of standbys, a change feed confirms commits while the standby is down.
 
 That reader keeps no copy of the ledger, so the agent must not sign on its word.
---control runs no such reader. --shown lets the owner read the receivers' positions.
+--control runs no such reader.
 """
 
 import subprocess
-import sys
 import time
 
 from common import (
@@ -34,15 +30,12 @@ def balance(network):
 def check(folder):
     primary = Server(folder / "primary", settings="wal_level = logical")
     primary.set_up_ledger()
-    if "--shown" in sys.argv:
-        primary.sql("grant pg_read_all_stats to owner", "postgres")
     primary.sql(
         "create table customers (id int primary key); create publication crm for table customers"
     )
     primary.sql("select pg_create_logical_replication_slot('crm', 'pgoutput')", "postgres")
     standby = Server(folder / "standby", standby_of=primary)
-    if "--shown" not in sys.argv:
-        primary.show_only_by_slot(standby)
+    primary.give_slot(standby)
     primary.set("synchronous_standby_names", "*")
     network = Network.with_database(folder / "net", primary.url("relay"), single_copy=False)
     primary.pay_and_wait("before")

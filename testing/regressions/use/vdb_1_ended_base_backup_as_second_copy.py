@@ -1,7 +1,7 @@
 # test: the_stream_of_a_killed_base_backup_is_no_second_copy
 #   bug: vdb-1
-# test: a_hidden_stream_that_flushes_when_it_is_asked_is_no_second_copy
-#   arguments: --hidden --asked
+# test: a_stream_that_flushes_when_it_is_asked_is_no_second_copy
+#   arguments: --asked
 #   bug: vdb-1
 """The stream of a `pg_basebackup` that was killed must not pass for the second copy.
 
@@ -9,8 +9,8 @@ The standby is lost, and is being rebuilt on its slot. That program is killed, a
 streams the WAL, lives on. The administrator ends the backup's stuck session on the server, and then
 nothing marks that stream as a backup's.
 
---control lets the backup run on. With --hidden, only the slot shows a position. With --asked, the
-stream reports only when the server asks, and then flushes inside a segment too.
+--control lets the backup run on. With --asked, the stream reports only when the server asks, and
+then flushes inside a segment too.
 """
 
 import contextlib
@@ -48,9 +48,7 @@ def check(folder):
     primary = Server(folder / "primary", settings=f"{trigger}\nwal_keep_size = 16GB")
     primary.set_up_ledger()
     standby = Server(folder / "standby", standby_of=primary)
-    primary.show_only_by_slot(standby)
-    if "--hidden" not in sys.argv:
-        primary.sql("grant pg_read_all_stats to owner", "postgres")
+    primary.give_slot(standby)
     primary.set("synchronous_standby_names", "standby")
     network = Network.with_database(folder / "net", primary.url("relay"), single_copy=False)
     primary.pay_and_wait("before")

@@ -6,7 +6,6 @@
 #   bug: yclient-1
 # test: a_base_backup_with_a_named_slot_and_a_short_timeout_is_no_second_copy
 #   arguments: --own --slot
-#   fails with: a payment was credited on a running backup's word
 #   bug: yclient-1
 """A `pg_basebackup` must not pass for the second copy after `wal_sender_timeout` is lowered.
 
@@ -35,7 +34,6 @@ from common import (
     postgres_program,
     spawn,
     until,
-    within,
 )
 
 QUIET = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
@@ -86,9 +84,6 @@ def check(folder):
         leases.add(primary.sql("select xmin from tidewater_private.lease"))
         return len(leases) > 2
 
-    if OWN and "--slot" in sys.argv:
-        # On a slow machine the agent may give up several times before this backup counts.
-        within(180, lambda: balance() != before)
     until("the agent's decision", lambda: has_given_up_twice() or balance() != before, 180)
     if balance() != before:
         assert "backup" in states()
