@@ -8,6 +8,6 @@
 
 **Fix.** Before it debits a new send, `tidewater.pay` calls `account` directly, with the address that its caller gave.
 
-**Test.** `an_error_of_the_owners_account_stops_a_new_send_before_and_after_a_revision`.
+**Test.** `an_error_of_the_owners_account_stops_a_new_send_before_and_after_an_upgrade`.
 
 **Cost and limits.** A new send calls `account` once more, which was not measured. `pay_many` has always taken the error for "no account", and still does. Only `debit` stops both, and the guide now says so.

@@ -14,4 +14,4 @@
 
 **What failed on the way (database-32).** A tester of this fix widened the column later than that one reconnection, and the payment was refused all the same. An error now refuses only after it has recurred in a session that began once the hold's limit had passed. `widened_during_a_hold.py` shows it.
 An error of bad data that had refused once still refused at once for an hour, in the same session, even after its column was widened. `Open` now takes a checksum of all columns' types, and a step that would refuse for an overdue error first compares it, and ends the session if it differs.
-`bad_data_that_has_been_refused_once_is_applied_after_its_column_is_widened` failed before. That costs one reading of the catalog in each such step, and one reconnection after each change of the tables.
+`bad_data_that_has_outlasted_its_hold_is_applied_after_its_column_is_widened` failed before. That costs one reading of the catalog in each such step, and one reconnection after each change of the tables.

@@ -1,20 +1,13 @@
-# Within one set, a failed row's key cannot be used again (open)
+# Within one set, a failed row's key could not be used again
 
-**How it showed.** An outside check of the clients gave `pay_many` two rows with one key, of which the first was too large. The second failed too, although the guide says that a failed row leaves its key unused. Nothing is debited.
+**How it showed.** An outside check of the clients gave `pay_many` two rows with one key, of which the first was too large. The second failed too, although the guide says that a failed row leaves its key unused.
 
-**Cause.** `pay_many.sql` takes each later row with a key for a repeat of the first, and fails it if that made no send.
+**Cause.** `pay_many.sql` took each later row with a key for a repeat of the first, and failed it if that made no send.
 
-**What failed.** Two fixes were built. Each paid the second row, and each broke something worse.
+**What failed.** Paying the later rows in a further pass gave 8 deadlocks in 2 × 100 concurrent calls, since it locks accounts out of order. Undoing the debits and starting again gave 2, and took 15 s for 10,000 good rows beside 200 overdrafts with one key. Neither gave the results of single payments. From a balance of 1,000, the rows `a` 1,001, `a` 600, `b` 700, `c` 400 and `c` 1 should pay 600 and 400.
 
-| `pay_many` | deadlocks in 2 × 100 concurrent calls | 10,000 good rows beside 200 overdrafts with one key |
-| --- | --- | --- |
-| as it is | 0 | 0.3 s |
-| pays the later rows in a further pass | 8 | 0.5 s |
-| undoes the debits, puts each later row in the failed one's place, and debits again | 2 | 15 s |
+**Fix.** A later row has its turn in the one order of all debits, by sender, asset and index. The stored sends between two such rows are debited together. Those 10,200 rows took 0.7 s, against 0.3 s for the good rows alone, in one run on a busy machine.
 
-Each figure is from one run. The calls paid from two accounts, and one caller's first row failed. A further pass locks that account after the other, although the guide promises that calls do not deadlock. Undoing still deadlocked, probably because a waiter goes on waiting for the whole transaction.
-Neither gave the results of single payments. From a balance of 1,000, the rows `a` 1,001, `a` 600, `b` 700, `c` 400 and `c` 1 should pay 600 and 400. The first fix paid 700 and 1, and the second 600 and 1.
+**Limit.** A later row in another asset still fails, since its turn could come before the first row's.
 
-Until it is fixed, send the failed later row again in another call.
-
-**Test.** `testing/regressions/record/key_of_a_failed_row.py`, which is expected to fail.
+**Tests.** `key_of_a_failed_row.py`, `the_key_of_a_failed_row_goes_to_a_later_row_as_it_would_among_single_payments` and `sets_whose_rows_take_over_keys_do_not_deadlock`.

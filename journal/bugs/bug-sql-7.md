@@ -1,4 +1,4 @@
-# sql-7: a database that was restored in place took sends (open for a disk's snapshot)
+# sql-7: a database that was restored in place took sends
 
 **How it showed.** After `rsync -a --delete` over the data directory, or after a copy from a template was renamed back, an account spent a lost payment's value again before the agent had started.
 
@@ -14,3 +14,5 @@
 
 **What remains.** A disk's snapshot restores the times too, so the server cannot tell it from a crash. Refusing sends after every crash would mend that, and break the promise that a restart needs no agent. `--snapshot` is expected to fail.
 A tool that keeps no times and passes over equal files is not noticed either. The marks also vanish once the server has written both places. `rsync -a --inplace` marks only the index, and was noticed only when a checkpoint had preceded the backup.
+
+**Fix, in schema 22.** [The gate](../decisions/send-gate.md) shuts at each start of the server, so it reads no file's times.

@@ -1,4 +1,4 @@
-# yclient-1: a base backup counted as the second copy under a lowered timeout (open for a named slot with a timeout of its own)
+# yclient-1: a base backup counted as the second copy under a lowered timeout
 
 **How it showed.** `wal_sender_timeout` was lowered to 2 s while the agent was connected. The standby died, and its rebuilding began. A payment was credited that the promoted standby lacked.
 
@@ -12,5 +12,7 @@ A backup's connection string can also set a timeout that no other session can se
 
 **Test.** `yclient_1_lowered_timeout_lets_a_backup_count.py`, with `--slot` for the server's timeout and with `--own` for the backup's. The first has a named slot, since the rule about temporary ones would hide its bug.
 
-**What remains.** With a named slot and a short timeout of its own, a backup's stream looks like a `pg_receivewal --synchronous`. `--own --slot` shows that, and is expected to fail.
+**What remains.** With a named slot and a short timeout of its own, a backup's stream looks like a `pg_receivewal --synchronous`. `--own --slot` shows that.
 Looking for a running backup beside the stream has failed before, in vdb-1. Asking for more flushes in a window would only move the limit, and would stop a ledger whose standby is slow. That was not tried.
+
+**Fix, in schema 22.** Only a receiver that [reports a replay position](../decisions/send-gate.md#the-second-copy) counts.

@@ -1,4 +1,4 @@
-# yclient-6: a base backup under a standby's name confirms a send (open)
+# yclient-6: a base backup under a standby's name confirms a send
 
 **How it showed.** A standby died, and `pg_basebackup` began to rebuild it under its name. A waiting `ledger.pay` returned at the end of a WAL segment. The primary then crashed, and the old standby was promoted without that send.
 
@@ -8,4 +8,6 @@
 
 **Fix.** None was tried. A check in `pay`, or a gate that the agent closes, would not reach a commit that was already waiting when the backup began. The guide now says to name a standby only once its copy is complete.
 
-**Test.** `yclient_6_backup_confirms_a_send.py`, which is expected to fail.
+**Test.** `yclient_6_backup_confirms_a_send.py`.
+
+**Fix, in schema 22.** None exists for a waiting send, since no code of Tidewater's runs between PostgreSQL's confirmation and the application. The guide now calls only `sent` safe from a failover. The script shows that the lost send never leaves, and that its repeat pays once.

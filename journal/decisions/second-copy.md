@@ -1,5 +1,7 @@
 # A database's second copy, and the sends of a restored one
 
+[A later decision](send-gate.md) has replaced the tests of file times and the counting of flushes.
+
 **Problem.** A database that goes on without steps that it signed loses or makes money in ways that only its governors can mend. Nothing required a standby. And a restored database took sends at once, so an account could spend a lost payment's value again unless the owner remembered to stop the applications.
 
 **The second copy.** Each step checks `synchronous_standby_names` in its own transaction, so emptying the setting stops the agent too. The number of connected standbys is not checked: without one, commits wait, which is safe.

@@ -1,5 +1,4 @@
 # test: a_failed_rows_key_is_free_for_a_later_row_of_its_set
-#   fails with: a failed row's key is taken
 #   bug: key-of-a-failed-row
 """A row of `pay_many` that fails must leave its key unused, also for a later row of its set.
 

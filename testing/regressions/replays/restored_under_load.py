@@ -145,7 +145,6 @@ def check():
     net.start(AGENT)
     until("the agent's refusal", lambda: "postgres replay" in net.log(AGENT))
     expect(takes_no_send(restored), "a restored database took a send before its replay")
-    net.stop(AGENT)
     server = f"127.0.0.1:{restored.port}/ledger"
     flags = ["--config", net.config(AGENT), "--url-file", url_file, "--server", server]
     said = net.run("postgres", "replay", *flags, "--json").stdout
@@ -159,7 +158,6 @@ def check():
     expect(takes_no_send(london), "the old primary took a send")
     compare_books(restored, london, result["step"])
 
-    net.start(AGENT)
     net.await_ready(AGENT)
     expect(takes_no_send(restored), "the database took a send before its owner opened the gate")
     net.run("postgres", "open-gate", *flags)

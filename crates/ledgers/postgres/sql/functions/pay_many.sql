@@ -25,6 +25,74 @@ begin
     into payments;
 end $$;
 
+-- Debits stored sends, and returns the errors of those that fail. As in `pay`, an error of the owner's `account`
+-- stops a new send. `unnamed` has the senders for which that function has given no name.
+create or replace function tidewater_private.debit_new(payments tidewater_private.payment[], unnamed text[]) returns tidewater.result[]
+language plpgsql as $$
+declare
+    rejected record;
+    failures tidewater.result[] := '{}';
+begin
+    if unnamed <> '{}' then
+        for rejected in
+            select sender, array_agg(index) as indexes from unnest(payments)
+            where sender collate "C" in (select unnest(unnamed) collate "C") group by sender
+        loop
+            begin
+                perform num_nulls(tidewater_private.account(rejected.sender collate "default"));
+            exception when data_exception or integrity_constraint_violation or plpgsql_error then
+                failures := failures || array(select (index, null, sqlstate, sqlerrm)::tidewater.result from unnest(rejected.indexes) index);
+            end;
+        end loop;
+        payments := array(select p from unnest(payments) p where index not in (select index from unnest(failures)));
+    end if;
+    return failures || tidewater_private.debit_each(payments, true);
+end $$;
+
+-- Like `debit_new`, for a set in which a later row may take over the key of a row that fails. It deletes the sends
+-- that fail, and returns those that it has `added`. Such a row has its turn in the one order of all debits, so it
+-- must have the first row's asset. A row that equals the first would fail too, and gets no turn.
+create or replace function tidewater_private.debit_in_turn(requests tidewater.request[], ids bigint[], payments tidewater_private.payment[],
+                                                           unnamed text[], out added tidewater_private.payment[], out failures tidewater.result[])
+language plpgsql as $$
+declare
+    turn record;
+    batch tidewater_private.payment[];
+    failed tidewater.result[];
+begin
+    failures := '{}';
+    for turn in
+        with given as (
+            select index, r, p, first_value(r) over same_key as first, bool_or((p).send is not null) over same_key as is_stored
+            from (select unnest(requests) as r, generate_series(1, cardinality(requests)) as index) numbered
+            left join (select index, p from unnest(payments) p) stored using (index)
+            window same_key as (partition by (r).sender, (r).key order by (p).send is null, index)
+        ), ordered as (
+            select *, count(*) filter (where (p).send is null) over (order by (r).sender, (r).asset, index) as later_rows
+            from given
+            where (p).send is not null or is_stored and r is distinct from first and (r).asset is not distinct from (first).asset)
+        -- A turn is one later row, or all the stored sends between two of those.
+        select array_agg(p order by (r).sender, (r).asset, index) filter (where (p).send is not null) as stored, min(index) as index,
+               array_agg(r) filter (where (p).send is null) as later
+        from ordered group by later_rows, (p).send is not null order by later_rows, (p).send is not null
+    loop
+        batch := turn.stored;
+        if batch is null then
+            continue when not tidewater_private.is_valid(turn.later[1]);
+            batch := tidewater_private.store_sends(turn.later, array[ids[turn.index]]);
+            continue when batch = '{}';
+            batch[1].index := turn.index;
+        end if;
+        failed := tidewater_private.debit_new(batch, unnamed);
+        if failed <> '{}' then
+            delete from tidewater_private.sends where id = any (array(select ids[index] from unnest(failed)));
+            failures := failures || failed;
+        elsif turn.stored is null then
+            added := added || batch;
+        end if;
+    end loop;
+end $$;
+
 -- The result of a request that was not stored: the id of the send that it repeats, or its error.
 create or replace function tidewater_private.unstored_result(index integer, r tidewater.request) returns tidewater.result
 language plpgsql as $$
@@ -53,6 +121,8 @@ declare
     had_written constant boolean := pg_current_xact_id_if_assigned() is not null;
     max_requests constant integer := 100000;
     respelled text[] collate "C";
+    unnamed text[] collate "C";
+    debited record;
     ids bigint[];
     payments tidewater_private.payment[];
     failures tidewater.result[] := '{}';
@@ -61,8 +131,9 @@ begin
     if requests is null or array_ndims(requests) > 1 or cardinality(requests) > max_requests then
         raise invalid_parameter_value using message = format('a set must be a list of at most %s requests', max_requests);
     end if;
-    respelled := array(select sender from (select distinct sender from unnest(requests) offset 0) senders
-                       where tidewater_private.find_account(sender) <> sender);
+    select array_agg(sender) filter (where account <> sender), array_agg(sender) filter (where account is null) into respelled, unnamed
+    from (select sender, tidewater_private.find_account(sender) collate "C" as account
+          from (select distinct sender from unnest(requests) offset 0) senders offset 0) named;
     if respelled <> '{}' then
         requests := array(
             select (key, case when sender in (select unnest(respelled)) and tidewater_private.is_utf8(key || ' ' || sender)
@@ -93,7 +164,13 @@ begin
     end if;
     if payments <> '{}' then
         has_passed := tidewater_private.require_first_send(ids[1], had_written);
-        failures := tidewater_private.debit_each(payments, true);
+        if cardinality(payments) = cardinality(requests) then
+            failures := tidewater_private.debit_new(payments, unnamed);
+        else
+            debited := tidewater_private.debit_in_turn(requests, ids, payments, unnamed);
+            payments := payments || debited.added;
+            failures := debited.failures;
+        end if;
     end if;
     if failures <> '{}' or undone <> '{}' then
         delete from tidewater_private.sends where id = any (undone || array(select ids[index] from unnest(failures)));

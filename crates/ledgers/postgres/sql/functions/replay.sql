@@ -1,7 +1,8 @@
 -- `Replay`: a step that an earlier copy of the database has committed, with the result that it had there.
 --
 -- Nothing is decided again. `commit` applies each effect that the step applied, and keeps as unposted what the
--- owner's function now refuses. This file puts back the sends that the step took. SQLSTATE TW006 is a conflict.
+-- owner's function now refuses. This file puts back the sends that the step took. SQLSTATE TW006 is a
+-- conflict with a waiting send, which the owner can cancel.
 
 -- The step's sends, as rows of `sends`. `extra` is what `result` wrote.
 create or replace function tidewater_private.recorded_sends(request jsonb)
@@ -117,15 +118,15 @@ begin
     if (select has_pruned_keys from tidewater_private.send_gate) then
         select * into conflict from tidewater_private.recorded_sends(request) r where tidewater_private.is_pruned(r.sender, r.key);
         if found then
-            raise sqlstate 'TW006' using message = format('the recorded send %s of %L has the key %L, and so had a pruned send. %s',
+            raise sqlstate 'TW002' using message = format('the recorded send %s of %L has the key %L, and so had a pruned send. %s',
                                                           conflict.id, conflict.sender, conflict.key, remedy);
         end if;
     end if;
     for conflict in select * from tidewater_private.conflicts(request) loop
         if not exists (select from tidewater_private.queue where send = conflict.stored) then
-            raise sqlstate 'TW006' using message = format('%s, which no longer waits. %s', conflict.cause, remedy);
+            raise sqlstate 'TW002' using message = format('%s, which no longer waits. %s', conflict.cause, remedy);
         elsif not request @> '{"cancels_conflicts": true}' then
-            raise sqlstate 'TW006' using message = conflict.cause || ', which has not left';
+            raise sqlstate 'TW006' using message = conflict.cause;
         elsif conflict.stored <> all (rivals) then
             rivals := rivals || conflict.stored;
         end if;

@@ -71,6 +71,9 @@ left join lateral (
 -- Each view has one branch for a caller who sees every row, and one for any other. A caller's condition
 -- must not run on a hidden row, since its error or its count in EXPLAIN ANALYZE would reveal that row.
 -- So the second branch takes only ids and steps from the table, and the rest from behind `offset 0`.
+--
+-- `step + 0` keeps the planner from pairing the watermark with a caller's `step > $last`. It takes a range with an
+-- unknown end for one row in 200, whatever the statistics say.
 create or replace view tidewater.sends with (security_barrier) as
 select * from tidewater_private.all_sends
 where tidewater_private.check_isolation() and (select sees_all from tidewater_private.caller)
@@ -80,24 +83,29 @@ select s.id, own.key, own.sender, own.destination, own.recipient, own.asset, own
 from tidewater_private.sends s, lateral (
     select * from tidewater_private.all_sends
     where id = s.id and exists (select from tidewater_private.own_sends where id = s.id offset 0) offset 0) own
-where tidewater_private.check_isolation() and not (select sees_all from tidewater_private.caller);
+where tidewater_private.check_isolation() and not (select sees_all from tidewater_private.caller)
+  -- These always hold. The planner takes each for one row in 200, so that this branch does not make a trusted
+  -- login's lookup seem dear enough for JIT compilation.
+  and s.id between (select -9e18::bigint) and (select 9e18::bigint)
+  and s.id + 0 between (select -9e18::bigint) and (select 9e18::bigint)
+  and s.id - 0 between (select -9e18::bigint) and (select 9e18::bigint);
 
 create or replace view tidewater.outcomes with (security_barrier) as
 select * from tidewater_private.all_outcomes
 where tidewater_private.check_isolation() and (select sees_all from tidewater_private.caller)
-  and step <= (select max(step) from tidewater_private.watermark)
+  and step + 0 <= (select max(step) from tidewater_private.watermark)
 union all
 select o.send, o.step, own.*
 from tidewater_private.all_outcomes o, lateral (
     select o.at, o.status, o.reason, o.detail
     where exists (select from tidewater_private.own_sends where id = o.send offset 0) offset 0) own
 where tidewater_private.check_isolation() and not (select sees_all from tidewater_private.caller)
-  and o.step <= (select max(step) from tidewater_private.watermark);
+  and o.step + 0 <= (select max(step) from tidewater_private.watermark);
 
 create or replace view tidewater.received with (security_barrier) as
 select * from tidewater_private.all_received
 where tidewater_private.check_isolation() and (select sees_all from tidewater_private.caller)
-  and step <= (select max(step) from tidewater_private.watermark)
+  and step + 0 <= (select max(step) from tidewater_private.watermark)
 union all
 select r.step, r.index, own.*
 from tidewater_private.all_received r, lateral (
@@ -109,4 +117,4 @@ from tidewater_private.all_received r, lateral (
                     and a.login = session_user::text collate "C" offset 0)
        or exists (select from tidewater_private.own_sends where id = r.send offset 0) offset 0) own
 where tidewater_private.check_isolation() and not (select sees_all from tidewater_private.caller)
-  and r.step <= (select max(step) from tidewater_private.watermark);
+  and r.step + 0 <= (select max(step) from tidewater_private.watermark);

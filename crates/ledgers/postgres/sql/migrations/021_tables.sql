@@ -11,13 +11,18 @@ begin
     for depth in 1 .. 8 loop
         balanced := format('(?:[^][()]|[[(]%s[])])*', balanced);
     end loop;
-    by_position := format('\mtidewater"?\."?pay"?\s*\((?:(?:[^][(),]|[[(]%s[])])*,){8}', balanced);
+    -- A call without a schema is Tidewater's, unless another function `pay` takes as many arguments.
+    by_position := format('(?:\mtidewater"?\.%s)"?pay"?\s*\((?:(?:[^][(),]|[[(]%s[])])*,){8}',
+                          case when (select count(*) from pg_proc where proname = 'pay' and pronargs > 8) = 1
+                               then '|(?<![."\w])' else '' end, balanced);
     select string_agg(oid::regproc::text, ', ' order by oid::regproc::text) into callers
     from pg_proc, regexp_replace(prosrc, '''[^'']*''|--[^\n]*|/\*[^*]*\*/', '', 'g') code
     where (prosrc || ';' || code ~* '\mpay"?\s*\([^;]*\mbatch"?\s*(=>|:=)' or code ~* by_position)
       and pronamespace::regnamespace::text !~ '^(tidewater(_private)?$|pg_temp)'
-      and (pronamespace::regnamespace::text, proname, oidvectortypes(proargtypes))
-          <> ('ledger', 'pay', 'text, text, text, text, text, numeric, text, timestamp with time zone')
+      -- The example ledger's own migration replaces its `pay`.
+      and ((pronamespace::regnamespace::text, proname, oidvectortypes(proargtypes))
+           <> ('ledger', 'pay', 'text, text, text, text, text, numeric, text, timestamp with time zone')
+           or to_regproc('ledger_private.own_account') is null)
       and has_function_privilege(proowner, to_regproc('tidewater.pay'), 'execute');
     if callers is not null then
         raise sqlstate 'TW002' using message = format(

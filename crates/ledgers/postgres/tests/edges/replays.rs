@@ -235,7 +235,9 @@ async fn no_replay_cancels_a_send_that_has_left_or_goes_on_in_another_run_of_the
     run(&twins.backup.app, &pay("other", "bob", "5")).await;
     twins.backup.agent.take(9).await;
     let result = twins.replay(true).await;
-    assert!(matches!(&result, Err(ConnectorError::Conflict(it)) if it.contains("no longer waits")));
+    assert!(
+        matches!(&result, Err(ConnectorError::Misconfigured(it)) if it.contains("no longer waits"))
+    );
 
     let run = twins.status().await.run;
     twins.backup.process.take().unwrap().stop();

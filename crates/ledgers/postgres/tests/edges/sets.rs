@@ -178,3 +178,58 @@ async fn the_rows_that_an_account_cannot_pay_are_found_in_a_few_debits() {
     assert_eq!(ledger.balance("alice").await, "0.00");
     assert_eq!(run(&ledger.owner, "select last_value < 30 from public.writes").await, "t");
 }
+
+#[tokio::test]
+async fn the_key_of_a_failed_row_goes_to_a_later_row_as_it_would_among_single_payments() {
+    let mut ledger = Ledger::start().await;
+    let rows = [
+        ("a", "1001"),
+        ("a", "0.001"),
+        ("a", "2000"),
+        ("a", "600"),
+        ("a", "600"),
+        ("b", "700"),
+        ("c", "400"),
+        ("c", "1"),
+    ];
+    let results =
+        run(&ledger.app, &pay_many(rows.map(|(key, euros)| request(key, "alice", euros)))).await;
+    assert_eq!(column(&results, 1), ["", "", "", "4", "4", "", "7", ""]);
+    assert_eq!(column(&results, 2), ["23514", "22023", "23514", "", "", "23514", "", "23505"]);
+    assert_eq!(references(&ledger.agent.take(9).await), ["a", "c"]);
+    assert_eq!(ledger.balance("alice").await, "0.00");
+}
+
+#[tokio::test]
+async fn sets_whose_rows_take_over_keys_do_not_deadlock() {
+    let ledger = Ledger::start().await;
+    let caller = async |name: &str, senders: [&str; 2]| {
+        let client = ledger.connect(Login::App).await;
+        for round in 0..100 {
+            let key = format!("{name}-{round}");
+            let rows = [(senders[0], "5000"), (senders[1], "1"), (senders[0], "1")];
+            run(&client, &pay_many(rows.map(|(sender, euros)| request(&key, sender, euros)))).await;
+        }
+    };
+    tokio::join!(caller("one", ["alice", "bob"]), caller("other", ["bob", "alice"]));
+    assert_eq!([ledger.balance("alice").await, ledger.balance("bob").await], ["800.00"; 2]);
+}
+
+#[tokio::test]
+async fn an_error_of_the_owners_account_stops_a_new_row_and_no_repeat() {
+    let ledger = Ledger::start().await;
+    let id = run(&ledger.app, &pay("old", "alice", "1")).await;
+    let account = "create or replace function tidewater_private.account(address text) returns text
+                   language plpgsql stable as $$ begin
+                       if address = 'alice' then raise 'the address is blocked'; end if;
+                       return address;
+                   end $$";
+    run(&ledger.owner, account).await;
+    let rows = [("old", "alice"), ("new", "alice"), ("new", "bob")];
+    let set = pay_many(rows.map(|(key, sender)| request(key, sender, "1")));
+    assert_eq!(
+        run(&ledger.app, &set).await,
+        format!("1|{id}||\n2||P0001|the address is blocked\n3|4||")
+    );
+    assert_eq!(ledger.balance("alice").await, "999.00");
+}

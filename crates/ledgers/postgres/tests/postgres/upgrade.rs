@@ -441,6 +441,24 @@ async fn an_upgrade_from_20_neither_breaks_nor_bypasses_the_owners_own_pay() {
     assert_fails(&app, "select ledger.pay_many('{}')", "permission denied").await;
 }
 
+#[tokio::test]
+async fn an_upgrade_from_20_names_an_owners_ledger_pay_and_an_unqualified_call_that_it_would_break()
+{
+    let ledger = Ledger::start().await;
+    let owner = install_released(&ledger, VERSION_20).await;
+    let database = bank(&ledger, Login::Owner);
+    let unqualified = "create function public.rent() returns bigint language plpgsql set search_path = tidewater
+                       as $$ begin return pay('k', 'alice', 'paris', 'carol', 'EUR', 1, '', null, true); end $$";
+    // Without this function the books are the owner's, and no migration replaces their `ledger.pay`.
+    let own_books =
+        "drop function public.rent; alter function ledger_private.own_account rename to payer";
+    for (change, broken) in [(unqualified, "public.rent"), (own_books, "ledger.pay")] {
+        run(&owner, change).await;
+        let error = try_migrations(&database).await.unwrap_err().to_string();
+        assert!(error.contains(&format!("would break {broken}:")), "{error}");
+    }
+}
+
 // uclient-4
 #[tokio::test]
 async fn an_upgrade_bypasses_no_pay_that_the_owner_has_given_other_arguments() {

@@ -1,0 +1,9 @@
+# Two received payments had one id
+
+**How it showed.** A check that used the product as a bank would found two rows of `tidewater.received` with one source and sequence number, after a recovery of the source had reused numbers.
+
+**Cause.** A message's id has an era, and the connector's effects had none.
+
+**Fix.** The agent gives each effect its era, and `tidewater.received` and `unposted` show it. It is null in rows from before schema 22.
+
+**Tests.** `two_received_payments_with_one_number_have_different_eras`, and `a_database_gives_no_two_payments_of_a_forked_ledger_one_id` on real processes.
