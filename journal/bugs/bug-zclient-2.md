@@ -9,6 +9,6 @@
 **Fix.** The column begins with the time of the agent's last step, which has vouched for whatever was moved before it.
 Recording the files' present times would be shorter, but would accept a database that was restored in place just before `install`.
 
-**Test.** `a_revision_takes_moved_files_for_a_copy_only_if_no_step_has_followed`.
+**Test.** None is left, since [the gate](../decisions/send-gate.md) no longer reads the times of files.
 
 **Cost.** None.
