@@ -11,7 +11,9 @@ AGENT = "ledger/0/0"
 
 
 def pay(server, key):
-    return server.psql(f"select ledger.pay('{key}', 'alice', 'frankfurt', '1', 'USD', 1)", "ledger_app")
+    return server.psql(
+        f"select ledger.pay('{key}', 'alice', 'frankfurt', '1', 'USD', 1)", "ledger_app"
+    )
 
 
 def deliver(server, key):
@@ -38,7 +40,9 @@ def check():
     receiver = primary.receive_wal()
     primary.set("synchronous_standby_names", "pg_receivewal")
     await_cause("no standby has flushed it")
-    expect(primary.sql("select step from tidewater_private.last_step") == "0", "a step had one copy")
+    expect(
+        primary.sql("select step from tidewater_private.last_step") == "0", "a step had one copy"
+    )
 
     receiver.kill()
     standby.start()

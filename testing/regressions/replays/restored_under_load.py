@@ -77,7 +77,8 @@ def base_backup(_net, london):
 def dump(net, london):
     server = Server()
     server.tool("pg_dump", "-Fc", "-f", "dump", london.url("postgres"))
-    server.sql("create role tidewater_agent; create role tidewater_app; create role tidewater_sender")
+    for role in ("agent", "app", "sender"):
+        server.sql(f"create role tidewater_{role}")
     server.sql("create role ledger_agent login in role tidewater_agent")
     server.sql("create role ledger_app login in role tidewater_app")
     server.tool("pg_restore", "-d", server.url("postgres"), "dump")
@@ -122,7 +123,8 @@ def compare_books(restored, twin, step):
             where coalesce(step, 0) <= {step} and coalesce(send, 0) <> all ({lost})""",
         f"""select step, kind, source, era, sequence, recipient, amount, reference, send, refusal
             from tidewater_private.all_received where step <= {step}""",
-        f"select send, step, status, reason from tidewater_private.all_outcomes where step <= {step}",
+        f"""select send, step, status, reason
+            from tidewater_private.all_outcomes where step <= {step}""",
     ]:
         ours, theirs = (sorted(it.sql(query).splitlines()) for it in (restored, twin))
         expect(ours == theirs, f"the twins differ in {set(ours) ^ set(theirs)}: {query}")

@@ -40,7 +40,7 @@ select s.id as send, o.step, o.at, o.status, o.reason, o.detail
 from tidewater_private.outcomes o
 join tidewater_private.sends s on s.id = any (o.send || o.more) and o.send between s.id & -64 and s.id + 0
 union all
-select send, step, at, 'refused', reason, detail from tidewater_private.corrections;
+select send, step, at, 'refused' as status, reason, detail from tidewater_private.corrections;
 
 create or replace view tidewater_private.all_received as
 select * from tidewater_private.received

@@ -62,7 +62,7 @@ create table tidewater_private.corrections (
 create index on tidewater_private.corrections (step);
 alter table tidewater_private.corrections alter detail set statistics 0;
 
--- The era in a received message's id. It is null in the rows of earlier versions, which did not record it.
+-- The source's era under which a message was applied. It is null in the rows of earlier versions, which did not record it.
 alter table tidewater_private.received add era numeric;
 -- By an effect's index, its era unless that is 0.
 alter table tidewater_private.received_batches add eras jsonb;
