@@ -135,18 +135,7 @@ mod tests {
     #[test]
     fn many_slow_lanes_add_up_to_their_true_rate() {
         let lane = |destination| LaneHealth { destination, rate: Some(0.3), ..Default::default() };
-        let source = LedgerHealth {
-            finality_lag_ms: 0,
-            gone: false,
-            ledger: 0,
-            name: "london".into(),
-            height: None,
-            rules: None,
-            live: true,
-            not_ready: Vec::new(),
-            margin: 0,
-            relayers: None,
-        };
+        let source = LedgerHealth { name: "london".into(), live: true, ..Default::default() };
         let lanes = Lanes { ledgers: vec![source], lanes: (1..=100).map(lane).collect() };
         assert!(summary(&lanes).contains(", 30 a second,"), "{}", summary(&lanes));
         let matrix = matrix(&lanes).to_string();

@@ -7,12 +7,15 @@
 mod body;
 mod evidence_summary;
 mod http;
+mod lists;
 mod observer;
 mod receipts;
 
 pub use body::{Contents, Kind, MessageBody};
 pub use evidence_summary::{EvidenceSummary, Guilty};
 pub use http::{Audience, Token, serve};
+use lists::abridged;
+pub use lists::comma_separated;
 pub use observer::Observer;
 pub use observer::diagnosis::{Cause, Waiting};
 pub use observer::evidence::RecordedEvidence;
@@ -28,4 +31,5 @@ pub use observer::status::{SourceOutcome, Status};
 pub use observer::timeline::{Clock, Stage, Step};
 pub use observer::traffic::{InboundTraffic, lanes_of, most_urgent};
 pub use observer::transaction::TransactionStatus;
+pub use observer::verdict::{Finding, Severity, Verdict};
 pub use receipts::{MessageReceipt, RefusedMessage, Reply, Span, TransactionReceipt};

@@ -14,15 +14,18 @@ use utoipa::ToSchema;
 
 use crate::{
     InboundTraffic, LaneHealth, Lanes, LedgerHealth, Observer, PendingRecovery, ReplicaCondition,
+    Verdict,
     observer::header_cache::HeaderCache,
     observer::validator_status::ValidatorReply,
-    observer::{HEALTH_SEARCH_TIMEOUT, STALE_MS, now_ms},
+    observer::{HEALTH_SEARCH_TIMEOUT, STALE_MS},
 };
 
 /// The network's state.
-#[derive(Clone, Debug, Serialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, ToSchema)]
 pub struct Health {
-    /// The time of this reading.
+    /// What the reading means.
+    pub verdict: Verdict,
+    /// The time of this reading, by the ledgers' clocks.
     pub time_ms: u64,
     /// The epoch that most ledgers are in.
     pub epoch: u64,
@@ -138,7 +141,7 @@ impl Observer {
     async fn read_health(&self) -> Arc<Health> {
         let (snapshots, pending_recoveries, conditions) =
             join3(self.snapshots(), self.pending_recoveries(), self.conditions.read()).await;
-        let time_ms = now_ms();
+        let time_ms = self.network_time_ms();
         // A ledger that does not answer says nothing about the committee, unless none answers.
         let is_any_heard = snapshots.iter().any(Option::is_some);
         let tips =
@@ -190,7 +193,8 @@ impl Observer {
         let margin_of = |voters: usize| voters as i64 - quorum as i64;
         let margin = margin_of(fewest_voting(&voters));
         let listed = snapshots.iter().flatten().map(|it| it.tip.outbound.len()).max();
-        let health = Health {
+        let mut health = Health {
+            verdict: Verdict::default(),
             time_ms,
             epoch: epoch.0,
             rules: self.committees.get().current().rules().0,
@@ -206,6 +210,7 @@ impl Observer {
             validators,
             conditions,
         };
+        health.verdict = Verdict::of(&health, self.network.register());
         self.history.record(&health);
         Arc::new(health)
     }

@@ -1,7 +1,7 @@
 //! The health of each ledger and lane, derived from the ledgers' final headers.
 //!
 //! The two ends of a lane are read at slightly different times, so a backlog is approximate while
-//! messages flow. Ages compare the ledgers' clocks with this machine's.
+//! messages flow. An age is measured by the clock of the ledger that made the block.
 
 use std::{sync::Arc, time::Duration};
 
@@ -36,7 +36,7 @@ pub struct Lanes {
 }
 
 /// One ledger's health.
-#[derive(Clone, Debug, Serialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, ToSchema)]
 pub struct LedgerHealth {
     /// The ledger's id.
     pub ledger: u16,
@@ -60,6 +60,9 @@ pub struct LedgerHealth {
     /// How many relayers serve the lanes into the ledger, by the word of f + 1 of its replicas. Null if
     /// fewer are ready.
     pub relayers: Option<u64>,
+    /// Why the ledger's agent is not ready. An agent tells that only to its own host.
+    #[serde(skip)]
+    pub agent_problem: Option<String>,
 }
 
 /// One lane's health. A field is null if the ledger that knows it has no quorum that answers.
@@ -180,6 +183,7 @@ impl Observer {
                 margin: faults(readiness.len()) as i64 - not_ready.len() as i64,
                 not_ready,
                 gone,
+                agent_problem: None,
             }
         };
         let (ledgers, lanes) = join(join_all(ids.map(ledger)), self.each_lane(snapshots)).await;
@@ -273,8 +277,8 @@ impl Observer {
             let sent_ms = |number: u64| async move {
                 Some(outbox.first(&from?.tip, |it| sent(it, destination) > number).await?.time_ms)
             };
-            let read_ms = to.or(from)?.read_ms;
-            health.oldest_ms = sent_ms(cursor?).await.map(|then| read_ms.saturating_sub(then));
+            let waited_ms = async { Some(from?.read_ms.saturating_sub(sent_ms(cursor?).await?)) };
+            health.oldest_ms = waited_ms.await;
             let (tip, cursor) = (&to?.tip, cursor?);
             health.rate = Some(rate(source, &*self.rate_start(to?).await?, tip));
             let is_wanted = with_latency || health.oldest_ms >= Some(STALE_MS);

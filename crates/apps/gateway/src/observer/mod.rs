@@ -4,6 +4,7 @@
 
 pub mod aggregate_proof;
 pub mod cache;
+mod clock;
 mod closure;
 pub mod diagnosis;
 pub mod evidence;
@@ -24,14 +25,12 @@ pub mod timeline;
 pub mod traffic;
 pub mod transaction;
 pub mod validator_status;
+pub mod verdict;
 pub mod vote_count;
 
-use std::{
-    sync::Arc,
-    time::{Duration, SystemTime},
-};
+use std::{sync::Arc, time::Duration};
 
-use futures::future::{BoxFuture, join, join_all};
+use futures::future::{BoxFuture, join_all, join3};
 use parking_lot::Mutex;
 use tidewater_aggregator::{CommitteeChain, CommitteeHistory, SharedChain};
 use tidewater_connector::replicas::{CurrentState, Replicas};
@@ -39,11 +38,12 @@ use tidewater_connector::{Destination, GrpcLedger, InboundLane, connect_all};
 use tidewater_ledger_client::{Client, Error, RecentHeaders, Resolution, Resolver, SourceCheck};
 use tidewater_net::{Dialer, Network};
 use tidewater_protocol::{Header, Lane, LedgerId, MessageName};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::{
     EvidenceSummary, Health, Limits,
     observer::cache::{Cached, SharedRead},
+    observer::clock::LedgerClock,
     observer::evidence::{RecordedEvidence, VerifiedCache},
     observer::header_cache::HeaderCache,
     observer::replica_problems::ReplicaDiagnostics,
@@ -84,7 +84,8 @@ pub struct Ledger {
     pub chain: HeaderCache,
     pub destination: Arc<dyn Destination>,
     /// The newest header, with the time at which it was requested.
-    tip: Cached<Result<(Arc<Header>, u64), Error>>,
+    tip: Cached<Result<(Arc<Header>, Instant), Error>>,
+    clock: LedgerClock,
     snapshot: SharedRead<Option<LedgerSnapshot>>,
     /// The ledger's own evidence, which explains why its inbound lanes are frozen.
     pub summaries: Cached<Arc<[EvidenceSummary]>>,
@@ -98,7 +99,8 @@ pub struct Ledger {
 pub struct LedgerSnapshot {
     /// Unless the snapshot [is current](Self::is_current), this shows only what has happened.
     pub tip: Arc<Header>,
-    /// When the header was requested. It was the newest at that time, however long the reply took.
+    /// When the header was requested, by the ledger's own time. It was the newest then, however long
+    /// the reply took.
     pub read_ms: u64,
     /// `None` if no quorum answered.
     current: Option<Arc<CurrentState>>,
@@ -139,6 +141,7 @@ impl Observer {
             chain: HeaderCache::new(source, client.clone()),
             destination,
             tip: Cached::with_ttl(TIP_TTL),
+            clock: LedgerClock::default(),
             snapshot: SharedRead::default(),
             summaries: Cached::with_ttl(EVIDENCE_TTL),
             committee_history: Mutex::new(CommitteeHistory::new(network.genesis().clone(), id)),
@@ -191,12 +194,12 @@ impl Observer {
         Some(self.ledger(ledger).ok()?.tip.peek()?.ok()?.0)
     }
 
-    async fn dated_tip(&self, ledger: LedgerId) -> Result<(Arc<Header>, u64), Error> {
+    async fn dated_tip(&self, ledger: LedgerId) -> Result<(Arc<Header>, Instant), Error> {
         let fetch = async {
-            let read_ms = now_ms();
+            let asked = Instant::now();
             let tip = self.client.tip(ledger).await?.header().clone();
             self.ledger(ledger)?.chain.on_tip(&tip);
-            Ok((Arc::new(tip), read_ms))
+            Ok((Arc::new(tip), asked))
         };
         self.ledger(ledger)?.tip.or(fetch).await
     }
@@ -204,17 +207,18 @@ impl Observer {
     pub(crate) async fn snapshot(&self, ledger: LedgerId) -> Option<LedgerSnapshot> {
         let Ledger { chain, snapshot, .. } = self.ledger(ledger).ok()?;
         let read = async {
-            let read_ms = now_ms();
+            let asked = Instant::now();
             let current = timeout(REPLY_TIMEOUT, self.client.current_state(ledger));
             let tip = timeout(REPLY_TIMEOUT, self.dated_tip(ledger));
-            let (current, tip) = join(current, tip).await;
-            if let Ok(Ok(current)) = current {
-                let tip = Arc::new(current.header().header().clone());
-                chain.on_tip(&tip);
-                return Some(LedgerSnapshot { tip, read_ms, current: Some(current.into()) });
-            }
-            let (tip, read_ms) = tip.ok()?.ok()?;
-            Some(LedgerSnapshot { tip, read_ms, current: None })
+            let (current, tip, clock) = join3(current, tip, self.read_clock(ledger)).await;
+            let current = current.ok().and_then(Result::ok).map(Arc::new);
+            let (tip, asked) = match &current {
+                Some(current) => (Arc::new(current.header().header().clone()), asked),
+                None => tip.ok()?.ok()?,
+            };
+            chain.on_tip(&tip);
+            let read_ms = clock.map_or_else(|| self.network_time_ms(), |it| it.earliest_ms(asked));
+            Some(LedgerSnapshot { tip, read_ms, current })
         };
         snapshot.or(read).await
     }
@@ -285,8 +289,4 @@ pub fn sent(header: &Header, destination: LedgerId) -> u64 {
 /// How many messages a block's ledger has applied from `source`.
 pub fn applied(header: &Header, source: LedgerId) -> u64 {
     header.cursor(source)
-}
-
-pub fn now_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
 }

@@ -9,7 +9,7 @@ use tidewater_protocol::{Header, Lane, MessageId, MessageName, Sequence};
 use tokio::time::timeout;
 
 use super::status::{SEARCH, stage_of};
-use crate::{Cause, Observer, Stage, Status, Step, Waiting, observer::now_ms};
+use crate::{Cause, Observer, Stage, Status, Step, Waiting};
 
 impl Observer {
     /// Adds what has come back to the source: the acknowledgement, and a refund.
@@ -21,7 +21,7 @@ impl Observer {
             status.reach(step.unwrap_or(Step::by(
                 Stage::Acknowledged,
                 message.lane.source,
-                now_ms(),
+                self.now_ms(message.lane.source),
             )));
         }
         if status.stage == Stage::Suspended {
@@ -110,7 +110,7 @@ impl Observer {
         let cause = if held == status.message.id { Cause::Destination } else { Cause::Source };
         match timeout(SEARCH, self.is_claim_open(held, answered)).await {
             Ok(Ok(true)) => {}
-            Ok(Ok(false)) => status.reach(Step::by(Stage::Resolved, holder, now_ms())),
+            Ok(Ok(false)) => status.reach(Step::by(Stage::Resolved, holder, self.now_ms(holder))),
             Ok(Err(_)) | Err(_) => status.cannot_tell(Waiting::unknown(
                 "has left the suspense account",
                 cause,

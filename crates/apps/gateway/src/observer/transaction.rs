@@ -6,7 +6,7 @@ use tidewater_connector::LedgerError;
 use tidewater_ledger_client::{Error, TransactionId};
 use utoipa::ToSchema;
 
-use crate::{Cause, Clock, Observer, Stage, Step, TransactionReceipt, Waiting, observer::now_ms};
+use crate::{Cause, Clock, Observer, Stage, Step, TransactionReceipt, Waiting};
 
 /// All that is known of a transaction.
 #[derive(Serialize, ToSchema)]
@@ -47,7 +47,7 @@ impl Observer {
             }
             Err(error) => {
                 let age_ms = self.snapshot(ledger).await.map(|it| it.block_age_ms());
-                let step = Step::by(Stage::Submitted, ledger, now_ms());
+                let step = Step::by(Stage::Submitted, ledger, self.now_ms(ledger));
                 let (stage, waiting) = match error == LedgerError::NotYet.into() {
                     true => (Stage::Submitted, Waiting::for_a_block(&name, age_ms)),
                     false => {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::{
     StreamExt,
     future::join_all,
-    stream::{self, BoxStream},
+    stream::{self, BoxStream, FuturesUnordered},
 };
 use tidewater_connector::{
     GrpcLedger, InboundLane, LedgerError, Source,
@@ -113,6 +113,26 @@ impl Client {
             status.ready.then_some(status.relayers)
         };
         Ok(join_all((0..replicas.len()).map(count)).await)
+    }
+
+    /// Returns a ledger's time, as f + 1 of its replicas bracket it. If too few answer for that, it is
+    /// the earliest time that one of them gives.
+    pub async fn time_ms(&self, ledger: LedgerId) -> Option<u64> {
+        let replicas = self.ledger(ledger).ok()?;
+        let ask = async |replica| {
+            let stub = replicas.stub(replica);
+            let reply = timeout(READINESS_TIMEOUT, stub.relay().status(pb::StatusRequest {})).await;
+            Some(reply.ok()?.ok()?.into_inner().time_ms).filter(|it| *it > 0)
+        };
+        let mut answers = FuturesUnordered::from_iter((0..replicas.len()).map(ask));
+        let mut times = Vec::new();
+        while let Some(answer) = answers.next().await {
+            times.extend(answer);
+            if let Some(time_ms) = Quorums::of(replicas.len()).bracketed(times.iter().copied()) {
+                return Some(time_ms);
+            }
+        }
+        times.into_iter().min()
     }
 
     /// Returns a ledger's newest header, with the state of each lane into it.

@@ -34,6 +34,7 @@ impl<L: FinalChain> Frontend<L> {
             scheduled_recovery: tip.scheduled_recovery().map(|it| it.to_bytes()),
             inbound: encode_lanes(tip.inbound()),
             ready: self.ledger.is_ready(),
+            time_ms: self.ledger.next_block_time_ms(),
             clock_us: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64),
             ..Default::default()
         })

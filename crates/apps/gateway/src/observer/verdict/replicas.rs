@@ -1,0 +1,113 @@
+//! Findings that rest on the word of single replicas.
+
+use super::{Names, line};
+use crate::{Health, LedgerHealth, ReplicaCondition, abridged};
+
+/// Conditions that single replicas report. They are unverified, so they may explain a failure but
+/// never count as one.
+pub fn conditions(Health { conditions, ledgers, .. }: &Health, names: Names) -> Vec<String> {
+    let replicas = |holds: fn(&ReplicaCondition) -> bool| {
+        conditions.iter().filter(move |it| holds(it)).map(|it| &it.name)
+    };
+    let restored = ledgers.iter().filter(|it| !it.live).filter_map(|LedgerHealth { ledger, .. }| {
+        let own = conditions.iter().filter(|it| it.ledger == *ledger);
+        let lacks = own.filter_map(|it| Some((!it.lost_by_certificate, it.lost_height?, it.height)));
+        let (has_header, lost, held) = lacks.max()?;
+        let doubt = if has_header {
+            ""
+        } else {
+            " Only a certificate that another ledger has accepted shows this. If no backup was restored \
+             and no disk was lost, it is forged: start the ledger once with `skip_validator_checks = true`."
+        };
+        let others = ledgers.iter().filter(|it| !it.live && it.ledger != *ledger);
+        let others = line(
+            " If validators have lost their votes too, the order also waits for these ledgers' replicas",
+            others.map(|it| names.ledger(it.ledger)),
+        ).unwrap_or_default();
+        let ledger = names.ledger(*ledger);
+        Some(format!(
+            "Ledger {ledger} was restored from an old backup, or wiped, and refuses to sign: it made \
+             height {lost} final, and its data ends at {held}. Start it from a replica or a copy that has \
+             the newer data. If that is not enough, its governors must order a recovery: see `tidewater recovery --help`.{others}{doubt}"
+        ))
+    });
+    let unproven = ledgers.iter().filter(|it| !it.live).filter_map(|LedgerHealth { ledger, .. }| {
+        let waiting = conditions.iter().filter(|it| it.ledger == *ledger && it.unproven);
+        let has_agent = names.has_agent(*ledger);
+        let (held, ledger) = (waiting.map(|it| it.height).max()?, names.ledger(*ledger));
+        if has_agent {
+            return Some(format!(
+                "Ledger {ledger} refuses to sign: its data ends at {held}, and its agent cannot tell what it last signed. \
+                 If its store is current, `health` on the agent's host shows how to say so. If the store was restored, \
+                 its governors must order a recovery: see `tidewater recovery --help`."
+            ));
+        }
+        Some(format!(
+            "Ledger {ledger} was restored from an old backup, or has lost most of its disks, and refuses to sign: \
+             its data ends at {held}, and too few replicas have their own data to show that no later block was final. \
+             Start those that are down. If that is not enough, its governors must order a recovery: see `tidewater recovery --help`."
+        ))
+    });
+    let without_witnesses = ledgers.iter().filter_map(|LedgerHealth { ledger, .. }| {
+        let waiting = conditions.iter().find(|it| it.ledger == *ledger && !it.awaits_ledgers.is_empty())?;
+        let silent = abridged(waiting.awaits_ledgers.iter().map(|it| names.ledger(*it)));
+        Some(format!(
+            "Ledger {} cannot tell whether its data is current: too many validators have lost their votes, and \
+             these ledgers have not said what they accepted from it: {silent}. Start them, or the validators \
+             that are down. Only if they are gone for good, and this ledger's data is surely its newest, \
+             start it once with `skip_validator_checks = true`.",
+            names.ledger(*ledger)
+        ))
+    });
+    let without_votes = conditions.iter().filter(|it| it.awaits_operator).map(|it| {
+        format!(
+            "{} has lost its log of votes, and waits for the other replicas to decide a block without it. \
+             Start those that are down. Only if one is gone for good or faulty, run \
+             `tidewater replica --config {}.toml --vote-without-log` in its host's directory: blocks that \
+             only the missing replica holds may then be lost. For a faulty one that still answers, add \
+             `--faulty` and its number.",
+            it.name,
+            it.name.replace('/', "-")
+        )
+    });
+    let without_blocks = ledgers.iter().filter(|it| !it.live).filter_map(|LedgerHealth { ledger, .. }| {
+        let lacking = conditions.iter().filter(|it| it.ledger == *ledger && it.lacks_voted_block);
+        let lacking = Some(abridged(lacking.map(|it| &it.name))).filter(|it| !it.is_empty())?;
+        Some(format!(
+            "Ledger {} waits for a block that these replicas voted to finalize, and that their stores have lost: {lacking}. \
+             Start a replica or a copy that has the newer data. Only if there is none, its governors order a \
+             recovery: see `tidewater recovery --help`. That needs a quorum of replicas in this list. With fewer, stop all \
+             its replicas, and move each one's `engine` folder away. Either way the transactions of the lost blocks are \
+             undone, even confirmed ones.",
+            names.ledger(*ledger)
+        ))
+    });
+    let clocks = conditions.iter().filter(|it| it.clock_error_ms != 0).map(|it| {
+        let direction = if it.clock_error_ms > 0 { "fast" } else { "slow" };
+        format!(
+            "{} ({} s {direction})",
+            it.name,
+            it.clock_error_ms.unsigned_abs().saturating_add(500) / 1000
+        )
+    });
+    let lines = [
+        line(
+            "Waiting for a quorum of validators to confirm their data",
+            replicas(|it| it.awaits_validators),
+        ),
+        line("Wrong clocks, for which the validators' time is used", clocks),
+        line("Rebuilding a damaged store", replicas(|it| it.repairing)),
+        line("Fetching history, so replace no other disk yet", replicas(|it| it.backfilling)),
+        line(
+            "Missing receipts or proofs that no other replica has either",
+            replicas(|it| it.history_gap),
+        ),
+    ];
+    restored
+        .chain(unproven)
+        .chain(without_witnesses)
+        .chain(without_votes)
+        .chain(without_blocks)
+        .chain(lines.into_iter().flatten())
+        .collect()
+}
