@@ -22,6 +22,8 @@ pub enum Promise {
     Certified,
     #[error("a valid transaction becomes final")]
     Included,
+    #[error("a final transaction's sender gets an answer")]
+    Answered,
     #[error("no invalid transaction is accepted")]
     NoInvalid,
     #[error("everything takes effect exactly once")]

@@ -33,8 +33,13 @@ pub(super) fn check(case: AuditInputs, ledger: &Ledger, findings: &mut Findings)
             if sending.answer == TransactionOutcome::Accepted {
                 outboxes.claim_sent(sending, &record.messages[sending.places()]);
             }
-            if matches!(sending.answer, TransactionOutcome::GivenUp | TransactionOutcome::TooOld)
-                && ruling.is_some_and(|it| it.answer == TransactionOutcome::Accepted)
+            // These senders never learnt their messages' numbers.
+            if matches!(
+                sending.answer,
+                TransactionOutcome::GivenUp
+                    | TransactionOutcome::TooOld
+                    | TransactionOutcome::Nothing
+            ) && ruling.is_some_and(|it| it.answer == TransactionOutcome::Accepted)
             {
                 for message in &record.messages[sending.places()] {
                     *given_up.entry((message.destination.index(), message.body)).or_default() += 1;
@@ -94,6 +99,15 @@ fn compare(
                 && !matches!(held, Some((TransactionOutcome::Rejected, _))) =>
         {
             return Ok(());
+        }
+        Intent::Valid
+            if answer == TransactionOutcome::Nothing
+                && matches!(
+                    held,
+                    Some((TransactionOutcome::Accepted | TransactionOutcome::LaneFull, _))
+                ) =>
+        {
+            Promise::Answered
         }
         Intent::Valid
             if !matches!(answer, TransactionOutcome::Accepted | TransactionOutcome::LaneFull) =>
@@ -204,8 +218,8 @@ impl Outboxes<'_> {
         }
     }
 
-    /// Announcements, and final transactions that were given up or too old to know. No record has
-    /// these messages' numbers, so they are counted by destination and body.
+    /// Announcements, and final transactions that were given up, too old to know or never answered. No
+    /// record has these messages' numbers, so they are counted by destination and body.
     fn claim_unnumbered(&mut self, mut owed: BTreeMap<(usize, Fingerprint), u64>) {
         for (destination, outbox) in self.ledger.outboxes.iter().enumerate() {
             let unclaimed = self.unclaimed[destination].iter_mut().zip(outbox).filter(|it| *it.0);

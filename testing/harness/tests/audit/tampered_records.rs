@@ -130,13 +130,33 @@ fn a_resubmission_that_was_executed_again_is_caught() {
 
 #[test]
 fn a_valid_transaction_that_never_became_final_is_caught() {
-    for answer in
-        [TransactionOutcome::Nothing, TransactionOutcome::TurnedAway, TransactionOutcome::Rejected]
-    {
+    for answer in [TransactionOutcome::TurnedAway, TransactionOutcome::Rejected] {
         let broken =
             InMemoryRun::played().broken(|record, _| first(record, Intent::Valid).answer = answer);
         assert!(broken.contains(&Included));
     }
+    let broken = InMemoryRun::played().broken(|record, held| {
+        let sending = first(record, Intent::Valid);
+        sending.answer = TransactionOutcome::Nothing;
+        held.ledgers[sending.source.index()].rulings.retain(|it| it.id != sending.id);
+    });
+    assert!(broken.contains(&Included) && broken.contains(&NothingElse));
+}
+
+#[test]
+fn a_final_transaction_without_an_answer_is_called_unanswered_and_not_unsent() {
+    let run = InMemoryRun::played();
+    let told = |answer, change| {
+        run.broken(|record, _| {
+            let sending = first(record, Intent::Valid);
+            sending.answer = answer;
+            let place = sending.places().start;
+            record.messages[place].body.0 ^= change;
+        })
+    };
+    assert_eq!(told(TransactionOutcome::Nothing, 0), [Answered]);
+    assert!(told(TransactionOutcome::Nothing, 1).contains(&NothingElse));
+    assert!(told(TransactionOutcome::NotSent, 0).contains(&NothingElse));
 }
 
 #[test]
