@@ -20,6 +20,8 @@ use super::{
 };
 use crate::FinalBlock;
 
+const LOST_RACE: &str = "another transaction has used this nonce";
+
 pub struct EventBuilder<'a> {
     dispatch: &'a mut Dispatch,
     replicas: &'a Replicas,
@@ -102,7 +104,7 @@ impl<'a> EventBuilder<'a> {
         let detail = match found {
             Ok(Receipt { signed_header: finality, event: entry, .. }) => {
                 self.entry(&Arc::new(finality.header), &entry);
-                "another transaction has used this nonce"
+                LOST_RACE
             }
             Err(Some(UsedNonce::TooOld)) => {
                 let ledger = self.replicas.ledger;
@@ -139,9 +141,12 @@ impl<'a> EventBuilder<'a> {
             LedgerEvent::Applied(applied) => {
                 self.updates.push(ReceiptUpdate::Applied(header.clone(), applied.clone()))
             }
-            LedgerEvent::Transaction(TransactionEvent { id, result: verdict, .. }) => {
+            LedgerEvent::Transaction(TransactionEvent { account, nonce, id, result }) => {
                 if let Some(pending) = self.dispatch.on_final(id, self.now) {
-                    self.verdict(header, pending, verdict.clone());
+                    self.verdict(header, pending, result.clone());
+                }
+                for loser in self.dispatch.on_nonce_used(*account, *nonce) {
+                    self.decline_finally(loser, Declined::NonceUsed, LOST_RACE);
                 }
             }
             _ => {}

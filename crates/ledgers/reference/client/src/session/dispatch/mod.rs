@@ -6,11 +6,12 @@
 //!
 //! The credit, a [`QueueLimit`], bounds the weight in flight, and the rest is queued here. A transaction that
 //! gives up must also fit in the [`CongestionWindow`], or it is refused at once. A [`RetryBudget`]
-//! bounds retransmissions. See journal/decisions/submitting.md.
+//! bounds retransmissions, and the accounts take turns at it. See journal/decisions/submitting.md.
 
 mod congestion_window;
 mod deferral_queue;
 mod lookup_queue;
+mod nonce_index;
 mod retry_budget;
 
 use std::{
@@ -22,7 +23,7 @@ use bytes::Bytes;
 use hashbrown::HashMap;
 use tidewater_connector::replicas::Quorums;
 use tidewater_ledger_rpc::pb::Declined;
-use tidewater_ledger_state::Transaction;
+use tidewater_ledger_state::{AccountId, Transaction};
 use tidewater_net::QueueLimit;
 use tidewater_protocol::{Decode, Digest};
 
@@ -30,6 +31,7 @@ use congestion_window::CongestionWindow;
 pub use congestion_window::INITIAL_WINDOW;
 use deferral_queue::DeferralQueue;
 use lookup_queue::LookupQueue;
+use nonce_index::NonceIndex;
 use retry_budget::RetryBudget;
 
 /// A transaction's weight is its size plus this many bytes.
@@ -145,6 +147,10 @@ impl PendingTransaction {
         self.content.as_ref().ok()
     }
 
+    fn account(&self) -> Option<AccountId> {
+        self.transaction().map(Transaction::account)
+    }
+
     /// Returns one tag for each submission of these bytes.
     pub fn tags(&self) -> impl Iterator<Item = u64> {
         [self.tag].into_iter().chain(self.more_tags.iter().copied())
@@ -196,6 +202,8 @@ pub struct Dispatch {
     /// sender.
     deferred: HashMap<Digest, PendingTransaction>,
     deferrals: DeferralQueue,
+    /// The transactions of `in_flight` and `deferred`.
+    by_nonce: NonceIndex,
     /// The transactions whose nonce is reported as used, though no block has shown which
     /// transaction used it.
     needs_lookup: LookupQueue,
@@ -210,6 +218,8 @@ pub struct Dispatch {
     /// The transactions to send next, indexed by replica.
     outbox: Vec<Vec<Bytes>>,
     retries: RetryBudget,
+    /// When each account that has overdue transactions last spent a retry.
+    retried_at: HashMap<Option<AccountId>, Instant>,
     /// The number of retransmissions.
     pub resent: u64,
 }
@@ -228,6 +238,7 @@ impl Dispatch {
             in_flight_weight: 0,
             deferred: HashMap::new(),
             deferrals: DeferralQueue::default(),
+            by_nonce: NonceIndex::default(),
             needs_lookup: LookupQueue::default(),
             credit: QueueLimit::new(MIN_CREDIT),
             congestion_window: CongestionWindow::new(),
@@ -236,6 +247,7 @@ impl Dispatch {
             next_overdue_at: now,
             outbox: vec![Vec::new(); replicas],
             retries: RetryBudget::new(now),
+            retried_at: HashMap::new(),
             resent: 0,
         }
     }
@@ -297,6 +309,7 @@ impl Dispatch {
                 self.send_to_last(pending.bytes());
             }
             self.in_flight_weight += pending.weight();
+            pending.transaction().inspect(|it| self.by_nonce.insert(it, pending.id));
             self.in_flight.insert(pending.id, pending);
         }
         self.outbox.iter_mut().map(std::mem::take).collect()
@@ -306,7 +319,9 @@ impl Dispatch {
         while self.unqueued.is_empty()
             && let Some(id) = self.deferrals.pop()
         {
-            if let Some(mut pending) = self.deferred.remove(&id) {
+            if self.deferred.contains_key(&id)
+                && let Some(mut pending) = self.remove(&id)
+            {
                 pending.declines.retain(|it| it.reason != Declined::TryLater);
                 self.resent += 1;
                 return Some(pending);
@@ -346,6 +361,12 @@ impl Dispatch {
         Some(pending)
     }
 
+    /// Returns the transactions that have lost their race for a nonce, which a final block has used.
+    /// Call [`on_final`](Self::on_final) for the winner first.
+    pub fn on_nonce_used(&mut self, account: AccountId, nonce: u64) -> Vec<PendingTransaction> {
+        self.by_nonce.take(account, nonce).iter().filter_map(|id| self.remove(id)).collect()
+    }
+
     /// Returns the transaction if it waits for a rate limit.
     pub fn deferred(&self, id: &Digest) -> Option<&PendingTransaction> {
         self.deferred.get(id)
@@ -355,14 +376,17 @@ impl Dispatch {
     /// had.
     pub fn drop_deferred(&mut self) -> usize {
         self.deferrals = DeferralQueue::default();
-        self.deferred.drain().map(|(_, pending)| pending.tags().count()).sum()
+        let ids = Vec::from_iter(self.deferred.keys().copied());
+        ids.iter().filter_map(|id| self.remove(id)).map(|pending| pending.tags().count()).sum()
     }
 
     /// Stops sending a transaction.
     pub fn remove(&mut self, id: &Digest) -> Option<PendingTransaction> {
         let in_flight = self.in_flight.remove(id);
         self.in_flight_weight -= in_flight.as_ref().map_or(0, PendingTransaction::weight);
-        in_flight.or_else(|| self.deferred.remove(id))
+        let pending = in_flight.or_else(|| self.deferred.remove(id))?;
+        pending.transaction().inspect(|it| self.by_nonce.remove(it, *id));
+        Some(pending)
     }
 
     /// Records a refusal. Returns the transaction if it ends for this refusal's reason:
@@ -405,6 +429,7 @@ impl Dispatch {
             let pending = self.remove(id)?;
             let wait = retry_after.clamp(timing.short_timeout, timing.max_timeout);
             self.deferrals.push(*id, pending.transaction(), now + wait);
+            pending.transaction().inspect(|it| self.by_nonce.insert(it, *id));
             self.deferred.insert(*id, pending);
             return None;
         } else if must_wait {
@@ -451,7 +476,16 @@ impl Dispatch {
             }
         }
         overdue.sort_unstable_by_key(|it| it.timer_started_at);
-        for pending in overdue {
+        // Round robin: each account's oldest first, and of those the one that has longest had no turn.
+        let mut counts = HashMap::new();
+        let mut turns = Vec::from_iter(overdue.into_iter().map(|it| {
+            let round =
+                *counts.entry(it.account()).and_modify(|count| *count += 1).or_insert(0usize);
+            ((round, it.timer_started_at.max(self.retried_at.get(&it.account()).copied())), it)
+        }));
+        turns.sort_by_key(|(turn, _)| *turn);
+        self.retried_at.retain(|account, _| counts.contains_key(account));
+        for (_, pending) in turns {
             let were_busy = quorums.confirms(pending.declined(Declined::TryLater));
             // A retry that only confirms a refusal costs no budget. It happens once for each
             // transaction.
@@ -464,11 +498,14 @@ impl Dispatch {
                 pending.timer_started_at = Some(now);
                 continue;
             }
-            if !confirms && !is_used && !self.retries.try_spend() {
-                self.next_overdue_at = now;
-                continue;
+            if !confirms && !is_used {
+                if !self.retries.try_spend() {
+                    self.next_overdue_at = now;
+                    continue;
+                }
+                self.retried_at.insert(pending.account(), now);
             }
-            if let Some(account) = pending.transaction().map(Transaction::account)
+            if let Some(account) = pending.account()
                 && pending.declined(Declined::NonceUsed) > 0
                 && !std::mem::replace(&mut pending.awaits_lookup, true)
             {

@@ -130,6 +130,38 @@ fn every_lost_race_is_looked_up_and_another_account_does_not_wait_for_them() {
 }
 
 #[test]
+fn the_block_that_holds_a_nonces_winner_ends_its_rivals_and_no_other() {
+    let (mut dispatch, now) = four_replicas();
+    let rival = |seed| {
+        let key = SigningKey::from_seed([seed; 32]);
+        let action = Action::Open { key: key.verifying_key() };
+        Transaction::sign(NetworkId::default(), LedgerId(0), AccountId(0), 0, action, &key).unwrap()
+    };
+    let all = [rival(2), transaction(0), rival(3), transaction(1), transaction_of(AccountId(1), 0)];
+    (0..).zip(&all).for_each(|(tag, it)| dispatch.submit(PendingTransaction::of(it.clone(), tag)));
+    sent(&mut dispatch, now);
+    dispatch.on_final(&all[1].id(), now).unwrap();
+    let losers = dispatch.on_nonce_used(AccountId(0), 0);
+    assert_eq!(Vec::from_iter(losers.iter().flat_map(PendingTransaction::tags)), [0, 2]);
+    assert_eq!(all.map(|it| dispatch.get(&it.id()).is_some()), [false, false, false, true, true]);
+}
+
+#[test]
+fn one_accounts_unanswered_transactions_do_not_spend_anothers_retries() {
+    let (mut dispatch, start) = four_replicas();
+    (0..500).for_each(|nonce| _ = submit(&mut dispatch, nonce));
+    sent(&mut dispatch, start);
+    let other = transaction_of(AccountId(1), 0);
+    dispatch.submit(PendingTransaction::of(other.clone(), 0));
+    sent(&mut dispatch, start + MS);
+    let is_resent = (1..40).any(|tick| {
+        dispatch.on_tick(start + 50 * tick * MS);
+        dispatch.flush(start + 50 * tick * MS)[0].contains(other.bytes())
+    });
+    assert!(is_resent);
+}
+
+#[test]
 fn a_stalled_ledger_gets_the_least_credit_and_then_four_probes_a_second() {
     let (mut dispatch, start) = four_replicas();
     (0..50_000).for_each(|tag| dispatch.submit(filler(tag)));
