@@ -310,7 +310,7 @@ class Repairs(Play):
         expired = await self.customers.pay(destination, source, expires_in_ms=-1000)
         await order("set", "--cap", 0)
         await order("resume")
-        while float((await stake(source, destination))["reverse_room"]):
+        while float((await stake(source, destination))["reverse_room"] or "inf"):
             await asyncio.sleep(0.1)
         await pay()
         while not float((await stake(destination, source))["suspense"]):

@@ -14,6 +14,7 @@ use indicatif::HumanCount;
 use serde::Serialize;
 use serde_json::json;
 use tidewater_cli::Output;
+use tidewater_connector::AssetRoom;
 use tidewater_ledger_client::{Client, Error};
 use tidewater_ledger_state::limits::{AssetLimits, LaneSummary};
 use tidewater_protocol::{AssetId, Decimal, Header, LedgerId, Pause, Register};
@@ -54,7 +55,7 @@ struct Position {
     in_flight_from_creditor: Decimal,
     /// The refunds in the suspense accounts of both ends.
     in_suspense: Decimal,
-    /// How much more the debtor may send under the creditor's cap.
+    /// The largest transfer that the debtor can still make to the creditor.
     room: Decimal,
     /// The value that one end has credited and the other never sent, or that vanished on the way.
     disputed: Decimal,
@@ -101,10 +102,17 @@ struct Reading {
     before: Header,
     first: Vec<LaneSummary>,
     second: Vec<LaneSummary>,
+    /// For each lane of `second`, the room for each asset.
+    rooms: Vec<Vec<AssetRoom>>,
     after: Header,
 }
 
 impl Reading {
+    fn room(&self, other: &Self, asset: AssetId) -> Option<AssetRoom> {
+        let lane = self.second.iter().position(|it| it.source == other.after.ledger)?;
+        self.rooms[lane].get(asset.index()).copied()
+    }
+
     /// Whether the ledger has a lane from `other` that this key may not read.
     fn withholds(&self, other: &Self) -> bool {
         let peer = other.after.ledger;
@@ -163,7 +171,9 @@ fn position(register: &Register, a: &Reading, b: &Reading, asset: AssetId) -> Op
         in_flight_from_debtor: decimal(out.in_flight),
         in_flight_from_creditor: decimal(back.in_flight),
         in_suspense: decimal(out.limits.suspense.saturating_add(back.limits.suspense)),
-        room: decimal(out.limits.room()),
+        room: decimal(
+            debtor.room(creditor, asset)?.towards(creditor.room(debtor, asset)?, out.in_flight),
+        ),
         disputed: decimal(disputed),
         agreed: Some(disputed == 0 && !has_diverged(a, b) && !has_diverged(b, a)),
     })
@@ -198,14 +208,13 @@ async fn read(client: &Client, ledgers: &[LedgerId]) -> (Vec<Reading>, Vec<Ledge
     let header = async |ledger| client.newest(ledger).await.map(|it| it.header().clone());
     let before = join_all(ledgers.iter().map(|&ledger| header(ledger))).await;
     let mut started = Vec::from_iter(before.into_iter().flatten());
-    let limits = async |started: &[Header]| {
-        join_all(started.iter().map(|header| client.readable_limits(header.ledger))).await
-    };
-    let (first, second) = (limits(&started).await, limits(&started).await);
+    let first = join_all(started.iter().map(|it| client.readable_limits(it.ledger))).await;
+    let second = join_all(started.iter().map(|it| client.rooms(it.ledger))).await;
     let after = join_all(started.iter().map(|it| header(it.ledger))).await;
     let rounds = started.drain(..).zip(first).zip(second).zip(after);
     let complete = rounds.map(|(((before, first), second), after)| -> Result<_, Error> {
-        Ok(Reading { before, first: first?, second: second?, after: after? })
+        let (first, (second, rooms)) = (first?, second?.into_iter().unzip());
+        Ok(Reading { before, first, second, rooms, after: after? })
     });
     let (mut readings, mut refusals) = (Vec::new(), Vec::new());
     for reading in complete {

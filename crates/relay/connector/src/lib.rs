@@ -16,6 +16,7 @@ mod directory;
 mod grpc;
 pub mod pb;
 pub mod replicas;
+mod room;
 mod source;
 
 pub use delta::Delta;
@@ -26,6 +27,7 @@ pub use destination::{
 };
 pub use directory::{AddressBook, DirectoryService};
 pub use grpc::{GrpcLedger, Ledgers, connect_all};
+pub use room::AssetRoom;
 pub use source::{
     AwaitedHandover, CheckpointUpdate, EPOCHS_PER_READ, Handovers, LaneRange, LedgerError,
     MAX_CHECKPOINT_STRIDE, Source, chosen_sources,

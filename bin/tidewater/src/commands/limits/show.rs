@@ -75,7 +75,7 @@ fn table(lanes: &[LaneLimits]) -> Table {
                 format!("{:#}", it.position),
                 format!("{:#}", it.cap),
                 format!("{:#}", it.suspense),
-                format!("{:#}", it.reverse_room),
+                it.reverse_room.map_or("?".into(), |room| format!("{room:#}")),
             ]);
         }
     }

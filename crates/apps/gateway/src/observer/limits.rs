@@ -1,17 +1,22 @@
 //! The JSON form of budgets, positions, caps and suspense accounts. Each value is one on which f +
 //! 1 replicas agree.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use futures::future::join_all;
 use serde::Serialize;
+use tidewater_connector::{AssetRoom, LedgerError};
+use tidewater_ledger_client::Error;
 use tidewater_ledger_state::limits::{self, LaneSummary};
-use tidewater_protocol::{Decimal, LedgerId, Pause, Register};
+use tidewater_protocol::{AssetId, Decimal, LedgerId, Pause, Register};
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
 use crate::Observer;
 use crate::observer::REPLY_TIMEOUT;
+
+/// A ledger's limits on one source, and the room for each asset.
+pub type LaneReport = (LaneSummary, Vec<AssetRoom>);
 
 /// The limits of every lane that the gateway's key may read.
 #[derive(Clone, Debug, Default, Serialize, ToSchema)]
@@ -76,9 +81,10 @@ pub struct AssetLimits {
     /// The refunds from the source that were not credited, and that the governors have not paid out.
     #[schema(value_type = String)]
     pub suspense: Decimal,
-    /// How much more the destination's own accounts may send to the source, under the source's cap.
-    #[schema(value_type = String)]
-    pub reverse_room: Decimal,
+    /// The largest transfer that the destination's own accounts can still make to the source. Null if
+    /// the source is the asset's home, and did not say how much it can release.
+    #[schema(value_type = Option<String>)]
+    pub reverse_room: Option<Decimal>,
 }
 
 /// Why a lane is paused.
@@ -107,13 +113,30 @@ impl From<Pause> for Paused {
 }
 
 impl LaneLimits {
-    fn of(destination: LedgerId, lane: LaneSummary, register: &Register) -> Self {
-        let asset = |(it, asset): (limits::AssetLimits, _)| AssetLimits {
+    /// `of_source` is what the lane's source has reported, if it was asked and has answered.
+    fn of(
+        destination: LedgerId,
+        (lane, rooms): &LaneReport,
+        of_source: Option<&[LaneReport]>,
+        register: &Register,
+    ) -> Self {
+        let reverse = of_source.and_then(|it| it.iter().find(|it| it.0.source == destination));
+        let room = |asset: AssetId, limits: &limits::AssetLimits| {
+            let own = rooms.get(asset.index())?;
+            if own.outbound == 0 || register.asset(asset)?.home != lane.source {
+                return Some(own.outbound);
+            }
+            let (summary, rooms) = reverse?;
+            let received = summary.assets.get(asset.index())?.received;
+            let in_flight = limits.sent().max(0).unsigned_abs().saturating_sub(received);
+            Some(own.towards(*rooms.get(asset.index())?, in_flight))
+        };
+        let asset = |(it, asset): (&limits::AssetLimits, _)| AssetLimits {
             asset: register.asset_name(asset),
             position: register.signed_decimal(asset, it.position),
             cap: register.decimal(asset, it.cap),
             suspense: register.decimal(asset, it.suspense),
-            reverse_room: register.decimal(asset, it.room()),
+            reverse_room: room(asset, it).map(|room| register.decimal(asset, room)),
         };
         Self {
             source: lane.source.0,
@@ -125,7 +148,7 @@ impl LaneLimits {
             window_always_binds: lane.always_binds,
             reverse_queued_bytes: lane.reverse_queue.queued_bytes,
             reverse_share_bytes: lane.reverse_queue.share_bytes,
-            assets: lane.assets.into_iter().zip(register.asset_ids()).map(asset).collect(),
+            assets: lane.assets.iter().zip(register.asset_ids()).map(asset).collect(),
         }
     }
 }
@@ -134,17 +157,35 @@ impl Observer {
     /// Returns the limits of the lanes into `only` that ledger, or else of every lane. They are no older
     /// than any receipt that was given before this call.
     pub async fn limits(&self, only: Option<LedgerId>) -> Limits {
-        let ledgers = self
-            .network
-            .ledgers()
-            .filter(|it| only.map_or(!self.network.is_gone(*it), |only| only == *it));
-        let read = |it: LedgerId| self.ledgers[it.index()].limits.or(self.read_limits(it));
+        let register = self.network.register();
+        let is_wanted = |it| only.map_or(!self.network.is_gone(it), |only| only == it);
+        // Only an asset's home knows how much of it can still come home.
+        let is_home = |it| {
+            !self.network.is_gone(it) && register.assets().iter().any(|asset| asset.home == it)
+        };
+        let read = async |it: LedgerId| {
+            (it, self.ledgers[it.index()].limits.or(self.read_limits(it)).await)
+        };
+        let asked = self.network.ledgers().filter(|it| is_wanted(*it) || is_home(*it));
+        let reports = BTreeMap::from_iter(join_all(asked.map(read)).await);
         let mut limits = Limits::default();
-        for part in join_all(ledgers.map(read)).await {
-            limits.lanes.extend_from_slice(&part.lanes);
-            limits.users.extend_from_slice(&part.users);
-            limits.silent.extend_from_slice(&part.silent);
-            limits.refused.extend_from_slice(&part.refused);
+        for (&ledger, report) in reports.iter().filter(|it| is_wanted(*it.0)) {
+            match report {
+                Ok(lanes) => {
+                    for lane in lanes.iter() {
+                        let source = lane.0.source;
+                        let of_source = reports.get(&source).and_then(|it| it.as_deref().ok());
+                        let list =
+                            if source == ledger { &mut limits.users } else { &mut limits.lanes };
+                        list.push(LaneLimits::of(ledger, lane, of_source, register));
+                    }
+                }
+                Err(error) => {
+                    limits.silent.push(ledger.0);
+                    let refusal = || RefusedRead { ledger: ledger.0, reason: error.to_string() };
+                    limits.refused.extend(error.is_refusal().then(refusal));
+                }
+            }
         }
         // A lane can name a newcomer of which this observer has yet to learn.
         let listed = limits.lanes.iter().map(|it| it.source).max().filter(|_| only.is_none());
@@ -152,22 +193,8 @@ impl Observer {
         limits
     }
 
-    async fn read_limits(&self, ledger: LedgerId) -> Arc<Limits> {
-        let mut limits = Limits::default();
-        match timeout(REPLY_TIMEOUT, self.client.readable_limits(ledger)).await {
-            Ok(Ok(lanes)) => {
-                for lane in lanes {
-                    let is_own = lane.source == ledger;
-                    let list = if is_own { &mut limits.users } else { &mut limits.lanes };
-                    list.push(LaneLimits::of(ledger, lane, self.network.register()));
-                }
-            }
-            Ok(Err(error)) if error.is_refusal() => {
-                limits.silent.push(ledger.0);
-                limits.refused.push(RefusedRead { ledger: ledger.0, reason: error.to_string() });
-            }
-            _ => limits.silent.push(ledger.0),
-        }
-        Arc::new(limits)
+    async fn read_limits(&self, ledger: LedgerId) -> Result<Arc<[LaneReport]>, Error> {
+        let lanes = timeout(REPLY_TIMEOUT, self.client.rooms(ledger)).await;
+        Ok(lanes.map_err(|_| LedgerError::Unavailable("it does not answer".into()))??.into())
     }
 }

@@ -1,6 +1,6 @@
 //! Reads a ledger's limits, as f + 1 replicas report them.
 
-use tidewater_connector::{pb, replicas::Stub};
+use tidewater_connector::{AssetRoom, pb, replicas::Stub};
 use tidewater_ledger_state::limits::{ClaimsPage, LaneSummary};
 use tidewater_ledger_state::{EraLog, LeafRun, LostTransfersPage, OutcomeLog};
 use tidewater_net::MAX_FRAME;
@@ -22,6 +22,16 @@ impl Client {
             .await
     }
 
+    /// Like [`readable_limits`](Self::readable_limits), with the room for each asset on each lane.
+    pub async fn rooms(
+        &self,
+        ledger: LedgerId,
+    ) -> Result<Vec<(LaneSummary, Vec<AssetRoom>)>, Error> {
+        let request =
+            pb::LimitsRequest { readable_only: true, with_rooms: true, ..Default::default() };
+        self.summaries(ledger, request).await
+    }
+
     /// Returns the limits of one lane, unless its destination has yet to learn of its source.
     pub async fn lane_limits(&self, lane: Lane) -> Result<Option<LaneSummary>, Error> {
         let summary_of = Some(lane.source.0.into());
@@ -29,11 +39,11 @@ impl Client {
         Ok(self.summaries(lane.destination, request).await?.pop())
     }
 
-    async fn summaries(
+    async fn summaries<T: Decode + PartialEq + Send>(
         &self,
         ledger: LedgerId,
         request: pb::LimitsRequest,
-    ) -> Result<Vec<LaneSummary>, Error> {
+    ) -> Result<Vec<T>, Error> {
         let request_fn = |stub: Stub| async move {
             let reply = stub.relay().limits(request).await?.into_inner();
             Ok((Height(reply.height), Vec::from_bytes(reply.answer)?))

@@ -6,9 +6,10 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use tidewater_connector::{
-    CheckpointId, HANDOVERS_PER_PAGE, MAX_KEPT_CHECKPOINTS, SOURCES_PER_PAGE, pb,
+    AssetRoom, CheckpointId, HANDOVERS_PER_PAGE, MAX_KEPT_CHECKPOINTS, SOURCES_PER_PAGE, pb,
 };
-use tidewater_host::BackupSummary;
+use tidewater_host::limits::{AssetLimits, LaneSummary};
+use tidewater_host::{BackupSummary, Host};
 use tidewater_net::Scope;
 use tidewater_net::tonic::Status;
 use tidewater_protocol::{Encode, Epoch, Era, Height, LedgerId, Rules, Sequence};
@@ -87,7 +88,11 @@ impl<L: FinalChain> Frontend<L> {
                 if let (false, Err(refusal)) = (suffices, reads_all) {
                     return Some(Err(refusal));
                 }
-                lanes.to_bytes()
+                if request.with_rooms {
+                    Vec::from_iter(lanes.iter().map(|it| (it, rooms(host, it)))).to_bytes()
+                } else {
+                    lanes.to_bytes()
+                }
             }))
         });
         let (height, answer) = read.await?;
@@ -192,4 +197,17 @@ impl<L: FinalChain> Frontend<L> {
         });
         Ok(pb::EvidenceReply { evidence: read.await?.1 })
     }
+}
+
+/// The room for each asset on the lanes with the source of `lane`.
+fn rooms(host: &Host, lane: &LaneSummary) -> Vec<AssetRoom> {
+    let room = |(asset, limits): (_, &AssetLimits)| {
+        if host.limits().is_retired(asset) || !host.relay_state().is_open(lane.source) {
+            return AssetRoom { outbound: 0, inbound: None };
+        }
+        // The locked amount depends on other lanes, so it is told only where a transfer would meet it.
+        let inbound = host.locked(asset).filter(|locked| limits.allows(*locked));
+        AssetRoom { outbound: limits.room(), inbound }
+    };
+    host.register().asset_ids().zip(&lane.assets).map(room).collect()
 }
