@@ -48,6 +48,7 @@ pub enum Behaviour {
     Queries,
     Connections,
     Keys,
+    Trickle,
 }
 
 impl Behaviour {

@@ -65,7 +65,7 @@ pub fn run(Args { lane, dir_arg }: Args, out: Output) -> Result<ExitCode> {
         );
         // The findings now give the agents' own reasons.
         health.verdict = Verdict::of(&health, network.register());
-        let Verdict { healthy, findings } = &health.verdict;
+        let Verdict { healthy, findings, .. } = &health.verdict;
         let mut lines = Vec::from_iter(findings.iter().map(|it| it.text.clone()));
         lines.extend(
             healthy.then(|| "Every ledger is producing blocks, and no lane is late.".into()),

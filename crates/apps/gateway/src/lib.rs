@@ -18,6 +18,7 @@ use lists::abridged;
 pub use lists::comma_separated;
 pub use observer::Observer;
 pub use observer::diagnosis::{Cause, Waiting};
+pub use observer::drain::Pace;
 pub use observer::evidence::RecordedEvidence;
 pub use observer::freeze::Freeze;
 pub use observer::gone::Gone;

@@ -92,7 +92,7 @@ def a_stuck_message_says_why_and_moves_on_by_itself(page):
     send(page, to="1/99999999")
     sees(page, "2 of 3 votes, missing validator/0, validator/1", "stuck")
     page.get_by_role("link", name="Network").click()
-    sees(page, re.compile("Only 2 validators are voting.*See why"), "halted")
+    sees(page, re.compile("2 of 4 validators are voting, and 3 must: every lane is stalled.*See why"), "halted")
     page.locator(".banner a").click()
     tidewater("nodes", "start", "validator/0..1")
     sees(page, "its value is back on ledger london", "refunded")

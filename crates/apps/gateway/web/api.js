@@ -2,7 +2,10 @@
 
 const exactly = (_, value, { source } = {}) => (/^\d{16,}$/.test(source) ? BigInt(source) : value);
 
-export async function ask(path, options) {
+// The gateway answers a read well within this time, unless it hangs.
+const READ_TIMEOUT_MS = 60_000;
+
+export async function ask(path, options = { signal: AbortSignal.timeout(READ_TIMEOUT_MS) }) {
   const response = await fetch(`v1/${path}`, options);
   const answer = JSON.parse(await response.text(), exactly);
   if (!response.ok) throw answer;
@@ -12,3 +15,6 @@ export async function ask(path, options) {
 export const post = (path, body) => ask(path, { method: "POST", headers: { "Content-Type": "application/json" }, body });
 
 export const isProblem = (error) => "detail" in error;
+
+// A problem in words. A replica's own error, such as a socket's, means nothing to a reader.
+export const explain = ({ detail }) => detail.replace(/cannot tell, for want of a usable answer: .*/s, "cannot tell: a ledger does not answer, or the gateway is busy");

@@ -13,22 +13,6 @@ export const html = (tag, attributes = {}, ...children) => fill(document.createE
 export const svg = (tag, attributes = {}, ...children) =>
   fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 
-// Gives `shown` the content of `wanted`, in place, so that a refresh disturbs no click, focus or selection.
-export function patch(shown, wanted) {
-  const children = [...wanted.childNodes];
-  while (shown.childNodes.length > children.length) shown.lastChild.remove();
-  children.forEach((child, index) => {
-    const old = shown.childNodes[index];
-    if (!old) shown.append(child);
-    else if (old.isEqualNode(child)) return;
-    else if (old.nodeName !== child.nodeName || !child.attributes) old.replaceWith(child);
-    else {
-      for (const name of old.getAttributeNames()) if (!child.hasAttribute(name)) old.removeAttribute(name);
-      patch(fill(old, Object.fromEntries([...child.attributes].map((it) => [it.name, it.value])), []), child);
-    }
-  });
-}
-
 export const link = (route, ...text) => html("a", { href: `#/${route}` }, ...text);
 export const messageLink = (id) => link(`message/${messageName(id)}`, messageName(id));
 export function accountLink(ledger, account) {
@@ -41,16 +25,20 @@ export const banner = (tone, ...text) => html("p", { class: `banner ${tone}` }, 
 export const heading = (kind, name, ...rest) => html("h1", {}, quiet(kind), html("span", {}, name), ...rest);
 
 export const card = (title, aside, ...content) =>
-  html("section", { class: "card" }, html("h2", {}, title, quiet(aside)), ...content);
+  html("section", { class: "card", "data-key": title }, html("h2", {}, title, quiet(aside)), ...content);
 
 // Rows whose value is null are left out.
 export const facts = (rows) =>
   html("dl", {}, Object.entries(rows).map(([term, value]) => value != null && [html("dt", {}, term), html("dd", {}, value)]));
 
+// A row is known by its first link. On a narrow screen, each cell has its column's title beside it.
 export function table(titles, rows, ifEmpty) {
   if (!rows.length) return html("p", {}, quiet(ifEmpty));
-  const row = (tag, cells) => html("tr", {}, cells.map((cell) => html(tag, {}, cell)));
-  return html("table", { class: "list" }, row("th", titles), rows.map((cells) => row("td", cells)));
+  const row = (cells) =>
+    html("tr", { "data-key": cells[0]?.getAttribute?.("href") ?? "" }, cells.map((cell, column) => html("td", { "data-label": titles[column] }, html("span", {}, cell))));
+  const head = html("thead", {}, html("tr", {}, titles.map((title) => html("th", { scope: "col" }, title))));
+  const paused = html("caption", {}, "This list has changed. It keeps its rows while it has the focus or the pointer.");
+  return html("table", { class: "list" }, paused, head, html("tbody", { class: "rows" }, rows.map(row)));
 }
 
 export const download = (text, name, hex) =>

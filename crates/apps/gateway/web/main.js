@@ -1,16 +1,21 @@
 // Picks the page that the address names, and keeps it fresh for as long as somebody can see it.
 
-import { ask, isProblem } from "./api.js";
-import { card, html, patch } from "./dom.js";
+import { ask, explain, isProblem } from "./api.js";
+import { card, html } from "./dom.js";
+import { moment } from "./format.js";
 import { ledger } from "./ledgers.js";
 import { limits } from "./limits.js";
 import { message } from "./message.js";
 import { setLedgers } from "./names.js";
 import { overview } from "./overview.js";
-import { account, evidence, lane, transaction } from "./records.js";
+import { patch } from "./patch.js";
+import { account, evidence, evidenceById, lane, transaction } from "./records.js";
+import { nothingFound, search } from "./search.js";
 import { send } from "./send.js";
 
 const REFRESH_MS = 1000;
+// What was read longer ago than this is marked as old.
+const STALE_MS = 5000;
 const PAGES = [
   [/^$/, overview],
   [/^message\/([\w-]+)\/([\w-]+)\/(\d+(?:@\d+)?)$/, message],
@@ -18,6 +23,8 @@ const PAGES = [
   [/^account\/([\w-]+)\/([^/]+)(?:\/([^/]+))?$/, account],
   [/^transaction\/([\w-]+\/[\da-f]{64})$/i, transaction],
   [/^evidence(?:\/([\da-f]+))?$/, evidence],
+  [/^evidence\/id\/([\da-f]+)$/, evidenceById],
+  [/^search\/(.+)$/, search],
   [/^ledger\/([\w-]+)$/, ledger],
   [/^limits(?:\/([\w-]+))?$/, limits],
   [/^send$/, send],
@@ -26,6 +33,8 @@ const PAGES = [
 const find = (selector) => document.querySelector(selector);
 const notice = (title, text) => card(title, "", html("p", {}, text));
 let [turn, timer] = [0];
+// When the page was opened or last refreshed, whether it has content, and whether the last attempt failed.
+let shown = { at: performance.now() };
 
 async function render(route) {
   // Ledgers and assets can be added at any time.
@@ -34,30 +43,51 @@ async function render(route) {
   find("#send").hidden = !network.faucet;
   find("footer").textContent = `Network ${network.id.slice(0, 16)}`;
   const [pattern, page] = PAGES.find(([pattern]) => pattern.test(route)) ?? [];
-  if (!page) return notice("Nothing found", "A message is written london/frankfurt/17 and an account london/7. A transaction's id is its ledger, a slash and 64 hex digits.");
+  if (!page) return nothingFound();
   return page(network, ...route.match(pattern).slice(1));
+}
+
+// It runs on a timer of its own, since a gateway that hangs ends no refresh.
+function markAge() {
+  const isOld = shown.hasFailed || (!shown.isFinal && performance.now() - shown.at > STALE_MS);
+  const age = shown.readMs ? ` What you see is out of date: it was read at ${moment(shown.readMs).replace(/\.\d+/, "")}.` : "";
+  const words = isOld ? `The gateway ${shown.hasFailed ? "does not answer" : "has not answered yet"}.${age}` : "";
+  if (find("#offline").textContent !== words) find("#offline").textContent = words;
+  find("#offline").hidden = !isOld;
+  find("main").classList.toggle("old", Boolean(isOld));
 }
 
 async function refresh() {
   const [mine, route, began] = [++turn, location.hash.slice(2), Date.now()];
   clearTimeout(timer);
-  const content = await render(route).catch((error) => (isProblem(error) ? notice(error.title, error.detail) : console.error(error)));
+  const explained = (error) => (isProblem(error) ? notice(error.title, explain(error)) : error instanceof URIError ? nothingFound() : console.error(error));
+  const content = await render(route).catch(explained);
   if (mine !== turn) return;
-  find("#offline").hidden = content != null;
   if (content) patch(find("main"), html("main", {}, content));
-  if (!document.hidden && !(content && route === "send")) timer = setTimeout(refresh, began + REFRESH_MS - Date.now());
+  // A form is not refreshed, and neither is a search that has ended, since it may ask every ledger.
+  const isFinal = content && /^(send$|search\/)/.test(route);
+  shown = content ? { at: performance.now(), readMs: began, isFinal } : { ...shown, hasFailed: true };
+  markAge();
+  if (!document.hidden && !isFinal) timer = setTimeout(refresh, began + REFRESH_MS - Date.now());
 }
 
 find("#search").addEventListener("submit", (event) => {
   event.preventDefault();
-  const query = event.target.query.value.trim();
-  const kind = /[\da-f]{64}/i.test(query) ? "transaction" : query.split("/").length === 2 ? "account" : "message";
-  location.hash = `#/${kind}/${query}`;
+  const hash = `#/search/${encodeURIComponent(event.target.query.value.trim() || " ")}`;
+  if (location.hash === hash) refresh();
+  else location.hash = hash;
   event.target.reset();
 });
 addEventListener("hashchange", () => {
+  // The next Tab leads into the new page. Whoever is typing a search keeps the focus.
+  if (!find("#search").query.value) find("main").focus({ preventScroll: true });
   find("main").replaceChildren();
+  shown = { at: performance.now() };
   refresh();
 });
-document.addEventListener("visibilitychange", () => document.hidden || refresh());
+document.addEventListener("visibilitychange", () => {
+  markAge();
+  if (!document.hidden) refresh();
+});
+setInterval(markAge, REFRESH_MS / 2);
 refresh();

@@ -4,9 +4,10 @@ import { ask } from "./api.js";
 import { accountLink, badge, banner, card, facts, heading, html, link, messageLink } from "./dom.js";
 import { count, data, moment, money } from "./format.js";
 import { laneName, ledgerId, messageName } from "./names.js";
+import { shortId } from "./search.js";
 import { timeline, whyItWaits } from "./timeline.js";
 
-const TONES = { applied: "good", refused: "bad", displaced: "bad", skipped: "bad", refunded: "warn", suspended: "bad", resolved: "warn" };
+export const TONES = { applied: "good", refused: "bad", displaced: "bad", skipped: "bad", refunded: "warn", suspended: "bad", resolved: "warn" };
 
 export const untrusted = (hex, longest) => html("bdi", { class: "data" }, data(hex, longest));
 
@@ -20,7 +21,7 @@ export async function message(_, source, destination, number) {
   const burned = receipt?.burned.find((it) => it.sequence == sequence);
   const contents = facts({
     Lane: link(`lane/${source}/${destination}`, laneName(ledgerId(source), ledgerId(destination))),
-    Transaction: status.transaction && link(`transaction/${status.transaction}`, status.transaction.slice(0, 12)),
+    Transaction: status.transaction && link(`transaction/${status.transaction}`, shortId(status.transaction)),
     Kind: body?.kind ?? "pruned, out of reach or unreadable",
     From: body && accountLink(source, body.from),
     To: body && accountLink(destination, body.to),
@@ -48,7 +49,7 @@ function proofs({ message }) {
   return card(
     "Proof",
     "you need not believe this page",
-    html("p", {}, "Anyone who has the network file can check the message and its outcome offline, with ", html("code", {}, `tidewater verify ${name}.proof`)),
+    html("p", {}, "Anyone who has the network file can check the message and its outcome offline, with ", html("code", {}, `tidewater verify ${name}.proof --network network.toml`)),
     html("a", { class: "button", href: `v1/messages/${message}/proof.bin`, download: "" }, "Download the proof"),
   );
 }

@@ -2,10 +2,11 @@
 
 import { ask } from "./api.js";
 import { chart } from "./chart.js";
-import { banner, card, html, link, messageLink, quiet } from "./dom.js";
+import { card, html, messageLink, quiet } from "./dom.js";
 import { compact, count, duration } from "./format.js";
 import { LISTED_LANES, MAX_MAPPED_LEDGERS, laneList, ledgerTiles } from "./ledgers.js";
-import { grid, ring, tone } from "./map.js";
+import { SLOW_MS, grid, ring, tone } from "./map.js";
+import { findings } from "./verdict.js";
 
 const SAMPLES = 600;
 let history = [];
@@ -17,7 +18,7 @@ export async function overview({ ledgers }) {
   history = [...known, ...(await ask(`history?since_ms=${known.at(-1)?.time_ms ?? 0}`))].slice(-SAMPLES);
   return [
     troubles(health),
-    figures(health, history.at(-1) ?? {}),
+    figures(health, history.findLast((it) => it.time_ms >= health.time_ms) ?? {}),
     isMapped
       ? card("Lanes", "applied a second, then how many wait and the age of the oldest", html("div", { class: "map" }, ring(health), grid(health)))
       : [
@@ -28,44 +29,41 @@ export async function overview({ ledgers }) {
       "div",
       { class: "pair" },
       card("Throughput", "messages applied a second", chart("Throughput", history, ["rate"], compact)),
-      card("Latency", "block to block: the median lane, and the slowest", chart("Latency", history, ["median_ms", "slowest_ms"], duration)),
+      card("Latency", "waiting messages included: the slowest lane, and the median", chart("Latency", history, ["slowest_ms", "median_ms"], duration)),
     ),
     committee(health),
   ];
 }
 
-function troubles({ ledgers, lanes, margin, source_margins, quorum }) {
-  const [worst] = lanes.filter((lane) => lane.applied != null && lane.backlog && tone(lane) === "bad").sort((a, b) => b.oldest_ms - a.oldest_ms);
-  const lines = [
-    margin < 0 && `Only ${quorum + margin} validators are voting, and ${quorum} must. Every lane stands still, and nothing is lost.`,
-    ...ledgers.filter((it) => margin >= 0 && source_margins[it.ledger] < 0).map((it) => `No validator keeps up with ledger ${it.name}.`),
-    ...ledgers.filter((it) => !it.live && !it.gone).map((it) => `Ledger ${it.name} is unreachable or makes no blocks.`),
-    ...new Set(lanes.filter((lane) => lane.frozen && !lane.closed).map((lane) => `Lanes are frozen by ${lane.freeze?.cause ?? "evidence"}.`)),
-    lanes.some((lane) => lane.paused) && "Some lanes are paused.",
-    worst && ["See why ", messageLink(`${worst.source}/${worst.destination}/${worst.applied}`), " waits."],
-  ].filter(Boolean);
-  return html("div", {}, lines.length > 0 && banner("bad", lines.map((line) => [line, " "])));
+function troubles(health) {
+  const [worst] = health.lanes.filter((lane) => lane.applied != null && lane.backlog && lane.oldest_ms >= SLOW_MS).sort((a, b) => b.oldest_ms - a.oldest_ms);
+  return findings(health, worst && ["See why ", messageLink(`${worst.source}/${worst.destination}/${worst.applied}`), " waits."]);
 }
 
-function figures({ inbound, margin, quorum, validators }, { rate, backlog, median_ms, slowest_ms }) {
+function figures({ verdict, ledgers, unknown_ledgers, inbound, quorum, validators }, { median_ms, slowest_ms }) {
   const figure = (title, value, note, tone = "") =>
     html("div", { class: `card figure ${tone}` }, quiet(title), html("b", {}, value), quiet(note));
-  const applied = inbound.reduce((sum, it) => sum + Number(it.applied), 0);
-  const oldest = Math.max(0, ...inbound.map((it) => it.oldest_ms));
-  const voting = `${quorum + margin} of ${validators.length} vote, and ${quorum} must`;
+  const total = (key) => inbound.reduce((sum, it) => sum + Number(it[key]), 0);
+  const [backlog, oldest_ms] = [total("backlog"), Math.max(0, ...inbound.map((it) => it.oldest_ms))];
+  // Nobody else knows what a ledger has sent and no relayer has carried.
+  const silent = ledgers.filter((it) => !it.live && !it.gone).map((it) => it.name);
+  const isPartial = silent.length + unknown_ledgers > 0;
+  const unknown = `cannot tell what waits on ${silent.length === 1 && !unknown_ledgers ? silent[0] : `${silent.length + unknown_ledgers} ledgers`}`;
+  const waiting = [backlog > 0 && `the oldest for ${duration(oldest_ms)}`, isPartial && unknown].filter(Boolean).join("; ");
+  const spare = verdict.spare_validators;
   return html(
     "div",
     { class: "figures" },
-    figure("Messages a second", count(rate), `${count(applied)} applied in all`),
-    figure("Latency", duration(median_ms), slowest_ms == null ? "no recent message" : `${duration(slowest_ms)} on the slowest lane`),
-    figure("Waiting", count(backlog), backlog ? `the oldest for ${duration(oldest)}` : "every lane is clear", tone({ oldest_ms: oldest })),
-    figure("Validators to spare", margin, voting, margin > 0 ? "good" : margin === 0 ? "warn" : "bad"),
+    figure("Messages a second", count(total("rate")), `${count(total("applied"))} applied in all`),
+    figure("Latency", duration(slowest_ms), slowest_ms == null ? "no recent message" : `on the slowest lane; median ${duration(median_ms)}`, tone({ oldest_ms: slowest_ms })),
+    figure("Waiting", isPartial ? (backlog ? `${count(backlog)}+` : "?") : count(backlog), waiting || (verdict.healthy ? "every lane is clear" : "but see the findings above"), isPartial ? "bad" : tone({ oldest_ms })),
+    figure("Validators to spare", spare, `${quorum + spare} of ${validators.length} vote, and ${quorum} must`, spare > 0 ? "good" : spare === 0 ? "warn" : "bad"),
   );
 }
 
-function committee({ validators, quorum, margin, epoch }) {
+function committee({ validators, quorum, verdict, epoch }) {
   const pip = (_, place) => {
-    const state = place >= quorum + margin ? (place < quorum ? "bad" : "idle") : "good";
+    const state = place >= quorum + verdict.spare_validators ? (place < quorum ? "bad" : "idle") : "good";
     return html("i", { class: `${state} ${place === quorum - 1 ? "quorum" : ""}` });
   };
   const seat = ({ name, lag_ms, voting }) =>

@@ -1,37 +1,51 @@
 // The pages of a lane, an account, a transaction, and the evidence.
 
 import { ask } from "./api.js";
-import { accountLink, badge, card, download, facts, heading, html, link, messageLink, table } from "./dom.js";
+import { accountLink, badge, banner, card, download, facts, heading, html, link, messageLink, table } from "./dom.js";
 import { count, duration, money } from "./format.js";
 import { laneLimits, pauseBanner } from "./limits.js";
-import { untrusted } from "./message.js";
+import { SLOW_MS } from "./map.js";
+import { TONES, untrusted } from "./message.js";
 import { laneName, ledgerId, ledgerName, messageId } from "./names.js";
+import { findEvidence, nothingFound, shortId } from "./search.js";
 import { timeline, whyItWaits } from "./timeline.js";
+import { findings } from "./verdict.js";
 
 const ROWS = 20;
 
+const MESSAGE_TITLES = ["Message", "Outcome", "Kind", "From", "To", "Amount", "Data"];
+// The most messages of one transaction whose outcomes are shown.
+const LISTED_MESSAGES = 256;
+
+function messageRow({ message, body, outcome, reason }) {
+  const [source, destination] = message.split("/");
+  const contents = body
+    ? [body.kind, accountLink(source, body.from), accountLink(destination, body.to), body.amount ? money(body.amount, body.asset) : "–", untrusted(body.data, 48)]
+    : ["unknown"];
+  return [messageLink(message), [badge(TONES[outcome] ?? "idle", outcome), reason && html("small", { class: "reason" }, reason)], ...contents];
+}
+
 export async function lane(_, from, to) {
   const [source, destination] = [from, to].map(ledgerId);
-  const health = (await ask(`health?ledger=${to}`)).lanes.find((it) => it.source == source && it.destination == destination);
+  const network = await ask(`health?ledger=${to}`);
+  const health = network.lanes.find((it) => it.source == source && it.destination == destination);
   const after = health?.sent > ROWS ? `&after=${health.sent - ROWS - 1}` : "";
-  const { items } = await ask(`lanes/${from}/${to}/messages?limit=${ROWS}${after}`);
-  const row = ({ message, body }) => [
-    messageLink(message),
-    body ? [body.kind, accountLink(source, body.from), accountLink(destination, body.to), body.amount ? money(body.amount, body.asset) : "–", untrusted(body.data, 48)] : "unreadable",
-  ];
+  // The rest of the page is worth showing without a source that does not answer.
+  const { items } = health?.sent === null ? {} : await ask(`lanes/${from}/${to}/messages?limit=${ROWS}${after}`);
   const standing = facts({
     Sent: count(health.sent),
     Applied: `${count(health.applied)}, now ${count(health.rate)} a second`,
-    Waiting: [count(health.backlog), health.backlog > 0 && `, the oldest for ${duration(health.oldest_ms)}`],
+    Waiting: [health.backlog == null && !health.closed ? "unknown" : count(health.backlog), health.backlog > 0 && `, the oldest for ${duration(health.oldest_ms)}`],
+    "Time left": health.left_ms >= SLOW_MS ? `about ${duration(health.left_ms)}` : null,
     "Next to be applied": health.backlog && health.applied != null ? messageLink(`${source}/${destination}/${health.applied}`) : null,
   });
-  const titles = ["Message", "Kind", "From", "To", "Amount", "Data"];
   return [
     heading("Lane", laneName(source, destination), health.frozen && badge("bad", `frozen by ${health.freeze?.cause ?? "evidence"}`)),
+    findings(network),
     pauseBanner(health),
     card("Standing", "", standing),
     await laneLimits(source, destination),
-    card("Newest messages", "", table(titles, items.reverse().map((it) => row(it).flat()), "Nothing has been sent.")),
+    card("Newest messages", "", table(MESSAGE_TITLES, items?.reverse().map(messageRow) ?? [], items ? "Nothing has been sent." : "The source does not answer.")),
   ];
 }
 
@@ -53,13 +67,34 @@ export async function account(_, ledger, number, after) {
   ];
 }
 
+// The first messages of a final transaction. One that its lane does not list has an unknown outcome.
+async function messagesOf(receipt) {
+  let left = LISTED_MESSAGES;
+  const read = async ({ destination, start, end }) => {
+    const length = Math.min(end - start, left);
+    left -= length;
+    const path = `lanes/${receipt.ledger}/${destination}/messages?limit=${length}${start ? `&after=${start - 1}` : ""}`;
+    const { items = [] } = length ? await ask(path).catch(() => ({})) : {};
+    const ids = Array.from({ length }, (_, index) => messageId(receipt, destination, start + index));
+    return ids.map((message) => items.find((it) => it.message === message) ?? { message, outcome: "unknown" });
+  };
+  return (await Promise.all(receipt.spans.map(read))).flat();
+}
+
 export async function transaction(_, id) {
   const status = await ask(`transactions/${id}/status`);
   const it = status.receipt;
+  const messages = it ? await messagesOf(it) : [];
+  const total = it?.spans.reduce((sum, { start, end }) => sum + end - start, 0);
+  const failed = messages.filter((it) => ["refused", "suspended"].includes(it.outcome));
+  const isDone = messages.filter((it) => it.outcome === "applied").length === total;
+  const tone = it?.reason ? "bad" : isDone ? "good" : "idle";
   return [
-    heading("Transaction", id.slice(0, 12), it ? badge(it.reason ? "bad" : "good", it.outcome) : badge("idle", status.stage)),
+    heading("Transaction", shortId(status.transaction), badge(tone, it?.outcome ?? status.stage), failed.length > 0 && badge("bad", `${failed.length} ${failed[0].outcome}`)),
     whyItWaits(status),
+    failed.length > 0 && banner("bad", html("b", {}, "Not delivered: "), messageLink(failed[0].message), `, because ${failed[0].reason}.`),
     html("div", { class: "pair" }, timeline(status, ["final"]), it && outcome(it)),
+    total > 0 && card("Messages", total > messages.length ? `the first ${messages.length} of ${count(total)}` : "", table(MESSAGE_TITLES, messages.map(messageRow))),
   ];
 }
 
@@ -76,20 +111,26 @@ function outcome(it) {
     Created: it.created && accountLink(it.ledger, it.created),
     Reason: it.reason,
   });
-  return card("Outcome", "", rows, download("Download the receipt", `${it.id.slice(0, 12)}.receipt`, it.receipt));
+  return card("On its source", "", rows, download("Download the receipt", `${it.id.slice(0, 12)}.receipt`, it.receipt));
 }
 
-export async function evidence(_, after) {
-  const { items, next } = await ask(`evidence?limit=${ROWS}${after ? `&after=${after}` : ""}`);
+export async function evidenceById(_, prefix) {
+  const items = await findEvidence(prefix);
+  return items.length ? evidencePage({ items }) : nothingFound();
+}
+
+export const evidence = async (_, after) => evidencePage(await ask(`evidence?limit=${ROWS}${after ? `&after=${after}` : ""}`));
+
+function evidencePage({ items, next }) {
   const names = (...lists) => lists.flat().map((it) => it.name).join(", ");
   const piece = ({ id, source, height, offence, clash, validators, replicas, freezes, evidence }) =>
     card(
       id.slice(0, 16),
       freezes && badge("bad", "enough to freeze"),
       facts({ About: source === null ? "a change of committee" : `ledger ${ledgerName(source)}, at height ${count(height)}`, Offence: offence.replace("-", " "), Shows: clash, [`Guilty (${validators.length + replicas.length})`]: names(validators, replicas) || "nobody is named" }),
-      html("p", {}, "Check it offline, with ", html("code", {}, `tidewater evidence verify ${id.slice(0, 16)}.evidence`)),
+      html("p", {}, "Check it offline, with ", html("code", {}, `tidewater evidence verify ${id.slice(0, 16)}.evidence --network network.toml`)),
       download("Download the evidence", `${id.slice(0, 16)}.evidence`, evidence),
     );
   const none = card("Nothing on record", "", html("p", {}, "When a validator or a replica signs two things that cannot both be true, the proof appears here."));
-  return [heading("", "Evidence"), items.length ? items.map(piece) : none, items.length === ROWS && link(`evidence/${next}`, "More")];
+  return [heading("", "Evidence"), items.length ? items.map(piece) : none, next && items.length === ROWS && link(`evidence/${next}`, "More")];
 }

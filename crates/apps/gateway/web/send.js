@@ -1,6 +1,6 @@
 // The form that sends a transfer from a genesis account of a local network.
 
-import { post } from "./api.js";
+import { explain, isProblem, post } from "./api.js";
 import { banner, card, heading, html } from "./dom.js";
 import { messageId } from "./names.js";
 
@@ -17,21 +17,23 @@ export function send({ ledgers, assets }) {
     { class: "transfer" },
     field("From", "from", `${first.name}/0`, ".+/.+", "LEDGER/ADDRESS"),
     field("To", "to", `${second.name}/${Object.keys(second.addresses)[0] ?? (second.kind === "evm" ? `0x${"77".repeat(20)}` : 0)}`, ".+/.+", "LEDGER/ADDRESS"),
-    field("Amount", "amount", "100", "\\d+(\\.\\d+)?", "a number like 12.50"),
+    field("Amount", "amount", "100", "\\s*\\d+(\\.\\d+)?\\s*", "a number like 12.50"),
     field("Asset", "asset", assets[0].name, ".+", names(assets)),
     html("label", {}, "Reference", html("input", { name: "reference" })),
     button,
   );
   form.addEventListener("submit", async (event) => {
     event.preventDefault();
-    button.disabled = true;
+    // A disabled button would lose the keyboard's focus.
+    if (button.ariaDisabled) return;
+    button.ariaDisabled = "true";
     outcome.replaceChildren(banner("good", "Submitted. Waiting for a final block…"));
     try {
       location.hash = await transfer(Object.fromEntries(new FormData(form)));
     } catch (error) {
-      outcome.replaceChildren(banner("bad", error.detail ?? "The gateway does not answer, so the transfer may or may not have been sent."));
+      outcome.replaceChildren(banner("bad", isProblem(error) ? explain(error) : "The gateway does not answer, so the transfer may or may not have been sent."));
     }
-    button.disabled = false;
+    button.ariaDisabled = null;
   });
   const help = `An account is written LEDGER/ADDRESS. The ledgers are ${names(ledgers)}, and the assets are ${names(assets)}. This local network holds the keys of accounts 0 to ${first.accounts - 1} on ${first.name}.`;
   return [heading("", "Send a transfer"), card("From one ledger to another", "", html("p", {}, help), form), outcome];
@@ -40,8 +42,8 @@ export function send({ ledgers, assets }) {
 const names = (entries) => entries.map((it) => it.name).join(", ");
 
 async function transfer(fields) {
-  const [[source, from], [destination, to]] = [fields.from, fields.to].map((account) => account.match(/(.*?)\/(.*)/).slice(1));
-  const body = JSON.stringify({ ...fields, source, from, destination, to });
+  const [[source, from], [destination, to]] = [fields.from, fields.to].map((account) => account.match(/(.*?)\/(.*)/).slice(1).map((part) => part.trim()));
+  const body = JSON.stringify({ ...fields, amount: fields.amount.trim(), asset: fields.asset.trim(), source, from, destination, to });
   const { id, ledger, era, spans: [span] } = await post("faucet/transfers", body);
   return span ? `#/message/${messageId({ ledger, era }, span.destination, span.start)}` : `#/transaction/${id}`;
 }

@@ -7,7 +7,7 @@ import { ledgerName } from "./names.js";
 const MEANINGS = {
   submitted: "reached a replica of ledger",
   final: "in a final block of ledger",
-  certified: "a quorum signed a checkpoint of ledger",
+  certified: "a quorum had signed for ledger",
   applied: "took effect on ledger",
   refused: "had no effect on ledger",
   displaced: "another message took its number on ledger",

@@ -13,6 +13,7 @@ mod replay;
 mod skip;
 mod stall;
 mod tamper;
+mod trickle;
 
 use std::path::Path;
 
@@ -47,6 +48,7 @@ pub async fn run(
         }
         Behaviour::Nibble => front_run::attack(relayer).await,
         Behaviour::Stall => stall::attack(relayer).await,
+        Behaviour::Trickle => trickle::attack(relayer).await,
         Behaviour::Flood => flood::attack(relayer).await,
         Behaviour::Junk => junk::attack(relayer).await,
         other => bail!("a relayer cannot behave as `{other}`"),

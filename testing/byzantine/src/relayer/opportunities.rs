@@ -92,6 +92,15 @@ impl Opportunities {
         self.ready.pop_front()
     }
 
+    /// Each lane that has certified messages to deliver, with all of them.
+    pub fn backlogs(&self) -> impl Iterator<Item = Opportunity> {
+        self.lanes.iter().filter_map(|(lane, seen)| {
+            let found = self.opportunity(*lane)?;
+            let next = seen.cursor..found.head.size;
+            (!next.is_empty()).then_some(Opportunity { next, at_hand: None, ..found })
+        })
+    }
+
     fn on_news(&mut self, news: Event) {
         match news {
             Event::Finalized(finalized) => {

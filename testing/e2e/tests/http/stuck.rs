@@ -189,19 +189,21 @@ fn a_message_behind_others_is_told_how_many_and_how_long() {
     workspace.run("nodes stop relayer/0");
     submit(&Gateway::of(&up), &notices(&workspace, 4000));
 
-    // An honest relayer would be done before anybody could ask. This one brings a message at a time.
+    // An honest relayer would be done before anybody could ask. This one brings 20 messages a second.
     std::fs::write(workspace.path("nobody.toml"), "validators = []").unwrap();
     let config = workspace.host().config("relayer/0".parse().unwrap());
-    let mut nibbler = workspace.harness_command(
-        "attack relayer --behaviour nibble --conspiracy nobody.toml --tally tally",
+    let mut relayer = workspace.harness_command(
+        "attack relayer --behaviour trickle --conspiracy nobody.toml --tally tally",
     );
-    let _nibbler =
-        Up { process: nibbler.arg("--config").arg(config).spawn().unwrap(), ready: Value::Null };
+    let _relayer =
+        Up { process: relayer.arg("--config").arg(config).spawn().unwrap(), ready: Value::Null };
     eventually(|| {
         let waiting = &workspace.attempt("status 0/1/3999").1["waiting"];
         let reason = waiting["reason"].as_str().unwrap_or_default();
-        waiting["cause"] == "backlog"
-            && reason.starts_with("behind ")
-            && reason.contains(" others, about ")
+        let Some((ahead, seconds)) = reason.split_once(" others, about ") else { return false };
+        let number = |text: &str| text.replace(|it: char| !it.is_ascii_digit(), "").parse::<u64>();
+        let rate = number(ahead).unwrap() / number(seconds).unwrap();
+        assert!((10..=40).contains(&rate), "{reason}");
+        waiting["cause"] == "backlog" && reason.starts_with("behind ")
     });
 }

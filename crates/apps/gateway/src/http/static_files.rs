@@ -22,9 +22,12 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/message.js", SCRIPT, include_str!("../../web/message.js")),
     ("/names.js", SCRIPT, include_str!("../../web/names.js")),
     ("/overview.js", SCRIPT, include_str!("../../web/overview.js")),
+    ("/patch.js", SCRIPT, include_str!("../../web/patch.js")),
     ("/records.js", SCRIPT, include_str!("../../web/records.js")),
+    ("/search.js", SCRIPT, include_str!("../../web/search.js")),
     ("/send.js", SCRIPT, include_str!("../../web/send.js")),
     ("/timeline.js", SCRIPT, include_str!("../../web/timeline.js")),
+    ("/verdict.js", SCRIPT, include_str!("../../web/verdict.js")),
 ];
 
 pub fn routes() -> Router {

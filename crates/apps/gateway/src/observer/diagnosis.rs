@@ -175,9 +175,13 @@ impl Observations {
     fn queue(&self, message: MessageId, register: &Register) -> (Cause, String) {
         let ahead = message.sequence.0.saturating_sub(self.lane.applied.unwrap_or_default());
         let (rate, oldest_ms) = (self.lane.rate.unwrap_or(0.0), self.lane.oldest_ms.unwrap_or(0));
-        if let Some(ms @ 1000..) = self.lane.ms_to_apply(ahead) {
-            let seconds = ms as f64 / 1000.0;
-            (Cause::Backlog, format!("behind {} others, about {seconds:.0} s", roughly(ahead)))
+        if self.lane.ms_to_apply(ahead) >= Some(1000) {
+            let left_ms = self.lane.pace.and_then(|it| it.ms_to_apply(ahead));
+            let left = left_ms.map(|ms| format!(", about {:.0} s", ms as f64 / 1000.0));
+            (
+                Cause::Backlog,
+                format!("behind {} others{}", roughly(ahead), left.unwrap_or_default()),
+            )
         } else if rate == 0.0 && oldest_ms.saturating_sub(self.finality_lag_ms) >= STALE_MS {
             let waited = oldest_ms / 1000;
             let name = register.ledger_name(message.lane.destination);
@@ -213,12 +217,14 @@ fn roughly(count: u64) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::observer::drain::Pace;
 
     fn flowing() -> Observations {
         let lane = LaneHealth {
             sent: Some(4_000_000),
             applied: Some(100),
             rate: Some(500_000.0),
+            pace: Some(Pace { applied: 500_000.0, sent: 0.0, of_all_lanes: 500_000.0 }),
             oldest_ms: Some(600_000),
             ..Default::default()
         };
@@ -232,6 +238,9 @@ mod tests {
     #[test]
     fn a_backlog_is_told_with_its_length_and_its_time() {
         assert_eq!(explain(&flowing()).reason, "behind 3.1 million others, about 6 s");
+        let mut unsteady = flowing();
+        unsteady.lane.pace = None;
+        assert_eq!(explain(&unsteady).reason, "behind 3.1 million others");
         assert_eq!(
             flowing().explain("0/1/101".parse().unwrap(), &Register::new(Default::default())).cause,
             Cause::InFlight

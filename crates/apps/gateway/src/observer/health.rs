@@ -210,8 +210,15 @@ impl Observer {
             validators,
             conditions,
         };
+        for lane in &mut health.lanes {
+            // Without a quorum, the newest messages of a backlog will not be delivered.
+            let margin = health.source_margins[usize::from(lane.source)];
+            lane.left_ms = lane.left_ms.filter(|_| margin >= 0);
+        }
         health.verdict = Verdict::of(&health, self.network.register());
-        self.history.record(&health);
+        if is_any_heard {
+            self.history.record(&health);
+        }
         Arc::new(health)
     }
 

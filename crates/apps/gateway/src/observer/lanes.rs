@@ -14,11 +14,14 @@ use utoipa::ToSchema;
 
 use crate::{
     Freeze, Gone, Observer, Paused,
+    observer::drain::{self, Pace},
     observer::{HEALTH_SEARCH_TIMEOUT, LedgerSnapshot, STALE_MS, applied, sent},
 };
 
 /// Rates are measured over this many blocks, which is about a second under load.
 const RATE_BLOCKS: u64 = 20;
+/// A message that has waited less is ordinary traffic in flight.
+const IN_FLIGHT_MS: u64 = 2000;
 /// Among more ledgers than this, headers are searched only for the lanes that need attention.
 const FEW_LEDGERS: usize = 32;
 /// How many of such a network's busiest lanes have their latency measured.
@@ -85,10 +88,14 @@ pub struct LaneHealth {
     pub oldest_ms: Option<u64>,
     /// Messages applied per second.
     pub rate: Option<f64>,
-    /// The time that the backlog will take at that rate. Null if none waits, or the lane does not move.
+    /// The time until the backlog is gone. Null unless it shrinks at a steady pace.
     pub left_ms: Option<u64>,
-    /// The time from the sending block to the applying block, for the newest message, if that is
-    /// recent. Among more than 32 ledgers, only the busiest lanes and the late ones have it.
+    /// The rates on which that time rests.
+    #[serde(skip)]
+    pub pace: Option<Pace>,
+    /// The time from the sending block to the applying block, for the newest message if that is recent,
+    /// or the age of the oldest one that waits if that is longer. Among more than 32 ledgers, only the
+    /// busiest lanes and the delayed ones have it.
     pub latency_ms: Option<u64>,
     /// An era that the source has begun and that the destination's governors have not yet adopted.
     pub unadopted_era: Option<u64>,
@@ -147,6 +154,11 @@ impl LaneHealth {
         self.frozen == Some(true)
     }
 
+    /// Whether a message has waited for longer than ordinary traffic does.
+    pub(crate) fn is_delayed(&self) -> bool {
+        self.oldest_ms >= Some(IN_FLIGHT_MS)
+    }
+
     /// The time that so many `messages` take at the lane's rate, if it moves.
     pub(crate) fn ms_to_apply(&self, messages: u64) -> Option<u64> {
         self.rate.filter(|it| *it > 0.0).map(|rate| (messages as f64 * 1000.0 / rate) as u64)
@@ -203,7 +215,8 @@ impl Observer {
         let examine = async |health: &mut LaneHealth, with_latency: bool| {
             let (lane, limit) = (health.lane(), deadline.saturating_duration_since(Instant::now()));
             let ends = [of(lane.source), of(lane.destination)];
-            *health = self.examine(lane, ends, with_latency, limit).await;
+            let found = self.examine(lane, ends, with_latency, limit).await;
+            *health = LaneHealth { left_ms: health.left_ms, ..found };
         };
         let (is_small, mut searches) = (ids.len() <= FEW_LEDGERS, Vec::new());
         for lane in &mut lanes {
@@ -215,6 +228,7 @@ impl Observer {
             timeout_at(deadline, self.rate_start(of(ledger)?)).await.ok()?
         };
         let (_, starts) = join(join_all(searches), join_all(ids.map(rate_start))).await;
+        drain::estimate(&mut lanes);
         if is_small {
             return lanes;
         }
@@ -281,7 +295,7 @@ impl Observer {
             health.oldest_ms = waited_ms.await;
             let (tip, cursor) = (&to?.tip, cursor?);
             health.rate = Some(rate(source, &*self.rate_start(to?).await?, tip));
-            let is_wanted = with_latency || health.oldest_ms >= Some(STALE_MS);
+            let is_wanted = with_latency || health.is_delayed();
             let newest = cursor.checked_sub(1).filter(|_| is_wanted && health.rate > Some(0.0))?;
             let applied_ms = inbox.first(tip, |it| applied(it, source) > newest).await?.time_ms;
             // A ledger that makes few blocks has deliveries among its last ones long after they ended.
@@ -289,12 +303,18 @@ impl Observer {
                 health.rate = Some(0.0);
             }
             health.latency_ms = Some(applied_ms.saturating_sub(sent_ms(newest).await?));
+            let is_held = health.is_frozen() || health.paused.is_some();
+            let backlog = health.backlog.filter(|_| health.is_delayed() && !is_held)?;
+            health.pace = self.pace(lane, [from?, to?], health.ms_to_apply(backlog)?).await;
             Some(())
         };
         let (freeze, gone, _) =
             join3(freeze, timeout(GONE_TIMEOUT, gone), timeout(limit, times)).await;
         (health.freeze, health.gone) = (freeze, gone.ok().flatten());
-        health.left_ms = health.backlog.filter(|it| *it > 0).and_then(|it| health.ms_to_apply(it));
+        // The age of traffic in flight says nothing of how long it will take.
+        if health.latency_ms.is_some() || health.is_delayed() {
+            health.latency_ms = health.latency_ms.max(health.oldest_ms);
+        }
         health
     }
 }

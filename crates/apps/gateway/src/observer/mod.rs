@@ -7,12 +7,14 @@ pub mod cache;
 mod clock;
 mod closure;
 pub mod diagnosis;
+pub mod drain;
 pub mod evidence;
 mod evidence_keys;
 pub mod freeze;
 pub mod gone;
 pub mod header_cache;
 pub mod health;
+pub mod lane_outcomes;
 pub mod lanes;
 pub mod limits;
 pub mod reach;
@@ -41,11 +43,12 @@ use tidewater_protocol::{Header, Lane, LedgerId, MessageName};
 use tokio::time::{Instant, timeout};
 
 use crate::{
-    EvidenceSummary, Health, Limits,
+    EvidenceSummary, Health,
     observer::cache::{Cached, SharedRead},
     observer::clock::LedgerClock,
     observer::evidence::{RecordedEvidence, VerifiedCache},
     observer::header_cache::HeaderCache,
+    observer::limits::LaneReport,
     observer::replica_problems::ReplicaDiagnostics,
     observer::time_series::TimeSeries,
     observer::validator_status::ValidatorPoller,
@@ -89,7 +92,7 @@ pub struct Ledger {
     snapshot: SharedRead<Option<LedgerSnapshot>>,
     /// The ledger's own evidence, which explains why its inbound lanes are frozen.
     pub summaries: Cached<Arc<[EvidenceSummary]>>,
-    pub limits: SharedRead<Arc<Limits>>,
+    pub limits: SharedRead<Result<Arc<[LaneReport]>, Error>>,
     committee_history: Mutex<CommitteeHistory>,
     history_read: SharedRead<()>,
 }

@@ -9,9 +9,6 @@ use utoipa::ToSchema;
 
 use crate::LaneHealth;
 
-/// A message that has waited less is ordinary traffic in flight.
-const IN_FLIGHT_MS: u64 = 2000;
-
 /// The totals over the lanes into one ledger. A figure that is not known counts as 0.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, ToSchema)]
 pub struct InboundTraffic {
@@ -54,7 +51,7 @@ pub fn most_urgent(mut lanes: Vec<&LaneHealth>, count: usize) -> Vec<&LaneHealth
     if lanes.len() > count {
         lanes.sort_by_key(|it| {
             let stops = (it.is_frozen(), it.gone.is_some(), it.unadopted_era.is_some());
-            let late_ms = it.oldest_ms.filter(|ms| *ms >= IN_FLIGHT_MS);
+            let late_ms = it.oldest_ms.filter(|_| it.is_delayed());
             let per_hour = it.rate.map(|rate| (rate * 3600.0) as u64);
             Reverse((stops, late_ms, it.paused.is_some(), per_hour, it.sent))
         });

@@ -4,7 +4,7 @@ use super::{Finding, Names, Severity, line};
 use crate::{Health, LedgerHealth, OutgoingCommittee, abridged};
 
 /// How many more validators can be lost before some lane stands still.
-fn least_margin(health: &Health) -> i64 {
+pub fn least_margin(health: &Health) -> i64 {
     let present = health.source_margins.iter().zip(&health.ledgers).filter(|(_, it)| !it.gone);
     present.map(|(margin, _)| *margin).fold(health.margin, i64::min)
 }

@@ -17,6 +17,8 @@ use crate::{Health, abridged};
 pub struct Verdict {
     /// Whether no finding is a failure.
     pub healthy: bool,
+    /// How many more validators can be lost before some lane stands still.
+    pub spare_validators: i64,
     /// All that an operator should know, about every ledger and lane.
     pub findings: Vec<Finding>,
 }
@@ -61,7 +63,11 @@ impl Verdict {
             Severity::Warning.of(ledgers::absent_nodes(health, names)),
         ]
         .concat();
-        Self { healthy: findings.iter().all(|it| it.severity != Severity::Failure), findings }
+        Self {
+            healthy: findings.iter().all(|it| it.severity != Severity::Failure),
+            spare_validators: committee::least_margin(health),
+            findings,
+        }
     }
 }
 
