@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use tidewater_deploy::NetworkDir;
 use tidewater_evm::{Address, Node, verify_checksum};
+use tidewater_ledger_state::AccountId;
 use tidewater_net::Network;
 use tidewater_protocol::{AccountAddress, LedgerId, LedgerKind};
 
@@ -29,10 +30,12 @@ pub fn parse_address(text: &str) -> Result<Address> {
     Ok(address)
 }
 
-/// An address on any kind of ledger, unless it is an EVM address whose checksum is wrong.
-pub fn checked_address(text: &str) -> Result<AccountAddress> {
-    verify_checksum(text)?;
-    Ok(text.parse()?)
+/// An address on `ledger`, which may be of any kind. On an EVM chain it must be written as one.
+pub fn address_on(network: &Network, ledger: LedgerId, text: &str) -> Result<AccountAddress> {
+    match is_evm(network, ledger) {
+        true => Ok(EvmAccount { ledger, address: parse_address(text)? }.in_message()),
+        false => Ok(text.parse()?),
+    }
 }
 
 /// An account of an EVM ledger, written `LEDGER/0x...`, or `LEDGER/NUMBER` for one of genesis.
@@ -50,9 +53,11 @@ impl EvmAccount {
         else {
             return Ok(None);
         };
-        let of_genesis = |number: usize| dir.genesis_accounts(ledger).ok()?.get(number).copied();
-        let address =
-            account.parse().ok().and_then(of_genesis).map_or_else(|| parse_address(account), Ok)?;
+        // A bank's own number, such as 0000000007, is not that of a genesis account.
+        let of_genesis =
+            |it: AccountId| dir.genesis_accounts(ledger).ok()?.get(it.index()).copied();
+        let numbered = AccountId::from_address(account.as_bytes()).and_then(of_genesis);
+        let address = numbered.map_or_else(|| parse_address(account), Ok)?;
         Ok(Some(Self { ledger, address }))
     }
 

@@ -16,7 +16,7 @@ export function send({ ledgers, assets }) {
     "form",
     { class: "transfer" },
     field("From", "from", `${first.name}/0`, ".+/.+", "LEDGER/ADDRESS"),
-    field("To", "to", `${second.name}/${Object.keys(second.addresses)[0] ?? (second.kind === "evm" ? `0x${"77".repeat(20)}` : 0)}`, ".+/.+", "LEDGER/ADDRESS"),
+    field("To", "to", `${second.name}/${Object.keys(second.addresses)[0] ?? (second.kind === "evm" ? `0x${"a7".repeat(20)}` : 0)}`, ".+/.+", "LEDGER/ADDRESS"),
     field("Amount", "amount", "100", "\\d+(\\.\\d+)?", "a number like 12.50"),
     field("Asset", "asset", assets[0].name, ".+", names(assets)),
     html("label", {}, "Reference", html("input", { name: "reference" })),

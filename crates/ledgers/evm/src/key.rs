@@ -29,7 +29,7 @@ impl AccountKey {
     /// Reads a key file.
     pub fn read(path: &Path) -> Result<Self> {
         let text = fs::read_to_string(path).map_err(Error::file(path))?;
-        text.trim().parse().map(Self).map_err(|_| {
+        text.trim_start_matches('\u{feff}').trim().parse().map(Self).map_err(|_| {
             let path = path.display();
             Error::Invalid(format!("{path} is not an EVM account's key of 64 hexadecimal digits"))
         })

@@ -20,6 +20,7 @@ mod key;
 mod node;
 mod tokens;
 mod transaction;
+mod upgrade;
 
 pub use account::{Account, Ticket};
 pub use alloy::primitives::{Address, B256, Bytes, Log, U256};
@@ -33,3 +34,4 @@ pub use key::{AccountKey, genesis_accounts};
 pub use node::{Block, Node, Receipt};
 pub use tokens::Tokens;
 pub use transaction::{Fees, Signed, Transaction};
+pub use upgrade::{Upgrade, UpgradeVotes};

@@ -8,6 +8,7 @@ mod deploy;
 mod key;
 mod sealer;
 mod show;
+mod upgrade;
 
 use std::process::ExitCode;
 
@@ -29,6 +30,8 @@ enum Subcommand {
     Actions(approve::ListArgs),
     /// Vote for actions as the chain's owner, and wait until they are executed
     Approve(approve::Args),
+    /// Give a deployed gateway this release's code, by the votes of the owner and the sealers
+    Upgrade(upgrade::Args),
     /// Print the address of an account's key, and create the key if its file does not exist
     Key(key::Args),
     /// Run one sealer, with its courier
@@ -45,6 +48,7 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<ExitCode> {
         Subcommand::Show(args) => show::run(args, out),
         Subcommand::Actions(args) => approve::list(args, out),
         Subcommand::Approve(args) => approve::run(args, out),
+        Subcommand::Upgrade(args) => upgrade::run(&args, out),
         Subcommand::Key(args) => key::run(&args, out),
         Subcommand::Sealer(args) => sealer::run(&args),
         Subcommand::Courier(args) => courier::run(args),

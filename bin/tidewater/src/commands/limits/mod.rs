@@ -17,7 +17,7 @@ use tidewater_cli::Output;
 use tidewater_governance::plan_pay_out;
 use tidewater_ledger_client::Client;
 use tidewater_net::Network;
-use tidewater_protocol::{AccountAddress, Budget, Lane, LimitChange, QUEUE_BYTES, Share};
+use tidewater_protocol::{Budget, Lane, LimitChange, QUEUE_BYTES, Share};
 
 use self::order::SigningArgs;
 use crate::address::Address;
@@ -137,8 +137,8 @@ enum Subcommand {
         claim: u64,
         /// The account to pay, on the lane's destination. One that a restore has lost is paid only its
         /// debt, and the rest becomes a new claim [default: the claim's own]
-        #[arg(long, value_name = "ADDRESS", value_parser = crate::evm_ledger::checked_address)]
-        to: Option<AccountAddress>,
+        #[arg(long, value_name = "ADDRESS")]
+        to: Option<String>,
         /// For the sum that an earlier release left: the part to pay. The rest becomes a new claim
         #[arg(long)]
         amount: Option<String>,
@@ -251,7 +251,9 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
         Subcommand::Resume(target) => create(target, &|_| Ok(LimitChange::Resume)),
         Subcommand::PayOut { target, claim, to, amount } => {
             let timeout = target.signing.wait.timeout;
-            let change = async |network: &Network, client: &Client, lane| {
+            let change = async |network: &Network, client: &Client, lane: Lane| {
+                let to = to.map(|it| crate::evm_ledger::address_on(network, lane.destination, &it));
+                let to = to.transpose()?;
                 let found = claims::find(client, lane, claim, timeout).await?;
                 let to = to.unwrap_or(found.account);
                 ensure!(!to.is_empty(), "claim {claim} has no account: name one with --to");

@@ -62,7 +62,7 @@ impl ExternalLedgers {
         let payee = ids.iter().copied().skip(1).chain(others).next();
         // SQL writes bytes that are not text with a leading \x.
         let account =
-            |id| if is_evm(network, id) { format!("\\x{}", "77".repeat(20)) } else { "7".into() };
+            |id| if is_evm(network, id) { format!("\\x{}", "a7".repeat(20)) } else { "7".into() };
         Ok(Self {
             databases,
             chains,

@@ -23,7 +23,7 @@ const input = {
   settings: {
     evmVersion: "prague",
     viaIR: true,
-    optimizer: { enabled: true, runs: 200 },
+    optimizer: { enabled: true, runs: 800 },
     // Without the sources' hash, a change to a comment leaves the bytecode as it is.
     metadata: { bytecodeHash: "none" },
     outputSelection: Object.fromEntries(entries.map(([name, path]) => [path, { [name]: outputs }])),

@@ -7,6 +7,7 @@ import {Budget, EpochState, Lane, LaneTerms, Listing, TreeHead} from "../interfa
 import {Bodies} from "../protocol/Bodies.sol";
 import {Checkpoints} from "../protocol/Checkpoints.sol";
 import {Hashes} from "../protocol/Hashes.sol";
+import {Reasons} from "../protocol/Reasons.sol";
 import {Outbox} from "./Outbox.sol";
 import {Address} from "@openzeppelin/contracts/utils/Address.sol";
 
@@ -73,7 +74,10 @@ contract Actions is Outbox, IActions {
         _lane(peer).isPaused = isPaused;
     }
 
-    function payOut(uint16, uint64, uint32, address, uint96) external {
+    function payOut(uint16 peer, uint64 number, uint32, address to, uint96) external {
+        if (_isOnlyText(to)) {
+            require(to == _escrow().claimOf(peer, number).account, CannotPayOut(Reasons.UNKNOWN_RECIPIENT));
+        }
         _forwardToEscrow();
     }
 

@@ -64,12 +64,15 @@ abstract contract Messages is Calls {
         if (kind == Bodies.TRANSFER) return _receiveTransfer(progress, body, to);
         if (kind != Bodies.NOTICE && to.code.length > 0) return _call(progress, body, to);
         if (kind == Bodies.CALL) return Reasons.WRONG_RECIPIENT;
+        // A reply, like a refund, goes to the account that sent the message.
+        if (kind == Bodies.NOTICE && _isOnlyText(to)) return Reasons.UNKNOWN_RECIPIENT;
         Span text = kind == Bodies.REPLY ? body.fields.skip(13) : body.fields;
         emit NoticeReceived(progress.source, progress.sequence, to, body.from.toBytes(), text.toBytes());
         return Reasons.NONE;
     }
 
     function _receiveTransfer(Progress memory progress, Body memory body, address to) private returns (uint8 reason) {
+        if (_isOnlyText(to)) return Reasons.UNKNOWN_RECIPIENT;
         (uint32 asset, uint128 amount) = _value(body.fields, 0);
         reason = _escrow().credit(progress.source, asset, to, amount);
         if (reason != Reasons.NONE) return reason;
@@ -120,7 +123,10 @@ abstract contract Messages is Calls {
         bool isRefunded = body.kind == Bodies.TRANSFER && reason != Reasons.APPLIED_EARLIER;
         Span refund = body.fields.sliceWithin(0, isRefunded ? 20 : 0);
         uint64 sequence = progress.sequence;
-        bytes32 root = progress.range.rootAt(uint256(sequence) + 1);
+        bytes32 root;
+        unchecked {
+            root = progress.range.rootAt(uint256(sequence) + 1);
+        }
         bytes memory content = abi.encodePacked(Bodies.REFUSAL, sequence, root, reason, isRefunded, refund.toBytes());
         Draft memory draft = Draft({expiresMs: 0, from: body.to.toBytes(), to: body.from.toBytes(), content: content});
         progress.recordRefusal(reason, _append(progress.source, BY_DELIVERY, draft), isRefunded);

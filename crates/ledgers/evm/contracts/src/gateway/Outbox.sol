@@ -49,7 +49,10 @@ abstract contract Outbox is State {
             sequence = lane.sent++;
         }
         // Only those who can read the chain, and so the message, know the parent's hash.
-        bytes16 salt = Bodies.salt(blockhash(block.number - 1), destination, sequence);
+        bytes16 salt;
+        unchecked {
+            salt = Bodies.salt(blockhash(block.number - 1), destination, sequence);
+        }
         bytes memory body = Bodies.encode(salt, draft.expiresMs, draft.content, draft.from, draft.to);
 
         mapping(uint256 => bytes32) storage peaks = _peaks[destination];
@@ -61,7 +64,9 @@ abstract contract Outbox is State {
         ) {
             peak = Hashes.node(peaks[size], peak);
         }
-        peaks[uint256(sequence) + 1] = peak;
+        unchecked {
+            peaks[uint256(sequence) + 1] = peak;
+        }
         emit Sent(_nextEvent(), destination, sequence, cause, body);
     }
 }

@@ -131,6 +131,7 @@ abstract contract Sends is Outbox, IGateway {
         bool isPaid = kind == Bodies.REPLY && fuel <= _permittedFuel();
         require(isPaid || _charge(lane, cost, fuel), OverBudget(destination));
 
+        if (Addresses.isText(msg.sender)) _textSenders[msg.sender] = true;
         bool isRecipient = _permit != 0;
         sequence = _append(destination, isRecipient ? BY_DELIVERY : BY_TRANSACTION, draft);
         if (isRecipient) {

@@ -4,6 +4,7 @@ pragma solidity ^0.8.30;
 import {Escrow} from "../Escrow.sol";
 import {IGatewayState} from "../interfaces/IGatewayState.sol";
 import {Lane} from "../interfaces/Types.sol";
+import {Addresses} from "./Addresses.sol";
 import {BitMaps} from "@openzeppelin/contracts/utils/structs/BitMaps.sol";
 
 /// All of the gateway's storage, and its guard against re-entry. A later version may only append variables.
@@ -44,6 +45,9 @@ abstract contract State is IGatewayState {
     /// refusals come out of order across an adoption.
     mapping(uint16 destination => BitMaps.BitMap) internal _refused;
 
+    /// The accounts whose addresses look like text, and that have sent a message.
+    mapping(address account => bool) internal _textSenders;
+
     /// Whether a function that changes state is running.
     bool internal transient _isBusy;
 
@@ -68,6 +72,12 @@ abstract contract State is IGatewayState {
     function _lane(uint16 peer) internal view returns (Lane storage lane) {
         lane = _lanes[peer];
         require(lane.exists, NoLane(peer));
+    }
+
+    /// Whether `to` looks like text, and has not shown that it is an account. A body does not say how its
+    /// recipient was written, so such an address is not paid.
+    function _isOnlyText(address to) internal view returns (bool) {
+        return Addresses.isText(to) && !_textSenders[to] && to.code.length == 0;
     }
 
     function _escrow() internal view returns (Escrow) {
