@@ -39,7 +39,10 @@ impl HttpArg {
         let Some(file) = &self.http_token_file else {
             return Ok(if self.http_open { Audience::Anybody } else { Audience::Local });
         };
-        let read = || std::fs::read_to_string(file)?.trim().parse().map_err(anyhow::Error::msg);
+        let read = || {
+            let text = std::fs::read_to_string(file)?;
+            text.trim_start_matches('\u{feff}').trim().parse().map_err(anyhow::Error::msg)
+        };
         read().map(Audience::Holders).with_context(|| format!("cannot use {}", file.display()))
     }
 

@@ -94,3 +94,18 @@ def test_verify_blames_the_file_that_is_wrong(
         command = [sys.executable, "-m", "tidewater", "verify", *arguments.split()]
         done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
         assert done.returncode == 1 and done.stderr.startswith(f"error: {complaint}"), done.stderr
+
+
+def test_an_id_is_read_as_the_commands_print_it(client: Client) -> None:
+    parsed = MessageId.parse("london/frankfurt/17@2", client.genesis)
+    assert (parsed, parsed.era) == (MessageId(0, 1, 17), 2)
+    with pytest.raises(ValueError, match=r"client\.genesis"):
+        MessageId.parse("london/frankfurt/17")
+    with pytest.raises(ValueError, match="is written like"):
+        MessageId.parse("0/1/-1")
+
+
+def test_a_key_is_read_with_a_byte_order_mark(tmp_path: Path) -> None:
+    (key := Key.generate()).save(path := tmp_path / "key")
+    path.write_text(path.read_text(), "utf-8-sig", newline="\r\n")
+    assert Key.load(path).public == key.public

@@ -160,6 +160,7 @@ fn read(path: &Path, kind: &'static str) -> Result<[u8; 32], KeyError> {
     }
     let mut text = String::new();
     file.take(256).read_to_string(&mut text).map_err(unusable)?;
+    let text = text.trim_start_matches('\u{feff}');
     let malformed = || KeyError::Malformed(path.into(), kind);
     let (version, digits) =
         text.strip_prefix(kind).and_then(|it| it.split_once(' ')).ok_or_else(malformed)?;

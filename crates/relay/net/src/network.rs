@@ -184,6 +184,9 @@ impl Network {
         let text = fs::read_to_string(path).map_err(|e| NetworkError::File(path.into(), e))?;
         let syntax = |error: toml::de::Error| NetworkError::Syntax(path.into(), error.into());
         let mut table: toml::Table = toml::from_str(&text).map_err(syntax)?;
+        if table.is_empty() {
+            return Err(syntax(serde::de::Error::custom("it is empty")));
+        }
         let found = table.remove("version").unwrap_or(1.into());
         if found.as_integer() != Some(VERSION) {
             return Err(NetworkError::UnknownVersion(path.into(), found.to_string()));

@@ -161,3 +161,19 @@ fn a_later_change_of_committee_can_move_a_ledger_that_has_joined() {
     assert_eq!(address_after_a_change_to("c:1"), "c:1");
     assert_eq!(address_after_a_change_to("d:1"), "d:1", "it keeps its first address");
 }
+
+#[test]
+fn a_key_file_is_read_with_a_byte_order_mark() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("key");
+    keyfile::write_signing_key(&path, &SigningKey::from_seed([7; 32])).unwrap();
+    fs::write(&path, format!("\u{feff}{}", fs::read_to_string(&path).unwrap())).unwrap();
+    assert_eq!(keyfile::read_signing_key(&path).unwrap().seed(), [7; 32]);
+}
+
+#[test]
+fn an_empty_network_file_is_called_empty() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let error = Network::load(file.path()).unwrap_err().to_string();
+    assert!(error.contains("is not a network file: it is empty"), "{error}");
+}

@@ -8,7 +8,6 @@ signature is an error that holds the signed bytes. So no lie can make it pay twi
 """
 
 import os
-import re
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -439,10 +438,7 @@ class Client:
         """Text is an id as the commands print it, such as `london/frankfurt/17@1`."""
         if not isinstance(message, str):
             return message.id if isinstance(message, Message) else message
-        if not (parts := re.fullmatch(r"([^/]+)/([^/]+)/([0-9]+(?:@[0-9]+)?)", message)):
-            raise ValueError(f"a message is written like london/frankfurt/17, not {message!r}")
-        source, destination = map(self.units.ledger, parts.group(1, 2))
-        return MessageId.parse(f"{source}/{destination}/{parts[3]}")
+        return MessageId.parse(message, self.genesis)
 
     def _deadline_ms(self) -> int | None:
         return None if self._deadline_s is None else int((time.time() + self._deadline_s) * 1000)

@@ -1,6 +1,7 @@
 """The connections to a gateway: its address, its token, and the choice of a proxy."""
 
 import re
+from collections.abc import Generator
 from ipaddress import ip_address
 from urllib.parse import unquote
 
@@ -15,11 +16,26 @@ def _is_local(host: str) -> bool:
     return address.is_loopback or address.is_unspecified
 
 
+class _Token(httpx.Auth):
+    """A token from a URL. One with a percent sign may have been encoded, or pasted as it is."""
+
+    def __init__(self, user: str, written: str) -> None:
+        self._user = unquote(user)
+        self._readings = list(dict.fromkeys([unquote(written), written]))
+
+    def auth_flow(self, request: httpx.Request) -> Generator[httpx.Request, httpx.Response, None]:
+        for token in self._readings:
+            response = yield next(httpx.BasicAuth(self._user, token).auth_flow(request))
+            if response.status_code != httpx.codes.UNAUTHORIZED:
+                self._readings = sorted(self._readings, key=token.__ne__)
+                return
+
+
 def connection_pool(url: str) -> httpx.Client:
     """A token may have any character that a URL reserves, so it ends at the last `@`."""
     auth = None
     if parts := re.fullmatch(r"(\w+://)([^:/]*):(.*)@(.*)", url):
-        url, auth = parts[1] + parts[4], (unquote(parts[2]), unquote(parts[3]))
+        url, auth = parts[1] + parts[4], _Token(parts[2], parts[3])
     # A compressed answer could grow past any bound before we saw it.
     headers = {"Accept-Encoding": "identity"}
     # Threads that wait for one ledger must not hold the connections that others need.

@@ -4,6 +4,7 @@ A message proof needs only genesis. It trusts each committee of its chain, and k
 freezes.
 """
 
+import re
 from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import Annotated, ClassVar
@@ -14,6 +15,7 @@ from .encoding import U16, U64, U64_MAX, AnyForm, Reader, Rest, encode
 from .framing import FileContent
 from .genesis import Genesis
 from .handover import Chain, EpochState
+from .register import number_of
 from .tree import RangeProof, leaf
 from .verify_error import require
 
@@ -33,10 +35,16 @@ class MessageId:
     era: int = field(default=0, compare=False)
 
     @staticmethod
-    def parse(text: str) -> "MessageId":
-        place, has_era, era = text.partition("@")
-        source, destination, sequence = map(int, place.split("/"))
-        return MessageId(source, destination, sequence, int(era) if has_era else 0)
+    def parse(text: str, genesis: Genesis | None = None) -> "MessageId":
+        """Reads an id such as `0/1/17@2`. One with ledgers' names needs the network's `genesis`."""
+        if not (parts := re.fullmatch(r"([^/]+)/([^/]+)/([0-9]+)(?:@([0-9]+))?", text.strip())):
+            raise ValueError(f"a message is written like london/frankfurt/17, not {text!r}")
+        if not genesis and not re.fullmatch("[0-9]+", parts[1] + parts[2]):
+            how = "use `MessageId.parse(text, client.genesis)`, or give the client the text itself"
+            raise ValueError(f"only a network knows the ledgers that {text!r} names: {how}")
+        ledgers = genesis.ledgers if genesis else ()
+        source, destination = (number_of("ledger", ledgers, it) for it in parts.group(1, 2))
+        return MessageId(source, destination, int(parts[3]), int(parts[4] or 0))
 
     def __str__(self) -> str:
         place = f"{self.source}/{self.destination}/{self.sequence}"

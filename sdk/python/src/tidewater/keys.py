@@ -23,7 +23,7 @@ class Key:
 
     @staticmethod
     def load(path: str | Path) -> "Key":
-        match Path(path).read_text().split():
+        match Path(path).read_text("utf-8-sig").split():
             case ["ed25519" | "ed25519/1", seed]:
                 return Key(bytes.fromhex(seed))
         raise ValueError(f"{path} holds no Ed25519 key of version 1")

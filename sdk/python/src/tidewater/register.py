@@ -155,3 +155,14 @@ class Register:
 def _verify_names(names: Sequence[str]) -> None:
     well_formed = all(re.fullmatch("[A-Za-z][A-Za-z0-9-]{0,31}", name) for name in names)
     require(well_formed and len({name.lower() for name in names}) == len(names), "BadName", names)
+
+
+def number_of(what: str, entries: Sequence[LedgerInfo | AssetInfo], key: int | str) -> int:
+    """The number of the ledger or asset that has this name or number."""
+    if isinstance(key, int) or re.fullmatch("[0-9]+", key):
+        return int(key)
+    for number, entry in enumerate(entries):
+        if entry.name.lower() == key.lower():
+            return number
+    known = ", ".join(entry.name for entry in entries)
+    raise ValueError(f"there is no {what} {key}: this network has {known}")

@@ -5,7 +5,6 @@ so a gateway cannot change what an amount means. No amount is ever rounded.
 """
 
 import re
-from collections.abc import Sequence
 from dataclasses import dataclass
 from decimal import Decimal
 
@@ -14,7 +13,7 @@ from .delivery import Message, MessageId
 from .eip55 import verify_checksum
 from .encoding import decode
 from .genesis import Genesis
-from .register import AssetInfo, LedgerInfo
+from .register import AssetInfo, number_of
 from .transaction import Transfer
 from .verify_error import VerifyError
 
@@ -39,16 +38,6 @@ def address_text(data: bytes) -> str:
     return data.decode() if is_plain else f"0x{data.hex()}"
 
 
-def _find(what: str, entries: Sequence[LedgerInfo | AssetInfo], key: int | str) -> int:
-    if isinstance(key, int) or re.fullmatch("[0-9]+", key):
-        return int(key)
-    for number, entry in enumerate(entries):
-        if entry.name.lower() == key.lower():
-            return number
-    known = ", ".join(entry.name for entry in entries)
-    raise ValueError(f"there is no {what} {key}: this network has {known}")
-
-
 def _as_shown(asset: AssetInfo) -> str:
     """The pattern of what `Units.money` gives, with or without the asset's name."""
     fraction = rf"\.[0-9]{{{asset.decimals}}}" if asset.decimals else ""
@@ -63,7 +52,7 @@ class Units:
 
     def ledger(self, ledger: int | str) -> int:
         """The number of the ledger that has this name or number."""
-        return _find("ledger", self.genesis.ledgers, ledger)
+        return number_of("ledger", self.genesis.ledgers, ledger)
 
     def ledger_name(self, ledger: int) -> str:
         ledgers = self.genesis.ledgers
@@ -83,7 +72,7 @@ class Units:
 
     def transfer(self, amount: str | Decimal, asset: int | str, reference: str = "") -> Transfer:
         """Raises `ValueError` for an unknown asset, dust, zero, or too large an amount."""
-        number = _find("asset", self.genesis.assets, asset)
+        number = number_of("asset", self.genesis.assets, asset)
         if not 0 <= number < len(self.genesis.assets):
             raise ValueError(f"there is no asset {asset}")
         info, text = self.genesis.assets[number], amount
