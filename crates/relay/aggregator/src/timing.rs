@@ -11,7 +11,7 @@ pub struct Timers {
     pub vote_patience: Duration,
     /// How long after a validator's invalid vote none of its BLS votes is checked.
     pub offender_pause: Duration,
-    /// For each ledger of the network, how long a validator's two votes for one height wait for
+    /// For each ledger of the network, how long a validator's two conflicting votes wait for
     /// their check, after such a pair on the same source has proved invalid.
     pub dispute_pause: Duration,
     /// How long a vote waits for the checkpoint that it names, before its sender is asked for that.

@@ -7,7 +7,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -18,6 +18,9 @@ use tidewater_protocol::{
     ValidatorIndex, ValidatorInfo, VerifiedCertificate, VerifyingKey, Vote,
 };
 
+/// The most pairs of one validator's conflicting votes that wait for their check.
+const MAX_DISPUTED: usize = 8;
+
 /// A result of aggregation. Every signature in it has been verified.
 #[derive(Clone, Debug)]
 #[expect(clippy::large_enum_variant, reason = "outcomes are few, and are not stored")]
@@ -26,7 +29,7 @@ pub enum AggregationOutcome {
     Certified(VerifiedCertificate),
     /// Two certificates for one height.
     Fork(VerifiedCertificate, VerifiedCertificate),
-    /// One validator's two votes for one height. Each validator is reported at most once.
+    /// One validator's two conflicting votes. Each validator is reported at most once.
     Equivocation(Vote, Vote),
     /// Honest validators have voted, but not on the same height. The caller asks them all to sign
     /// the source's newest checkpoint.
@@ -45,9 +48,9 @@ struct ValidatorState {
     was_suspect: bool,
     /// Whether its BLS votes are not worth a pairing for now.
     is_shunned: bool,
-    /// Two different votes that it sent for one height, not yet verified. They are copies, so its
+    /// Pairs of its votes that conflict and are not yet verified, oldest first. They are copies, so its
     /// later votes cannot evict them.
-    disputed: Option<Box<[Vote; 2]>>,
+    disputed: VecDeque<[Vote; 2]>,
     /// Until when no such pair is verified, because the last was invalid.
     paused_until: Option<Duration>,
     accused: bool,
@@ -55,7 +58,7 @@ struct ValidatorState {
 
 impl ValidatorState {
     fn has_open_dispute(&self) -> bool {
-        self.disputed.is_some() && self.paused_until.is_none()
+        !self.disputed.is_empty() && self.paused_until.is_none()
     }
 }
 
@@ -119,11 +122,7 @@ impl VoteAggregator {
         let Some(id @ (height, _)) = self.buffer.insert(vote, certified) else { return };
         self.ahead += usize::from(state.highest <= certified && Some(height) > certified);
         state.highest = state.highest.max(Some(height));
-        let mut votes = self.buffer.votes_by(from, height);
-        if let (Some(one), Some(other), false) = (votes.next(), votes.next(), state.accused) {
-            state.disputed.get_or_insert_with(|| Box::new([one.clone(), other.clone()]));
-            self.has_dispute |= state.has_open_dispute();
-        }
+        self.note_conflicts(from, id);
         // A quorum that a certificate covers can only show a fork.
         let is_of_use = || Some(height) > certified || self.buffer.at(height).nth(1).is_some();
         if self.buffer.size(id) >= self.committee.quorum() && is_of_use() {
@@ -167,7 +166,7 @@ impl VoteAggregator {
 
     /// When to poll again even if no vote arrives.
     pub fn deadline(&self) -> Option<Duration> {
-        let disputed = self.validators.values().filter(|state| state.disputed.is_some());
+        let disputed = self.validators.values().filter(|state| !state.disputed.is_empty());
         disputed.filter_map(|state| state.paused_until).chain(self.certificate_deadline()).min()
     }
 
@@ -299,6 +298,23 @@ impl VoteAggregator {
         Some(fork)
     }
 
+    /// Queues each conflict between the vote of `signer` for `id` and its neighbours in height.
+    fn note_conflicts(&mut self, signer: ValidatorIndex, id: CheckpointId) {
+        let Some(state) = self.validators.get_mut(&signer).filter(|it| !it.accused) else { return };
+        for pair in self.buffer.conflicts_of(id, signer) {
+            if state.disputed.contains(&pair) {
+                continue;
+            } else if state.disputed.len() < MAX_DISPUTED {
+                state.disputed.push_back(pair);
+            } else if state.paused_until.is_some() {
+                // It sends invalid pairs faster than they are checked. Votes that escape the check must
+                // have no effect, as if they had never been sent.
+                self.buffer.remove_all(signer);
+            }
+        }
+        self.has_dispute |= state.has_open_dispute();
+    }
+
     /// Verifies at most one suspected equivocation, so that these checks never delay certificates
     /// for long. A suspect's is verified too. Invalid pairs are rate-limited for each validator.
     fn check_one_equivocation(&mut self, now: Duration) -> Option<AggregationOutcome> {
@@ -306,14 +322,23 @@ impl VoteAggregator {
             state.paused_until.take_if(|until| *until <= now);
         }
         let state = self.validators.values_mut().find(|it| it.has_open_dispute())?;
-        let (is_suspect, pair) = (state.suspect, *state.disputed.take()?);
+        let (is_suspect, pair) = (state.suspect, state.disputed.pop_front()?);
         let invalid = pair.iter().find(|vote| !self.check_vote(vote));
         let state = self.validators.entry(pair[0].signer).or_default();
-        if let Some(Vote { checkpoint, signer, .. }) = invalid {
+        if let Some(vote @ Vote { checkpoint, signer, .. }) = invalid {
             state.paused_until = Some(now + TIMERS.dispute_pause * self.ledgers as u32);
-            self.buffer.remove((checkpoint.height, checkpoint.digest()), *signer);
+            state.disputed.retain(|other| !other.contains(vote));
+            let id = (checkpoint.height, checkpoint.digest());
+            // A valid vote may have taken its place since the pair was copied.
+            if self.buffer.vote(id, *signer) == Some(vote) {
+                self.buffer.remove(id, *signer);
+            }
+            // It may have stood between two valid votes that conflict.
+            let above = self.buffer.neighbours(id, *signer)[1];
+            above.into_iter().for_each(|above| self.note_conflicts(*signer, above));
             return None;
         }
+        state.disputed.clear();
         (state.suspect, state.accused) = (is_suspect, true);
         let [one, other] = pair;
         Some(AggregationOutcome::Equivocation(one, other))

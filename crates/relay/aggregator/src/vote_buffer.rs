@@ -5,9 +5,9 @@
 //! old checkpoints. A validator that stays far behind can then still complete a quorum, on fewer
 //! checkpoints the further behind it is. The caller must authenticate each vote's signer.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use tidewater_protocol::{Digest, Height, ValidatorIndex, Vote};
+use tidewater_protocol::{ConflictKind, Digest, Height, ValidatorIndex, Vote};
 
 /// The most votes buffered for one validator on one of so many `ledgers`. That is some seconds' worth,
 /// since larger networks make fewer checkpoints, and about 1,024 over all sources.
@@ -26,11 +26,19 @@ pub(crate) struct VoteBuffer {
     votes: BTreeMap<CheckpointId, BTreeMap<ValidatorIndex, Box<Vote>>>,
     /// The checkpoints that each validator voted for, oldest first, each with its arrival number.
     queues: BTreeMap<ValidatorIndex, VecDeque<(u64, CheckpointId)>>,
+    /// Recent pairs of checkpoints that do not conflict. Honest validators have the same pairs, so each is
+    /// compared once.
+    consistent: BTreeSet<[CheckpointId; 2]>,
 }
 
 impl VoteBuffer {
     pub fn new(ledgers: usize) -> Self {
-        Self { quota: quota(ledgers), votes: BTreeMap::new(), queues: BTreeMap::new() }
+        Self {
+            quota: quota(ledgers),
+            votes: BTreeMap::new(),
+            queues: BTreeMap::new(),
+            consistent: BTreeSet::new(),
+        }
     }
 
     /// Adds a vote, unless it is a duplicate or its signer already has two at that height.
@@ -79,6 +87,42 @@ impl VoteBuffer {
                 self.votes.remove(&id);
             }
         }
+    }
+
+    /// Removes every vote of `signer`.
+    pub fn remove_all(&mut self, signer: ValidatorIndex) {
+        for (_, id) in self.queues.remove(&signer).unwrap_or_default() {
+            self.remove(id, signer);
+        }
+    }
+
+    /// The nearest checkpoints below and above `id` for which `signer` has voted.
+    pub fn neighbours(
+        &self,
+        id: CheckpointId,
+        signer: ValidatorIndex,
+    ) -> [Option<CheckpointId>; 2] {
+        let held = || self.queues.get(&signer).into_iter().flatten().map(|(_, it)| *it);
+        [held().filter(|it| *it < id).max(), held().filter(|it| *it > id).min()]
+    }
+
+    /// The conflicts between the vote of `signer` for `id` and its [neighbours](Self::neighbours). The
+    /// signing rules are transitive, so votes that are further apart conflict only if some neighbours do.
+    pub fn conflicts_of(&mut self, id: CheckpointId, signer: ValidatorIndex) -> Vec<[Vote; 2]> {
+        let ([below, above], mut conflicts) = (self.neighbours(id, signer), Vec::new());
+        for ids in [below.map(|it| [it, id]), above.map(|it| [id, it])].into_iter().flatten() {
+            if self.consistent.contains(&ids) {
+                continue;
+            }
+            let [Some(one), Some(other)] = ids.map(|it| self.vote(it, signer)) else { continue };
+            let (a, b) = (&one.checkpoint, &other.checkpoint);
+            if a.era == b.era && ConflictKind::between(a, b).is_some() {
+                conflicts.push([one.clone(), other.clone()]);
+            } else if self.consistent.insert(ids) && self.consistent.len() > self.quota {
+                self.consistent.pop_first();
+            }
+        }
+        conflicts
     }
 
     pub fn vote(&self, id: CheckpointId, signer: ValidatorIndex) -> Option<&Vote> {

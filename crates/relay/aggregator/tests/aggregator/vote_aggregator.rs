@@ -218,7 +218,6 @@ fn an_invalid_pair_only_delays_the_check_of_the_next_even_if_a_flood_follows() {
 }
 
 #[test]
-#[should_panic(expected = "it stays unnamed")] // Known issue core-2
 fn an_equivocator_is_named_although_an_invalid_pair_waits_before_its_valid_one() {
     let (mut history, mut aggregator) = start();
     for _ in 0..2 {
@@ -235,6 +234,55 @@ fn an_equivocator_is_named_although_an_invalid_pair_waits_before_its_valid_one()
         outcomes.any(|it| matches!(it, AggregationOutcome::Equivocation(..))),
         "it stays unnamed"
     );
+}
+
+/// The validators that a minute of polls names.
+fn named(aggregator: &mut VoteAggregator) -> Vec<ValidatorIndex> {
+    let outcomes = (0..60).flat_map(|it| aggregator.poll(Duration::from_secs(it)));
+    let signer = |outcome| match outcome {
+        AggregationOutcome::Equivocation(one, other) => {
+            let genesis = genesis(40);
+            let found = Evidence::find(&genesis, one.clone(), other, Some(&genesis.committee), &[]);
+            found.map(|_| one.signer)
+        }
+        _ => None,
+    };
+    outcomes.filter_map(signer).collect()
+}
+
+#[test]
+fn votes_that_conflict_at_different_heights_name_their_signer_in_any_order() {
+    let (mut history, mut aggregator) = start();
+    let [first, between, last] = [(); 3].map(|()| next(&mut history));
+    // Its lane is shorter than that of `first`.
+    let shrunk = Checkpoint { height: last.height.next(), ..first.clone() };
+    for (signer, votes) in
+        [(0, [&between, &shrunk]), (1, [&shrunk, &between]), (2, [&last, &first])]
+    {
+        votes.into_iter().for_each(|it| insert(&mut aggregator, it, signer..signer + 1));
+    }
+    aggregator.on_vote(ValidatorIndex(3), garbage(&last, 3));
+    insert(&mut aggregator, &between, 3..4);
+    insert(&mut aggregator, &shrunk, 3..4);
+    assert_eq!(named(&mut aggregator), [0, 1, 3].map(ValidatorIndex));
+}
+
+#[test]
+fn conflicting_votes_behind_a_flood_of_invalid_pairs_are_named_or_not_kept() {
+    for decoys in 0..40 {
+        let (mut history, mut aggregator) = start();
+        for _ in 0..decoys {
+            let decoy = next(&mut history);
+            insert(&mut aggregator, &decoy, 0..1);
+            aggregator.on_vote(ValidatorIndex(0), garbage(&falsify(&decoy), 0));
+            aggregator.poll(START);
+        }
+        let checkpoint = next(&mut history);
+        insert(&mut aggregator, &checkpoint, 0..1);
+        insert(&mut aggregator, &falsify(&checkpoint), 0..1);
+        let kept = aggregator.voters_at(checkpoint.height).count();
+        assert!(kept < 2 || named(&mut aggregator).len() == 1, "unnamed behind {decoys} decoys");
+    }
 }
 
 #[test]
