@@ -11,6 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, future::ready, stream};
+use parking_lot::Mutex;
 use tidewater_connector::{GrpcLedger, LedgerError, Source, replicas::Replicas};
 use tidewater_governance::{AppliedSuffix, RecoveredLane, plan_resumption};
 use tidewater_ledger_state::{Applied, LedgerEvent, MessageFailure};
@@ -107,7 +108,7 @@ impl Finding {
 /// The result of reading a ledger's kept blocks up to its tip.
 pub(crate) enum Reading<T> {
     Whole(T),
-    /// A quorum lacks this block, although some replica has earlier ones. Only later ones count.
+    /// A quorum lacks this block, although some replica has earlier ones. The next reading begins after it.
     BrokenAt(Height),
 }
 
@@ -130,15 +131,19 @@ impl Client {
     ) -> Result<Vec<LaneDiff>, Error> {
         let client = self.exhaustive();
         let tip = client.newest(destination).await?;
-        let read = |oldest| client.diff_from(oldest, tip.header(), sources);
+        let before_gap = Mutex::default();
+        let read = |oldest| client.diff_from(oldest, tip.header(), sources, &before_gap);
         client.read_kept_blocks(tip.header(), None, read).await
     }
 
+    /// Compares the blocks from `oldest` on. A reading that ends at a gap leaves its findings in
+    /// `before_gap`, and the next goes on from them.
     async fn diff_from(
         &self,
         oldest: Height,
         tip: &Header,
         sources: &[LedgerId],
+        before_gap: &Mutex<BTreeMap<LedgerId, LaneDiff>>,
     ) -> Result<Reading<Vec<LaneDiff>>, Error> {
         let destination = tip.ledger;
         let (mut ends, mut diffs) = (Vec::new(), Vec::new());
@@ -152,7 +157,8 @@ impl Client {
                 adopted,
             });
             let applied = tip.applied.get(source.index()).copied().unwrap_or_default();
-            diffs.push(LaneDiff::new(Lane { source, destination }, applied, adopted));
+            let new = || LaneDiff::new(Lane { source, destination }, applied, adopted);
+            diffs.push(before_gap.lock().get(&source).cloned().unwrap_or_else(new));
         }
 
         let start =
@@ -163,13 +169,13 @@ impl Client {
             });
         }
         let oldest = start.map_or(oldest, |it| it.height);
-        let mut last = Height(0);
+        let (mut last, mut last_eras) = (Height(0), None);
         let blocks = blocks_or_excerpts(self.ledger(destination)?.clone(), Some(oldest), None);
         let blocks = until(blocks, tip.height);
         let findings = blocks.flat_map(|FinalBlock { finality, entries, .. }| {
             last = finality.header().height;
             let (height, ends, mut lanes) = (last, &ends, BTreeMap::<_, Vec<_>>::new());
-            let eras = finality.header().adopted.clone();
+            let eras = last_eras.insert(finality.header().adopted.clone()).clone();
             for entry in entries.into_iter().filter(|_| height <= tip.height) {
                 if let LedgerEvent::Applied(applied) = entry
                     && let Some(lane) = sources.iter().position(|it| *it == applied.source)
@@ -188,7 +194,17 @@ impl Client {
             ready(Ok(()))
         };
         findings.buffered(CONCURRENT_BLOCKS).try_for_each(add).await?;
-        if last >= tip.height { Ok(Reading::Whole(diffs)) } else { self.broken(last, tip) }
+        if last >= tip.height {
+            return Ok(Reading::Whole(diffs));
+        }
+        // An adoption in the gap may have reopened what was found before it.
+        let is_current = |it: &LaneDiff| {
+            last_eras.as_ref().and_then(|eras| eras.get(it.lane.source.index()))
+                == Some(&it.adopted)
+        };
+        let kept = diffs.into_iter().filter(is_current);
+        *before_gap.lock() = kept.map(|it| (it.lane.source, it)).collect();
+        self.broken(last, tip)
     }
 
     /// Returns the pages that resume a lane after a governance recovery (protocol.md, section 6).

@@ -31,7 +31,7 @@ async fn a_leaders_copies_of_a_forged_delivery_with_another_era_do_not_make_the_
 
 #[tokio::test]
 async fn the_comparison_begins_again_after_a_block_that_no_replica_can_prove() {
-    let network = TestNetwork::start(Behaviour::Skipped);
+    let network = TestNetwork::start(Behaviour::Skipped(2));
     network.chains[0].finalize(vec![Item::Transaction(network.transfer(1, 0, 2, 5))]);
     let forged = network.other_history(vec![network.transfer(1, 0, 2, 9)]);
     let checkpoint = forged.tip().header.checkpoint();
@@ -47,6 +47,18 @@ async fn the_comparison_begins_again_after_a_block_that_no_replica_can_prove() {
     let client = Client::new(&network.file, &Dialer::anonymous());
     let lane = &client.diff_lanes(LedgerId(1), &[LedgerId(0)]).await.expect("an answer")[0];
     assert_eq!(Vec::from_iter(lane.differences.keys()), [&Sequence(0)]);
+}
+
+#[tokio::test]
+async fn a_forgery_is_found_before_a_block_that_no_replica_can_prove() {
+    let network = TestNetwork::start(Behaviour::Skipped(4));
+    network.chains[0].finalize(vec![Item::Transaction(network.transfer(1, 0, 2, 5))]);
+    network.deliver_from(&network.other_history(vec![network.transfer(1, 0, 2, 9)]));
+    (0..5).for_each(|_| network.chains[1].finalize(Vec::new()));
+
+    let client = Client::new(&network.file, &Dialer::anonymous());
+    let lane = &client.diff_lanes(LedgerId(1), &[LedgerId(0)]).await.expect("an answer")[0];
+    assert_eq!((Vec::from_iter(lane.differences.keys()), lane.compared), (vec![&Sequence(0)], 1));
 }
 
 #[tokio::test]

@@ -103,7 +103,7 @@ impl TestNetwork {
                         (0, _)
                         | (1, Behaviour::Stale)
                         | (_, Behaviour::PrunesAt(..))
-                        | (_, Behaviour::Pruned | Behaviour::Skipped | Behaviour::Forgetful) => {
+                        | (_, Behaviour::Pruned | Behaviour::Skipped(_) | Behaviour::Forgetful) => {
                             behaviour
                         }
                         (2.., Behaviour::Stale)

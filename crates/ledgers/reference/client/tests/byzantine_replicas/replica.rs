@@ -39,8 +39,8 @@ pub enum Behaviour {
     Forger,
     /// Has pruned every entry. All replicas have.
     Pruned,
-    /// Has skipped the finality proof of block 2. All replicas have.
-    Skipped,
+    /// Has skipped the finality proof of this block. All replicas have.
+    Skipped(u64),
     /// Prunes the blocks below height 4 once it is asked for this height, with or without the block's
     /// items. All replicas do.
     PrunesAt(u64, bool),
@@ -230,10 +230,9 @@ serving! { Ledger {
         } else if self.1 == Behaviour::Distant {
             sleep(Duration::from_secs(1)).await;
         }
-        let skipped = (self.1 == Behaviour::Skipped).then_some(Height(2));
         let behaviour = self.1;
         let blocks = self.records(request.get_ref().from_height).map(move |(finality, mut entries)| {
-            if skipped == Some(finality.header.height) {
+            if behaviour == Behaviour::Skipped(finality.header.height.0) {
                 return Err(Status::not_found("skipped"));
             }
             if let (true, Some(LedgerEvent::Transaction(TransactionEvent { result: verdict, .. }))) = (forges, entries.first_mut()) {
