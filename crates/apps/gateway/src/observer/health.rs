@@ -31,8 +31,8 @@ pub struct Health {
     /// How many validators must sign.
     pub quorum: usize,
     /// How many more validators the network can lose, in this committee or an `outgoing` one. Below
-    /// zero, lanes stand still. A ledger with which no validator keeps up is left out, like one that
-    /// is down, since it can cause that by itself.
+    /// zero, lanes stand still. A ledger with which at most f validators keep up is left out, like one
+    /// that is down, since it can cause that with their help.
     pub margin: i64,
     /// By ledger id: how many more validators the lanes from that ledger can lose.
     pub source_margins: Vec<i64>,
@@ -124,9 +124,11 @@ fn voters(
         .count()
 }
 
-/// The fewest `voters` of any ledger that has some.
-fn fewest_voting(voters: &[usize]) -> usize {
-    voters.iter().copied().filter(|count| *count > 0).min().unwrap_or(0)
+/// The fewest `voters` of any ledger. If at most f keep up with one, they may all lie, and it may have shown
+/// its blocks to no other. Its lags then count against nobody, unless no ledger has more voters.
+fn fewest_voting(voters: &[usize], validators: usize) -> usize {
+    let witnessed = voters.iter().copied().filter(|count| *count > faults(validators));
+    witnessed.min().or(voters.iter().copied().max()).unwrap_or(0)
 }
 
 impl Observer {
@@ -188,7 +190,7 @@ impl Observer {
         let voters =
             Vec::from_iter(self.network.ledgers().map(|it| voters(it, &validators, &lags)));
         let margin_of = |voters: usize| voters as i64 - quorum as i64;
-        let margin = margin_of(fewest_voting(&voters));
+        let margin = margin_of(fewest_voting(&voters, validators.len()));
         let listed = snapshots.iter().flatten().map(|it| it.tip.outbound.len()).max();
         let health = Health {
             time_ms,
@@ -292,13 +294,19 @@ mod tests {
 
     #[test]
     fn the_margin_falls_when_very_few_validators_reach_a_ledger() {
-        assert_eq!(fewest_voting(&voters_with(2)), 2);
-        assert_eq!(fewest_voting(&voters_with(1)), 1);
+        assert_eq!(fewest_voting(&voters_with(2), 4), 2);
+        assert_eq!(fewest_voting(&[1, 1], 4), 1);
+    }
+
+    #[test]
+    fn a_captured_ledger_and_one_validator_lower_only_that_ledgers_margin() {
+        assert_eq!(voters_with(1), [4, 1]);
+        assert_eq!(fewest_voting(&voters_with(1), 4), 4);
     }
 
     #[test]
     fn a_ledger_that_no_validator_reaches_loses_only_its_own_margin() {
         assert_eq!(voters_with(0), [4, 0]);
-        assert_eq!(fewest_voting(&voters_with(0)), 4);
+        assert_eq!(fewest_voting(&voters_with(0), 4), 4);
     }
 }
