@@ -1,5 +1,4 @@
 # test: python_follow_takes_no_receipt_that_an_adoption_has_replaced
-#   fails with: BUG: `follow` gave a replaced receipt
 #   bug: api-18
 """A lying gateway gives Python's `follow` the old receipt of a number that an adoption reopened.
 
@@ -8,6 +7,7 @@ a forgery would. --control: the gateway is honest, the backup has the payment, a
 """
 
 import threading
+from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from common import CONTROL, Net, http, json, verdict
@@ -33,6 +33,8 @@ with Net() as net:
         def do_GET(self):
             if "/receipts" in self.path:
                 status, text = 200, f"event: receipt\ndata: {json.dumps(receipt)}\n\n"
+            elif "/receipt" in self.path:
+                status, text = 200, json.dumps(receipt)
             else:
                 status, answer = http(net.url + self.path)
                 text = json.dumps(answer)
@@ -50,5 +52,9 @@ with Net() as net:
         told = str(next(Client(url, genesis, patience_s=30).follow(0, 1)).message)
     except VerifyError as error:
         told = error.reason
+    if not CONTROL:
+        with suppress(VerifyError):
+            Client(url, genesis, patience_s=30).wait(paid)
+            verdict(False, "`wait` gave an id a replaced receipt")
     is_old = told == paid
     verdict(is_old == CONTROL, f"`follow` gave {'no kept' if CONTROL else 'a replaced'} receipt")

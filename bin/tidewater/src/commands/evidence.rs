@@ -14,8 +14,8 @@ use tidewater_gateway::{EvidenceSummary, Observer};
 use tidewater_ledger_state::OutcomeProof;
 use tidewater_net::Network;
 use tidewater_protocol::{
-    Admission, BatchWithProof, Bytes, Certificate, Chain, Decode, EvidenceFile, Genesis, Offence,
-    WithAdmission,
+    Admission, BatchWithProof, Bytes, Certificate, Chain, Decode, Era, EvidenceFile, Genesis,
+    Offence, WithAdmission,
 };
 
 use crate::commands::verify::{RESTS_ON_ANCHOR, certificate_in, proves_nothing, roots_of_trust};
@@ -103,10 +103,13 @@ async fn list(dir: &NetworkDir, dir_arg: &NetworkDirArg, out: Output) -> Result<
     let record = record?;
     let heading = ["id", "ledger", "epoch", "height", "offence", "offenders", "effect", "held by"];
     let (mut table, mut rows) = (Table::new(heading).left_aligned(), Vec::new());
-    for summary in &record.summaries {
+    let mut retired_rows = Vec::new();
+    for summary in record.summaries.iter().chain(&record.retired) {
+        let is_unchecked = record.unchecked.contains_key(&summary.id);
         let history = summary.source.and_then(|it| histories.get(it.index())?.as_ref());
         let is_overtaken = history.is_some_and(|it| summary.is_overtaken(it));
         let effect = match summary {
+            _ if is_unchecked => "unchecked",
             EvidenceSummary { freezes: true, .. } if is_overtaken => "recovered",
             EvidenceSummary { freezes: true, .. } => "freezes",
             _ => "recorded",
@@ -126,9 +129,9 @@ async fn list(dir: &NetworkDir, dir_arg: &NetworkDirArg, out: Output) -> Result<
         ]));
         let mut row = serde_json::to_value(summary)?;
         row["effect"] = json!(effect);
-        rows.push(row);
+        if is_unchecked { &mut retired_rows } else { &mut rows }.push(row);
     }
-    let mut text = match record.summaries.first() {
+    let mut text = match record.summaries.first().or(record.retired.first()) {
         None if !record.unchecked.is_empty() => {
             "None of the evidence on record could be verified.".into()
         }
@@ -149,14 +152,18 @@ async fn list(dir: &NetworkDir, dir_arg: &NetworkDirArg, out: Output) -> Result<
     if !unchecked.is_empty() {
         let ids = comma_separated(unchecked.iter().map(|id| format!("{id:.16}")));
         text += &format!(
-            "\nNot verified, for lack of time or of a valid chain to the committee, or since it rests on a retired key and only one ledger holds it: {ids}. `evidence export` verifies evidence with no time limit."
+            "\nNot verified, for lack of time or of a valid chain to the committee, or since it rests on a retired key, with which a thief could have made it: {ids}. `evidence export` verifies evidence with no time limit."
         );
     }
-    out.result(&json!({ "evidence": rows, "unchecked": unchecked, "silent": record.silent }), text)
+    let result = json!({
+        "evidence": rows, "unchecked": unchecked, "retired": retired_rows, "silent": record.silent,
+    });
+    out.result(&result, text)
 }
 
 fn offender_names(summary: &EvidenceSummary) -> String {
     match &summary.validators {
+        none if none.is_empty() && summary.rests_on_retired_key => "cannot tell".into(),
         _ if summary.offence == Offence::Dispute => "nobody".into(),
         many if many.len() > MAX_NAMES_SHOWN => format!("{} validators", many.len()),
         few => comma_separated(
@@ -219,12 +226,7 @@ fn make(
     let (mut chains, batches): (Vec<_>, Vec<_>) = with_a.into_iter().chain(with_b).unzip();
     let (of_a, of_b) = (&a.checkpoint, &b.checkpoint);
     ensure!(of_a.source == of_b.source, "the certificates are of different ledgers");
-    ensure!(
-        of_a.era == of_b.era,
-        "the certificates are of eras {} and {}, so they do not conflict: the ledger's governors abandoned the earlier history",
-        of_a.era,
-        of_b.era
-    );
+    require_one_era(of_a.era, of_b.era)?;
     let find = |chains: &[_]| EvidenceFile::from_certificates(&genesis, [&a, &b], chains, &batches);
     let mut found = find(&chains);
     if let Some(dir_arg) = dir_arg.filter(|_| found.is_none()) {
@@ -238,6 +240,15 @@ fn make(
         "found no evidence: the certificates show no conflict, one is invalid, or no chain to its committee could be read",
     )?;
     Ok(EvidenceSummary::new(&found, &genesis)?)
+}
+
+/// Honest validators sign every era of a ledger, so only statements of one era can conflict.
+fn require_one_era(first: Era, second: Era) -> Result<()> {
+    ensure!(
+        first == second,
+        "they are of different eras, {first} and {second}, so they do not conflict and name nobody: the ledger's governors began the later era, and honest validators sign both"
+    );
+    Ok(())
 }
 
 fn write(
@@ -267,6 +278,10 @@ fn verify(files: &[PathBuf], network: &Network, out: Output) -> Result<()> {
         let bytes = std::fs::read(path).with_context(|| format!("cannot read {file}"))?;
         let evidence = EvidenceFile::from_bytes(bytes.into())
             .with_context(|| format!("{file} is not evidence"))?;
+        if let EvidenceFile::Attestations(it) = &evidence {
+            require_one_era(it.first.checkpoint().era, it.second.checkpoint().era)
+                .with_context(|| format!("the two statements in {file} prove nothing"))?;
+        }
         EvidenceSummary::new(&evidence, &genesis)
             .with_context(|| proves_nothing(path, network, evidence.is_anchored(&genesis)))
     };

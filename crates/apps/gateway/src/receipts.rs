@@ -2,11 +2,13 @@
 //! not trust the other fields.
 
 use serde::Serialize;
+use tidewater_aggregator::anchored_genesis;
 use tidewater_ledger_client::TransactionId;
 use tidewater_ledger_state::{
     BoundReceipt, LedgerEvent, MessageError, MessageFailure, Receipt, TransactionEvent,
     TransactionResult, restored_era_of,
 };
+use tidewater_net::Network;
 use tidewater_protocol::{Encode, Era, Lane, MessageId, MessageName, Register, Sequence};
 use utoipa::ToSchema;
 
@@ -37,6 +39,9 @@ pub struct MessageReceipt {
     /// The `BatchWithProof` of the one message that was asked about, under the lane head in the receipt,
     /// in hex. It proves which bytes had this outcome. A lane's stream has none.
     pub excerpt: Option<String>,
+    /// If its ledger has revised its keys, the receipt with the proof of those keys, in hex. That file
+    /// verifies from genesis alone. Batches, streams and statuses leave it out.
+    pub file: Option<String>,
 }
 
 /// A message that failed on the destination: it used its sequence number and had no effect.
@@ -125,6 +130,7 @@ impl MessageReceipt {
             burned: applied.burned.iter().map(burned).collect(),
             receipt: const_hex::encode(receipt.to_bytes()),
             excerpt: None,
+            file: None,
         })
     }
 
@@ -161,6 +167,9 @@ pub struct TransactionReceipt {
     pub reason: Option<String>,
     /// The `Receipt` that proves all this, in hex.
     receipt: String,
+    /// If its ledger has revised its keys, the receipt with the proof of those keys, in hex. That file
+    /// verifies from genesis alone. Batches, streams and statuses leave it out.
+    pub file: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -223,6 +232,17 @@ impl TransactionReceipt {
             created,
             reason,
             receipt: const_hex::encode(receipt.to_bytes()),
+            file: None,
         })
     }
+}
+
+/// The file of `receipt` with the proof of the keys that signed it, in hex, unless those are its ledger's first.
+pub fn file_with_keys(receipt: &Receipt, network: &Network) -> Option<String> {
+    let (network, ledger) = (network.latest(), receipt.signed_header.header.ledger);
+    (network.genesis().ring.number(ledger) > 0).then_some(())?;
+    let roots = anchored_genesis(&network);
+    let revision = receipt.signed_header.verify_since(&roots, 0).ok()?.revision();
+    let file = network.proof_file(receipt.clone(), &roots.at_revision(ledger, revision), &[ledger]);
+    (!file.keys.is_empty()).then(|| const_hex::encode(file.to_bytes()))
 }

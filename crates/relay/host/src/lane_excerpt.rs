@@ -36,13 +36,12 @@ pub struct ExcerptEvent {
 canonical!(struct ExcerptEvent { index, salt, event, path });
 
 impl LaneExcerpt {
-    /// Whether `event` applies messages from `source`, or makes claims of its lost transfers.
+    /// Whether `event` applies messages from `source`, adopts its recovery, or makes claims of its lost transfers.
     pub fn takes<T>(source: LedgerId, event: &Event<T>) -> bool {
         match event {
             Event::Applied(applied) => applied.source == source,
-            Event::LimitsChanged { source: of, change: LimitChange::ClaimLost(_), .. } => {
-                *of == source
-            }
+            Event::LimitsChanged { source: of, change: LimitChange::ClaimLost(_), .. }
+            | Event::Adopted { source: of, .. } => *of == source,
             _ => false,
         }
     }

@@ -14,23 +14,25 @@ from collections.abc import Callable, Iterator
 from contextlib import closing
 from dataclasses import dataclass, replace
 from decimal import Decimal
+from functools import partial
 from typing import Any, ClassVar, Self, TypeVar
 from urllib.parse import quote
 from weakref import WeakSet
 
+from .adoptions import ProvedAdoption
 from .body import Body
 from .committee_change import follow_changes, read_changes
 from .delivery import Message, MessageId
-from .encoding import decode, encode
+from .encoding import U64_MAX, decode, encode
 from .errors import Displaced, Invalid, NonceTaken, NotSent, TooOldToSettle, Undecided, Unreplaced
 from .evidence import VerifiedEvidence, read_evidence_file
 from .fate import AtSource, fate
 from .gateway import PAUSE_S, Gateway, Problem, TooOld, hexadecimal
 from .genesis import Genesis
-from .header import Header, SignedHeader
+from .header import Header, Header2, SignedHeader
 from .keys import Key
-from .outcome import BatchWithProof, BoundReceipt, OutcomeProof, read_proof_file
-from .receipt import REASONS, Accepted, Applied, Executed, Receipt, Verdict
+from .outcome import BatchWithProof, BoundReceipt, OutcomeProof, Settled, read_proof_file
+from .receipt import REASONS, Accepted, Applied, Executed, Receipt, ReceiptFile, Verdict
 from .status import Status
 from .transaction import Account, Action, Call, Notice, Order, Send, Transaction, Transfer
 from .tree import Consistency, verify_consistency
@@ -117,6 +119,7 @@ class Client:
         self._never_sent: WeakSet[Transaction] = WeakSet()
         self._newest_seen: dict[int, Header] = {}
         self._last_before_era: dict[tuple[int, int], Header] = {}
+        self._adoptions: dict[tuple[int, int, int, int], ProvedAdoption] = {}
         Client._instances.add(self)
 
     @staticmethod
@@ -219,6 +222,17 @@ class Client:
         """
         return self._settle(transaction)[0]
 
+    def receipt_file(self, transaction: Transaction) -> bytes:
+        """The `receipt` as a file, with the proof of its keys if its ledger has revised them."""
+        receipt = self.receipt(transaction)
+        answer = self._gateway.ask(f"/v1/transactions/{transaction.id()}")
+        if answer.get("file") is None:
+            return encode(receipt)
+        data = hexadecimal(answer, "file")
+        entry = decode(ReceiptFile, data).verify(self.genesis.with_first_keys(), transaction.ledger)
+        require(entry == receipt.entry, "WrongEntry", "a receipt for something else")
+        return data
+
     def _settle(self, transaction: Transaction) -> tuple[Receipt, Executed]:
         asked_ms = _now_ms()
         with self._nonce_lock:
@@ -315,7 +329,7 @@ class Client:
         """
         if not isinstance(message, Message):
             name = self._name(message)
-            applied, outcome = self._applied(name)
+            applied, outcome = self._applied(name, must_be_current=True)
             require(applied.id.era <= name.era, "WrongMessage", applied.id)
             return outcome
         applied, outcome = self._applied(message.id, any_bytes="true")
@@ -327,7 +341,7 @@ class Client:
             applied, outcome = self._applied(message.id)
             if applied != message:
                 # Only the source can tell whether it has a recovery that reopens the number.
-                applied, outcome = self._applied(message.id, confirmed="true")
+                applied, outcome = self._applied(message.id, must_be_current=True, confirmed="true")
             is_ours = applied == message or _says_the_same(applied, message)
         except Problem as problem:
             if problem.kind != "displaced":
@@ -342,7 +356,10 @@ class Client:
         detail = f"a restore has lost {message.id}, which does not mean that it had no effect"
         raise Problem({"type": "/problems/number-reused", "detail": detail})
 
-    def _applied(self, name: MessageId, **query: str) -> tuple[Message, Outcome]:
+    def _applied(
+        self, name: MessageId, *, must_be_current: bool = False, **query: str
+    ) -> tuple[Message, Outcome]:
+        """A receipt that an adoption has replaced is still true of its own bytes."""
         path, since_ms = f"/v1/messages/{name}/receipt", _now_ms() - ERA_TTL_MS
         # At least one poll must end within the patience, so that its "not yet" is heard.
         wait_ms = min(10_000, int(self._patience_s * 1000 / 3))
@@ -356,6 +373,8 @@ class Client:
         # A receipt from before the adoption of the id's era is of a message that a restore lost.
         adopted = receipt.signed_header.header.row(name.source).adopted
         require(adopted >= name.era, "OtherEra", f"a receipt from before era {name.era}")
+        if must_be_current:
+            self._require_current(receipt.signed_header.header, name, adopted, since_ms)
         return applied, replace(outcome, message=applied.id)
 
     def follow(
@@ -392,6 +411,9 @@ class Client:
         proof = self._proof(message)
         for receipt in proof.receipts:
             self._require_block_kept(receipt.signed_header.header, since_ms)
+        if isinstance(proof.shown, Settled) and not isinstance(message, Message):
+            header = proof.shown.receipt.signed_header.header
+            self._require_current(header, self._name(message), proof.source_era(), since_ms)
         return proof
 
     def _proof(self, message: Message | MessageId | str) -> OutcomeProof:
@@ -411,10 +433,20 @@ class Client:
         return decode(Body, self._proof(message).shown.message().body)
 
     def convictions(self) -> Iterator[VerifiedEvidence]:
-        """The recorded evidence. Ends in `TimeoutError` if a ledger's cannot be read in full."""
+        """The recorded evidence. Ends in `TimeoutError` if a ledger's cannot be read in full.
+
+        What names no validator and needs a retired key is left out: a thief could have made it.
+        """
         for item in self._gateway.pages("/v1/evidence"):
             evidence = read_evidence_file(hexadecimal(item, "evidence"))
-            yield evidence.verify(self.genesis.with_first_keys())
+            verified = evidence.verify(self.genesis.with_first_keys())
+            if not verified.signers:
+                self.discover()
+                try:
+                    evidence.verify(self.genesis)
+                except VerifyError:
+                    continue
+            yield verified
 
     def faucet(self, ledger: int | str, key: Key) -> Account:
         """A funded account on a local network. Its number is the gateway's word."""
@@ -506,6 +538,39 @@ class Client:
         is_kept = last.era == header.era and header.height <= last.height
         require(is_kept, "OtherEra", "a receipt of a block that a restore has lost")
 
+    def _require_current(
+        self, header: Header, name: MessageId, adopted: int, since_ms: int
+    ) -> None:
+        """Requires proof that no adoption has replaced the receipt of `name` under `header`."""
+        is_current = name.sequence < self._first_reopened(header, name.source, adopted, since_ms)
+        require(is_current, "OtherEra", "a receipt of a number that an adoption has reopened")
+
+    def _first_reopened(self, header: Header, source: int, adopted: int, since_ms: int) -> int:
+        """The lowest number from `source` that was reopened after its era `adopted`, if any.
+
+        The caller has shown the block of `header` to be kept, and so has seen a fresh header.
+        """
+        destination, is_chain = header.ledger, self.genesis.ledgers[header.ledger].is_evm
+        self._note(header)
+        newest = self._newest_seen[destination]
+        if isinstance(newest, Header2) and all(it.peer != source for it in newest.opened or ()):
+            # The header in a proof file has no rows.
+            newest = self._newest(destination)[0]
+            require(is_chain or newest.time_ms >= since_ms, "OtherEra", "an old header")
+        era, lowest = newest.row(source).adopted, U64_MAX
+        while era > adopted:
+            key = destination, newest.era, source, era
+            if key not in self._adoptions:
+                path = f"/v1/ledgers/{destination}/header"
+                answer = self._gateway.ask(path, adoption=f"{source}@{era}")
+                lane = {"source": source, "destination": destination, "era": era}
+                proved = self._under_current_keys(partial(ProvedAdoption.verify, answer, **lane))
+                self._require_block_kept(proved.header, since_ms)
+                self._adoptions[key] = proved
+            lowest = min(lowest, self._adoptions[key].reopened_from)
+            era = self._adoptions[key].previous_era
+        return lowest
+
     def _last_before(self, ledger: int, era: int) -> Header:
         """The verified header from which `era` went on."""
         if (ledger, era) not in self._last_before_era:
@@ -574,7 +639,11 @@ class Client:
             detail = "a recovery may have reused this lane's numbers"
             raise Problem({"type": "/problems/recovered", "detail": detail})
         self._require_block_kept(header, since_ms)
+        reopened = U64_MAX
+        if eras:
+            reopened = self._first_reopened(header, first.source, adopted, since_ms)
         for sequence in range(first.sequence, entry.sequences.end):
+            require(sequence < reopened, "OtherEra", "a receipt that an adoption has replaced")
             refused = refund = None
             if refusal := refusals.get(sequence):
                 refused = REASONS[refusal.reason]

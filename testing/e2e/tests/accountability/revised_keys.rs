@@ -85,6 +85,7 @@ fn one_ledgers_word_does_not_make_a_fork_of_what_retired_keys_have_signed() {
     revise(workspace);
     workspace.wait_for("evidence list", "/unchecked", json!([id]));
     assert_eq!(workspace.run("evidence list")["evidence"], json!([]));
+    assert_eq!(workspace.run("evidence list")["retired"][0]["effect"], "unchecked");
     eventually(|| workspace.attempt(&format!("evidence export {id} --out fork")).0);
     assert_eq!(workspace.run("evidence verify fork")["evidence"][0]["rests_on_retired_key"], true);
 }

@@ -73,7 +73,8 @@ pub async fn submit_batch(
         }));
     }
     drop(transactions);
-    let send = async |checked: HttpResult<Transaction>| gateway.send(caller, checked?).await;
+    let send =
+        async |checked: HttpResult<Transaction>| gateway.send_in_batch(caller, checked?).await;
     let results =
         join_all(checked.into_iter().map(send)).await.into_iter().map(|sent| match sent {
             Ok(receipt) => BatchResult { receipt: Some(receipt), problem: None },

@@ -24,7 +24,7 @@ use super::{
     shared_lookup::SharedLookup,
     weak_map::WeakMap,
 };
-use crate::{MessageReceipt, Status, observer::applied};
+use crate::{MessageReceipt, Status, observer::applied, receipts::file_with_keys};
 
 /// The interval at which a waiting request polls the ledger.
 pub const POLL: Duration = Duration::from_millis(25);
@@ -117,7 +117,9 @@ impl Gateway {
         check: SourceCheck,
     ) -> Result<MessageReceipt, Error> {
         let bound = self.observer.resolver().receipt(name, check).await?;
-        MessageReceipt::bound(&bound).ok_or_else(stray_receipt)
+        let mut shown = MessageReceipt::bound(&bound).ok_or_else(stray_receipt)?;
+        shown.file = file_with_keys(&bound.receipt, &self.observer.network);
+        Ok(shown)
     }
 
     /// The receipts from the one that covers a number on, for a reader of the whole lane.

@@ -107,6 +107,10 @@ pub struct NewestHeader {
     first_of_era: Option<String>,
     /// That header's parent, in hex.
     last_before_era: Option<String>,
+    /// If it was asked for, the `Receipt` of the given adoption, in hex.
+    adoption: Option<String>,
+    /// The parent of that receipt's header, in hex, if the ledger has kept it.
+    before_adoption: Option<String>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -118,6 +122,10 @@ pub struct EarlierHead {
     /// An era. The headers between which it began show which earlier blocks the ledger has kept.
     #[param(value_type = Option<u64>, minimum = 1)]
     start_of: Option<NonZeroU64>,
+    /// A source's number and one of its eras, as `SOURCE@ERA`. The receipt of that era's adoption shows
+    /// from which number on the lane's earlier receipts were replaced.
+    #[param(pattern = "^[0-9]+@[0-9]+$")]
+    adoption: Option<String>,
 }
 
 /// A ledger's newest header. Its era tells a current receipt from one of a history that was lost.
@@ -130,7 +138,7 @@ pub struct EarlierHead {
 pub async fn header(
     Extension(gateway): Shared,
     Path(path): Path<LedgerPath>,
-    Query(EarlierHead { extending, start_of }): Query<EarlierHead>,
+    Query(EarlierHead { extending, start_of, adoption }): Query<EarlierHead>,
 ) -> HttpResult<Json<NewestHeader>> {
     let ledger = gateway.observer.network.register().parse_ledger(&path.ledger)?;
     let newest = gateway.observer.client.newest(ledger).await?;
@@ -153,9 +161,27 @@ pub async fn header(
         let headers = chain.era_boundary(newest.header(), Era(era.get())).await?;
         boundary = headers.map(|it| Some(hex::encode(it.proof().to_bytes())));
     }
+    let (mut adopted, mut before_adoption) = (None, None);
+    if let Some(text) = adoption {
+        let numbers = text.split_once('@').and_then(|it| it.0.parse().ok().zip(it.1.parse().ok()));
+        let (source, era) = numbers
+            .ok_or_else(|| ProblemKind::Malformed.because("`adoption` is not SOURCE@ERA"))?;
+        let lane = Lane { source: LedgerId(source), destination: ledger };
+        let chain = &gateway.observer.ledger(ledger)?.chain;
+        let (receipt, parent) = chain.adoption(newest.header(), lane, Era(era)).await?;
+        adopted = Some(hex::encode(receipt.to_bytes()));
+        before_adoption = parent.map(|it| hex::encode(it.proof().to_bytes()));
+    }
     let (header, [last_before_era, first_of_era]) =
         (hex::encode(newest.proof().to_bytes()), boundary);
-    Ok(Json(NewestHeader { header, consistency, first_of_era, last_before_era }))
+    Ok(Json(NewestHeader {
+        header,
+        consistency,
+        first_of_era,
+        last_before_era,
+        adoption: adopted,
+        before_adoption,
+    }))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -204,6 +230,9 @@ pub struct EvidencePage {
     silent: Vec<u16>,
     /// The ids of the pieces that a ledger holds, and that could not be confirmed.
     unchecked: Vec<String>,
+    /// Those of them that rest on a retired key and name no validator, with their files and key proofs.
+    /// Whoever holds that key could have made them. Only the first page has them.
+    retired: Vec<EvidenceSummary>,
 }
 
 /// The evidence on the ledgers' records, in the order of its ids. A piece may come more than once.
@@ -220,7 +249,8 @@ pub async fn evidence(
     let items = cursors.iter().map(Digest::to_string).zip(summaries.into_iter().cloned());
     let silent = record.silent.iter().map(|ledger| ledger.0).collect();
     let unchecked = record.unchecked.keys().map(Digest::to_string).collect();
-    Ok(Json(EvidencePage { page: paging.page(items.skip(read))?, silent, unchecked }))
+    let retired = if after.is_none() { record.retired.clone() } else { Vec::new() };
+    Ok(Json(EvidencePage { page: paging.page(items.skip(read))?, silent, unchecked, retired }))
 }
 
 /// The cursor after each of `ids`, and how many of them the holder of `after` has read. A cursor is

@@ -5,8 +5,8 @@
 //! valid chain to the accused committee.
 //!
 //! Whoever holds retired keys can make evidence with them at any time, and a captured ledger can claim to
-//! have recorded it earlier. So such a piece is unchecked too, unless its source or two other ledgers hold it.
-//! One that names validators is always shown, since their own keys signed both statements.
+//! have recorded it earlier. So such a piece is unchecked too, whoever holds it, unless it names validators:
+//! their own keys signed both statements.
 
 use std::{
     collections::{BTreeMap, BTreeSet, btree_map::Entry},
@@ -42,9 +42,11 @@ pub struct RecordedEvidence {
     pub summaries: Vec<EvidenceSummary>,
     /// The ledgers that did not answer, or whose evidence could not all be checked.
     pub silent: Vec<LedgerId>,
-    /// The ids of the pieces that were not verified in time, have no valid chain, or rest on a retired key and
-    /// one ledger's word, each with a ledger that holds it. See [`Observer::check_evidence`].
+    /// The ids of the pieces that were not verified in time, have no valid chain, or are [`retired`](Self::retired),
+    /// each with a ledger that holds it. See [`Observer::check_evidence`].
     pub unchecked: BTreeMap<Digest, LedgerId>,
+    /// The valid pieces that rest on a retired key and name no validator. A thief could have made them.
+    pub retired: Vec<EvidenceSummary>,
 }
 
 /// The evidence that one ledger holds.
@@ -83,13 +85,10 @@ impl Observer {
                 }
             }
             record.unchecked.retain(|id, _| !places.contains_key(id));
-            let is_unconfirmed = |it: &mut EvidenceSummary| {
-                it.rests_on_retired_key
-                    && it.validators.is_empty()
-                    && matches!(it.held_by[..], [one] if Some(one) != it.source)
-            };
-            let unconfirmed = record.summaries.extract_if(.., is_unconfirmed);
-            record.unchecked.extend(unconfirmed.map(|it| (it.id, it.held_by[0])));
+            let is_unconfirmed =
+                |it: &mut EvidenceSummary| it.rests_on_retired_key && it.validators.is_empty();
+            record.retired = record.summaries.extract_if(.., is_unconfirmed).collect();
+            record.unchecked.extend(record.retired.iter().map(|it| (it.id, it.held_by[0])));
             Ok(Arc::new(record))
         };
         self.evidence.or(fetch).await

@@ -13,8 +13,9 @@ use std::{
 
 use parking_lot::Mutex;
 use tidewater_connector::{LedgerError, Source};
-use tidewater_ledger_client::Client;
-use tidewater_protocol::{Era, Header, Height, VerifiedHeader};
+use tidewater_ledger_client::{Client, Error};
+use tidewater_ledger_state::Receipt;
+use tidewater_protocol::{Era, Header, Height, Lane, VerifiedHeader};
 use tokio::sync::OnceCell;
 
 /// The most headers of one ledger, and the least.
@@ -137,6 +138,31 @@ impl HeaderCache {
             return Err(LedgerError::Unavailable(format!("the start of era {era} was not found")));
         }
         Ok([last, first])
+    }
+
+    /// Returns the receipt by which this ledger adopted `era` of the source of `lane`, and that block's
+    /// parent if it is kept.
+    pub async fn adoption(
+        &self,
+        tip: &Header,
+        lane: Lane,
+        era: Era,
+    ) -> Result<(Receipt, Option<VerifiedHeader>), Error> {
+        self.on_tip(tip);
+        let has_adopted = |it: &Header| it.adopted.get(lane.source.index()) >= Some(&era);
+        let first = self.first(&Arc::new(tip.clone()), has_adopted).await;
+        let height = first.filter(|_| era > Era(0)).ok_or(LedgerError::NotYet)?.height;
+        let parent = match self.source.header_at(Height(height.0.saturating_sub(1).max(1))).await {
+            Err(LedgerError::Pruned) => None,
+            parent => Some(parent?),
+        };
+        if height > Height(1) && parent.as_ref().is_some_and(|it| has_adopted(it.header())) {
+            self.headers.lock().clear();
+            return Err(
+                LedgerError::Unavailable("the adoption's block was not found".into()).into()
+            );
+        }
+        Ok((self.client.adoption_receipt(lane, era, height).await?, parent))
     }
 
     /// Bounds an unfinished [`first`](Self::first): returns the newest cached header that fails

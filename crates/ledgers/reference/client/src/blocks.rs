@@ -291,6 +291,17 @@ pub async fn read_block(
     height: Height,
     source: Option<LedgerId>,
 ) -> Result<(FinalBlock, Vec<Delivery>), ReplicaError> {
+    let (shown, part) = read_block_or_excerpt(replicas, stub, height, source).await?;
+    Ok((shown, part.deliveries))
+}
+
+/// Like [`read_block`]. If only an excerpt was served, the result also has its events' proofs.
+pub async fn read_block_or_excerpt(
+    replicas: &Replicas,
+    stub: Stub,
+    height: Height,
+    source: Option<LedgerId>,
+) -> Result<(FinalBlock, LaneExcerpt), ReplicaError> {
     let (from_height, or_lane_from) = (height.0.max(1), source.map(|it| it.0.into()));
     let stub = stub.max_decoding_message_size(MAX_FRAME);
     let (header, events, items, excerpt) = if replicas.is_reference() {
@@ -317,7 +328,7 @@ pub async fn read_block(
         header.height == height || header.height > height && !replicas.is_reference();
     ReplicaError::unless(is_asked_for, "another block")?;
     if let Some((_, excerpt)) = excerpt {
-        return Ok((shown, LaneExcerpt::from_bytes(excerpt)?.deliveries));
+        return Ok((shown, LaneExcerpt::from_bytes(excerpt)?));
     }
     let deliveries: Vec<Delivery> = if replicas.is_reference() {
         let block = spawn_blocking(|| Block::with_keys_up_to(MAX_KEYS, items)).await;
@@ -331,7 +342,7 @@ pub async fn read_block(
     for delivery in &deliveries {
         delivery.batch.verify_under(&delivery.certificate.checkpoint)?;
     }
-    Ok((shown, deliveries))
+    Ok((shown, LaneExcerpt { events: Vec::new(), deliveries }))
 }
 
 /// Fails if the ledger refuses this key its blocks, or with a `source` even that lane's part of them.

@@ -13,6 +13,7 @@
 #![doc = include_str!("../examples/send_payment.rs")]
 //! ```
 
+mod adoption_receipt;
 mod backups;
 mod blocks;
 mod client;
