@@ -292,7 +292,9 @@ def frozen(net):
     with Client(net.url, reported_genesis(net.url)) as client:
         client.discover()
         try:
-            need(list(client.convictions()), "the evidence")
+            need(until(lambda: list(client.retired_evidence()), 120), "the evidence")
+            if list(client.convictions()):
+                yield "the Python client convicts on retired keys"
         except VerifyError as error:
             yield f"the Python client refuses the recorded fork: {error}"
 

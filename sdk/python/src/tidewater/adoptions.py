@@ -24,7 +24,7 @@ class ProvedAdoption:
 
     @staticmethod
     def verify(
-        answer: dict[str, Any], genesis: Genesis, source: int, destination: int, era: int
+        answer: dict[str, Any], source: int, destination: int, era: int, genesis: Genesis
     ) -> "ProvedAdoption":
         """Reads a gateway's `answer` to the question when `destination` adopted `era`."""
         receipt = decode(Receipt, hexadecimal(answer, "adoption"))

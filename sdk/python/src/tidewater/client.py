@@ -448,6 +448,12 @@ class Client:
                     continue
             yield verified
 
+    def retired_evidence(self) -> Iterator[VerifiedEvidence]:
+        """The valid evidence that `convictions` leaves out. It may be true, and convicts nobody."""
+        for item in self._gateway.ask("/v1/evidence", limit=1).get("retired", []):
+            evidence = read_evidence_file(hexadecimal(item, "evidence"))
+            yield evidence.verify(self.genesis.with_first_keys())
+
     def faucet(self, ledger: int | str, key: Key) -> Account:
         """A funded account on a local network. Its number is the gateway's word."""
         ledger = self.units.ledger(ledger)
@@ -563,8 +569,8 @@ class Client:
             if key not in self._adoptions:
                 path = f"/v1/ledgers/{destination}/header"
                 answer = self._gateway.ask(path, adoption=f"{source}@{era}")
-                lane = {"source": source, "destination": destination, "era": era}
-                proved = self._under_current_keys(partial(ProvedAdoption.verify, answer, **lane))
+                verify = partial(ProvedAdoption.verify, answer, source, destination, era)
+                proved = self._under_current_keys(verify)
                 self._require_block_kept(proved.header, since_ms)
                 self._adoptions[key] = proved
             lowest = min(lowest, self._adoptions[key].reopened_from)
