@@ -302,14 +302,8 @@ impl VoteAggregator {
     fn note_conflicts(&mut self, signer: ValidatorIndex, id: CheckpointId) {
         let Some(state) = self.validators.get_mut(&signer).filter(|it| !it.accused) else { return };
         for pair in self.buffer.conflicts_of(id, signer) {
-            if state.disputed.contains(&pair) {
-                continue;
-            } else if state.disputed.len() < MAX_DISPUTED {
+            if state.disputed.len() < MAX_DISPUTED && !state.disputed.contains(&pair) {
                 state.disputed.push_back(pair);
-            } else if state.paused_until.is_some() {
-                // It sends invalid pairs faster than they are checked. Votes that escape the check must
-                // have no effect, as if they had never been sent.
-                self.buffer.remove_all(signer);
             }
         }
         self.has_dispute |= state.has_open_dispute();
@@ -322,11 +316,19 @@ impl VoteAggregator {
             state.paused_until.take_if(|until| *until <= now);
         }
         let state = self.validators.values_mut().find(|it| it.has_open_dispute())?;
+        let may_have_overflowed = state.disputed.len() == MAX_DISPUTED;
         let (is_suspect, pair) = (state.suspect, state.disputed.pop_front()?);
         let invalid = pair.iter().find(|vote| !self.check_vote(vote));
         let state = self.validators.entry(pair[0].signer).or_default();
         if let Some(vote @ Vote { checkpoint, signer, .. }) = invalid {
             state.paused_until = Some(now + TIMERS.dispute_pause * self.ledgers as u32);
+            if may_have_overflowed {
+                // It sends invalid pairs faster than they are checked. Votes that escape the check are
+                // dropped, as if they had never been sent.
+                state.disputed.clear();
+                self.buffer.remove_all(*signer);
+                return None;
+            }
             state.disputed.retain(|other| !other.contains(vote));
             let id = (checkpoint.height, checkpoint.digest());
             // A valid vote may have taken its place since the pair was copied.

@@ -280,8 +280,9 @@ fn conflicting_votes_behind_a_flood_of_invalid_pairs_are_named_or_not_kept() {
         let checkpoint = next(&mut history);
         insert(&mut aggregator, &checkpoint, 0..1);
         insert(&mut aggregator, &falsify(&checkpoint), 0..1);
+        let is_named = named(&mut aggregator).len() == 1;
         let kept = aggregator.voters_at(checkpoint.height).count();
-        assert!(kept < 2 || named(&mut aggregator).len() == 1, "unnamed behind {decoys} decoys");
+        assert!(is_named || (decoys > 7 && kept == 0), "unnamed behind {decoys} decoys");
     }
 }
 
