@@ -16,7 +16,6 @@ source testing/tools.sh
 # A small network mostly waits, and uses less than a core.
 slots=$cores network_slots=$cores deadline_slots=$cores disk_slots=$((cores < 12 ? cores : 12))
 if has_many_cores; then network_slots=$((cores * 9 / 8)) deadline_slots=$((cores * 3 / 4)); fi
-network_slots=${NETWORK_SLOTS:-$network_slots}
 
 # Every test is a process of its own, in a session and a network namespace of its own.
 rust_tests() {
@@ -101,7 +100,9 @@ prefer_memory() {
 
 rust_networks() {
   prefer_memory
-  slots=$network_slots rust_tests --filterset "($networks) - ($deadline) - ($drain) - ($disk)"
+  # A disk carries fewer of them.
+  if has_many_cores && [[ ${TMPDIR:-} != /dev/shm/* ]]; then network_slots=$((cores * 5 / 8)); fi
+  slots=${NETWORK_SLOTS:-$network_slots} rust_tests --filterset "($networks) - ($deadline) - ($drain) - ($disk)"
 }
 # These share the machine's ports, so they run one after another.
 python_tests() {
