@@ -70,7 +70,8 @@ planted_bugs() {
   rm -rf "$target/ci/planted"
 }
 next_release() { altered_build next testing/next-release/build; }
-# Each builds in a folder of its own, so that no altered program can replace one under test.
+packages() { CARGO_INCREMENTAL=0 testing/when-idle testing/packages; }
+# An altered copy builds in a folder of its own, so that no altered program can replace one under test.
 # The folder begins with links to the built libraries, which the compiler never changes in place.
 altered_build() {
   local folder=$target/ci/$1
@@ -140,13 +141,13 @@ drain_tests() {
 need_disk
 begin
 KEEP_GOING=0 stage build
-if [ $# = 0 ]; then background next_release planted_bugs simulation; fi
+if [ $# = 0 ]; then background next_release planted_bugs simulation packages; fi
 stage pure_tests
 if [ $# = 0 ]; then
   stage network_tests
   await next_release
   stage disk_and_outside_tests
-  await planted_bugs simulation
+  await planted_bugs simulation packages
   stage deadline_tests
   stage drain_tests
 fi
