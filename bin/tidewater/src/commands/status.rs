@@ -58,11 +58,18 @@ fn explain_not_yet(words: String) -> impl FnOnce(Error) -> anyhow::Error {
     }
 }
 
-fn for_message(
-    Status {
-        message, stage, timeline, waiting, body, receipt, source_outcome, acknowledged, ..
-    }: &Status,
-) -> String {
+fn for_message(status: &Status) -> String {
+    let Status {
+        message,
+        stage,
+        timeline,
+        waiting,
+        body,
+        receipt,
+        source_outcome,
+        acknowledged,
+        ..
+    } = status;
     let mut lines = vec![headline(&format!("message {}", names::message(*message)), *stage)];
     lines.extend(match stage {
         Stage::Displaced => Some(format!(
@@ -86,6 +93,12 @@ fn for_message(
     lines.extend(
         body.iter().map(|body| format!("It is {}", describe_message(message.id, Some(body)))),
     );
+    if status.confirmed_by_source == Some(false) {
+        lines.push(format!(
+            "It is unconfirmed by its source: ledger {} does not show these bytes, so only the validators say that it sent them.",
+            names::ledger(message.id.lane.source)
+        ));
+    }
     lines.push(match source_outcome {
         Some(it) => {
             let outcome =

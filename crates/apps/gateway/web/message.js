@@ -38,6 +38,7 @@ export async function message(_, source, destination, number) {
     whyItWaits(status),
     stage === "displaced" && banner("bad", html("b", {}, "Displaced: "), "its destination applied another message under this number, so this one has had no effect."),
     stage === "pruned" && banner("warn", html("b", {}, "Too old to know: "), "its number was applied, and the record of the outcome has been pruned."),
+    status.confirmed_by_source === false && banner("warn", html("b", {}, "Unconfirmed by its source: "), "that ledger does not show these bytes, so only the validators say that it sent them."),
     reason && banner("bad", html("b", {}, "Refused: "), reason),
     html("div", { class: "pair" }, timeline(status, ["certified", "applied", "acknowledged"]), card("Contents", "", contents)),
     (receipt ?? status.source_outcome) && proofs(status),

@@ -44,6 +44,8 @@ class Status:
     stage: Stage
     timeline: tuple[Step, ...]
     waiting: Waiting | None
+    confirmed_by_source: bool | None = None
+    """False if only the validators say that its source sent the bytes that were applied."""
 
     @classmethod
     def of(cls, answer: dict[str, Any]) -> Self:
@@ -52,4 +54,5 @@ class Status:
             for step in answer["timeline"]
         )
         why = answer["waiting"]
-        return cls(answer["stage"], tuple(steps), why and Waiting(why["cause"], why["reason"]))
+        waiting = why and Waiting(why["cause"], why["reason"])
+        return cls(answer["stage"], tuple(steps), waiting, answer.get("confirmed_by_source"))

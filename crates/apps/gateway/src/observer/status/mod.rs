@@ -46,6 +46,9 @@ pub struct Status {
     pub body: Option<MessageBody>,
     /// The destination's receipt for the message.
     pub receipt: Option<MessageReceipt>,
+    /// Whether the source has shown that it sent the bytes in `receipt`. If it is silent or has pruned them,
+    /// they rest on the committee alone, and nothing would contradict a forgery. Null without a receipt.
+    pub confirmed_by_source: Option<bool>,
     /// The outcome as the source has learnt it. Null while the source cannot tell.
     pub source_outcome: Option<SourceOutcome>,
 }
@@ -97,6 +100,8 @@ impl Status {
         self.reach(Step { height, ..certified });
         self.reach(Step::at(outcome, header));
         self.receipt = MessageReceipt::bound(bound);
+        let is_shown = read.as_sent.as_ref() == Some(&bound.batch.messages);
+        self.confirmed_by_source = Some(is_shown || read.source_outcome.is_some());
         self.body =
             bound.batch.messages.iter().find_map(|(_, it)| MessageBody::parse(lane, it, register));
     }
@@ -176,6 +181,7 @@ impl Observer {
             waiting: waiting.filter(|it| !is_displaced || it.cause == Cause::Frozen),
             body: read.body.clone(),
             receipt: None,
+            confirmed_by_source: None,
             source_outcome: read.source_outcome.clone(),
         };
         let by_now = |stage, ledger| Step::by(stage, ledger, self.now_ms(ledger));

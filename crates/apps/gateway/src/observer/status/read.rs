@@ -30,6 +30,8 @@ pub struct Readings {
     pub inbound: Option<InboundLane>,
     /// The source's report on the reverse lane.
     pub reverse: Option<InboundLane>,
+    /// The message as its source has shown it.
+    pub as_sent: Option<MessageBatch>,
     pub body: Option<MessageBody>,
     /// The transaction that sent the message, and its arrival.
     pub submission: Option<(String, Step)>,
@@ -160,6 +162,7 @@ impl Observer {
             destination_age_ms: to.as_ref().map(LedgerSnapshot::block_age_ms),
             inbound: inbound.copied(),
             reverse: reverse.copied(),
+            as_sent,
             body,
             submission,
             certified_ms,
