@@ -12,7 +12,7 @@ use tidewater_net::NodeName;
 
 use crate::network_dir::NetworkDirArg;
 
-const EXAMPLE: &str = include_str!("../../../../packaging/topology.toml");
+const EXAMPLE: &str = include_str!("../../topology.toml");
 
 #[derive(clap::Args)]
 pub struct Args {
