@@ -1,0 +1,135 @@
+# test: a_network_of_2fe935e7_with_finished_restores_survives_a_killed_upgrade
+#   arguments: quiet
+"""Upgrades the network that `save_2fe935e7.py` describes, at the moment that the argument names.
+
+The upgrade is killed again and again. Afterwards every answer must be as it was, but for the three
+payments that waited, and the old proofs, the open claim and the old backup must still be of use.
+"""
+
+import itertools
+import json
+import os
+import shutil
+import signal
+import struct
+import sys
+from decimal import Decimal
+from functools import partial
+from pathlib import Path
+
+import answers
+from fixture import Network, Server, execute, expect, main, need, within
+
+HERE, MOMENT = Path(__file__).resolve().parent, sys.argv[1]
+sys.path.append(str(HERE.parent / "governors"))
+from reseal import reseal  # noqa: E402
+
+ROLES = """
+create role tidewater_sender; create role tidewater_agent; create role tidewater_app;
+create role ledger_agent login in role tidewater_agent; create role ledger_app in role tidewater_app
+"""
+
+
+def unpack(net, server):
+    """frankfurt's database becomes one of its owner's own."""
+    execute("tar", "-xJf", HERE / "network_of_2fe935e7.tar.xz", "-C", net.root, MOMENT)
+    (net.root / MOMENT).rename(net.dir)
+    server.sql(ROLES, "postgres")
+    server.tool(
+        "psql", "-qv", "ON_ERROR_STOP=1", "-f", net.dir / "dump.sql", server.url("postgres")
+    )
+    (net.host / "keys/ledger-1-0.url").write_text(server.url("ledger_agent"))
+    reseal(net.host)
+    reseal_last_signed(net.host / "ledger-1-0.last-signed")
+
+
+def reseal_last_signed(file):
+    """Each of its four slots ends with the file's inode and birth time, which no archive keeps."""
+    born_ns = int("".join(filter(str.isdigit, execute("stat", "--format=%.9W", file).stdout)))
+    stamp, slot = struct.pack(">QQ", file.stat().st_ino, born_ns), file.stat().st_size // 4
+    with open(file, "r+b") as slots:
+        for index in range(1, 5):
+            slots.seek(index * slot - len(stamp))
+            slots.write(stamp)
+
+
+def upgrade_under_kills(net):
+    library = net.root / "kill.so"
+    execute("cc", "-shared", "-fPIC", "-o", library, HERE.parent / "governors/kill_at_sync.c")
+    for kills in itertools.count():
+        killer = {"LD_PRELOAD": str(library), "KILL_AT_SYNC": str(1 + kills**2)}
+        done = net.run("upgrade", check=False, env=os.environ | killer)
+        if done.code != -signal.SIGKILL:
+            return expect(done.code == 0, f"the upgrade is refused: {done.text}")
+
+
+def compare(net, server):
+    saved = json.loads((net.dir / "answers.json").read_text())
+    messages = [it.removeprefix("status ") for it in saved if it.startswith("status ")]
+    sends, received, balances = answers.QUERIES
+    for account, change in (("london/6", -90), ("london/7", 2)):
+        money = saved[f"balance {account}"]
+        money["EUR"] = str(Decimal(money["EUR"]) + change)
+
+    def differences():
+        now = answers.read(net, server, messages)
+        rows = {it: (set(saved[it].split()), set(now[it].split())) for it in answers.QUERIES}
+        gone, new = ({it: rows[it][n] - rows[it][1 - n] for it in rows} for n in (0, 1))
+        found = {
+            it: (saved[it], now[it]) for it in saved if it not in rows and saved[it] != now[it]
+        }
+        if gone[sends] or [it.split("|")[2] for it in new[sends]] != ["delivered"]:
+            found["sends"] = gone[sends], new[sends]
+        arrived = sorted(it.split("|", 2)[2] for it in new[received])
+        if gone[received] or arrived != ["6|90.00", "nobody|4.00"]:
+            found["received"] = gone[received], new[received]
+        before, after = (dict(it.rsplit("|", 1) for it in rows) for rows in rows[balances])
+        moved = {
+            it: Decimal(after.get(it, 0)) - Decimal(before.get(it, 0)) for it in before | after
+        }
+        if {it: by for it, by in moved.items() if by and it[0].isdigit()} != {
+            "0|EUR": -2,
+            "6|EUR": 90,
+        }:
+            found["books"] = gone[balances], new[balances]
+        return found
+
+    expect(within(120, lambda: not differences()), f"answers have changed: {differences()}")
+    return saved
+
+
+def is_applied(net, message):
+    return net.json("status", message, check=False).get("stage") == "applied"
+
+
+def check():
+    net, server = Network(), Server()
+    unpack(net, server)
+    upgrade_under_kills(net)
+    net.run("postgres", "install", "--database", server.url(), "--checked")
+    net.up()
+    saved = compare(net, server)
+    for proof in need(list(net.dir.glob("*.proof")), "the archive has no proofs"):
+        expect(net.run("verify", proof, check=False).code == 0, f"{proof.name} does not verify")
+
+    [(claim, _, amount)] = saved["claims"]
+    before = net.balance("london/10")
+    keys = ["--key", net.key(0, 0), "--key", net.key(0, 1)]
+    net.run("limits", "pay-out", "frankfurt/london", "--claim", claim, "--to", 10, *keys)
+    expect(net.balance("london/10") == before + Decimal(amount), "the open claim paid another sum")
+
+    repeat = "select tidewater.pay('paid', '0', 'london', '2', 'EUR', 1, 'paid')"
+    first = server.sql("select id from tidewater.sends where key = 'paid'")
+    expect(server.sql(repeat) == first, "an old key has been forgotten")
+    for to in ("frankfurt/11", "madrid/11"):
+        message = net.pay("london/11", to, 1)
+        expect(within(120, partial(is_applied, net, message)), f"{message} is not applied")
+
+    net.down()
+    for data in (net.host / "mirror", *net.host.glob("data/ledger-0-?")):
+        shutil.rmtree(data)
+    done = net.run("restore", net.dir / "backup", check=False)
+    expect(done.code == 0, f"the backup of 2fe935e7 is refused: {done.text}")
+
+
+main(check)
