@@ -6,6 +6,6 @@
 
 **Fix.** It takes any cursor, since cursors are opaque.
 
-**Tests.** In `testing/regressions`, `api/api_8_explorer_later_notices.py`, and the browser's `an_accounts_later_notices_are_a_link_away`.
+**Tests.** The browser's `an_accounts_later_notices_are_a_link_away`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It is charged by the thread's processor time.
 
-**Test.** None fails without the fix: `core_5_pause_is_charged_fourfold.py` no longer hits the window of a few milliseconds, and is not declared.
+**Test.** None fails without the fix, since a script cannot hit the window of a few milliseconds.
 
 **Cost, and what remains.** The pauses between a relayer's confirmations, readings of evidence and pages of its scan are still multiples of wall time, since they measure a ledger's slowness.

@@ -8,6 +8,6 @@
 
 **Fix.** A batch that fails keeps one return for each of at most 64 accounts, and postpones the others at once. A return gives way to a message. `Poll` reports a return that is due, so the next step follows within a checkpoint interval.
 
-**Tests.** `returns_that_fail_only_together_take_few_calls_and_hold_up_no_message_or_other_return`, and `testing/regressions/database/many_returns.py` in both of its modes.
+**Tests.** `returns_that_fail_only_together_take_few_calls_and_hold_up_no_message_or_other_return`.
 
 **Cost.** One bad message postpones the further returns of its step, which then follow 64 at a time. With such a function, an account that is paid in every step gets its returns only once that stops.

@@ -6,6 +6,6 @@
 
 **Fix.** The scrubber compares each range that it has verified with the mirror. A difference counts only once the writes in progress have ended, so a slow mirror is not called damaged. The replica then stops, as for damage to its store, and its next start repairs the copy.
 
-**Tests.** `a_mirrors_damage_is_noticed_while_the_store_is_intact`, and by hand `store_4_mirror_is_never_scrubbed.py`.
+**Tests.** `a_mirrors_damage_is_noticed_while_the_store_is_intact`.
 
 **Cost.** The mirror's disk is read as much as the store's. A snapshot's certificate in the mirror is still checked only by a start.

@@ -6,6 +6,6 @@
 
 **Fix.** A replica asks again every 500 ms until it has had the validators' time once.
 
-**Tests.** `a_replica_that_joined_without_the_validators_learns_their_time_as_soon_as_they_return`, in simulated time. `plain/time_after_the_heal.py` is the case that showed it. It measures a time, so it is run by hand.
+**Tests.** `a_replica_that_joined_without_the_validators_learns_their_time_as_soon_as_they_return`, in simulated time.
 
 **Cost.** Two connection attempts a second to each silent validator, while fewer than 2f + 1 have answered. While a ledger's time lags, a deadline is still judged by that time, and not by the wall clock.

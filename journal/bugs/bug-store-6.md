@@ -8,6 +8,6 @@
 
 **Fix.** A segment of history also ends when its blocks reach a new segment of the block log. The same load then peaked at 138 MB.
 
-**Test.** `large_blocks_are_pruned_although_their_history_is_small`. `store_6_blocks_exceed_keep_bytes.py` is run by hand, since its bound depends on the timing of snapshots.
+**Test.** `large_blocks_are_pruned_although_their_history_is_small`.
 
 **Cost, and what remains.** At most one more segment of history for each 32 MiB of blocks.

@@ -7,6 +7,6 @@
 **Fix.** The scrubber also looks up each kept page as a reader does, which checks the page's number. It looks up the page after a file's last offset too, which shows a file that was cut short.
 `backup` runs the same scrubber, and [finds every kept page](bug-store-2.md).
 
-**Test.** `the_scrubber_finds_offsets_that_are_zeroed_or_cut_short`. `testing/regressions/store/store_7_scrubber_misses_damage.py` is run by hand.
+**Test.** `the_scrubber_finds_offsets_that_are_zeroed_or_cut_short`.
 
 **Cost.** A pass reads each page's header once more.

@@ -6,6 +6,6 @@
 
 **Fix.** A pass covers the files that existed when it began.
 
-**Test.** `files_that_are_written_during_a_pass_of_the_scrubber_wait_for_the_next`. The script `store_9_scrubber_never_ends_a_pass.py` takes minutes, and is run by hand.
+**Test.** `files_that_are_written_during_a_pass_of_the_scrubber_wait_for_the_next`.
 
 **Cost.** None. Under such a load, a file may still be pruned before a pass reaches it.

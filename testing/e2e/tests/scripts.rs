@@ -33,7 +33,7 @@ fn main() -> ExitCode {
         assert!(pair[0].name != pair[1].name, "{} is declared twice", pair[0].name);
     }
     let trials = tests.into_iter().map(|it| {
-        let is_skipped = it.needs_mounts && !may_mount();
+        let is_skipped = it.name.starts_with("soak::") || (it.needs_mounts && !may_mount());
         Trial::test(it.name.clone(), move || it.check()).with_ignored_flag(is_skipped)
     });
     libtest_mimic::run(&Arguments::from_args(), trials.collect()).exit_code()
@@ -53,15 +53,19 @@ fn entries(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     folder.read_dir().unwrap().map(|it| it.unwrap().path())
 }
 
-/// Reads each line `# test: NAME`, and the lines `#   KEY: VALUE` directly below it.
+/// Reads each line `# test: NAME` or `# soak: NAME`, and the lines `#   KEY: VALUE` directly below it.
 fn declared_in(script: &Path) -> Vec<Test> {
     let text = std::fs::read_to_string(script).unwrap();
     let (mut lines, mut tests) = (text.lines().peekable(), Vec::new());
     while let Some(line) = lines.next() {
-        let Some(name) = line.strip_prefix("# test: ") else { continue };
+        let name = match line.split_once(": ") {
+            Some(("# test", name)) => name.to_owned(),
+            Some(("# soak", name)) => format!("soak::{name}"),
+            _ => continue,
+        };
         let is_a_name = name.chars().all(|it| it.is_ascii_alphanumeric() || "_:".contains(it));
         assert!(is_a_name, "{}: `{name}` cannot be a test's name", script.display());
-        let mut test = Test { name: name.into(), script: script.into(), ..Test::default() };
+        let mut test = Test { name, script: script.into(), ..Test::default() };
         while let Some(line) = lines.next_if(|it| it.starts_with("#   ")) {
             match line[1..].trim().split_once(": ") {
                 Some(("arguments", words)) => test.arguments = words.into(),

@@ -1,3 +1,4 @@
+# soak: upgrade::after_a_backlog
 """A network that 3dea7f5b ($TIDEWATER_OLD_BIN) made is stopped in good order and upgraded.
 
 `pause`: before that, under load, governors pause a lane for 11 s and resume it.

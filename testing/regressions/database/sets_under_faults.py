@@ -1,3 +1,4 @@
+# soak: repeated_sets_of_payments_are_made_once_under_faults
 """P128 to P130, among others: clients repeat parts of each other's sets while agents, databases
 and the relayer are killed, and each owner prunes all that its listener has read.
 

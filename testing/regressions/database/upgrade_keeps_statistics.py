@@ -1,3 +1,4 @@
+# soak: upgrade::shows_no_application_the_statistics
 """clients-44: after an upgrade, an application reads others' references and recipients from a plain EXPLAIN.
 
 $TIDEWATER_OLD_BIN is the release 3dea7f5b. With --control the new release makes the network.

@@ -1,3 +1,4 @@
+# soak: batches_with_repeats_and_junk_pay_once_while_replicas_fail
 """P156: batches with repeats, rivals for a nonce, bad signatures and junk, while replicas fail."""
 
 import collections

@@ -1,3 +1,4 @@
+# soak: a_forgery_during_a_drain_is_convicted
 """P5, P64 and P137: a backlog drains into frankfurt under load. One of its replicas and
 the relayer are killed, and a quorum's keys then forge for every source."""
 

@@ -1,3 +1,4 @@
+# soak: full_queues_lose_nothing_in_an_outage
 """P60, P124, P131 and P132: lanes fill a share of disk, or a window that always binds, during an
 outage under recorded load. Their sources crash meanwhile, and the destination again in the drain.
 

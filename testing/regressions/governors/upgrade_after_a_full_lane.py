@@ -1,3 +1,4 @@
+# soak: upgrade::after_a_full_lane
 """A ledger whose contract found its lane full under the previous release starts under this one. $TIDEWATER_OLD_BIN is that release.
 --control: the lane has room."""
 import time

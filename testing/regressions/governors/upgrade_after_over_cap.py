@@ -1,3 +1,4 @@
+# soak: upgrade::after_a_payment_over_its_cap
 """A ledger that refused a payment as OverCap under the previous release, while a transfer was in flight, starts under this one.
 $TIDEWATER_OLD_BIN is that release. --control: the earlier transfer has its outcome first."""
 import time

@@ -1,3 +1,4 @@
+# soak: upgrade::amid_a_change_of_committee
 """`tidewater upgrade` refuses a network whose change of committee is unfinished, or the network finishes it afterwards.
 The validators have decided a contested change, and the relayer is stopped before any ledger has it.
 --control: the relayer carries the change before the upgrade. --plain: the change is not contested."""

@@ -1,3 +1,4 @@
+# soak: upgrade::by_the_changelog
 """Upgrades a network of $TIDEWATER_OLD_BIN by the steps of the changelog's "Upgrading", and compares it before and after.
 
 london is a reference ledger and frankfurt a database. They have made payments and refusals, changed their committee in a contested

@@ -1,3 +1,4 @@
+# soak: upgrade::of_a_network_that_was_stopped_under_load
 """Upgrades a network of 5a7d5a61 that was stopped under load, and restores that release's backup.
 
 Each replica of london has a mirror. frankfurt and new-york are databases, and the lane between them

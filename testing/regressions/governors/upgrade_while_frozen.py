@@ -1,3 +1,4 @@
+# soak: upgrade::of_a_frozen_network
 """P66, P68, P70 and P115: a quorum forges under 488b43de, and the frozen network is upgraded.
 
 It is then recovered, and switches to rules 2. With `switch-first` it switches while frozen.

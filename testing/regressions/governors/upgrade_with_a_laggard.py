@@ -1,3 +1,4 @@
+# soak: upgrade::with_a_replica_that_was_down
 """Replicas that were upgraded together compute the same blocks, although one of them had been down. $TIDEWATER_OLD_BIN is that release.
 --control: no replica is down."""
 import os, re, time, urllib.request

@@ -1,3 +1,4 @@
+# soak: upgrade::names_an_owners_object_in_its_way
 """`upgrade --check` must fail if the database's schema cannot be upgraded, since step 5 leaves no way back.
 
 London's owner has a function with an SQL body that calls `tidewater.send`. An argument picks another of OBJECTS, and `--control` has none.

@@ -1,3 +1,4 @@
+# soak: upgrade::of_the_first_releases_logs
 """power-12. A network that $TIDEWATER_OLD_BIN (3dea7f5b) made is stopped in good order, and this release upgrades and resumes it. CONTROL=1 resumes it with the old one."""
 
 from lab import *

@@ -1,3 +1,4 @@
+# soak: upgrade::survives_a_power_cut_at_any_step
 """P12: the power fails at each file that `tidewater upgrade` replaces, and just after its end.
 
 It needs the program of 488b43de in TIDEWATER_OLD_BIN. An interrupted upgrade is repeated.

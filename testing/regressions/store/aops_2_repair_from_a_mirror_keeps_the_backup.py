@@ -1,3 +1,4 @@
+# soak: a_repair_from_a_damaged_mirror_leaves_no_gap
 """london's store is lost, and its mirror has a damaged block that the backup has. The mirror's
 snapshot is so far ahead that the repair skips to it. The repair must leave no gap.
 

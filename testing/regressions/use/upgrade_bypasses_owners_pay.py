@@ -1,3 +1,4 @@
+# soak: upgrade::opens_no_way_to_pay_that_the_owner_had_closed
 """The upgrade from 5a7d5a61 must give applications no way to pay that the owner had closed.
 
 Needs TIDEWATER_OLD_BIN. By default the owner has replaced the example's `ledger.pay` with one of
