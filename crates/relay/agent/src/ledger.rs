@@ -403,6 +403,10 @@ impl FinalChain for AgentLedger {
         }
     }
 
+    fn has_lost_chain(&self) -> bool {
+        !self.agent.metrics.is_active()
+    }
+
     fn finality_lag_ms(&self) -> u64 {
         *self.finality_lag_ms.lock()
     }

@@ -83,6 +83,10 @@ impl AgentMetrics {
         self.active.set(is_active.into()) != 0
     }
 
+    pub fn is_active(&self) -> bool {
+        self.active.get() != 0
+    }
+
     pub fn on_invalid_submission(&self, error: &VerifyError) {
         count(&self.invalid, variant(error));
     }

@@ -96,6 +96,11 @@ pub trait FinalChain: LiveState {
         std::future::ready(())
     }
 
+    /// Whether that chain's node has failed, so that [`read_chain`](Self::read_chain) is not merely slow.
+    fn has_lost_chain(&self) -> bool {
+        false
+    }
+
     /// How old the newest final block usually gets, if another consensus than Tidewater's decides that.
     fn finality_lag_ms(&self) -> u64 {
         0

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_connector::LedgerError;
+use tidewater_connector::replicas::CHAIN_READ_WAIT;
 use tidewater_host::Host;
 use tidewater_net::tonic::{Request, Status};
 use tidewater_net::{ReadPolicy, Rights, Scope};
@@ -119,10 +120,18 @@ impl<L: FinalChain> Frontend<L> {
         confirmed.map_err(|_| Status::unavailable("this agent has no fresh word from its store"))
     }
 
-    /// Waits briefly for [`FinalChain::read_chain`]. A "not yet" about a message needs that first.
+    /// Waits for [`FinalChain::read_chain`]. A "not yet" about a message needs that first.
     pub async fn read_chain(&self) -> Result<(), Status> {
-        let read = tokio::time::timeout(FINALITY_WAIT, self.ledger.read_chain()).await;
-        read.map_err(|_| Status::unavailable("this sealer has no fresh word from its chain's node"))
+        let mut read = std::pin::pin!(self.ledger.read_chain());
+        let until = tokio::time::Instant::now() + CHAIN_READ_WAIT;
+        while tokio::time::timeout(FINALITY_WAIT, &mut read).await.is_err() {
+            if self.ledger.has_lost_chain() || tokio::time::Instant::now() >= until {
+                return Err(Status::unavailable(
+                    "this sealer has no fresh word from its chain's node",
+                ));
+            }
+        }
+        Ok(())
     }
 
     /// Checks that a request names a ledger of the network other than this one.
