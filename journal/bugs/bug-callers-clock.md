@@ -1,11 +1,9 @@
-# `health` trusts its caller's clock (open)
+# `health` and `status` trusted their caller's clock
 
-**Who found it.** An outside check, which listed it as a known issue.
+**How it showed.** A fast clock made live ledgers look stalled, and a slow one hid a payment that waited.
 
-**How it shows.** On a machine whose clock is an hour ahead, `health` says that a ledger which makes blocks is not live.
+**Cause.** Ages were the caller's time less a block's.
 
-**Cause.** A block's age is the caller's time less the block's.
+**Fix.** Ages use the time that f + 1 of the ledger's replicas bracket. A replica reports the time that its next block would have. Its raw clock would not do: a ledger whose clocks are all wrong follows the validators'.
 
-**Fix.** None was tried. Each replica's status has its clock, so the age could be taken from a time that f + 1 of them bracket.
-
-**Test.** `testing/regressions/governors/health_with_a_fast_clock.py`, which is expected to fail.
+**Tests.** `testing/regressions/reads/wrong_clock_of_caller.py` and `testing/regressions/governors/health_with_a_fast_clock.py`.

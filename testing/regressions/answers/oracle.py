@@ -166,7 +166,12 @@ class Oracle:
 
         final = lambda it: about(transaction=it["id"], height=it["height"], exists=it["outcome"] == "accepted")
         progress = lambda it: final(it["receipt"]) if it["stage"] == "final" else about(exists=None if it["stage"] == "unknown" else it["stage"])
-        listed = lambda it: about(exists=[item["message"] for item in it["items"]] == [name])
+
+        def listed(it):
+            known = [item["outcome"] for item in it["items"] if item["outcome"] != "unknown"]
+            outcome = about(refused={"applied": False, "refused": True, "pending": "no"}[known[0]]) if known else {}
+            return outcome | about(exists=[item["message"] for item in it["items"]] == [name])
+
         page = "?limit=1" + f"&after={sequence - 1}" * (sequence > 0)
         denied, unapplied = about(exists=False), about(refused="no")
         yield lambda: self.route(message, *parts), status, denied

@@ -1,5 +1,4 @@
 # test: health_calls_no_ledger_halted_because_its_callers_clock_is_ahead
-#   fails with: BUG: a ledger that makes blocks is not live
 #   bug: callers-clock
 """`health` runs on a machine whose clock is an hour ahead.
 

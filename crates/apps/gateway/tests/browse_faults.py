@@ -241,6 +241,16 @@ def the_page_says_all_that_health_says(net, page):
 
 
 def the_latency_includes_a_payment_that_still_waits(net, page):
+    def lane():
+        return net.get("health")["lanes"][0]
+
+    def is_quick():
+        """Whether a new payment is quick and acknowledged, so that no earlier one is timed."""
+        count = int(net.pay()[1].split("/")[2]) + 1
+        until(lambda: lane()["acknowledged"] == count)
+        return (lane()["latency_ms"] or 0) < 3000
+
+    until(is_quick)
     visit(net, page)
     latency = page.locator(".figure", has_text="Latency").locator("b")
     with net.without("ledger/1/0..3"):

@@ -2,14 +2,15 @@
 
 use tidewater_protocol::{Checkpoint, Height};
 
+use crate::client::Gateway;
 use crate::colluding_validators::ColludingValidators;
-use crate::driver::{LONG_TIMEOUT, OPENING_BALANCE, Workspace, eur};
+use crate::driver::{LONG_TIMEOUT, OPENING_BALANCE, Workspace, eur, eventually};
 use crate::{THREE_LEDGERS, pay};
 
 #[test]
 fn the_sender_of_a_displaced_payment_is_not_given_the_forgerys_receipt() {
     let workspace = &Workspace::new();
-    let _up = workspace.up(THREE_LEDGERS);
+    let up = workspace.up(THREE_LEDGERS);
     let colluders = ColludingValidators::of(workspace);
     pay(workspace, 0, 1, 1, "--wait");
     let far = Checkpoint { height: Height(1 << 39), ..colluders.truth() };
@@ -21,6 +22,9 @@ fn the_sender_of_a_displaced_payment_is_not_given_the_forgerys_receipt() {
     workspace.wait_for("status 0/1/1", "/stage", "displaced");
     let status = crate::known_status(workspace, "0/1/1");
     assert!(status["receipt"].is_null() && status["body"]["amount"] == "0.10", "{status}");
+    let listed = |route| Gateway::of(&up).get(route).ok()["items"][0]["outcome"].clone();
+    eventually(|| listed("/v1/lanes/0/1/messages?limit=1") == "applied");
+    assert_eq!(listed("/v1/lanes/0/1/messages?after=0"), "unknown");
     workspace.run("proof 0/1/1 --out it.proof");
     let (succeeded, verified) = workspace.attempt("verify it.proof");
     assert!(!succeeded && verified["outcome"] == "sent, outcome not shown", "{verified}");

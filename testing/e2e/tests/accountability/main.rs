@@ -2,6 +2,9 @@
 #![allow(clippy::unwrap_used)]
 
 mod byzantine_quorum;
+#[path = "../http/client.rs"]
+#[allow(dead_code, reason = "these tests only read")]
+mod client;
 mod colluding_validators;
 mod cut;
 mod displaced;
