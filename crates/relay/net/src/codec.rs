@@ -1,7 +1,7 @@
 //! A protobuf codec that bounds the number of fields in a message.
 //!
 //! An empty list item takes two bytes on the wire and dozens in memory, so the fields are counted
-//! before any is decoded. Lists occur only at a message's top level, which `build_protos.rs`
+//! before any is decoded. Lists occur only at a message's top level, which the build script
 //! checks.
 //!
 //! Each decoded field is a copy. A slice would keep the whole receive buffer in memory, padding and
