@@ -6,6 +6,7 @@ from decimal import Decimal
 from fixture import Network, expect, main, until
 
 TOPOLOGY = """
+single_copy = true
 accounts = 2
 [parameters]
 opening_balance = 100
