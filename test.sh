@@ -16,7 +16,6 @@ source testing/tools.sh
 # A small network mostly waits, and uses less than a core.
 slots=$cores network_slots=$cores deadline_slots=$cores disk_slots=$((cores < 12 ? cores : 12))
 if has_many_cores; then network_slots=$((cores * 9 / 8)) deadline_slots=$((cores * 3 / 4)); fi
-network_slots=${NETWORK_SLOTS:-$network_slots}
 
 # Every test is a process of its own, in a session and a network namespace of its own.
 rust_tests() {
@@ -71,7 +70,8 @@ planted_bugs() {
   rm -rf "$target/ci/planted"
 }
 next_release() { altered_build next testing/next-release/build; }
-# Each builds in a folder of its own, so that no altered program can replace one under test.
+packages() { CARGO_INCREMENTAL=0 testing/when-idle testing/packages; }
+# An altered copy builds in a folder of its own, so that no altered program can replace one under test.
 # The folder begins with links to the built libraries, which the compiler never changes in place.
 altered_build() {
   local folder=$target/ci/$1
@@ -101,7 +101,9 @@ prefer_memory() {
 
 rust_networks() {
   prefer_memory
-  slots=$network_slots rust_tests --filterset "($networks) - ($deadline) - ($drain) - ($disk)"
+  # A disk carries fewer of them.
+  if has_many_cores && [[ ${TMPDIR:-} != /dev/shm/* ]]; then network_slots=$((cores * 5 / 8)); fi
+  slots=${NETWORK_SLOTS:-$network_slots} rust_tests --filterset "($networks) - ($deadline) - ($drain) - ($disk)"
 }
 # These share the machine's ports, so they run one after another.
 python_tests() {
@@ -139,13 +141,13 @@ drain_tests() {
 need_disk
 begin
 KEEP_GOING=0 stage build
-if [ $# = 0 ]; then background next_release planted_bugs simulation; fi
+if [ $# = 0 ]; then background next_release planted_bugs simulation packages; fi
 stage pure_tests
 if [ $# = 0 ]; then
   stage network_tests
   await next_release
   stage disk_and_outside_tests
-  await planted_bugs simulation
+  await planted_bugs simulation packages
   stage deadline_tests
   stage drain_tests
 fi
