@@ -110,7 +110,10 @@ def check():
     net.up()
     saved = compare(net, server)
     for proof in need(list(net.dir.glob("*.proof")), "the archive has no proofs"):
-        expect(net.run("verify", proof, check=False).code == 0, f"{proof.name} does not verify")
+        is_refunded = saved.get(f"status {proof.stem.replace('-', '/')}") == "refunded"
+        found = net.json("verify", proof, check=False)
+        outcome = "failed and refunded" if is_refunded else "delivered"
+        expect(found.get("outcome") == outcome, f"{proof.name} gives {found}")
 
     [(claim, _, amount)] = saved["claims"]
     before = net.balance("london/10")
