@@ -499,7 +499,8 @@ class Reader:
 
     def payload(self):
         """No check reads an order, a confirmation or a closed lane's page, and rules 2 give their length."""
-        limit_order = lambda: (self.u16(), self.u16(), self.u64(), self.limit_change(), self.approvals())
+        deadline, proof = lambda: self.skip(b"\xfe") and self.u64(), lambda: self.skip(b"\xfd") and self.blob()
+        limit_order = lambda: (self.u16(), self.u16(), self.u64(), deadline(), self.limit_change(), proof(), self.approvals())
         return self.choice(
             self.delivery,
             self.acknowledgement,

@@ -94,6 +94,11 @@ impl GovernanceClient {
         Ok(self.chain_and_successor().await?.0)
     }
 
+    /// Whether the sitting committee has marked `ledger` as gone.
+    pub async fn is_gone(&self, ledger: LedgerId) -> Result<bool> {
+        Ok(self.chain().await?.current().is_gone(ledger))
+    }
+
     /// Returns [`Self::chain`], and whether its last committee is known to have no successor.
     pub async fn chain_and_successor(&self) -> Result<(CommitteeChain, Successor)> {
         self.chain.load_anchor()?;

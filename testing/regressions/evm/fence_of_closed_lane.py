@@ -20,7 +20,8 @@ def play(net):
     net.backup(1, "backup")
     need(net.pays("frankfurt", "london", 60), "the lost payment")
     net.run("nodes", "stop", "ledger/1/0..3")
-    net.show("send", "transfer", "--from", "london/1", "--to", "frankfurt/1", "--amount", "100")
+    # Frankfurt applies this when it returns, and only a transfer that it refuses may be paid back.
+    net.show("send", "transfer", "--from", "london/1", "--to", "frankfurt/999999", "--amount", "100")
     net.show("limits", "close", LANE, *net.governors(0))
     need(
         until(lambda: "100.00" in net.run("limits", "claims", LANE, check=False).stdout, 90),
@@ -32,6 +33,7 @@ def play(net):
     net.order("plan.toml", 1, run=insist)
     if net.reconcile("plan.toml", 1, run=net.show).returncode:
         yield "reconcile does not end"
+    insist("limits", "close", "london/frankfurt", *net.governors(1))
     if net.show("limits", "pay-out", LANE, "--claim", 0, *net.governors(0)).returncode:
         yield "the claim cannot be paid out"
 

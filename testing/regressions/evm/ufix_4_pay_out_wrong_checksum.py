@@ -30,6 +30,7 @@ def play(net):
     net.run("send", "transfer", "--from", "london/1", "--to", "frankfurt/1", "--amount", "100")
     net.show("limits", "close", LANE, *net.governors(0))
     need(until(lambda: shows("limits", "claims", LANE), 90), "the claim")
+    net.change("--gone", "frankfurt")
     done = net.show("limits", "pay-out", LANE, "--claim", 0, "--to", PAYEE, *net.governors(0))
     is_paid = not done.returncode and until(lambda: shows("balance", f"london/{PAYEE.lower()}"), 30)
     net.show("balance", f"london/{PAYEE}")

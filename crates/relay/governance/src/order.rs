@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tidewater_protocol::{
-    Digest, Lane, LaneOrder, LimitChange, LimitOrder, NetworkId, Signature, Submission,
+    Deadline, Digest, Lane, LaneOrder, LimitChange, LimitOrder, NetworkId, Signature, Submission,
 };
 
 /// An order about the lanes into one ledger.
@@ -48,6 +48,13 @@ impl Order {
         }
     }
 
+    /// When it becomes void.
+    pub fn deadline(&self) -> Deadline {
+        let (Self::Single(LimitOrder { deadline, .. }) | Self::Lanes(LaneOrder { deadline, .. })) =
+            self;
+        *deadline
+    }
+
     /// The governors' signatures so far.
     pub fn approvals(&mut self) -> &mut Vec<(u16, Signature)> {
         let (Self::Single(LimitOrder { approvals, .. }) | Self::Lanes(LaneOrder { approvals, .. })) =
@@ -87,6 +94,7 @@ mod tests {
         let order = Order::Lanes(LaneOrder {
             destination: LedgerId(0),
             lanes: vec![(LedgerId(1), 3), (LedgerId(2), 7)],
+            deadline: Deadline::LATEST,
             changes: vec![LimitChange::Pause, LimitChange::Resume],
             revision: 0,
             approvals: Vec::new(),

@@ -198,6 +198,14 @@ pub enum VerifyError {
     UnnamedClaim,
     #[error("it is an earlier release's hold: each node now keeps its newest `keep_bytes` unasked")]
     ObsoleteHold,
+    #[error("it has no deadline, so no ledger admits it: give the order again with this release")]
+    NoDeadline,
+    #[error("its deadline, {deadline_ms} in Unix milliseconds, has passed")]
+    OrderExpired { deadline_ms: u64 },
+    #[error(
+        "not yet: ledger {ledger} is not marked as gone, and the order does not prove that it will never credit the transfer"
+    )]
+    MayBeDelivered { ledger: LedgerId },
     #[error(
         "the lost history may have paid out or spent this claim, which cannot be told before the reconciliation with ledger {ledger}"
     )]
@@ -253,6 +261,7 @@ impl VerifyError {
                 | Self::OrderAhead { .. }
                 | Self::OrderSuperseded { .. }
                 | Self::OrderForgotten { .. }
+                | Self::OrderExpired { .. }
                 | Self::OtherEra { .. }
                 | Self::NeverSent { .. }
                 | Self::UnknownHead { .. }
@@ -277,6 +286,7 @@ impl VerifyError {
                 | Self::RegisterAltered
                 | Self::EraReached { .. }
                 | Self::OrderSuperseded { .. }
+                | Self::OrderExpired { .. }
                 | Self::InvalidLimit
                 | Self::InvalidShare { .. }
                 | Self::ClaimSettled { .. }

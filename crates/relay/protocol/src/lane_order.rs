@@ -5,8 +5,8 @@ use alloc::vec::Vec;
 use core::ops::Range;
 
 use crate::{
-    Decode, DecodeError, Digest, Encode, Genesis, Lane, LedgerId, LimitChange, MAX_LEDGERS,
-    MAX_MEMBERS, NetworkId, Reader, Signature, VerifyError,
+    Deadline, Decode, DecodeError, Digest, Encode, Genesis, Lane, LedgerId, LimitChange,
+    MAX_LEDGERS, MAX_MEMBERS, NetworkId, Reader, Signature, VerifyError,
 };
 
 /// The most changes in an order.
@@ -22,6 +22,8 @@ pub struct LaneOrder {
     pub destination: LedgerId,
     /// Each lane's source, ascending, with the number that the first change takes on that lane.
     pub lanes: Vec<(LedgerId, u64)>,
+    /// When it becomes void.
+    pub deadline: Deadline,
     /// The changes to each lane, in order.
     pub changes: Vec<LimitChange>,
     /// The revision of the ledger's keys that the approvals claim to be of (rule 5.12).
@@ -33,7 +35,16 @@ pub struct LaneOrder {
 impl LaneOrder {
     /// The digest that a governor signs.
     pub fn digest(&self, network: NetworkId) -> Digest {
-        let order = (network, self.destination, &self.lanes, &self.changes);
+        self.digest_with(network, self.deadline)
+    }
+
+    /// See [`LimitOrder::identity`](crate::LimitOrder::identity).
+    pub fn identity(&self, network: NetworkId) -> Digest {
+        self.digest_with(network, Deadline::NONE)
+    }
+
+    fn digest_with(&self, network: NetworkId, deadline: Deadline) -> Digest {
+        let order = (network, self.destination, &self.lanes, deadline, &self.changes);
         Digest::tagged("tidewater/lane-order/1", &order.to_bytes())
     }
 
@@ -70,16 +81,17 @@ impl LaneOrder {
 
 impl Encode for LaneOrder {
     fn encode(&self, out: &mut Vec<u8>) {
-        (self.destination, &self.lanes, &self.changes, self.revision, &self.approvals).encode(out);
+        (self.destination, &self.lanes, self.deadline, &self.changes).encode(out);
+        (self.revision, &self.approvals).encode(out);
     }
 }
 
 impl Decode for LaneOrder {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         let (destination, lanes) = (reader.read()?, reader.list(MAX_LEDGERS)?);
-        let (changes, revision) = (reader.list(MAX_CHANGES)?, reader.read()?);
-        let order =
-            Self { destination, lanes, changes, revision, approvals: reader.list(MAX_MEMBERS)? };
+        let (deadline, changes) = (reader.read()?, reader.list(MAX_CHANGES)?);
+        let (revision, approvals) = (reader.read()?, reader.list(MAX_MEMBERS)?);
+        let order = Self { destination, lanes, deadline, changes, revision, approvals };
         order.check().map(|()| order)
     }
 }

@@ -6,9 +6,9 @@ use alloc::vec::Vec;
 use core::ops::{Range, RangeInclusive};
 
 use crate::{
-    AccountAddress, AssetId, Confirmation, Decode, DecodeError, Digest, Encode, Era, Genesis, Lane,
-    LostTransfer, MAX_MEMBERS, NetworkId, Reader, Sequence, Signature, SigningKey, VerifyError,
-    canonical,
+    AccountAddress, AssetId, Bytes, Confirmation, Deadline, Decode, DecodeError, Digest, Encode,
+    Era, Genesis, Lane, LostTransfer, MAX_MEMBERS, NetworkId, Reader, Sequence, Signature,
+    SigningKey, VerifyError, canonical,
 };
 
 /// The largest cap. Sums of caps and positions stay far within 128 bits.
@@ -22,6 +22,9 @@ pub const MAX_SHARES: usize = 1024;
 
 /// The shares of disk that a lane may have, in bytes of cost.
 pub const QUEUE_BYTES: RangeInclusive<u64> = 1 << 20..=1 << 50;
+
+/// The byte before an order's proof. No list of approvals begins with it.
+const PROOF_MARK: u8 = 253;
 
 /// The rate limit that a destination sets for one source.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -269,38 +272,61 @@ pub struct LimitOrder {
     pub lane: Lane,
     /// How many orders for this lane came before it.
     pub number: u64,
+    /// When it becomes void.
+    pub deadline: Deadline,
     /// The change that is ordered.
     pub change: LimitChange,
+    /// Empty, or the [`NonDelivery`](crate::NonDelivery) that a pay-out needs. No signature covers it.
+    pub proof: Bytes,
     /// The destination's governors' indices, ascending, and their signatures.
     pub approvals: Vec<(u16, Signature)>,
 }
 
 impl Encode for LimitOrder {
     fn encode(&self, out: &mut Vec<u8>) {
-        (self.lane, self.number, &self.change, &self.approvals).encode(out);
+        (self.lane, self.number, self.deadline, &self.change).encode(out);
+        if !self.proof.is_empty() {
+            (PROOF_MARK, &self.proof).encode(out);
+        }
+        self.approvals.encode(out);
     }
 }
 
 impl Decode for LimitOrder {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        let (lane, number, change) = reader.read()?;
+        let (lane, number, deadline, change) = reader.read()?;
         // This order has the form of rules 1, which cannot close a lane.
         if let LimitChange::Close { .. } = change {
             return Err(DecodeError::Invalid("change of a limit order"));
         }
-        Ok(Self { lane, number, change, approvals: reader.list(MAX_MEMBERS)? })
+        let has_proof = reader.skip_prefix(&[PROOF_MARK]);
+        let proof: Bytes = if has_proof { reader.read()? } else { Bytes::new() };
+        if has_proof && proof.is_empty() {
+            return Err(DecodeError::Invalid("proof of a limit order"));
+        }
+        Ok(Self { lane, number, deadline, change, proof, approvals: reader.list(MAX_MEMBERS)? })
     }
 }
 
 impl LimitOrder {
-    /// An order that nobody has approved yet.
+    /// An order that nobody has approved yet, with the [latest](Deadline::LATEST) deadline.
     pub fn new(lane: Lane, number: u64, change: LimitChange) -> Self {
-        Self { lane, number, change, approvals: Vec::new() }
+        let (deadline, proof, approvals) = (Deadline::LATEST, Bytes::new(), Vec::new());
+        Self { lane, number, deadline, change, proof, approvals }
     }
 
     /// The digest that a governor signs.
     pub fn digest(&self, network: NetworkId) -> Digest {
-        let order = (network, self.lane, self.number, &self.change);
+        self.digest_with(network, self.deadline)
+    }
+
+    /// The digest by which a ledger remembers it. Orders that differ only in their deadlines are the same.
+    pub fn identity(&self, network: NetworkId) -> Digest {
+        self.digest_with(network, Deadline::NONE)
+    }
+
+    fn digest_with(&self, network: NetworkId, deadline: Deadline) -> Digest {
+        let order = (network, self.lane, self.number, deadline, &self.change);
         Digest::tagged("tidewater/limit-order/3", &order.to_bytes())
     }
 

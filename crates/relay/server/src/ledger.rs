@@ -220,7 +220,7 @@ pub fn inbound_lanes(host: &Host) -> Vec<InboundLane> {
         awaits_confirmation: host.is_confirmation_urgent(LedgerId(source)),
         closing: host.relay_state().lane_state(LedgerId(source)) == LaneState::Closing,
         frozen: client.is_frozen(),
-        paused: host.pause(LedgerId(source)),
+        paused: host.reported_pause(LedgerId(source)),
     };
     (0..).zip(host.relay_state().light_clients()).map(lane).collect()
 }

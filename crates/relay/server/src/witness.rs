@@ -15,7 +15,7 @@ use tidewater_connector::pb;
 use tidewater_host::{Host, RelayState};
 use tidewater_net::{Contact, NodeName};
 use tidewater_protocol::{
-    Committee, Decode, Encode, Epoch, Era, Genesis, LedgerId, LightClient, LossProof, Pause, quorum,
+    Committee, Decode, Encode, Epoch, Era, Genesis, LedgerId, LightClient, LossProof, quorum,
 };
 
 use crate::ledger::LiveState;
@@ -141,11 +141,7 @@ struct Answer {
 
 /// Whether a start need not hear from `peer`: it is gone, and its lanes are closed or were never opened.
 fn is_excused(host: &Host, peer: LedgerId) -> bool {
-    let (state, header) = (host.relay_state(), host.header());
-    // The host reports a restore's pause ahead of the governors' own.
-    let is_unused = host.limits().inbound(peer).and_then(|it| it.pause()) == Some(Pause::Governors)
-        && (header.cursor(peer), header.lane_head(peer).size) == (0, 0);
-    state.is_gone(peer) || is_unused && state.committee().is_gone(peer)
+    host.relay_state().is_gone(peer) || host.has_never_dealt_with(peer)
 }
 
 /// The questions of one starting ledger to every replica of the others.

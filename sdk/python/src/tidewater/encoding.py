@@ -41,6 +41,13 @@ class Short:
 
 
 @dataclass(frozen=True)
+class Marked:
+    """An option that takes no bytes if it is absent, and otherwise follows this byte."""
+
+    mark: int
+
+
+@dataclass(frozen=True)
 class Forms:
     """A field's layout under each version of the rules. Where that is `None`, so is the field."""
 
@@ -137,6 +144,8 @@ class Reader:
             base, shape = _outermost(layout)
             if isinstance(shape, Forms):
                 return self.read(shape.under(self.rules))
+            if isinstance(shape, Marked):
+                return self.read(get_args(base)[0]) if self.skip(bytes([shape.mark])) else None
             if isinstance(shape, AnyForm):
                 return self.read_under(1 if self.rules == 1 else self.read(U8), base)
             if isinstance(shape, Under):
@@ -199,6 +208,9 @@ def _encode(value: Any, layout: Any, rules: int) -> bytes:
         base, shape = _outermost(layout)
         if isinstance(shape, Forms):
             return _encode(value, shape.under(rules), rules)
+        if isinstance(shape, Marked):
+            mark, inner = bytes([shape.mark]), get_args(base)[0]
+            return b"" if value is None else mark + _encode(value, inner, rules)
         if isinstance(shape, AnyForm):
             return bytes([value.rules] if rules > 1 else []) + _encode(value, base, value.rules)
         if isinstance(shape, Under):

@@ -8,10 +8,13 @@ from itertools import pairwise
 from typing import Annotated
 
 from .ed25519 import Approvals
-from .encoding import U8, U16, U32, U64, U128, Address, AtMost, Digest, encode, tagged
+from .encoding import U8, U16, U32, U64, U128, Address, AtMost, Digest, Marked, encode, tagged
 from .genesis import Genesis
 from .receipt import Close, LimitChange, Pause, Resume, SetBudget, SetCap
 from .verify_error import require
+
+Deadline = Annotated[U64 | None, Marked(254)]
+"""The time after which an order is void, in Unix milliseconds. No ledger admits an order without one."""
 
 
 @dataclass(frozen=True)
@@ -19,16 +22,20 @@ class LimitOrder:
     source: U16
     destination: U16
     number: U64
+    deadline_ms: Deadline
     change: LimitChange
+    proof: Annotated[bytes | None, Marked(253)]
     approvals: Approvals
 
     def __post_init__(self) -> None:
         require(not isinstance(self.change, Close), "Malformed", "a closing under rules 1")
+        require(self.proof != b"", "Malformed", "an empty proof")
 
     def digest(self, genesis: Genesis) -> bytes:
         lane = encode(self.source, U16) + encode(self.destination, U16)
-        order = encode(self.number, U64) + encode(self.change, LimitChange)
-        return tagged("tidewater/limit-order/3", genesis.network, lane, order)
+        terms = encode(self.number, U64) + encode(self.deadline_ms, Deadline)
+        change = encode(self.change, LimitChange)
+        return tagged("tidewater/limit-order/3", genesis.network, lane, terms, change)
 
     def verify(self, genesis: Genesis) -> None:
         """That a quorum of the destination's governors approved."""
@@ -47,6 +54,7 @@ class LaneOrder:
 
     destination: U16
     lanes: Annotated[tuple[NumberedLane, ...], AtMost(1024)]
+    deadline_ms: Deadline
     changes: Annotated[tuple[LimitChange, ...], AtMost(1024)]
     revision: U32
     approvals: Approvals
@@ -60,7 +68,7 @@ class LaneOrder:
         require(is_plain or is_closing, "Malformed", "a change that needs an order of its own")
 
     def digest(self, genesis: Genesis) -> bytes:
-        signed = (encode(getattr(self, it.name), it.type) for it in fields(self)[:3])
+        signed = (encode(getattr(self, it.name), it.type) for it in fields(self)[:4])
         return tagged("tidewater/lane-order/1", genesis.network, *signed)
 
     def verify(self, genesis: Genesis) -> None:

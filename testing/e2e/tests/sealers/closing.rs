@@ -5,7 +5,7 @@ use tidewater_host::{AccountId, AssetId, Payload, SendRequest};
 use tidewater_protocol::{LaneState, MAX_EVM_PAGE_MESSAGES};
 
 use crate::driver::LONG_TIMEOUT;
-use crate::network::{CHAIN, Network, PEER, governors};
+use crate::network::{CHAIN, Network, PEER, governors, vote_key};
 
 /// Pays a cent from account 6 so often that the claims need a second page.
 async fn fill_a_page(network: &Network) {
@@ -41,6 +41,9 @@ fn each_transfer_to_a_dead_ledger_becomes_a_claim_and_no_send_follows_the_closin
         workspace.wait_for(claims, "/claims/129/amount", "0.20");
         assert_eq!(network.lane().state, LaneState::Closed);
         assert!(!workspace.attempt(notice).0);
+        workspace.run("committee propose gone.toml --gone 1");
+        let votes = [0, 1, 2].map(vote_key).join(" ");
+        workspace.run(&format!("committee approve gone.toml --key {votes}"));
         workspace.run(&format!("limits pay-out 1/0 --claim 129 {keys} {LONG_TIMEOUT}"));
         workspace.run(&format!("limits dismiss 1/0 --claim 0 {keys} {LONG_TIMEOUT}"));
     });

@@ -6,8 +6,8 @@ use tidewater_aggregator::CommitteeHistory;
 use tidewater_ledger_state::LedgerState;
 use tidewater_protocol::testing::{adoption, governor_key};
 use tidewater_protocol::{
-    AssetId, ConsistencyProof, Epoch, Era, Lane, LaneOrder, LedgerId, LimitChange, LimitOrder,
-    MemoryTree, MessageId, RecoveryProof, Resumption, Sequence, Submission,
+    AssetId, ConsistencyProof, Deadline, Epoch, Era, Lane, LaneOrder, LedgerId, LimitChange,
+    LimitOrder, MemoryTree, MessageId, RecoveryProof, Resumption, Sequence, Submission,
 };
 
 use super::client::retry_until;
@@ -59,8 +59,14 @@ pub async fn open(world: Arc<World>, me: Name, lane: Lane) {
 /// Closes the lanes of `ledger` with the other founder, with claims from message `from` on.
 pub async fn close(world: Arc<World>, me: Name, ledger: LedgerId, from: Sequence) {
     let (lanes, changes) = (vec![(other(ledger), 0)], vec![LimitChange::Close { from }]);
-    let mut order =
-        LaneOrder { destination: ledger, lanes, changes, revision: 0, approvals: Vec::new() };
+    let mut order = LaneOrder {
+        destination: ledger,
+        lanes,
+        deadline: Deadline::LATEST,
+        changes,
+        revision: 0,
+        approvals: Vec::new(),
+    };
     let digest = order.digest(world.genesis.network);
     order.approvals.extend((0..2).map(|it| (it, governor_key(ledger, it).sign_digest(&digest))));
     let packet = || Packet::Submission(Submission::LaneOrder(order.clone()));

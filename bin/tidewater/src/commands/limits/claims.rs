@@ -184,7 +184,7 @@ fn explain(
             outbound(it),
             "closed",
             Some(
-                "closed: the lane was closed before that payment had an outcome. The other ledger may have applied it, and still can if it runs again. `tidewater limits pay-out` it only if it never will, and otherwise `tidewater limits dismiss` it.",
+                "closed: the lane was closed before that payment had an outcome. The other ledger may have applied it, and still can if it runs again. `tidewater limits pay-out` it if it never did, once that ledger is gone or has closed its own lanes, and otherwise `tidewater limits dismiss` it.",
             ),
         ),
         Cause::LostRefund(of) => (

@@ -5,7 +5,7 @@ use anyhow::{Context, Result, ensure};
 use tidewater_cli::Output;
 use tidewater_governance::{ClosingLane, Order};
 use tidewater_ledger_client::{Client, Error};
-use tidewater_protocol::{Lane, LaneOrder, LimitChange, Rules, Sequence, Versioned};
+use tidewater_protocol::{Lane, LaneOrder, LaneState, LimitChange, Rules, Sequence, Versioned};
 
 use super::Target;
 use super::order::{self, SigningArgs};
@@ -29,6 +29,7 @@ pub(super) fn run(
         let order = LaneOrder {
             destination: lane.destination,
             lanes: vec![(lane.source, number)],
+            deadline: signing.deadline(client, lane.destination).await?,
             changes: vec![LimitChange::Close { from }],
             revision: dir.network().genesis().ring.number(lane.destination),
             approvals: Vec::new(),
@@ -59,12 +60,13 @@ async fn first_claimed(
         "ledger {name} is under rules 1, which cannot close a lane: use `limits pause`, or switch the rules"
     );
     let state = inbound.iter().find(|it| it.source == peer).context("there is no such lane")?;
+    let is_closed = header.header().lane_state(peer) == LaneState::Closed;
     ensure!(
-        !state.is_closed() || state.confirmed_sent < sent.size,
+        !is_closed || state.confirmed_sent < sent.size,
         "ledger {name} has closed those lanes already, so nothing was signed"
     );
 
-    let listed = if state.is_closed() { Sequence(state.confirmed_sent) } else { Sequence(0) };
+    let listed = if is_closed { Sequence(state.confirmed_sent) } else { Sequence(0) };
     let (known, is_settling) = (log.known_from..log.decided, state.settled > 0);
     let first = ClosingLane { known, is_settling, confirmed, listed }.first_claimed(chosen)?;
     // No message that is unconfirmed has been pruned.

@@ -4,6 +4,7 @@
 mod backups;
 mod claims;
 mod close;
+mod closed_claim;
 mod lost;
 mod open;
 mod order;
@@ -186,6 +187,7 @@ enum Subcommand {
         statement: std::path::PathBuf,
     },
     /// As a governor, add your signature to another governor's order
+    #[command(mut_arg("valid_for", |it| it.hide(true).conflicts_with("file")))]
     Approve {
         /// The file that `--order` wrote
         file: std::path::PathBuf,

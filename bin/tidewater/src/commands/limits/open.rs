@@ -6,7 +6,8 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use tidewater_cli::Output;
 use tidewater_governance::Order;
-use tidewater_protocol::{Lane, LaneOrder, LaneState, LimitChange, Register, Rules, Versioned};
+use tidewater_ledger_client::Error;
+use tidewater_protocol::{Lane, LaneOrder, LimitChange, Register, Rules, Versioned};
 
 use super::order::{self, SigningArgs};
 use crate::connection::{retry, with_client};
@@ -21,7 +22,7 @@ pub struct OpenArgs {
     /// The ledgers whose lanes into it are opened
     #[arg(long, value_name = "LEDGERS", num_args = 1.., required_unless_present = "from_all")]
     from: Vec<String>,
-    /// Open the lanes from all other ledgers, also those that were paused on purpose
+    /// Open the lanes from all other ledgers that are not gone, also those that were paused on purpose
     #[arg(long, conflicts_with = "from")]
     from_all: bool,
     /// The cap of an asset on each of those lanes, like EUR=50000.00
@@ -51,10 +52,17 @@ pub fn run(args: OpenArgs, dir_arg: &NetworkDirArg, out: Output) -> Result<()> {
         let caps = args.cap.iter().map(|it| parse_cap(it, register));
         let changes = caps.chain([Ok(LimitChange::Resume)]).collect::<Result<_>>()?;
 
-        let newest =
-            retry(signing.wait.timeout, is_transient, async || client.newest(destination).await)
-                .await?;
-        sources.retain(|it| !args.from_all || newest.header().lane_state(*it) != LaneState::Closed);
+        let read = async || {
+            Ok::<_, Error>((client.newest(destination).await?, client.inbound(destination).await?))
+        };
+        let (newest, inbound) = retry(signing.wait.timeout, is_transient, read).await?;
+        for closed in inbound.iter().filter(|it| it.is_closed()).map(|it| it.source) {
+            ensure!(
+                !sources.remove(&closed) || args.from_all,
+                "ledger {} is gone, or its lanes with {name} are closed for good, so nothing was signed",
+                names::ledger(closed)
+            );
+        }
         ensure!(
             newest.header().rules() != Rules::ONE,
             "ledger {name} is under rules 1, which have no such order: use `limits set` and `limits resume` for each lane"
@@ -63,7 +71,8 @@ pub fn run(args: OpenArgs, dir_arg: &NetworkDirArg, out: Output) -> Result<()> {
         let lanes =
             sources.into_iter().zip(order::next_numbers(&lanes, client, signing).await?).collect();
         let revision = dir.network().genesis().ring.number(destination);
-        let order = LaneOrder { destination, lanes, changes, revision, approvals: Vec::new() };
+        let (deadline, approvals) = (signing.deadline(client, destination).await?, Vec::new());
+        let order = LaneOrder { destination, lanes, deadline, changes, revision, approvals };
         order.check().context("one order cannot make so many changes: name fewer lanes or caps")?;
         order::sign(Order::Lanes(order), file, signing, dir, client, dir_arg, out).await
     })

@@ -4,9 +4,10 @@
 //! whose outcome is unknown is kept in a file too, because only the same bytes are safe to repeat.
 
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
-use indicatif::HumanCount;
+use indicatif::{HumanCount, HumanDuration};
 use serde_json::json;
 use tidewater_cli::Output;
 use tidewater_connector::LedgerError;
@@ -16,12 +17,12 @@ use tidewater_governance::{Order, valid_approvals};
 use tidewater_ledger_client::Client;
 use tidewater_net::{Network, keyfile};
 use tidewater_protocol::{
-    Digest, Genesis, Lane, LedgerId, LimitChange, LimitOrder, Sequence, Share, Signature,
+    Deadline, Digest, Genesis, Lane, LedgerId, LimitChange, LimitOrder, Sequence, Share, Signature,
 };
 
-use super::{Target, order_file};
+use super::{Target, closed_claim, order_file};
 use crate::commands::recovery::owed::describe_transfers;
-use crate::connection::{retry, with_client};
+use crate::connection::{retry, seconds, with_client};
 use crate::consent::ask_to_sign;
 use crate::governance::{GovernanceClient, TimeoutArg};
 use crate::names;
@@ -34,6 +35,9 @@ pub struct SigningArgs {
     /// The key of one of the destination's governors. Repeat it for several
     #[arg(long = "key", value_name = "FILE", required = true)]
     keys: Vec<PathBuf>,
+    /// How long the order may wait for its signatures and its execution. After that it is void
+    #[arg(long, value_name = "SECONDS", default_value = "86400", value_parser = seconds)]
+    valid_for: Duration,
     #[command(flatten)]
     pub wait: TimeoutArg,
 }
@@ -42,6 +46,13 @@ impl SigningArgs {
     /// The network's directory, as the first of these governors opens it.
     pub fn caller(&self, dir_arg: &NetworkDirArg) -> NetworkDirArg {
         dir_arg.for_governor(self.keys.first())
+    }
+
+    /// The deadline of a new order for `ledger`, by that ledger's own clock.
+    pub(super) async fn deadline(&self, client: &Client, ledger: LedgerId) -> Result<Deadline> {
+        let newest = retry(self.wait.timeout, is_transient, async || client.newest(ledger).await);
+        let valid_ms = u64::try_from(self.valid_for.as_millis()).unwrap_or(u64::MAX);
+        Ok(Deadline(Some(newest.await?.header().time_ms.saturating_add(valid_ms))))
     }
 }
 
@@ -57,7 +68,10 @@ pub(super) fn create(
         let lane = dir.network().register().parse_lane(&lane)?;
         let change = change(dir.network(), client, lane).await?;
         let number = next_numbers(&[lane], client, &signing).await?[0];
-        let order = Order::Single(LimitOrder::new(lane, number, change));
+        let proof = closed_claim::proof(dir, client, lane, &change, signing.wait.timeout).await?;
+        let deadline = signing.deadline(client, lane.destination).await?;
+        let order =
+            Order::Single(LimitOrder { deadline, proof, ..LimitOrder::new(lane, number, change) });
         sign(order, file.as_deref(), &signing, dir, client, dir_arg, out).await
     })
 }
@@ -180,7 +194,7 @@ pub(super) async fn sign(
             let own = PathBuf::from(format!("{:.16}.order", digest));
             match file.map_or_else(|| order_file::save(&order, &own).map(|()| &*own), Ok) {
                 Ok(file) => format!(
-                    "It stays valid until another order takes number {number}. To learn how it ends, run `{}`: that never executes it twice",
+                    "It stays valid until another order takes number {number}, or its deadline passes. To learn how it ends, run `{}`: that never executes it twice",
                     approve(file)
                 ),
                 Err(error) => format!(
@@ -225,12 +239,14 @@ fn describe_changes(order: &Order) -> String {
 
 /// The order, for `--json`.
 fn fields(order: &Order) -> serde_json::Value {
-    let what = describe_changes(order);
+    let (what, Deadline(deadline_ms)) = (describe_changes(order), order.deadline());
     match order {
-        Order::Single(it) => json!({ "lane": it.lane, "number": it.number, "order": what }),
+        Order::Single(it) => {
+            json!({ "lane": it.lane, "number": it.number, "order": what, "deadline_ms": deadline_ms })
+        }
         Order::Lanes(it) => {
             let lanes = it.numbers().map(|(lane, it)| json!({ "lane": lane, "number": it.start }));
-            json!({ "lanes": Vec::from_iter(lanes), "order": what })
+            json!({ "lanes": Vec::from_iter(lanes), "order": what, "deadline_ms": deadline_ms })
         }
     }
 }
@@ -240,7 +256,17 @@ fn summary(order: &Order) -> String {
     let lanes = order.numbers().into_iter().map(|(lane, numbers)| {
         format!("{} for lane {}", numbers.start, names::lane(lane.source, lane.destination))
     });
-    format!("Order {}: {}.", Vec::from_iter(lanes).join(", "), describe_changes(order))
+    let (lanes, changes) = (Vec::from_iter(lanes).join(", "), describe_changes(order));
+    format!("Order {lanes}: {changes}.\n{}", describe_deadline(order.deadline()))
+}
+
+fn describe_deadline(Deadline(deadline_ms): Deadline) -> String {
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    match deadline_ms.map(|it| Duration::from_millis(it).checked_sub(now)) {
+        Some(Some(left)) => format!("Its deadline is in {}.", HumanDuration(left)),
+        Some(None) => "Its deadline has passed, by this machine's clock.".into(),
+        None => "It has no deadline, so no ledger admits it any more.".into(),
+    }
 }
 
 /// The signature over `digest` of the governor of `ledger` whose key is in `file`.

@@ -109,9 +109,12 @@ impl LaneHealth {
     /// The counts and states that the current snapshots of a lane's ends show.
     fn between(lane: Lane, from: Option<&LedgerSnapshot>, to: Option<&LedgerSnapshot>) -> Self {
         let Lane { source, destination } = lane;
-        let state = from
-            .map(|it| it.tip.lane_state(destination))
-            .or(to.map(|it| it.tip.lane_state(source)));
+        // Lanes that never began with a ledger that is gone are reported as closed, and no header says so.
+        let state_at = |end: &LedgerSnapshot, peer| match end.inbound(peer) {
+            Some(lane) if lane.is_closed() => LaneState::Closed,
+            _ => end.tip.lane_state(peer),
+        };
+        let state = from.map(|it| state_at(it, destination)).or(to.map(|it| state_at(it, source)));
         let mut health = Self {
             source: source.0,
             destination: destination.0,

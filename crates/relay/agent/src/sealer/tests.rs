@@ -106,6 +106,7 @@ impl Sealer {
     fn order_cap(&mut self, peers: &[LedgerId], asset: AssetId, cap: u128) {
         let next = |peer| self.replay.host.limits().inbound(peer).unwrap().next_order();
         let mut order = LaneOrder {
+            deadline: tidewater_protocol::Deadline::LATEST,
             destination: OWN,
             lanes: peers.iter().map(|it| (*it, next(*it))).collect(),
             changes: vec![LimitChange::SetCap { asset, cap }],

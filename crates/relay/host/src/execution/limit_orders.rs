@@ -16,7 +16,7 @@ impl<T> BlockExecution<'_, T> {
         if !self.host.check_limit_order(order, ledger)? {
             return Ok(false);
         }
-        let digest = order.digest(self.host.config.genesis.network);
+        let digest = order.identity(self.host.config.genesis.network);
         self.change_limits(
             order.lane.source,
             (order.number, digest),
@@ -34,7 +34,7 @@ impl<T> BlockExecution<'_, T> {
         if !self.host.check_lane_order(order)? {
             return Ok(false);
         }
-        let digest = order.digest(self.host.config.genesis.network);
+        let digest = order.identity(self.host.config.genesis.network);
         for (lane, numbers) in order.numbers() {
             for (number, change) in numbers.zip(&order.changes) {
                 self.change_limits(lane.source, (number, digest), change.clone(), ledger)?;

@@ -34,10 +34,10 @@ impl<T: Encode> RecordedBlock<'_, T> {
         let network = self.0.host.config.genesis.network;
         match order {
             Submission::LimitOrder(it) => {
-                self.record_change(it.lane.source, it.digest(network), &it.change);
+                self.record_change(it.lane.source, it.identity(network), &it.change);
             }
             Submission::LaneOrder(it) => {
-                let digest = it.digest(network);
+                let digest = it.identity(network);
                 for &(source, _) in &it.lanes {
                     it.changes.iter().for_each(|change| self.record_change(source, digest, change));
                 }

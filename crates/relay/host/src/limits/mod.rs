@@ -254,7 +254,7 @@ impl Limits {
         // A quorum of this ledger's governors approved the order. Every later answer shows private state.
         order.verify(genesis)?;
         // An order is valid only with the lane's next number, so none can be replayed.
-        if !lane.is_next(order.number, order.digest(genesis.network))? {
+        if !lane.is_next(order.number, order.identity(genesis.network))? {
             return Ok(false);
         }
         self.check_change(lane, &order.change, is_payee_lost).map(|()| true)
@@ -268,7 +268,7 @@ impl Limits {
     ) -> Result<bool, VerifyError> {
         order.check()?;
         order.verify(genesis)?;
-        let digest = order.digest(genesis.network);
+        let digest = order.identity(genesis.network);
         for (lane, numbers) in order.numbers() {
             for change in &order.changes {
                 let lane = self.lane_for(lane, change)?;
@@ -351,7 +351,7 @@ impl Limits {
     /// Records an order that [`check_order`](Self::check_order) has just accepted. The caller
     /// credits a pay-out, sets the shares, and sends the announcement.
     pub fn execute_order(&mut self, order: &LimitOrder, genesis: &Genesis) {
-        self.execute_change(order.lane.source, &order.change, order.digest(genesis.network));
+        self.execute_change(order.lane.source, &order.change, order.identity(genesis.network));
     }
 
     /// Records one change of the order with this digest, under the lane's next number.

@@ -34,6 +34,13 @@ pub fn govern(net: &mut Network, change: LimitChange) -> Output {
     net.execute(A, signed(net, A, 2, LimitOrder::new(FROM_B, next_order(net), change)))
 }
 
+/// Has A carry out the change of committee that marks B as gone.
+pub fn mark_gone(net: &mut Network) {
+    let gone = Standing { status: Status::Gone, ..Standing::default() };
+    let (change, _) = net.step(A, |it| it.with_standings([(B, gone)].into()).unwrap());
+    assert!(net.execute(A, Submission::CommitteeChange(change)).header.next.is_some());
+}
+
 pub fn page(net: &Network, range: Range<u64>) -> BatchWithProof {
     let Submission::Delivery(delivery) = net.delivery(A, B, range) else { unreachable!() };
     delivery.batch
@@ -79,8 +86,9 @@ fn each_transfer_without_an_outcome_becomes_one_claim_which_only_governors_pay()
     assert_eq!(net.of(A).relay_state().awaited_pages().count(), 0);
 
     let (asset, to) = (AssetId(0), ALICE.into());
-    govern(&mut net, LimitChange::PayOut { claim: 1, asset, to, amount: 8 });
     net.execute(B, net.delivery(A, B, 2..3));
+    mark_gone(&mut net);
+    govern(&mut net, LimitChange::PayOut { claim: 1, asset, to, amount: 8 });
     govern(&mut net, LimitChange::Dismiss { claims: 0..1 });
     let limits = net.limits(A, B);
     assert_eq!((net.in_flight(), limits.sent(), limits.suspense), (0, 5, 0));

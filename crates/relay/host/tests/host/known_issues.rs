@@ -1,43 +1,11 @@
-//! The known issues of governors' signatures, of closed lanes and of rules 1.
+//! The known issues of governors' signatures and of rules 1.
 
-use tidewater_host::*;
 use tidewater_protocol::testing::{Testnet, abandonment, finalize};
 use tidewater_protocol::*;
 
-use crate::closing::{self, close, govern, page};
-use crate::limits::{refund, signed};
 use crate::network::*;
-use crate::switch::sent;
 
 const TEN_YEARS_MS: u64 = 10 * 365 * 86_400_000;
-
-#[test]
-#[should_panic(expected = "the claim and its transfer were both paid")]
-fn a_closed_lanes_transfer_is_not_credited_once_its_claim_is_paid() {
-    let mut net = closing::network();
-    net.send(A, [transfer(B, BOB, 8)]);
-    let on_its_way = net.delivery(A, B, 0..1);
-    net.execute(A, close(&net, 0));
-    net.execute(A, sent(Submission::ClosePage(page(&net, 0..1))));
-    let pay_out = LimitChange::PayOut { claim: 0, asset: AssetId(0), to: ALICE.into(), amount: 8 };
-    govern(&mut net, pay_out);
-    net.execute(B, on_its_way);
-    let total = net.balance(A, ALICE) + net.balance(B, BOB);
-    assert!(total <= 2 * OPENING, "the claim and its transfer were both paid");
-}
-
-#[test]
-#[should_panic(expected = "it never expires")]
-fn a_pay_out_is_not_executed_ten_years_after_it_was_signed() {
-    let mut net = Network::with(|it| it.limits.cap = 0);
-    net.mint(&[refund(20)]);
-    let pay_out = LimitChange::PayOut { claim: 0, asset: AssetId(0), to: BOB.into(), amount: 20 };
-    let order = signed(&net, B, 2, LimitOrder::new(Lane { source: A, destination: B }, 0, pay_out));
-    net.time_ms += TEN_YEARS_MS;
-    net.execute_block(B, true, Vec::new());
-    net.execute(B, order);
-    assert_eq!(net.balance(B, BOB), OPENING, "it never expires");
-}
 
 #[test]
 #[should_panic(expected = "it never expires")] // Known issue ops-13

@@ -15,6 +15,7 @@ pub fn order(
     governors: u16,
 ) -> Submission {
     let mut order = LaneOrder {
+        deadline: Deadline::NONE,
         destination: A,
         lanes: lanes.into(),
         changes: changes.into(),

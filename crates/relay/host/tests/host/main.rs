@@ -3,8 +3,10 @@
 mod budgets;
 mod captured;
 mod claims;
+mod closed_claims;
 mod closing;
 mod copied_payments;
+mod deadlines;
 mod evidence;
 mod joins;
 mod jumped;

@@ -54,7 +54,10 @@ impl Network {
     /// B's governors change the limits on the lane from A.
     pub fn govern(&mut self, change: LimitChange) -> ExecutedBlock {
         let number = self.of(B).limits().inbound(A).expect("a lane").next_order();
-        self.execute(B, signed(self, B, 2, LimitOrder::new(LANE, number, change)))
+        // The proofs in the vectors are of blocks whose orders have no deadline.
+        let order =
+            LimitOrder { deadline: Deadline::NONE, ..LimitOrder::new(LANE, number, change) };
+        self.execute(B, signed(self, B, 2, order))
     }
 
     /// The exposure of `ledger` to `other` in asset 0.

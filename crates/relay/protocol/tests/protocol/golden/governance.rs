@@ -108,7 +108,7 @@ fn limit_orders_keep_their_bytes_and_verdicts() {
         Ok(json!({ "digest": order.digest(genesis.network) }))
     });
     let signed_by = |ledger, network, change| {
-        let mut order = LimitOrder::new(LANE, 3, change);
+        let mut order = LimitOrder { deadline: Deadline::NONE, ..LimitOrder::new(LANE, 3, change) };
         (0..2).for_each(|index| order.approve(network, index, &governor_key(ledger, index)));
         order
     };
@@ -167,6 +167,17 @@ fn limit_orders_keep_their_bytes_and_verdicts() {
         "BadSignature",
         &signed_by(LANE.destination, NetworkId::default(), LimitChange::Resume),
     );
+    let to = "7".parse().unwrap();
+    let mut timed = LimitOrder::new(LANE, 3, LimitChange::PayOut { claim: 5, asset, to, amount });
+    timed.deadline = Deadline(Some(1_800_000_000_000));
+    (0..2).for_each(|it| timed.approve(genesis.network, it, &governor_key(LANE.destination, it)));
+    cases.valid("an order with a deadline", &timed);
+    cases.valid("an order with a proof", &changed(&timed, |it| it.proof = "unsigned".into()));
+    for (about, deadline) in
+        [("another deadline", Deadline::LATEST), ("no deadline", Deadline::NONE)]
+    {
+        cases.refused(about, "BadSignature", &changed(&timed, |it| it.deadline = deadline));
+    }
     pin("limit_orders.json", cases.cases.into());
 }
 

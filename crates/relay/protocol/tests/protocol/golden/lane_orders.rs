@@ -16,7 +16,14 @@ fn lane_orders_keep_their_bytes_and_verdicts() {
     });
     let changes = vec![LimitChange::SetCap { asset: AssetId(0), cap: 50_000 }, LimitChange::Resume];
     let lanes = (1..128).map(|it| (LedgerId(it), 0)).collect();
-    let mut good = LaneOrder { destination, lanes, changes, revision: 0, approvals: Vec::new() };
+    let mut good = LaneOrder {
+        destination,
+        lanes,
+        deadline: Deadline::NONE,
+        changes,
+        revision: 0,
+        approvals: Vec::new(),
+    };
     let digest = good.digest(genesis.network);
     good.approvals
         .extend((0..2).map(|it| (it, governor_key(destination, it).sign_digest(&digest))));
@@ -64,6 +71,16 @@ fn lane_orders_keep_their_bytes_and_verdicts() {
         ),
     ] {
         cases.refused(about, error, &order);
+    }
+    let mut timed = changed(&closing, |it| it.deadline = Deadline(Some(1_800_000_000_000)));
+    let digest = timed.digest(genesis.network);
+    timed.approvals =
+        (0..2).map(|it| (it, governor_key(destination, it).sign_digest(&digest))).collect();
+    cases.valid("an order with a deadline", &timed);
+    for (about, deadline) in
+        [("another deadline", Deadline::LATEST), ("no deadline", Deadline::NONE)]
+    {
+        cases.refused(about, "BadSignature", &changed(&timed, |it| it.deadline = deadline));
     }
     pin(
         "rules-2/orders.json",

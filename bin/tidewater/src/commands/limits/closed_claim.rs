@@ -1,0 +1,50 @@
+//! The proof that a pay-out needs if a closing made its claim (docs/operating/leaving.md).
+
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use tidewater_deploy::NetworkDir;
+use tidewater_ledger_client::{Client, ClosedTransfer};
+use tidewater_ledger_state::limits::Cause;
+use tidewater_protocol::{Bytes, Encode, Lane, LimitChange, MessageId};
+
+use super::claims;
+use crate::connection::retry;
+use crate::governance::GovernanceClient;
+use crate::names;
+use crate::sender::is_transient;
+
+/// How long the other ledger has to answer. It is usually dead.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The proof for an order that makes `change` on `lane`, which is empty if it needs none.
+pub(super) async fn proof(
+    dir: &NetworkDir,
+    client: &Client,
+    lane: Lane,
+    change: &LimitChange,
+    timeout: Duration,
+) -> Result<Bytes> {
+    let LimitChange::PayOut { claim, .. } = *change else { return Ok(Bytes::new()) };
+    let Cause::Closed(sequence) = claims::find(client, lane, claim, timeout).await?.cause else {
+        return Ok(Bytes::new());
+    };
+    if GovernanceClient::of(dir).is_gone(lane.source).await? {
+        return Ok(Bytes::new());
+    }
+    let transfer = MessageId { lane: lane.reverse(), sequence };
+    let [peer, own] = [lane.source, lane.destination].map(names::ledger);
+    match retry(ANSWER_TIMEOUT, is_transient, async || client.closed_transfer(transfer).await).await
+    {
+        Ok(ClosedTransfer::Undelivered(proof)) => Ok(proof.to_bytes()),
+        Ok(ClosedTransfer::Delivered) => bail!(
+            "ledger {peer} has credited that transfer, so nothing was signed. Dismiss claim {claim}"
+        ),
+        Ok(ClosedTransfer::Pending) => bail!(
+            "ledger {peer} can still credit that transfer, so nothing was signed. First its governors run `tidewater limits close {own}/{peer}`, or the committee marks it as gone"
+        ),
+        Err(error) => bail!(
+            "ledger {peer} may credit that transfer if it runs again, so nothing was signed. If it is dead, first have it marked as gone, with `tidewater committee propose gone.toml --gone {peer}`. It was asked, and: {error}"
+        ),
+    }
+}
