@@ -22,6 +22,7 @@ mod message_text;
 mod names;
 mod network_dir;
 mod output_file;
+mod past_committees;
 mod placement;
 mod query_target;
 mod register_change;

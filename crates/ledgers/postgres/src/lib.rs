@@ -9,6 +9,7 @@ mod connector;
 mod database;
 mod effect_array;
 mod encoding;
+mod ended;
 mod error;
 mod holds;
 mod local_server;
@@ -24,6 +25,7 @@ mod watcher;
 
 pub use connector::PostgresConnector;
 pub use database::Database;
+pub use ended::{EXAMPLE_BALANCES, EndedDatabase, Holding, UnnumberedSend};
 pub use error::Error;
 pub use local_server::{LocalServer, Login, RunningServer};
 pub use replay_connector::ReplayConnector;

@@ -18,6 +18,7 @@ mod asset_names;
 mod config;
 mod cursor_index;
 mod effects;
+mod ended;
 mod error;
 mod history;
 pub mod hooks;
@@ -50,6 +51,7 @@ mod usage;
 mod watchdog;
 
 pub use config::Config;
+pub use ended::EndedStore;
 pub use error::AgentError;
 pub use node::host_config;
 pub use process::{check_upgrade, run};

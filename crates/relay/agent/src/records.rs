@@ -89,6 +89,8 @@ pub struct Records {
     keys: Vec<hmac::Key>,
     /// The tags of the records that were written with a key that is lost.
     pub adopted: Arc<BTreeSet<Digest>>,
+    /// False only for a copy that is read without its key.
+    checks_tags: bool,
     /// The runtime on which the connector is called.
     runtime: Handle,
     reads: Arc<FairGate>,
@@ -111,7 +113,20 @@ impl Records {
     pub fn new(connector: Arc<dyn Connector>, key: &SigningKey, genesis: Digest) -> Self {
         let (keys, reads) =
             (vec![derive_key(key, genesis)], Arc::new(FairGate::new(CONCURRENT_READS)));
-        Self { connector, keys, adopted: Arc::default(), runtime: Handle::current(), reads }
+        Self {
+            connector,
+            keys,
+            adopted: Arc::default(),
+            checks_tags: true,
+            runtime: Handle::current(),
+            reads,
+        }
+    }
+
+    /// Accepts every record. Nothing that it encodes may be stored.
+    pub fn without_key(connector: Arc<dyn Connector>) -> Self {
+        let key = SigningKey::from_seed([0; 32]);
+        Self { checks_tags: false, ..Self::new(connector, &key, Digest::default()) }
     }
 
     /// Also accepts the records that were written with these `retired` keys.
@@ -159,7 +174,10 @@ impl Records {
     ) -> Result<T, AgentError> {
         let stored = Digest::of(&data.split_off(data.len().saturating_sub(TAG_BYTES)));
         let mut tags = self.keys.iter().map(|key| tag(key, log, position, &data));
-        let problem = if !tags.any(|it| Digest::of(&it.0) == stored || self.adopted.contains(&it)) {
+        let problem = if data.is_empty()
+            || self.checks_tags
+                && !tags.any(|it| Digest::of(&it.0) == stored || self.adopted.contains(&it))
+        {
             "is damaged, or was written with another key or network file".to_owned()
         } else if !(EARLIER_VERSION..=VERSION).contains(&data[0]) {
             format!("has version {}, and this release reads version {VERSION}", data[0])

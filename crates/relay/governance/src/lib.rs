@@ -20,6 +20,7 @@ mod reconciliation;
 mod recovery;
 mod resumption;
 mod statement;
+pub mod succession;
 mod survey;
 
 pub use anchors::is_sound_anchor;

@@ -36,12 +36,14 @@ pub struct ExcerptEvent {
 canonical!(struct ExcerptEvent { index, salt, event, path });
 
 impl LaneExcerpt {
-    /// Whether `event` applies messages from `source`, or makes claims of its lost transfers.
+    /// Whether `event` applies messages from `source`, or makes or pays claims of its lanes.
     pub fn takes<T>(source: LedgerId, event: &Event<T>) -> bool {
         match event {
             Event::Applied(applied) => applied.source == source,
-            Event::LimitsChanged { source: of, change: LimitChange::ClaimLost(_), .. } => {
+            Event::Listed { peer, .. } => *peer == source,
+            Event::LimitsChanged { source: of, change, .. } => {
                 *of == source
+                    && matches!(change, LimitChange::ClaimLost(_) | LimitChange::PayOut { .. })
             }
             _ => false,
         }

@@ -225,6 +225,11 @@ impl Network {
         path.with_file_name(format!("accounts-{}.keys", ledger.0))
     }
 
+    /// Where a successor's opening balances are, beside the network file at `path`.
+    pub fn opening_path(path: &Path, ledger: LedgerId) -> PathBuf {
+        Self::keys_path(path, ledger).with_extension("opening")
+    }
+
     /// Reads those keys, and checks them against this network file, which is at `path`.
     pub fn read_keys(&self, path: &Path, ledger: LedgerId) -> Result<Bytes, NetworkError> {
         let path = Self::keys_path(path, ledger);

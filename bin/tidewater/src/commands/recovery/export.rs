@@ -15,7 +15,6 @@ use tidewater_net::{Network, durable_file};
 use tidewater_protocol::{Era, Lane, LostSend, LostTransfer};
 
 use super::owed::debited_from;
-use super::past_committees::known_committees;
 use super::statement;
 use crate::connection::{retry, while_answering};
 use crate::governance::{GovernanceClient, TimeoutArg};
@@ -43,7 +42,7 @@ pub async fn run(
     let lane = network.register().parse_lane(&args.lane)?;
     let [source, destination] = [lane.source, lane.destination].map(names::ledger);
     let (loss, is_reconciled) = last_loss(lane, client, timeout).await?;
-    let committees = known_committees(governance).await?;
+    let committees = governance.known_committees().await?;
     let read = async || {
         let history = client.lost_history(lane.reverse(), loss, &committees);
         while_answering(client, lane.destination, timeout, history).await

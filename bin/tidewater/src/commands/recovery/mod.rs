@@ -13,7 +13,6 @@ mod export;
 mod jumped;
 mod order;
 pub(super) mod owed;
-mod past_committees;
 mod plan;
 mod reconcile;
 mod report;

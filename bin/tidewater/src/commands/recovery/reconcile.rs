@@ -24,7 +24,6 @@ use tidewater_protocol::{
     Reconciliation, ReconciliationPage, RecoveryProof, Sequence, Submission,
 };
 
-use super::past_committees::known_committees;
 use super::plan::Plan;
 use super::{REPEAT_ADVICE, SigningArgs, abandoned, defer, export, owed, statement};
 use crate::connection::{retry, while_answering};
@@ -352,7 +351,7 @@ async fn read(
         "it has frozen the lane from your ledger, so a certificate does not show that your ledger sent a payment. \
          If the list is to be debited all the same, add --override, and read it before you agree"
     );
-    let mut committees = known_committees(governance).await?;
+    let mut committees = governance.known_committees().await?;
     committees.push(plan.committee(&governance.genesis)?.0);
     let read = async || {
         let header = client.newest(lane.destination).await?.header().clone();

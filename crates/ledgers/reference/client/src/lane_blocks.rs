@@ -10,7 +10,7 @@ use futures::{Stream, StreamExt};
 use tidewater_connector::LedgerError;
 use tidewater_connector::replicas::{Replicas, Route};
 use tidewater_ledger_state::{LaneExcerpt, LedgerEvent};
-use tidewater_protocol::{Delivery, Era, Header, Height, LedgerId};
+use tidewater_protocol::{Delivery, Era, Header, Height, LaneState, LedgerId};
 
 use crate::blocks::{FinalBlock, read_block};
 
@@ -44,7 +44,11 @@ async fn complete(
     let start = previous.as_ref().map(|it| it.cursor(source));
     let start = start.or((header.height == Height(1)).then_some(0));
     let has_adopted = previous.as_ref().is_some_and(|it| adopted(it) != adopted(header));
-    let may_lack_an_order = needs_orders && header.era > Era(0);
+    // Nor does any count the pages and pay-outs of a closed lane, but each changes its log.
+    let log = |it: &Header| it.log_opening(source).map(|it| it.row);
+    let is_closed = header.lane_state(source) == LaneState::Closed;
+    let may_lack_an_order = needs_orders && header.era > Era(0)
+        || is_closed && previous.as_ref().is_none_or(|it| log(it) != log(header));
     if is_whole(&block) || !has_adopted && !may_lack_an_order && covers(&block, source, start) {
         return Ok(block);
     }

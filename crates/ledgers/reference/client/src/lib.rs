@@ -31,6 +31,7 @@ mod non_delivery;
 mod nonces;
 mod origin;
 mod outcome;
+mod peer_records;
 mod proof_file;
 mod reading_start;
 mod reads;

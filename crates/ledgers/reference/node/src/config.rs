@@ -72,21 +72,7 @@ pub struct Config {
 impl Config {
     /// The genesis state and parameters that `network` gives this replica's ledger.
     pub fn ledger_config(&self, network: &Network) -> Result<LedgerConfig, FatalError> {
-        let keys = network.read_keys(&self.network, self.ledger)?;
-        let rules = network.file().parameters;
-        let mut ledger_config = LedgerConfig::new((**network.genesis()).clone(), self.ledger, keys);
-        ledger_config.opening_balance = rules.opening_balance.into();
-        ledger_config.accounts_elsewhere = network.accounts_elsewhere(self.ledger);
-        let names = network.ledger(self.ledger).map(|entry| entry.addresses.clone());
-        ledger_config.names = names.into_iter().flatten().collect();
-        ledger_config.lane_limit = rules.lane_limit;
-        ledger_config.limits.cap = rules.limits.cap.into();
-        ledger_config.limits.budget = rules.limits.budget();
-        ledger_config.state_bytes = rules.state_bytes;
-        ledger_config.state_quota = rules.state_quota;
-        ledger_config.checkpoint_ms = rules.checkpoint_ms.get();
-        ledger_config.snapshots.ms = rules.snapshot_ms;
-        Ok(ledger_config.admitted_by(network.admission(self.ledger).unwrap_or_default()))
+        crate::genesis::ledger_config(network, &self.network, self.ledger)
     }
 
     pub(crate) fn store_options(&self, network: &Network, ledger: &LedgerConfig) -> Options {

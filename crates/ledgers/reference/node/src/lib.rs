@@ -16,6 +16,7 @@ mod consensus;
 pub mod copies;
 mod error;
 mod execution;
+mod genesis;
 pub mod hooks;
 mod ledger;
 mod ledger_time;

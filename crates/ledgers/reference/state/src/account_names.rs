@@ -19,6 +19,11 @@ impl AccountNames {
         AccountId::from_address(address)
             .or_else(|| self.0.get(&AccountAddress::new(address).ok()?).copied())
     }
+
+    /// Each name, with its account.
+    pub fn iter(&self) -> impl Iterator<Item = (AccountAddress, AccountId)> {
+        self.0.iter().map(|(name, account)| (*name, *account))
+    }
 }
 
 impl Encode for AccountNames {

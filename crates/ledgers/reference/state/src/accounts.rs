@@ -4,13 +4,14 @@
 //! asset `held + burned = opening + minted`.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use tidewater_protocol::{
     DecodeError, Encode, LedgerId, MAX_ASSETS, Reader, Register, VerifyingKey, canonical,
 };
 
 use crate::quotas::max_created;
-use crate::{AccountId, AssetId, LedgerConfig, MAX_GAPS, nonces::Nonces, paged::Paged};
+use crate::{AccountId, AssetId, LedgerConfig, MAX_GAPS, Opening, nonces::Nonces, paged::Paged};
 
 /// An account's number is its slot, plus this times the era of the last restore before it was opened.
 /// So no number that a lost history gave out is given out again.
@@ -65,6 +66,9 @@ pub(crate) struct Accounts {
     assets: Vec<Holdings>,
     /// For each restore, oldest first: the first slot that was free, and the era.
     pub restores: Vec<(u64, u64)>,
+    /// A successor's opening balances, and its suspense account if that has a deficit.
+    carried: Option<Arc<Opening>>,
+    in_deficit: Option<AccountId>,
 }
 
 #[derive(Clone)]
@@ -78,13 +82,16 @@ struct Holdings {
 
 impl Accounts {
     pub fn new(config: &LedgerConfig) -> Self {
-        let genesis_accounts = config.accounts() as usize;
+        let (genesis_accounts, carried) = (config.accounts() as usize, config.opening.clone());
+        let with_deficit = carried.as_ref().filter(|it| !it.deficits.is_empty());
         Self {
             genesis_accounts,
             created: Paged::filled(Created::Contract, 0),
             nonces: Paged::filled(Nonces::default(), genesis_accounts),
             assets: Vec::new(),
-            restores: Vec::new(),
+            restores: carried.as_ref().map(|it| it.eras()).unwrap_or_default(),
+            in_deficit: with_deficit.and_then(|it| it.suspense_account()),
+            carried,
         }
     }
 
@@ -94,6 +101,43 @@ impl Accounts {
             let is_funded = is_funded(register, config.ledger, asset);
             self.add_asset(if is_funded { config.opening_balance } else { 0 });
         }
+    }
+
+    /// Gives a successor's accounts their opening balances, once they and the assets exist.
+    pub fn carry_balances(&mut self) {
+        for &(account, asset, amount) in self.carried.clone().iter().flat_map(|it| &it.balances) {
+            let slot = self.slot(account);
+            let balance = self.assets[asset.index()].balances.get_mut(slot);
+            let balance = balance.expect("the opening fits the ledger");
+            *balance = balance.saturating_add(amount);
+        }
+    }
+
+    /// The sum of the opening balances in `asset`.
+    fn opening(&self, asset: AssetId) -> u128 {
+        let carried = self.carried.iter().flat_map(|it| &it.balances).filter(|it| it.1 == asset);
+        let equal = self.assets[asset.index()].opening.wrapping_mul(self.genesis_accounts as u128);
+        carried.fold(equal, |sum, it| sum.wrapping_add(it.2))
+    }
+
+    pub fn issued(&self, asset: AssetId) -> i128 {
+        let deficit = self.in_deficit.map_or(0, |it| self.deficit(it, asset));
+        self.opening(asset).wrapping_sub(deficit).cast_signed()
+    }
+
+    /// The part of its balance that `account` cannot spend, because it opened with that deficit.
+    #[inline]
+    fn deficit(&self, account: AccountId, asset: AssetId) -> u128 {
+        if self.in_deficit != Some(account) {
+            return 0;
+        }
+        let mut deficits = self.carried.iter().flat_map(|it| &it.deficits);
+        deficits.find(|it| it.0 == asset).map_or(0, |it| it.1)
+    }
+
+    /// What `account` has yet to receive to make up its deficit.
+    pub fn shortfall(&self, account: AccountId, asset: AssetId) -> u128 {
+        self.deficit(account, asset).saturating_sub(self.held(account, asset).unwrap_or(0))
     }
 
     /// Moves all holdings of the retired asset `old` to its successor, which has just been added.
@@ -126,6 +170,10 @@ impl Accounts {
     pub fn may_be_lost(&self, account: AccountId) -> bool {
         let is_earlier = |(_, era): &(u64, u64)| account.0 / NUMBERS_PER_ERA < *era;
         self.restores.last().is_some_and(is_earlier) && !self.exists(account)
+    }
+
+    pub fn numbers(&self) -> impl Iterator<Item = AccountId> {
+        (0..self.len() as u64).map(|slot| self.number(slot))
     }
 
     fn number(&self, slot: u64) -> AccountId {
@@ -202,7 +250,12 @@ impl Accounts {
         }
     }
 
+    /// What the account can spend.
     pub fn balance(&self, account: AccountId, asset: AssetId) -> Option<u128> {
+        Some(self.held(account, asset)?.saturating_sub(self.deficit(account, asset)))
+    }
+
+    fn held(&self, account: AccountId, asset: AssetId) -> Option<u128> {
         self.assets.get(asset.index())?.balances.get(self.slot(account)).copied()
     }
 
@@ -234,8 +287,9 @@ impl Accounts {
     }
 
     pub fn totals(&self) -> Vec<Totals> {
-        let totals = self.assets.iter().map(|Holdings { opening, balances, burned, minted }| {
-            let opening = opening.wrapping_mul(self.genesis_accounts as u128);
+        let assets = (0..).map(AssetId).zip(&self.assets);
+        let totals = assets.map(|(asset, Holdings { balances, burned, minted, .. })| {
+            let opening = self.opening(asset);
             let held = balances.iter().copied().fold(0, u128::wrapping_add);
             Totals { opening, held, burned: *burned, minted: *minted }
         });

@@ -1,13 +1,17 @@
 //! The genesis configuration of a reference ledger. Every replica of a ledger must use the same
 //! one.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use tidewater_host::HostConfig;
 use tidewater_protocol::{
     Admission, AppliedChange, Digest, Encode, Genesis, LedgerId, VerifyingKey,
 };
 
-use crate::{AccountId, AccountNames, limits::LimitsConfig, netting, transaction::MAX_LOCAL_COST};
+use crate::{
+    AccountId, AccountNames, Opening, limits::LimitsConfig, netting, transaction::MAX_LOCAL_COST,
+};
 
 /// One ledger's genesis state and parameters.
 #[derive(Clone, Debug)]
@@ -26,6 +30,8 @@ pub struct LedgerConfig {
     pub contracts: Vec<Bytes>,
     /// Each genesis account's balance of each asset.
     pub opening_balance: u128,
+    /// The accounts and balances of an ended ledger, if this is its successor. It must [fit](Opening::fits).
+    pub opening: Option<Arc<Opening>>,
     /// The number of the other ledgers' genesis accounts. Their balances count as locked at each
     /// asset's home.
     pub accounts_elsewhere: u64,
@@ -76,6 +82,7 @@ impl LedgerConfig {
             names: AccountNames::default(),
             contracts: vec![netting::code()],
             opening_balance: 1_000_000_000_000,
+            opening: None,
             lane_limit: 32_000_000,
             limits: LimitsConfig::default(),
             state_bytes: 2 << 30,
@@ -97,7 +104,9 @@ impl LedgerConfig {
         let SnapshotInterval { ms, work, blocks } = self.snapshots;
         let rules = (self.opening_balance, self.state_bytes, self.state_quota, (ms, work, blocks));
         let fields = (Digest::of(&self.keys), self.names.to_bytes(), &self.contracts, rules);
-        Digest::tagged("tidewater/reference-genesis/1", &fields.to_bytes())
+        let mut bytes = fields.to_bytes().to_vec();
+        self.opening.iter().for_each(|it| it.encode(&mut bytes));
+        Digest::tagged("tidewater/reference-genesis/1", &bytes)
     }
 
     /// The digest of the block at height 0. It hashes every account's key.

@@ -15,6 +15,7 @@ mod error;
 mod event;
 pub mod netting;
 mod nonces;
+mod opening;
 mod outcome_proof;
 mod paged;
 mod quotas;
@@ -37,6 +38,7 @@ pub use error::{ExecutionError, InvalidTransaction};
 pub use event::{LedgerEvent, LedgerEvents, TransactionEvent, TransactionResult};
 pub use nonces::restored_era_of;
 pub use nonces::{GAP_LIFETIME_MS, MAX_GAPS};
+pub use opening::{CarriedAccount, Opening, SUSPENSE_ACCOUNT};
 pub use outcome_proof::{
     Attester, BoundReceipt, OutcomeError, OutcomeProof, ProvenOutcome, VerifiedOutcome,
 };

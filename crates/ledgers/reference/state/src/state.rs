@@ -55,7 +55,7 @@ pub struct Account {
     pub key: Option<VerifyingKey>,
     /// The balances, by asset.
     pub balances: Vec<u128>,
-    /// What it owes for lost payments after a restore, by asset. Later credits repay that.
+    /// What it owes for lost payments, or as a successor's suspense account, by asset. Later credits repay that.
     pub debts: Vec<u128>,
     /// The nonce after the greatest used one.
     pub next_nonce: u64,
@@ -71,6 +71,7 @@ impl LedgerState {
         let mut application = Application::new(config.into());
         let host = Host::new(application.config.host());
         application.accounts.add_assets(&application.config, host.register());
+        application.accounts.carry_balances();
         Self { host, application, since_snapshot: SinceSnapshot::default(), upgraded_at: Height(0) }
     }
 
@@ -287,7 +288,10 @@ impl LedgerState {
     /// What `account` owes for lost payments, by asset. One that a restore has lost can owe too.
     pub fn debts(&self, account: AccountId) -> Vec<u128> {
         let (assets, restore) = (self.host.register().asset_ids(), &self.application.restore);
-        assets.map(|asset| restore.as_ref().map_or(0, |it| it.debt(account, asset))).collect()
+        let lost = |asset| restore.as_ref().map_or(0, |it| it.debt(account, asset));
+        assets
+            .map(|asset| lost(asset) + self.application.accounts.shortfall(account, asset))
+            .collect()
     }
 
     /// Whether `account` exists and can no longer use `nonce`.

@@ -3,6 +3,7 @@
 //! Only stores are copied. A log of votes is never backed up, restored or moved.
 
 mod backup;
+mod ended;
 mod error;
 mod given;
 mod ledger_copies;
@@ -14,6 +15,7 @@ mod mount_point;
 mod restore;
 
 pub use backup::Backup;
+pub use ended::EndedStore;
 pub use error::CopyError;
 pub use ledger_copies::{LedgerCopies, PARTIAL, Position, find_stores};
 pub use manifest::backup_folder;

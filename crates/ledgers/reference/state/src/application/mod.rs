@@ -45,7 +45,10 @@ impl Application {
             let program = Program::compile(code).expect("the genesis contracts are valid");
             contracts.install(account, account, program);
         }
-        let quotas = Quotas::new(&config);
+        let mut quotas = Quotas::new(&config);
+        if let Some(opening) = &config.opening {
+            opening.create_accounts(&mut accounts, &mut sponsors, &mut quotas);
+        }
         let (notices, restore, payees) = (Vec::new(), None, None);
         Self { config, accounts, contracts, sponsors, quotas, notices, restore, payees }
     }

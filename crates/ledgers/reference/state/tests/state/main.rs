@@ -19,4 +19,6 @@ mod restore;
 mod serial_execution;
 mod signatures;
 mod snapshots;
+mod succession;
+mod successors;
 mod transactions;

@@ -1,41 +1,28 @@
 //! `tidewater ledger candidate`: creates the keys and configuration of a ledger that is to join, on
 //! its operator's host.
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
+use tempfile::NamedTempFile;
 use tidewater_cli::Output;
 use tidewater_deploy::{JoiningLedger, Kind, LedgerPlan, NetworkDir, Placement, ReplicaSettings};
 use tidewater_evm::{Anvil, ChainFile};
-use tidewater_net::versioned_toml;
-use tidewater_protocol::{LedgerId, VerifyingKey};
+use tidewater_governance::succession::Succession;
+use tidewater_ledger_state::AccountId;
+use tidewater_net::{Network, durable_file, versioned_toml};
+use tidewater_protocol::{Digest, Encode, LedgerId, VerifyingKey};
 
-use crate::connection::with_client;
+use super::opening;
 use crate::governance::GovernanceClient;
-use crate::network_dir::NetworkDirArg;
 use crate::placement::placement;
 use crate::register_change::LedgerCandidate;
 
 #[derive(clap::Args)]
-pub struct Args {
-    #[command(subcommand)]
-    subcommand: Subcommand,
-
-    #[command(flatten)]
-    dir_arg: NetworkDirArg,
-}
-
-#[derive(clap::Subcommand)]
-enum Subcommand {
-    /// Create a new ledger's keys and configuration, and the public file for `committee
-    /// propose --add-ledger`
-    Candidate(CandidateArgs),
-}
-
-#[derive(clap::Args)]
-struct CandidateArgs {
+pub struct CandidateArgs {
     /// A ledger name that has never been used, like madrid
     name: String,
     /// Its kind: reference, postgres, evm or connector
@@ -72,6 +59,12 @@ struct CandidateArgs {
     /// How many genesis accounts the faucet creates
     #[arg(long, value_name = "NUMBER", default_value_t = 1000, conflicts_with = "account_keys")]
     accounts: u64,
+    /// The folder that `ledger succeed` wrote, if this is the successor of a ledger that has ended
+    #[arg(long, value_name = "FOLDER", conflicts_with = "account_keys")]
+    succeeds: Option<PathBuf>,
+    /// The public key of a reference successor's suspense account [default: from the faucet]
+    #[arg(long, value_name = "KEY", requires = "succeeds")]
+    suspense_key: Option<VerifyingKey>,
     /// The public file to write [default: NAME.ledger]
     #[arg(long, short, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -79,16 +72,48 @@ struct CandidateArgs {
 
 const DEFAULT_REPLICAS: u16 = 4;
 
-pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> {
-    let Subcommand::Candidate(args) = subcommand;
-    with_client(&dir_arg, async |dir, _| {
-        GovernanceClient::of(dir).check_anchor().await?;
-        candidate(args, dir, out)
-    })?;
-    Ok(ExitCode::SUCCESS)
+pub async fn run(args: CandidateArgs, dir: &NetworkDir, out: Output) -> Result<ExitCode> {
+    GovernanceClient::of(dir).check_anchor().await?;
+    let succession = match &args.succeeds {
+        Some(path) => Some(opening::read_for(path, &args.name, dir).await?),
+        None => None,
+    };
+    candidate(args, succession, dir, out).map(|()| ExitCode::SUCCESS)
 }
 
-fn candidate(args: CandidateArgs, dir: &NetworkDir, out: Output) -> Result<()> {
+/// Writes the opening balances of the reference ledger `id` beside each copy of the network file. Returns
+/// a file of its genesis accounts' keys, and its suspense account.
+fn write_opening(
+    succession: &(Succession, Digest),
+    suspense_key: Option<VerifyingKey>,
+    id: LedgerId,
+    dir: &NetworkDir,
+) -> Result<(NamedTempFile, Option<AccountId>)> {
+    let suspense_key = |number| match suspense_key {
+        Some(key) => Ok(key),
+        None => Ok(dir.faucet().context("give --suspense-key")?.key(id, number).verifying_key()),
+    };
+    let (keys, opening) = opening::genesis(succession, dir, id, suspense_key)?;
+    for path in opening_paths(id, dir)? {
+        durable_file::create(&path, &opening.to_bytes())
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    let mut file = NamedTempFile::new()?;
+    file.write_all(&keys)?;
+    Ok((file, opening.suspense_account()))
+}
+
+fn opening_paths(id: LedgerId, dir: &NetworkDir) -> Result<[PathBuf; 2]> {
+    let files = [dir.network_path(), dir.own_host_or_new()?.network_path()];
+    Ok(files.map(|it| Network::opening_path(&it, id)))
+}
+
+fn candidate(
+    args: CandidateArgs,
+    succession: Option<(Succession, Digest)>,
+    dir: &NetworkDir,
+    out: Output,
+) -> Result<()> {
     let CandidateArgs { name, governors, governor_quorum, account_keys, accounts, .. } = args;
     let CandidateArgs { kind, database, socket, .. } = args;
     ensure!(database.is_none() || kind == Kind::Postgres, "--database goes with --kind postgres");
@@ -125,6 +150,33 @@ fn candidate(args: CandidateArgs, dir: &NetworkDir, out: Output) -> Result<()> {
         true => JoiningLedger::local_placements(DEFAULT_REPLICAS)?,
         false => args.address,
     };
+    ensure!(
+        dir.network().ledger(id).is_none() && !host.holds_ledger(id),
+        "there is a ledger {id} already"
+    );
+    let (opened, note) = match (&succession, kind) {
+        (Some(succession), Kind::Reference) => {
+            let (keys, suspense) = write_opening(succession, args.suspense_key, id, dir)?;
+            let (file, suspense) = (&opening_paths(id, dir)?[1], suspense.unwrap_or_default());
+            let note = format!(
+                "Its suspense account is {name}/{suspense}. Its opening balances are in {}, which every replica needs: keep it with the backups.\n",
+                file.display()
+            );
+            (Some(keys), note)
+        }
+        (Some(_), Kind::Postgres) => {
+            (None, "Give its database the opening balances, with `tidewater ledger post`.\n".into())
+        }
+        (Some(_), _) => bail!("a successor is a reference ledger or a PostgreSQL database"),
+        (None, _) => {
+            // An attempt that failed may have left a successor's balances under this number.
+            for path in opening_paths(id, dir)?.iter().filter(|it| it.exists()) {
+                std::fs::remove_file(path)?;
+            }
+            (None, String::new())
+        }
+    };
+    let account_keys = opened.as_ref().map(|it| it.path().into()).or(account_keys);
     let plan = LedgerPlan {
         kind,
         database,
@@ -159,7 +211,7 @@ fn candidate(args: CandidateArgs, dir: &NetworkDir, out: Output) -> Result<()> {
     let deploy = format!("First deploy its contracts, with `tidewater evm deploy {id}`.\n");
     let start = if is_undeployed { deploy + &start } else { start };
     let text = format!(
-        "Created {name}, which will be ledger {id}. Its secret keys are in {}.\n{start}\n\
+        "Created {name}, which will be ledger {id}. Its secret keys are in {}.\n{note}{start}\n\
          They wait until the committee has admitted it. Give {file} to whoever proposes that, for `--add-ledger`.",
         host.folder().join("keys").display(),
     );

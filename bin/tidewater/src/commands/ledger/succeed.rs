@@ -1,0 +1,157 @@
+//! `tidewater ledger succeed`: reads an ended ledger's copy and its peers, and writes its successor's file.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use tidewater_cli::Output;
+use tidewater_deploy::NetworkDir;
+use tidewater_governance::succession::{EndedCopy, LaneEnd, Peer, Plan, plan_succession};
+use tidewater_ledger_client::Client;
+use tidewater_postgres::EXAMPLE_BALANCES;
+use tidewater_protocol::{Committee, Lane, LedgerId};
+
+use super::copy::LedgerCopy;
+use super::{report, succession_file};
+use crate::connection::{retry, seconds, while_answering};
+use crate::governance::GovernanceClient;
+use crate::sender::is_transient;
+
+/// The exit code while the file cannot be written yet.
+const WAITS: u8 = 3;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Run it again until it writes the file. Each run prints what is left to do, and exits with 3 while it waits. See docs/operating/succession.md."
+)]
+pub struct Args {
+    /// The ledger that has lost every current copy
+    ledger: String,
+    /// The successor's name, which no ledger has ever had
+    #[arg(long = "as", value_name = "NAME")]
+    successor: String,
+    /// Its newest copy: a backup or a data folder, or the owner's URL of a restored database
+    #[arg(long, value_name = "FOLDER|URL")]
+    copy: String,
+    /// For a database, the query that gives each account, asset and balance [default: the example ledger's]
+    #[arg(long, value_name = "SQL")]
+    balances: Option<String>,
+    /// The copy of another ledger that has ended too. Its succession must use the same two copies
+    #[arg(long, value_name = "LEDGER=FOLDER|URL")]
+    peer_copy: Vec<String>,
+    /// Ledgers that are gone and have left no copy. The position with each is taken from --copy
+    #[arg(long, value_name = "LEDGERS", num_args = 1..)]
+    without: Vec<String>,
+    /// How long a peer may be silent
+    #[arg(long, value_name = "SECONDS", default_value = "20", value_parser = seconds)]
+    timeout: Duration,
+    /// The folder to write [default: NAME.succession]
+    #[arg(long, short, value_name = "FOLDER")]
+    out: Option<PathBuf>,
+}
+
+pub async fn run(args: Args, dir: &NetworkDir, client: &Client, out: Output) -> Result<ExitCode> {
+    let (register, successor) = (dir.network().register(), &args.successor);
+    let ended = register.parse_ledger(&args.ledger)?;
+    ensure!(register.find_ledger(successor).is_none(), "there is a ledger {successor} already");
+    let copy = LedgerCopy::open(dir, ended, &args.copy).await?;
+    let mut stand_ins = BTreeMap::new();
+    for text in &args.peer_copy {
+        let (peer, place) = text.split_once('=').context("write --peer-copy as LEDGER=PLACE")?;
+        let peer = register.parse_ledger(peer)?;
+        ensure!(peer != ended, "--peer-copy names another ledger's copy");
+        stand_ins.insert(peer, LedgerCopy::open(dir, peer, place).await?);
+    }
+    let without = args.without.iter().map(|it| register.parse_ledger(it));
+    let without = without.collect::<Result<BTreeSet<_>, _>>()?;
+
+    let copies = || stand_ins.values().chain([&copy]);
+    let mut committees = Vec::from_iter(copies().flat_map(LedgerCopy::committees));
+    // The lanes that the copy had closed with a ledger that is gone can have changed nothing since.
+    let is_past =
+        |it| copy.host().relay_state().is_gone(it) || copy.host().has_never_dealt_with(it);
+    let is_asked = |it: &LedgerId| {
+        !(*it == ended || stand_ins.contains_key(it) || without.contains(it) || is_past(*it))
+    };
+    let asked = Vec::from_iter(register.ledger_ids().filter(is_asked));
+    // If no ledger runs, the whole network has ended, and nobody can mark anything.
+    let mut unmarked = Vec::new();
+    if !asked.is_empty() || stand_ins.is_empty() {
+        let governance = GovernanceClient::of(dir);
+        let sitting = governance.chain().await?.current().clone();
+        let absent = stand_ins.keys().chain(&without).chain([&ended]);
+        unmarked.extend(absent.filter(|it| !sitting.is_gone(**it)).copied());
+        committees.extend(governance.known_committees().await?);
+    }
+
+    let own_end = |peer| LaneEnd::in_host(copy.host(), peer);
+    let read = async |peer: LedgerId| {
+        let lane = Lane { source: ended, destination: peer };
+        anyhow::Ok((
+            peer,
+            read_peer(client, lane, &own_end(peer), &committees, args.timeout).await?,
+        ))
+    };
+    let mut peers = BTreeMap::from_iter(try_join_all(asked.into_iter().map(read)).await?);
+    for (&peer, its_copy) in &stand_ins {
+        peers.insert(
+            peer,
+            Peer::Ended(its_copy.stand_in(ended, &own_end(peer), &committees).await?),
+        );
+    }
+    let mut lanes = BTreeMap::new();
+    let mut addresses = BTreeSet::new();
+    for id in register.ledger_ids().filter(|it| *it != ended) {
+        let Some(records) = peers.entry(id).or_insert(Peer::Unheard).records() else {
+            lanes.insert(id, own_end(id));
+            continue;
+        };
+        let end = copy.lane_end(id, &records.end).await?;
+        addresses.extend(records.addresses().chain(end.payments.values().map(|it| it.from)));
+        lanes.insert(id, end);
+    }
+    let balances = args.balances.as_deref().unwrap_or(EXAMPLE_BALANCES);
+    let ended_copy = EndedCopy {
+        ledger: ended,
+        height: copy.host().header().height,
+        books: copy.books(register, balances, &addresses).await?,
+        lanes,
+        moved_assets: copy.host().relay_state().successors().clone(),
+    };
+    let now_ms = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64;
+    let waiting =
+        match plan_succession(dir.network().genesis(), ended_copy, &peers, successor, now_ms)? {
+            Plan::Ready(file) if unmarked.is_empty() => {
+                let folder = args.out.unwrap_or_else(|| format!("{successor}.succession").into());
+                let digest = succession_file::write(&folder, &file)?;
+                let is_database = matches!(copy, LedgerCopy::Database(_));
+                report::written(&file, digest, &folder, is_database, out)?;
+                return Ok(ExitCode::SUCCESS);
+            }
+            Plan::Ready(_) => BTreeMap::new(),
+            Plan::Waits(waiting) => waiting,
+        };
+    report::waiting(ended, &waiting, &unmarked, out)?;
+    Ok(ExitCode::from(WAITS))
+}
+
+/// Reads the records of the lane's destination, unless it is silent for `timeout`.
+async fn read_peer(
+    client: &Client,
+    lane: Lane,
+    copy: &LaneEnd,
+    committees: &[Committee],
+    timeout: Duration,
+) -> Result<Peer> {
+    let read =
+        retry(timeout, is_transient, async || client.peer_records(lane, copy, committees).await);
+    match while_answering(client, lane.destination, timeout, read).await {
+        Err(error) if is_transient(&error) => Ok(Peer::Silent),
+        read => read.with_context(|| {
+            format!("cannot read the records of {}", crate::names::ledger(lane.destination))
+        }),
+    }
+}
