@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
+use tidewater_connector::LedgerError;
 use tidewater_deploy::NetworkDir;
-use tidewater_ledger_client::{Client, ClosedTransfer};
+use tidewater_ledger_client::{Client, ClosedTransfer, Error};
 use tidewater_ledger_state::limits::Cause;
 use tidewater_protocol::{Bytes, Encode, Lane, LimitChange, MessageId};
 
@@ -29,11 +30,20 @@ pub(super) async fn proof(
     let Cause::Closed(sequence) = claims::find(client, lane, claim, timeout).await?.cause else {
         return Ok(Bytes::new());
     };
-    if GovernanceClient::of(dir).is_gone(lane.source).await? {
-        return Ok(Bytes::new());
+    let [peer, own] = [lane.source, lane.destination].map(names::ledger);
+    let chain = GovernanceClient::of(dir).chain().await?;
+    if chain.current().is_gone(lane.source) {
+        // The mark counts once the claim's ledger has handed over to a committee that has it.
+        let has_mark = async || {
+            let epoch = client.newest(lane.destination).await?.header().epoch.min(chain.epoch());
+            let is_marked = chain.committee(epoch).is_some_and(|it| it.is_gone(lane.source));
+            is_marked.then_some(()).ok_or(Error::Ledger(LedgerError::NotYet))
+        };
+        return retry(timeout, is_transient, has_mark).await.map(|()| Bytes::new()).with_context(
+            || format!("ledger {own} has yet to learn that {peer} is gone, so nothing was signed"),
+        );
     }
     let transfer = MessageId { lane: lane.reverse(), sequence };
-    let [peer, own] = [lane.source, lane.destination].map(names::ledger);
     match retry(ANSWER_TIMEOUT, is_transient, async || client.closed_transfer(transfer).await).await
     {
         Ok(ClosedTransfer::Undelivered(proof)) => Ok(proof.to_bytes()),
