@@ -15,7 +15,7 @@ use super::{report, succession_file};
 use crate::connection::retry;
 use crate::governance::GovernanceClient;
 use crate::sender::is_transient;
-use crate::table::abridged;
+use crate::table::comma_separated;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -45,7 +45,7 @@ pub async fn run(args: Args, dir: &NetworkDir, client: &Client, out: Output) -> 
     let text = format!(
         "{}\nThe file adds up, and agrees with the records of {}. Open lanes to no other successor of {} than {}.",
         report::figures(&file),
-        abridged(&checked),
+        comma_separated(&checked),
         file.ended,
         file.successor,
     );

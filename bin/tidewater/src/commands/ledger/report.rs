@@ -11,7 +11,7 @@ use tidewater_protocol::{Digest, LedgerId};
 
 use super::succession_file::extract_path;
 use crate::names;
-use crate::table::{MAX_ROWS, Table, abridged};
+use crate::table::{MAX_ROWS, Table, comma_separated};
 
 const KEYS: &str = "--key GOVERNOR_KEY --key OTHER_KEY";
 
@@ -202,7 +202,10 @@ pub fn figures(file: &Succession) -> String {
     }
     let unheard = file.lanes.iter().filter(|it| it.witness == Witness::Nobody).map(|it| &it.peer);
     if let unheard @ [_, ..] = &Vec::from_iter(unheard)[..] {
-        text += &format!("\nNot heard, so their positions are the copy's: {}.", abridged(unheard));
+        text += &format!(
+            "\nNot heard, so their positions are the copy's: {}.",
+            comma_separated(unheard)
+        );
     }
     let (made, returned) = (file.made.len(), file.returned.len());
     let twice = file.returned.iter().filter(|it| it.may_have_been_made).count();
