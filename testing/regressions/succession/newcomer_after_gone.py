@@ -1,6 +1,6 @@
 # test: a_newcomer_never_waits_for_a_ledger_that_was_gone_before_it_joined
-"""A ledger joins after another has left, opens its lanes with `--from-all`, and restarts while two
-validators get new disks. No command and no node waits for the ledger that is gone."""
+"""A ledger joins after another has left, opens its lanes with `--from-all`, and restarts while
+two validators get new disks. No command and no node waits for the ledger that is gone."""
 
 import shutil
 
@@ -18,20 +18,26 @@ def check():
     net.run("ledger", "candidate", "madrid", "--accounts", 3)
     change_committee(net, "add.toml", "--add-ledger", "madrid.ledger")
     for name, ledger in ("madrid", 2), ("london", 0):
-        insist(net, "limits", "open", name, "--from-all", "--cap", "EUR=50", *governors(net, ledger))
+        insist(
+            net, "limits", "open", name, "--from-all", "--cap", "EUR=50", *governors(net, ledger)
+        )
 
-    named = net.run("limits", "open", "madrid", "--from", "frankfurt", *governors(net, 2), check=False)
+    named = net.run(
+        "limits", "open", "madrid", "--from", "frankfurt", *governors(net, 2), check=False
+    )
     expect("is gone" in named.stderr, f"a lane from a ledger that is gone was opened: {named.text}")
     for command in ["health"], ["positions", "madrid"]:
-        succeeds = lambda: net.run(*command, check=False).code == 0  # noqa: B023
-        expect(within(60, succeeds), net.run(*command, check=False).text)
+        succeeds = within(60, lambda it=command: net.run(*it, check=False).code == 0)
+        expect(succeeds, net.run(*command, check=False).text)
 
     nodes = "ledger/0/0", "ledger/2/0..3", "validator/0..1"
     net.stop(*nodes)
     for validator in 0, 1:
         shutil.rmtree(net.data(f"validator/{validator}"))
     net.start(*nodes)
-    expect(within(120, lambda: net.is_ready("ledger/2/0")), "madrid waits for a ledger that is gone")
+    expect(
+        within(120, lambda: net.is_ready("ledger/2/0")), "madrid waits for a ledger that is gone"
+    )
     net.await_ready("ledger/0/0")
     net.pay("london/1", "madrid/1", 5, "--wait")
     expect(within(120, lambda: net.balance("madrid/1") == 5), "madrid takes no payment")

@@ -1,7 +1,6 @@
 """The commands of leaving.md and join.md, as the scripts of this folder type them."""
 
 from fixture import until
-
 from tidewater.encoding import tagged
 
 

@@ -1,5 +1,5 @@
-"""Load for a succession. Each stream pays from its own account to its own, so that the two balances
-show whether anybody was paid twice or not at all."""
+"""Load for a succession. Each stream has two accounts of its own, whose balances show
+whether anybody was paid twice or not at all."""
 
 import contextlib
 import threading
@@ -7,7 +7,6 @@ import time
 from decimal import Decimal
 
 from fixture import until
-
 from tidewater import Account
 
 NAMES = ["london", "frankfurt", "new-york"]

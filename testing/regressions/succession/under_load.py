@@ -2,11 +2,12 @@
 #   arguments: reference
 # test: heavy::a_database_is_succeeded_with_payments_in_flight_both_ways
 #   arguments: postgres
-"""Frankfurt loses everything but a backup that was taken under load, and is succeeded by madrid, with
-the commands that `ledger succeed` prints.
+"""Frankfurt loses everything but a backup that was taken under load, and is succeeded by madrid,
+with the commands that `ledger succeed` prints.
 
-London goes on applying frankfurt's lane after the backup. New-york has paused its own, so transfers and
-refunds wait there both ways. Afterwards each stream's two accounts hold what they opened with.
+London goes on applying frankfurt's lane after the backup. New-york has paused its own, so
+transfers and refunds wait there both ways. Afterwards each stream's two accounts hold as much as
+they opened with.
 """
 
 import json
@@ -73,7 +74,8 @@ def lose_frankfurt(net, streams):
 
 def balance(net, ledger, account):
     if IS_DATABASE and ledger in (FRANKFURT, MADRID):
-        query = f"select sum(balance) from ledger.balances where account = '{account}' and asset = 'EUR'"
+        rows = f"account = '{account}' and asset = 'EUR'"
+        query = f"select sum(balance) from ledger.balances where {rows}"
         return Decimal(net.database(ledger).sql(query) or 0)
     return net.balance(f"{ledger}/{account}")
 
@@ -106,15 +108,18 @@ def give_orders(net, text, peer):
         net.run(*words, *governors(net, peer))
 
 
-def open_madrid(net):
+def open_madrid(net, copy):
     net.run("ledger", "candidate", "madrid", "--kind", KIND, "--succeeds", "madrid.succession")
     if IS_DATABASE:
         post = "ledger", "post", "madrid.succession", "--database", net.database(MADRID).url()
         insist(net, *post)
+        expect(net.run(*post[:-1], copy, check=False).code, "the old books got the balances too")
         expect(not net.json(*post)["is_new"], "the opening balances were given twice")
     change_committee(net, "next.toml", "--add-ledger", "madrid.ledger")
     insist(net, "limits", "close", "frankfurt/madrid", *governors(net, MADRID))
-    insist(net, "limits", "open", "madrid", "--from-all", "--cap", "EUR=500", *governors(net, MADRID))
+    insist(
+        net, "limits", "open", "madrid", "--from-all", "--cap", "EUR=500", *governors(net, MADRID)
+    )
     for peer in LONDON, NEW_YORK:
         net.run("ledger", "check", f"madrid.succession/for-{NAMES[peer]}.json")
         words = "limits", "open", NAMES[peer], "--from", "madrid", "--cap", "EUR=500"
@@ -148,7 +153,7 @@ def pay_from_madrid(net, destination):
     """Whether madrid has taken a payment of 3 EUR from its account 20."""
     if IS_DATABASE:
         database = net.database(MADRID)
-        database.sql("update ledger_private.accounts set login = 'ledger_owner' where address = '20'")
+        database.sql("update ledger_private.accounts set login = 'ledger_owner'")
         payment = f"gen_random_uuid()::text, '20', '{destination}', '20', 'EUR', 3"
         send = database.psql(f"select ledger.pay({payment})").stdout.strip()
         status = f"select status from tidewater.sends where id = {send} and status <> 'waiting'"
@@ -165,7 +170,7 @@ def check():
     copy, seen = lose_frankfurt(net, streams)
     file = write_file(net, copy)
     check_file(net, file)
-    open_madrid(net)
+    open_madrid(net, copy)
 
     for it in streams:
         payer, payee = (

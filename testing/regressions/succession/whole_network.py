@@ -1,11 +1,11 @@
 # test: heavy::backups_of_a_whole_network_give_the_opening_balances_of_a_new_one
-"""All that is left of a network is one backup of each ledger, from different moments. Each stands in
-for its ledger's records, and a successor joins a network that is founded anew."""
+"""All that is left of a network is one backup of each ledger, from different moments. Each stands
+in for its ledger's records, and a successor joins a network that is founded anew."""
 
 import json
 
-from fixture import Network, expect, main, until, within
-from steps import change_committee
+from fixture import Network, expect, main, until
+from steps import change_committee, insist
 
 
 def check():
@@ -16,8 +16,8 @@ def check():
     old.pay("london/1", "frankfurt/1", 2, "--wait")
     old.pay("london/1", "frankfurt/999999", 4, "--wait")
     old.pay("frankfurt/2", "london/2", 8, "--wait")
-    outcome = lambda: old.json("lanes")["lanes"][1]
-    until("the outcome", lambda: outcome()["acknowledged"] == outcome()["sent"])
+    # Frankfurt's copy is to know that london has credited this, which london's own copy lacks.
+    until("the outcome", lambda: old.json("lanes")["lanes"][1]["acknowledged"] == 2)
     old.stop("ledger/0/0")
     old.pay("frankfurt/2", "london/2", 16)
     old.run("backup", "frankfurt", "--ledger", "frankfurt")
@@ -36,8 +36,8 @@ def check():
     new.run("ledger", "candidate", "leeds", "--succeeds", old.root / "leeds.succession")
     change_committee(new, "next.toml", "--add-ledger", "leeds.ledger")
     new.await_ready()
-    is_open = lambda: new.run("balance", "leeds/2", check=False).code == 0
-    expect(within(120, is_open) and new.balance("leeds/2") == opening + 8, "leeds has other balances")
+    insist(new, "balance", "leeds/2")
+    expect(new.balance("leeds/2") == opening + 8, "leeds has other balances")
 
 
 main(check)

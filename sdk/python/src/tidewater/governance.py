@@ -14,7 +14,7 @@ from .receipt import Close, LimitChange, Pause, Resume, SetBudget, SetCap
 from .verify_error import require
 
 Deadline = Annotated[U64 | None, Marked(254)]
-"""The time after which an order is void, in Unix milliseconds. No ledger admits an order without one."""
+"""When an order becomes void, in Unix milliseconds. No ledger admits an order without one."""
 
 
 @dataclass(frozen=True)

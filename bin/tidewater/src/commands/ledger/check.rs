@@ -23,6 +23,9 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(20);
 pub struct Args {
     /// Your ledger's extract, or the whole folder that `ledger succeed` wrote
     file: PathBuf,
+    /// Your governor's key, with which to read your ledger if the directory has no client key
+    #[arg(long, value_name = "FILE")]
+    pub key: Option<PathBuf>,
 }
 
 pub async fn run(args: Args, dir: &NetworkDir, client: &Client, out: Output) -> Result<ExitCode> {

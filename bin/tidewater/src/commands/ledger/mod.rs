@@ -44,10 +44,12 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
             with_client(&dir_arg, async |dir, _| candidate::run(*args, dir, out).await)
         }
         Subcommand::Succeed(args) => {
-            with_client(&dir_arg, async |dir, client| succeed::run(args, dir, client, out).await)
+            let caller = dir_arg.for_governor(args.key.as_ref());
+            with_client(&caller, async |dir, client| succeed::run(args, dir, client, out).await)
         }
         Subcommand::Check(args) => {
-            with_client(&dir_arg, async |dir, client| check::run(args, dir, client, out).await)
+            let caller = dir_arg.for_governor(args.key.as_ref());
+            with_client(&caller, async |dir, client| check::run(args, dir, client, out).await)
         }
         Subcommand::Post(args) => opening::post(args, out),
     }

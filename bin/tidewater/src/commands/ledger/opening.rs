@@ -9,7 +9,7 @@ use tidewater_cli::{Output, block_on};
 use tidewater_deploy::NetworkDir;
 use tidewater_governance::succession::{Account, Succession};
 use tidewater_ledger_state::{AccountId, CarriedAccount, LedgerConfig, Opening, SUSPENSE_ACCOUNT};
-use tidewater_postgres::{Database, OpeningBalance, give_opening_balances};
+use tidewater_postgres::{Database, EndedDatabase, OpeningBalance, give_opening_balances};
 use tidewater_protocol::{AccountAddress, Digest, LedgerId, VerifyingKey};
 
 use super::{report, succession_file};
@@ -127,6 +127,14 @@ pub fn post(args: PostArgs, out: Output) -> Result<ExitCode> {
     );
     let (database, digest) = (Database::new(&args.database)?, digest.to_string());
     let is_new = block_on(async {
+        // In any other ledger's books these balances would be money from nowhere.
+        if let Some(ledger) = EndedDatabase::open(&database).await?.ledger {
+            ensure!(
+                ledger == file.successor,
+                "{database} is ledger {ledger}'s, and {} needs a new one",
+                file.successor
+            );
+        }
         Ok(give_opening_balances(&database, &file.ended, &digest, &balances).await?)
     })?;
     let text = match is_new {

@@ -130,7 +130,7 @@ pub fn written(
             "Its governors close its lanes with {ended}, and open the others:\n  tidewater limits close {ended}/{successor} {KEYS}\n  tidewater limits open {successor} --from-all --cap ASSET=AMOUNT {KEYS}"
         ),
         format!(
-            "Each peer's governors get their extract, check it, and open their lane:\n  tidewater ledger check {}\n  tidewater limits open PEER --from {successor} --cap ASSET=AMOUNT {KEYS}",
+            "Each peer's governors get their extract, check it, and open their lane:\n  tidewater ledger check {} --key GOVERNOR_KEY\n  tidewater limits open PEER --from {successor} --cap ASSET=AMOUNT {KEYS}",
             extract.display()
         ),
         format!(

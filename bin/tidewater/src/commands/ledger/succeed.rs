@@ -45,6 +45,9 @@ pub struct Args {
     /// Ledgers that are gone and have left no copy. The position with each is taken from --copy
     #[arg(long, value_name = "LEDGERS", num_args = 1..)]
     without: Vec<String>,
+    /// A governor's key of the ended ledger, with which to read its peers if the directory has no client key
+    #[arg(long, value_name = "FILE")]
+    pub key: Option<PathBuf>,
     /// How long a peer may be silent
     #[arg(long, value_name = "SECONDS", default_value = "20", value_parser = seconds)]
     timeout: Duration,
