@@ -20,5 +20,6 @@ mod serial_execution;
 mod signatures;
 mod snapshots;
 mod succession;
+mod succession_play;
 mod successors;
 mod transactions;

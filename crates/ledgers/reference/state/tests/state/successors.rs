@@ -58,6 +58,9 @@ fn carried_accounts_keep_their_numbers_and_keys_and_can_spend_all_that_they_hold
 #[test]
 fn a_suspense_account_spends_nothing_until_its_deficit_is_made_up() {
     let mut net = network(opening());
+    // In this network B is the asset's home, and credits only what it has locked.
+    pay(&mut net, CARRIED, 30);
+    pay(&mut net, BOB, 7);
     let mut after_credit = |amount| {
         net.send(A, [transfer(B, SUSPENSE, amount)]);
         net.deliver_all(A, B);
