@@ -20,11 +20,14 @@ class Stream(threading.Thread):
         super().__init__(daemon=True)
         self.net, self.number, self.source, self.destination = net, number, source, destination
         self.is_refused, self.database, self.is_stopped = is_refused, database, threading.Event()
-        self.tried, self.accepted = 0, 0
+        self.tried, self.accepted, self.goal = 0, 0, 0
 
     def run(self):
         client, account = self.net.client(), self.net.account(self.source, self.number)
-        while not self.is_stopped.wait(2 if self.is_refused else 0.05):
+        while not self.is_stopped.wait(0.05):
+            # Each refused payment may need an order of its own, so only `advance` causes those.
+            if self.is_refused and self.accepted >= self.goal:
+                continue
             self.tried += 1
             with contextlib.suppress(Exception):  # The ledger may have ended.
                 self.pay(client, account)
@@ -42,5 +45,6 @@ class Stream(threading.Thread):
 
 def advance(streams):
     """Waits until each of these streams has made another payment, from start to end."""
-    goals = [(it, it.accepted + 2) for it in streams]
-    until("more payments", lambda: all(it.accepted >= goal for it, goal in goals))
+    for it in streams:
+        it.goal = it.accepted + 2
+    until("more payments", lambda: all(it.accepted >= it.goal for it in streams))
