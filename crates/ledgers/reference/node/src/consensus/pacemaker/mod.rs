@@ -182,11 +182,14 @@ impl Pacemaker {
 
     /// A view is congested if blocks hold work and take much longer than distance explains. That
     /// remains so when clients hold their surplus back, since they do that only once a queue has formed.
+    ///
+    /// Each faulty leader can slow its own view and the next, so only the f + 1 fastest leaders count.
     fn measure_congestion(&mut self, round_trip: Duration, now: Duration) {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.entered_at, now));
         self.base_round_trip = round_trip.min(self.base_round_trip + elapsed / 32);
         let uncongested = self.timing.block_time / 4 + 3 * self.base_round_trip;
-        self.congested_time = if self.recent_view_time() > uncongested && !self.parent.is_empty {
+        let fast = self.view_times.iter().filter(|it| **it <= uncongested).count();
+        self.congested_time = if fast <= faults(self.view_times.len()) && !self.parent.is_empty {
             (self.congested_time + elapsed.min(self.timeout())).min(self.timing.overload_window)
         } else {
             self.congested_time.saturating_sub(elapsed)

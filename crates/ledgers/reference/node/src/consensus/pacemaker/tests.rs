@@ -175,3 +175,14 @@ fn a_light_view_that_began_on_very_slow_links_is_shortened_when_they_heal() {
     pacemaker.notice_heal(|| MS);
     assert!(pacemaker.poll(now + 2300 * MS));
 }
+
+#[test]
+fn a_leader_that_slows_its_own_view_and_the_next_does_not_make_the_ledger_overloaded() {
+    let mut views = Views::new();
+    for _ in 0..400 {
+        // It raises the timeout gradually, so that none of its views fails.
+        let dared = (views.pacemaker.timeout() - MS).min(150 * MS);
+        views.play(|leader, _| if leader >= 2 { dared } else { 5 * MS });
+        assert!(!views.pacemaker.is_overloaded(views.now));
+    }
+}
