@@ -60,6 +60,10 @@ impl Phase {
     }
 }
 
+/// The lock of a member whose record has proved to be an old copy. It may have been locked on anything,
+/// and no prepare certificate is as high as this.
+const FORGOTTEN_LOCK: Option<u32> = Some(u32::MAX);
+
 /// What a member must remember across a restart.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct State {
@@ -201,9 +205,24 @@ impl Agreement {
             && self.prepared_in(index) < Some(attempt)
         {
             votes.verify(&self.committee, &Phase::Prepare.digest(attempt, status.digest))?;
+            if votes.signers.contains(self.signer) && !self.may_recall(attempt, status.digest) {
+                tracing::error!(
+                    "the other members hold a vote that this validator's KEY.rotation lacks, so that \
+                     file is an old copy; taking no side in this change of committee"
+                );
+                self.state.lock = FORGOTTEN_LOCK;
+            }
             self.state.report.proposals[index].prepared = Some((attempt, votes));
         }
         Ok(())
+    }
+
+    /// Whether the record has this prepare vote, or a later one.
+    fn may_recall(&self, attempt: u32, proposal: Digest) -> bool {
+        let newest = self.state.report.prepare;
+        newest.is_some_and(|it| {
+            it.attempt > attempt || (it.attempt, it.proposal) == (attempt, proposal)
+        })
     }
 
     /// Takes in a report, which the connection proves to be from member `signer`.
@@ -261,6 +280,7 @@ impl Agreement {
         // Section 6, agreement rule 2: precommit only in the current attempt, so every later
         // prepare vote obeys the lock.
         if self.state.report.precommit.is_none_or(|it| it.attempt < attempt)
+            && self.state.lock != FORGOTTEN_LOCK
             && let Some(index) =
                 self.indices().find(|&index| self.prepared_in(index) == Some(attempt))
         {

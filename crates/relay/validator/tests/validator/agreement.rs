@@ -443,3 +443,30 @@ fn a_change_is_completed_again_after_a_trust_anchor_leads_back_to_its_epoch() {
     confer(&mut members, 100..120);
     assert!(members.iter().all(|it| it.decision() == Some(&decided.proposal)));
 }
+
+#[test]
+fn a_member_whose_peers_hold_a_vote_that_its_record_lacks_takes_no_side_in_that_change() {
+    let genesis = &Arc::new(testing::Testnet::new(4, 2).genesis);
+    let ([proposal, _], current) = (rivals(genesis), &genesis.committee);
+    let digest = proposal.proposal.digest(genesis.network);
+    let votes = [0, 1, 2].map(|it| {
+        let vote = Phase::Prepare.sign(0, digest, &vote_key(it));
+        (ValidatorIndex(it), vote.signature.expand().unwrap())
+    });
+    let sum = QuorumSignature::aggregate(current, votes.iter().map(|(signer, it)| (*signer, it)));
+    let status = ProposalStatus { digest, expires_ms: u64::MAX, prepared: Some((0, sum.unwrap())) };
+    let votes_of = |number| {
+        let mut member = Honest::start(genesis, number, None);
+        member.core.on_offer(Offer::Proposal(proposal.clone())).unwrap();
+        member.core.on_offer(Offer::Prepared(status.clone())).unwrap();
+        member.step(STEP);
+        let mut restarted = Honest::start(genesis, number, member.disk);
+        restarted.step(2 * STEP);
+        let Reply::Undecided(_, _, report) = restarted.synced.reply(Epoch(0), current.digest())
+        else {
+            panic!("nothing is decided")
+        };
+        [report.prepare.is_some(), report.precommit.is_some()]
+    };
+    assert_eq!([2, 3].map(votes_of), [[false; 2], [true; 2]]);
+}
