@@ -85,17 +85,27 @@ fn folder_id(folder: &Path) -> io::Result<String> {
 }
 
 /// Notes in `marker`, which lies outside them, that a node now uses these `folders`. One that it used
-/// before keeps a valid seal, and could otherwise be moved or mounted back. A marker on a read-only
-/// file system is left as it is.
+/// before keeps a valid seal, and could otherwise be moved or mounted back. A marker that cannot be
+/// written is left as it is, and [vouches for no folder](is_superseded).
 pub fn note_folders(marker: &Path, folders: &[PathBuf]) -> io::Result<()> {
     let ids = folders.iter().map(|it| folder_id(it)).collect::<io::Result<String>>()?;
     if fs::read_to_string(marker).is_ok_and(|noted| noted == ids) {
         return Ok(());
     }
-    crate::create_public(marker, ids.as_bytes()).or_else(|error| match error.kind() {
-        ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem => Ok(()),
-        _ => Err(error),
-    })
+    crate::create_public(marker, ids.as_bytes())
+        .or_else(|error| if is_refused(&error) { Ok(()) } else { Err(error) })
+}
+
+fn is_refused(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem)
+}
+
+/// Whether `marker` cannot be written, and so may be out of date.
+pub fn is_read_only(marker: &Path) -> bool {
+    let probe = marker.with_added_extension(format!("{}.tidewater-draft", std::process::id()));
+    let created = File::create_new(&probe);
+    _ = fs::remove_file(&probe);
+    created.is_err_and(|it| is_refused(&it))
 }
 
 /// The file beside `marker` for the [high-water mark](crate::HighWaterMark) of its node's log.
@@ -103,8 +113,10 @@ pub fn high_water_mark(marker: &Path) -> PathBuf {
     marker.with_extension("votes-mark")
 }
 
-/// Whether `marker` shows that its node has since used other folders than this one.
+/// Whether the node of `marker` may have since used other folders than this one: the marker shows that,
+/// or it could not have been noted there.
 pub fn is_superseded(marker: &Path, folder: &Path) -> bool {
     let known = fs::read_to_string(marker).ok().zip(folder_id(folder).ok());
     known.is_some_and(|(noted, id)| !noted.split_inclusive('\n').any(|it| it == id))
+        || is_read_only(marker)
 }

@@ -144,7 +144,12 @@ pub async fn run(
     });
     let marker = config.identity_key.with_extension("votes-folder");
     let is_copy = log.is_copy(data, &marker).map_err(Error::file(data))?;
-    if is_copy {
+    if seal::is_read_only(&marker) {
+        tracing::warn!(
+            "the key's folder is read-only, so this validator cannot tell its log from an old copy, \
+             and treats it as one. Make that folder writable"
+        );
+    } else if is_copy {
         tracing::warn!(
             "the write-ahead log is a copy: this validator may have signed more than it shows"
         );
