@@ -1,4 +1,4 @@
-# vops-4: an old archive with the keys passes for a move (open)
+# vops-4: an old archive with the keys passes for a move
 
 **How it showed.** An outside check of the fix of [ops-6](bug-ops-5.md) unpacked an old `tar` of a quiet ledger's data and keys. The ledger went on with no order, and gave Bob the number of Alice's lost account.
 
@@ -6,9 +6,6 @@
 
 **Why no rule of the replica's mends it.** `nodes stop` kills a node, so an archive of a running host has the same bytes as a host that was stopped then, and moved. Only a witness elsewhere or the operator can tell them apart.
 
-**Left to try.** Neither has been built.
+**Fix.** [Every transaction now gets a checkpoint](../decisions/operators-word.md#validators-see-every-effect), so the validators refute the archive. What remains is a block that no validator has seen.
 
-- Require the operator's word for a move, as an agent does with `store-is-current`. That cures it, but every documented move of a lone replica, or of a host with three replicas of a ledger, then needs a new step.
-- Let any executed transaction earn a checkpoint, so that validators see it. That changes how blocks execute, and leaves the blocks of the last interval.
-
-**Test.** `an_old_archive_of_data_and_keys_is_not_taken_for_a_move` is expected to fail.
+**Test.** `an_old_archive_of_data_and_keys_is_not_taken_for_a_move`.
