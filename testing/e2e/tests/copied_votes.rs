@@ -68,5 +68,5 @@ fn old_logs_beside_a_silent_ledger_confirm_no_restored_ledger() {
     workspace.run("nodes start ledger/0/0..3 validator/0..3");
     await_advice("have not said what they accepted from it: frankfurt");
     workspace.run("nodes start ledger/1/0..3");
-    await_advice("must order a recovery");
+    await_advice("and refuses to sign");
 }

@@ -42,7 +42,7 @@ with Net() as net:
     net.start(*SMALL)
     paid = lose_a_payment("ledger-0-*", "validator-*")
     nodes("start", "validator/0..3", LONDON, "relayer/0")
-    until(lambda: "must order a recovery" in health(), 30) or failed("london did not notice its loss")
+    until(lambda: "and refuses to sign" in health(), 30) or failed("london did not notice its loss")
     time.sleep(2)
     paused = [] if CONTROL else net.signal(signal.SIGSTOP, *(f"ledger/1/{it}" for it in range(4)))
     if "--restart" in sys.argv:

@@ -17,7 +17,7 @@ health = lambda: net.run("health", check=False).stdout
 
 def recovers(number):
     net.run("nodes", "start", "ledger/0/0..3", check=False)
-    until(lambda: "must order a recovery" in health(), 40) or failed("health advised no recovery")
+    until(lambda: "and refuses to sign" in health(), 40) or failed("health advised no recovery")
     net.run("recovery", "propose", f"{number}.toml")
     for key in net.governors(0)[1::2]:
         net.run("recovery", "order", f"{number}.toml", "--key", key, "--timeout", "15", check=False)

@@ -33,6 +33,6 @@ with Net() as net:
     for it in data:
         shutil.rmtree(it / "engine")
     nodes("start", LONDON)
-    until(lambda: "must order a recovery" in health(), 60) or verdict(False, f"`health` does not name the next step:\n{health()}")
+    until(lambda: "and refuses to sign" in health(), 60) or verdict(False, f"`health` does not name the next step:\n{health()}")
     net.recover()
     verdict(bool(until(lambda: monitor(net, "ledger/0/0", "/readyz"), 60)), "it looked for a ledger that stands after its operator did what `health` says")

@@ -85,7 +85,7 @@ with Net() as net:
     for it in saved:
         subprocess.run(["cp", "-a", net.root / "backup" / it.name, it], check=True)
     start()
-    until(lambda: "must order a recovery" in health(), 30) or verdict(False, f"on the word of validators without their votes, a restored ledger signed again:\n{health()}")
+    until(lambda: "and refuses to sign" in health(), 30) or verdict(False, f"on the word of validators without their votes, a restored ledger signed again:\n{health()}")
 
     net.run("recovery", "propose", "plan.toml")
     for key in net.governors(0)[1::2]:

@@ -45,9 +45,10 @@ with Net() as net:
             net.run("nodes", "stop", name)
             time.sleep(1)
             shutil.rmtree(net.data(name))
-            # One store proves too little, and a recovery would change what the lane keeps.
-            net.set(name, "skip_validator_checks", len(lost) > 2)
         net.run("nodes", "start", *names, check=False)
+        # One store proves too little.
+        if len(lost) > 2:
+            until(lambda: net.run("vouch", "--ledger", "london", check=False).returncode == 0, 60)
 
         def is_healthy():
             return (

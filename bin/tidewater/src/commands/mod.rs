@@ -35,6 +35,7 @@ mod up;
 mod upgrade;
 mod validator;
 mod verify;
+mod vouch;
 
 use std::process::ExitCode;
 
@@ -88,6 +89,8 @@ pub enum Command {
     Backup(backup::Args),
     /// Give this host's replicas the newest blocks that any copy has, and say what may be lost
     Restore(restore::Args),
+    /// Say that a waiting ledger's data on this host is its newest, so that it goes on
+    Vouch(vouch::Args),
     /// Check and convert the data that an earlier release left on a stopped host
     Upgrade(upgrade::Args),
     /// Set up and prune a PostgreSQL database that is a ledger
@@ -142,6 +145,7 @@ impl Command {
             Self::Init(args) => init::run(args, out),
             Self::Backup(args) => backup::run(args, out),
             Self::Restore(args) => restore::run(args, out),
+            Self::Vouch(args) => vouch::run(args, out),
             Self::Upgrade(args) => upgrade::run(args, out),
             Self::Postgres(args) => postgres::run(args, out),
             Self::Evm(args) => evm::run(args, out),

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 use futures::StreamExt;
@@ -28,7 +29,8 @@ use crate::runtime::Runtime;
 use crate::shown_proofs::ShownProofs;
 use crate::signed_sizes::{NeededSizes, SignedSizes, lane_sizes};
 use crate::timing::{
-    CLOCK_RETRY, RESTORE_CHECK_INTERVAL, VALIDATOR_POLL, VALIDATOR_RETRY, VALIDATOR_TIMEOUT,
+    CLOCK_LEAP, CLOCK_RETRY, RESTORE_CHECK_INTERVAL, VALIDATOR_POLL, VALIDATOR_RETRY,
+    VALIDATOR_TIMEOUT,
 };
 use crate::witness::{Newcomers, WitnessPoll, Witnesses, revision_in_state};
 
@@ -53,6 +55,11 @@ pub trait Validators: Send + Sync + 'static {
 
     /// Returns the file that keeps the proofs which they have shown, through a restart.
     fn proof_file(&self) -> Option<&Path> {
+        None
+    }
+
+    /// Returns this machine's wall clock, which unlike [`Runtime::now`] can leap. A simulation has none.
+    fn wall_clock(&self) -> Option<Duration> {
         None
     }
 }
@@ -113,6 +120,10 @@ impl Validators for Sockets {
         Some(&self.proof_file)
     }
 
+    fn wall_clock(&self) -> Option<Duration> {
+        UNIX_EPOCH.elapsed().ok()
+    }
+
     fn latest(
         &self,
         validator: &Contact,
@@ -137,6 +148,10 @@ pub trait PollListener: Send + Sync + 'static {
 
     /// Reports how far the validators' median clock is ahead of this machine's.
     fn on_clock_offset(&self, offset_ms: i64);
+
+    /// Reports how far this machine's wall clock is ahead of the validators' median. After a leap that
+    /// is not the opposite of the offset, which is measured on the monotonic clock.
+    fn on_wall_clock_error(&self, _error_ms: i64) {}
 
     /// Passes all reports so far, repeatedly while the ledger is starting. This call may block.
     fn on_reports(&self, polls: &Polls);
@@ -184,7 +199,7 @@ pub async fn poll_validators(
 
 /// Asks each member until it answers, and those that a waiting recovery names. After
 /// [`VALIDATOR_POLL`] it returns the lane sizes that each has signed. It returns `None` earlier if either
-/// committee changes, or there is a new witness.
+/// committee changes, there is a new witness, or the wall clock leaps.
 async fn poll_once(
     ledger: &impl LiveState,
     listener: &Arc<dyn PollListener>,
@@ -213,7 +228,13 @@ async fn poll_once(
     let witnesses = WitnessPoll::new(ledger, validators.witnesses(), newcomers);
     let (mut joined, mut signed) = (Vec::new(), BTreeMap::new());
     let mut asking_witnesses = pin!(witnesses.run());
+    let first_lead_ms = wall_clock_lead_ms(runtime, validators);
     while runtime.now() < end {
+        // Either the wall clock has been set, or the monotonic one has stood still, as in a suspended machine.
+        let leap_ms = wall_clock_lead_ms(runtime, validators).abs_diff(first_lead_ms);
+        if Duration::from_millis(leap_ms) > CLOCK_LEAP {
+            return None;
+        }
         let is_starting = listener.is_starting();
         let is_in_doubt = reports.values().any(|it: &Report| it.memory != Memory::Current);
         let needs_witnesses = is_starting && (is_in_doubt || listener.waives_silence());
@@ -229,6 +250,7 @@ async fn poll_once(
                 offsets_ms.push(offset_ms);
                 if let Some(median_ms) = median_offset_ms(offsets_ms.clone(), size) {
                     listener.on_clock_offset(median_ms);
+                    listener.on_wall_clock_error(first_lead_ms.saturating_sub(median_ms));
                     has_clock.store(true, Relaxed);
                 }
                 continue;
@@ -280,6 +302,12 @@ async fn poll_once(
         }
     }
     Some(signed)
+}
+
+/// How far the wall clock is ahead of the monotonic one.
+fn wall_clock_lead_ms(runtime: &impl Runtime, validators: &dyn Validators) -> i64 {
+    let lead = |wall: Duration| wall.as_millis().wrapping_sub(runtime.now().as_millis()) as i64;
+    validators.wall_clock().map_or(0, lead)
 }
 
 fn committee(ledger: &impl LiveState) -> Vec<Contact> {

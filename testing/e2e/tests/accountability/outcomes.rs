@@ -50,10 +50,19 @@ fn while_stopped(workspace: &Workspace, ledger: u16, script: &str) {
     workspace.run(&format!("nodes start ledger/{ledger}/0..3"));
 }
 
-const BACK_UP: &str = r#"cp -a "$0" "$0.backup""#;
-/// Restores the backup and turns off the restore check, which would keep the ledger from starting.
-const RESTORE: &str =
-    r#"rm -r "$0" && mv "$0.backup" "$0" && sed -i '1i skip_validator_checks = true' "$1""#;
+const BACK_UP: &str =
+    r#"cp -a "$0" "$0.backup"; cp "$0/../../keys/${0##*/}".*votes-mark "$0.mark""#;
+/// With its mark the backup passes for data that has moved, as a rollback of the whole disk would.
+const ROLL_BACK: &str = r#"cp "$0.mark" "$0/../../keys/${0##*/}".*votes-mark &&
+    rm -r "$0" && mv "$0.backup" "$0" && sed -i '1i skip_validator_checks = true' "$1""#;
+
+/// Starts a ledger from its backup, behind the backs of the validators, who would refute it.
+fn roll_back(workspace: &Workspace, ledger: u16) {
+    workspace.run("nodes stop validator/0..3");
+    while_stopped(workspace, ledger, ROLL_BACK);
+    eventually(|| workspace.attempt("health").1["ledgers"][usize::from(ledger)]["live"] == true);
+    workspace.run("nodes start validator/0..3");
+}
 
 #[test]
 fn a_source_cannot_tell_while_a_refusal_is_on_its_way_and_then_needs_no_destination() {
@@ -115,7 +124,7 @@ fn a_restored_source_never_calls_delivered_a_message_whose_number_was_taken() {
     while_stopped(workspace, 0, BACK_UP);
     assert_eq!(pay(workspace, 0, 1, 10, "--wait")["message"], "0/1/1");
     workspace.run("nodes stop relayer/0");
-    while_stopped(workspace, 0, RESTORE);
+    roll_back(workspace, 0);
     assert_eq!(pay(workspace, 0, 1, 100, "")["message"], "0/1/1");
     workspace.run("nodes start relayer/0");
     workspace.wait_for("lanes", "/lanes/0/acknowledged", 2);
@@ -131,7 +140,7 @@ fn a_source_never_calls_delivered_what_a_restored_destination_has_lost() {
     pay(workspace, 0, 1, 10, "--wait");
     workspace.wait_for("status 0/1/1", DELIVERED, true);
     workspace.run("nodes stop relayer/0");
-    while_stopped(workspace, 1, RESTORE);
+    roll_back(workspace, 1);
 
     // The pause keeps the lost message from being applied again.
     let key = |governor| format!("--key .tidewater/faucet/governor-1-{governor}.key");

@@ -77,6 +77,7 @@ pub async fn live(
         inbox,
         validators: (!world.setup.byzantine_replicas.contains(&seat))
             .then(|| Arc::new(caller.clone()) as _),
+        waives_silence: false,
         timings: Box::new(|_, _, _| {}),
     };
     let (replica, failure) = Replica::start(context.child("replica"), setup)?;

@@ -3,6 +3,7 @@
 //! This module holds the readings. The rules that combine them are in [`crate::ledger_time`].
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -19,7 +20,8 @@ pub struct LedgerClock {
     max_skew_ms: u64,
     /// How far the validators' median clock is ahead of this machine's, once that is known.
     validators_offset_ms: Arc<Mutex<Option<i64>>>,
-    /// What bounds the time until then. `None` for a replica that never asks the validators.
+    wall_clock_error_ms: Arc<AtomicI64>,
+    /// What bounds the time until then. `None` for a replica that may never hear from the validators.
     bound: Option<Arc<(Arc<Progress>, Mutex<BlockTimeBound>)>>,
 }
 
@@ -31,7 +33,8 @@ impl LedgerClock {
         bounded_by: Option<Arc<Progress>>,
     ) -> Self {
         let bound = bounded_by.map(|progress| Arc::new((progress, Mutex::default())));
-        Self { local, peers, max_skew_ms, validators_offset_ms: Arc::default(), bound }
+        let (validators_offset_ms, wall_clock_error_ms) = Default::default();
+        Self { local, peers, max_skew_ms, validators_offset_ms, wall_clock_error_ms, bound }
     }
 
     /// This machine's uncorrected time since the Unix epoch, for measuring intervals.
@@ -59,19 +62,28 @@ impl LedgerClock {
     }
 
     /// The offset to the validators' time, or zero if this machine is within the allowed skew.
-    pub fn correction_ms(&self) -> i64 {
+    fn correction_ms(&self) -> i64 {
         corrected_ms(0, *self.validators_offset_ms.lock(), self.max_skew_ms)
     }
 
     /// Records how far the validators' median clock is ahead of this machine's.
     pub fn on_validators_clock(&self, offset_ms: i64) {
-        let before_ms = self.correction_ms();
         *self.validators_offset_ms.lock() = Some(offset_ms);
-        let correction_ms = self.correction_ms();
-        if correction_ms.abs_diff(before_ms) > self.max_skew_ms && correction_ms != 0 {
+    }
+
+    /// How far this machine's wall clock is ahead of the validators', or zero if it is within the skew.
+    pub fn wall_clock_error_ms(&self) -> i64 {
+        self.wall_clock_error_ms.load(Relaxed)
+    }
+
+    /// Records how far this machine's wall clock is ahead of the validators' median.
+    pub fn on_wall_clock_error(&self, error_ms: i64) {
+        let error_ms = corrected_ms(0, Some(error_ms), self.max_skew_ms);
+        let before_ms = self.wall_clock_error_ms.swap(error_ms, Relaxed);
+        if error_ms.abs_diff(before_ms) > self.max_skew_ms && error_ms != 0 {
             tracing::warn!(
-                correction_ms,
-                "this machine's clock is wrong, so the validators' time is used; set the clock and restart the replica"
+                error_ms,
+                "this machine's clock is wrong, so the validators' time is used; set the clock"
             );
         }
     }

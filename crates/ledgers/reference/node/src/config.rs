@@ -59,10 +59,11 @@ pub struct Config {
     /// durable.
     pub timings: Option<PathBuf>,
     // Lets a ledger start while more than f validators are down. The gain was not measured. It is
-    // off because they are how a ledger learns that its data is old. Turn it on for one start, if
-    // they are gone for good and the data is surely the newest. See journal/decisions/restores-and-clocks.md.
-    /// Starts without asking the validators. This is for a ledger whose committee is gone for good.
-    /// If the data is in fact old, the ledger forks and is frozen.
+    // off because they are how a ledger learns that its whole disks were rolled back. Turn it on for
+    // one start, if they are gone for good. See journal/decisions/operators-word.md.
+    /// Starts although the validators or other ledgers do not answer. This is for a ledger whose
+    /// committee is gone for good. Its replicas still need their own data, and no later signed header
+    /// may be shown to them.
     #[serde(default)]
     pub skip_validator_checks: bool,
     /// A proxy through which to reach other nodes.

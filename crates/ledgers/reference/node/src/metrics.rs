@@ -48,7 +48,11 @@ async fn report_health(replica: &Replica, metrics: &Metrics) {
         lost.set(
             matches!(
                 replica.restart_refusal(),
-                Some(RestartRefusal::Restored(_) | RestartRefusal::Unproven)
+                Some(
+                    RestartRefusal::Restored(_)
+                        | RestartRefusal::Unproven
+                        | RestartRefusal::Unprovable
+                )
             )
             .into(),
         );

@@ -20,6 +20,10 @@ use crate::view::{View, voting_era};
 /// A replica stops voting while more than this many dispatched blocks are not yet sealed.
 pub const MAX_LAG: u64 = 8;
 
+/// A replica tries for this many blocks to have an operator's word recorded. Its peers refuse that only if
+/// they have gone on by a proof.
+const BLOCKS_TO_RECORD_WORD: u64 = 64;
+
 /// The fields of a block that its child is checked against.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BlockRef {
@@ -65,10 +69,20 @@ pub enum RestartRefusal {
     /// The ledger once finalized this header, and no running replica has it.
     Restored(Finality),
     /// Too few replicas have their own store or log of votes to show that no final block is lost.
+    /// See [`Replica::vouch`](crate::Replica::vouch).
     Unproven,
+    /// The same, and no quorum of validators has answered from its own logs, so no word would count.
+    Unprovable,
     /// The replica has lost its log of votes, and the others decide no block without it. See
     /// [`Replica::vote_without_log`](crate::Replica::vote_without_log).
     LostVotes,
+}
+
+impl RestartRefusal {
+    /// Whether nobody knows of a later block, and yet nothing shows that there is none.
+    pub fn is_for_want_of_proof(&self) -> bool {
+        matches!(self, Self::Unproven | Self::Unprovable)
+    }
 }
 
 /// Notifications that wake the consensus driver.
@@ -120,6 +134,8 @@ struct State {
     limits: VotingLimits,
     refusal: Option<RestartRefusal>,
     operators_word: Option<Vec<u16>>,
+    /// The height that an operator has called the ledger's newest, until a block records that word.
+    vouched_height: Option<Height>,
     is_ledger_stalled: bool,
     may_testify: bool,
     has_current_store: bool,
@@ -282,6 +298,15 @@ impl Progress {
         self.state.lock().operators_word.take()
     }
 
+    /// The height that an operator has called the ledger's newest, while no block has recorded that word.
+    pub fn vouched_height(&self) -> Option<Height> {
+        self.state.lock().vouched_height
+    }
+
+    pub fn set_vouched_height(&self, height: Option<Height>) {
+        self.state.lock().vouched_height = height;
+    }
+
     /// Whether this replica has no tip yet, but has all that its peers have, and nothing has been
     /// decided for a while.
     pub fn is_ledger_stalled(&self) -> bool {
@@ -335,6 +360,11 @@ impl Progress {
             state.nonce_view.get_or_insert(block.view);
         }
         state.executed_view = block.view;
+        // A block that turns up before this replica votes shows that the word was false, or is spent.
+        let is_spent = block.records_word || state.nonce.is_some();
+        state
+            .vouched_height
+            .take_if(|it| is_spent || header.height.0 > it.0 + BLOCKS_TO_RECORD_WORD);
         if header.era > state.era() {
             state.era_starts.push(header.position());
         }
@@ -378,7 +408,7 @@ impl Progress {
     pub fn on_left(&self, nonce: u64) {
         let mut state = self.state.lock();
         (state.nonce, state.nonce_view) = (Some(nonce), None);
-        (state.limits, state.voted_era) = Default::default();
+        (state.limits, state.voted_era, state.vouched_height) = Default::default();
         self.tip.send_replace(None);
     }
 

@@ -43,6 +43,7 @@ pub async fn keep_renewed(folders: &[PathBuf], key: &Path, replica: &Replica) ->
             && replica.progress.is_voting()
             && !replica.progress.awaits_recovery()
             && !replica.progress.lacks_voted_block()
+            && replica.progress.vouched_height().is_none()
             && replica.store().salvageable().is_none();
         if !has_rejoined {
             sleep(TIMERS.join_poll).await;

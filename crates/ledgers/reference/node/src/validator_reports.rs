@@ -4,9 +4,9 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewater_ledger_state::{Block, Item};
+use tidewater_ledger_state::{Block, Item, LedgerState};
 use tidewater_ledger_store::Lookup;
-use tidewater_protocol::Era;
+use tidewater_protocol::{Attestation, Era};
 use tidewater_server::restore_check::{HeaderId, Polls, RestoreCheck};
 use tidewater_server::{NeededSizes, PollListener};
 
@@ -21,13 +21,16 @@ pub struct RestoreFindings {
     pub recovery: Option<Era>,
     /// See [`Polls::may_testify`].
     pub may_testify: bool,
-    /// Whether the operator has turned the check off, and so vouches that no block is lost.
+    /// See [`Polls::permit_word`].
+    pub is_word_permitted: bool,
+    /// Whether the replica has no validators, as in some tests, and so assumes that no block is lost.
     pub is_waived: bool,
 }
 
 pub struct ReportListener {
     pub replica: Replica,
     pub findings: Arc<Mutex<RestoreFindings>>,
+    pub waives_silence: bool,
 }
 
 impl PollListener for ReportListener {
@@ -36,13 +39,21 @@ impl PollListener for ReportListener {
         !progress.is_voting() || progress.awaits_recovery() || progress.lacks_voted_block()
     }
 
+    fn waives_silence(&self) -> bool {
+        self.waives_silence
+    }
+
     fn on_clock_offset(&self, offset_ms: i64) {
         self.replica.clock.on_validators_clock(offset_ms);
     }
 
+    fn on_wall_clock_error(&self, error_ms: i64) {
+        self.replica.clock.on_wall_clock_error(error_ms);
+    }
+
     fn on_committee_changed(&self) {
         let mut findings = self.findings.lock();
-        (findings.check, findings.may_testify) = (RestoreCheck::Undecided, false);
+        (findings.check, findings.may_testify, findings.is_word_permitted) = Default::default();
     }
 
     fn on_needed_sizes(&self, sizes: NeededSizes) {
@@ -50,7 +61,7 @@ impl PollListener for ReportListener {
     }
 
     fn on_reports(&self, polls: &Polls) {
-        let Self { replica, findings } = self;
+        let Self { replica, findings, .. } = self;
         let era = replica.ledger.state.read().header().era;
         let has = |id: HeaderId| match replica.ledger.store.header(id.height) {
             Ok(Lookup::Found(header)) => header.digest() == id.digest,
@@ -62,13 +73,30 @@ impl PollListener for ReportListener {
                 false
             }
         };
+        let is_word_permitted = polls.permit_word(era, has);
+        // The validators may hold the other branch of a proven fork. Its lanes are frozen, so the ledger
+        // may go on with its own data, which it must do to be recovered.
+        let is_forked = has_forked(&replica.ledger.state.read());
+        let has = |id: HeaderId| (is_forked && id.era == era) || has(id);
         let check = polls.check(era, has);
         let later = era_after_waiting_submissions(replica).filter(|it| *it > era);
         let later = later.filter(|_| replica.mempool.lock().submissions.consents_to(&check));
         let recovery = later.filter(|it| polls.permit_recovery(*it, has));
         let may_testify = polls.may_testify(era, later, has);
-        *findings.lock() = RestoreFindings { check, recovery, may_testify, is_waived: false };
+        *findings.lock() =
+            RestoreFindings { check, recovery, may_testify, is_word_permitted, is_waived: false };
     }
+}
+
+/// Whether the ledger holds evidence that its replicas have signed two branches in its present era.
+fn has_forked(state: &LedgerState) -> bool {
+    let own = (state.header().ledger, state.header().era);
+    let is_own_header = |it: &Attestation| matches!(it, Attestation::Header(signed) if (signed.header.ledger, signed.header.era) == own);
+    state
+        .relay_state()
+        .evidence()
+        .iter()
+        .any(|it| is_own_header(&it.first) && is_own_header(&it.second))
 }
 
 /// The era of the next header, if its block held the governance recovery that is in the mempool.

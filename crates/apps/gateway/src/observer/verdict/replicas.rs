@@ -3,6 +3,15 @@
 use super::{Names, line};
 use crate::{Health, LedgerHealth, ReplicaCondition, abridged};
 
+/// What to do about a ledger that lacks blocks.
+const WITHOUT_BLOCKS: &str = "Find a newer copy, and start it from that. If there is none, end the \
+    ledger: see `tidewater ledger succeed --help`.";
+/// What to do about one that may lack some, if the validators cannot tell either.
+const WITHOUT_LOGS: &str = "No quorum of validators has answered from its own logs of votes, so no \
+    operator's word counts. Start the validators that are down, with their own data. If that is \
+    lost too, end the ledger: see `tidewater ledger succeed --help`. If no ledger can start, these \
+    backups can only found a new network, with `tidewater init`.";
+
 /// Conditions that single replicas report. They are unverified, so they may explain a failure but
 /// never count as one.
 pub fn conditions(Health { conditions, ledgers, .. }: &Health, names: Names) -> Vec<String> {
@@ -19,33 +28,39 @@ pub fn conditions(Health { conditions, ledgers, .. }: &Health, names: Names) -> 
             " Only a certificate that another ledger has accepted shows this. If no backup was restored \
              and no disk was lost, it is forged: start the ledger once with `skip_validator_checks = true`."
         };
-        let others = ledgers.iter().filter(|it| !it.live && it.ledger != *ledger);
-        let others = line(
-            " If validators have lost their votes too, the order also waits for these ledgers' replicas",
-            others.map(|it| names.ledger(it.ledger)),
-        ).unwrap_or_default();
         let ledger = names.ledger(*ledger);
         Some(format!(
             "Ledger {ledger} was restored from an old backup, or wiped, and refuses to sign: it made \
-             height {lost} final, and its data ends at {held}. Start it from a replica or a copy that has \
-             the newer data. If that is not enough, its governors must order a recovery: see `tidewater recovery --help`.{others}{doubt}"
+             height {lost} final, and its data ends at {held}. {WITHOUT_BLOCKS}{doubt}"
         ))
     });
     let unproven = ledgers.iter().filter(|it| !it.live).filter_map(|LedgerHealth { ledger, .. }| {
         let waiting = conditions.iter().filter(|it| it.ledger == *ledger && it.unproven);
-        let has_agent = names.has_agent(*ledger);
+        let (has_agent, is_barred) = (names.has_agent(*ledger), waiting.clone().all(|it| it.word_is_barred));
         let (held, ledger) = (waiting.map(|it| it.height).max()?, names.ledger(*ledger));
-        if has_agent {
+        if has_agent && !is_barred {
             return Some(format!(
                 "Ledger {ledger} refuses to sign: its data ends at {held}, and its agent cannot tell what it last signed. \
                  If its store is current, `health` on the agent's host shows how to say so. If the store was restored, \
                  its governors must order a recovery: see `tidewater recovery --help`."
             ));
         }
+        let advice = match is_barred {
+            true => WITHOUT_LOGS.into(),
+            false => format!(
+                "If this is surely its newest data, say so with `tidewater vouch --ledger {ledger}`. \
+                 Otherwise it may lack confirmed blocks. {WITHOUT_BLOCKS}"
+            ),
+        };
+        if has_agent {
+            return Some(format!(
+                "Ledger {ledger} refuses to sign: its data ends at {held}, and its agent cannot tell what it last signed. {advice}"
+            ));
+        }
         Some(format!(
             "Ledger {ledger} was restored from an old backup, or has lost most of its disks, and refuses to sign: \
              its data ends at {held}, and too few replicas have their own data to show that no later block was final. \
-             Start those that are down. If that is not enough, its governors must order a recovery: see `tidewater recovery --help`."
+             Start those that are down. {advice}"
         ))
     });
     let without_witnesses = ledgers.iter().filter_map(|LedgerHealth { ledger, .. }| {
@@ -75,10 +90,8 @@ pub fn conditions(Health { conditions, ledgers, .. }: &Health, names: Names) -> 
         let lacking = Some(abridged(lacking.map(|it| &it.name))).filter(|it| !it.is_empty())?;
         Some(format!(
             "Ledger {} waits for a block that these replicas voted to finalize, and that their stores have lost: {lacking}. \
-             Start a replica or a copy that has the newer data. Only if there is none, its governors order a \
-             recovery: see `tidewater recovery --help`. That needs a quorum of replicas in this list. With fewer, stop all \
-             its replicas, and move each one's `engine` folder away. Either way the transactions of the lost blocks are \
-             undone, even confirmed ones.",
+             {WITHOUT_BLOCKS} Only if you have its newest store, from after it had stopped, stop all its replicas, \
+             move each one's `engine` folder away, and start them.",
             names.ledger(*ledger)
         ))
     });

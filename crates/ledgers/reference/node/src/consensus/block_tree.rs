@@ -24,6 +24,13 @@ pub struct Branch {
     pub end: BlockRef,
 }
 
+impl Branch {
+    /// Whether one of its blocks records an operator's word.
+    pub fn records_word(&self) -> bool {
+        self.blocks.iter().any(|it| it.block.records_word)
+    }
+}
+
 /// A block that must be fetched to complete a branch.
 pub struct Missing {
     pub digest: Digest,

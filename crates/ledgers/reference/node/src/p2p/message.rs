@@ -108,6 +108,8 @@ pub struct Status {
     pub is_new: bool,
     /// Whether its store holds every block that it has ever signed.
     pub has_current_store: bool,
+    /// The height that an operator has called the ledger's newest, until a block records that word.
+    pub vouched_height: Option<Height>,
     /// The newest view in its write-ahead log, or `None` if that log has lost votes.
     pub logged_view: Option<View>,
     /// Its newest decision, or empty. It is sent only to a replica that is rejoining, or by one with no tip.
@@ -132,7 +134,7 @@ canonical!(enum Channel { 0 => Votes, 1 => Certificates, 2 => Repairs });
 canonical!(struct Status {
     sealed, snapshot, upgraded_at, clock_ms, is_running, is_new, logged_view, decision, your_vote,
     voting_era, era_starts <= MAX_ERA_STARTS, opening, signed_snapshots, settled_revision,
-    has_current_store, keep_bytes
+    has_current_store, vouched_height, keep_bytes
 });
 canonical!(enum PeerRequest {
     0 => Status(nonce), 1 => StateSync(request), 2 => Signatures(heights, source),

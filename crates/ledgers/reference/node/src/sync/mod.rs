@@ -4,6 +4,7 @@ pub mod backfill;
 pub mod catch_up;
 mod download;
 pub mod missing_proofs;
+mod refusal;
 pub mod rejoin;
 mod rejoin_rules;
 pub mod retired_keys;

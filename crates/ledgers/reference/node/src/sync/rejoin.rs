@@ -11,6 +11,7 @@ use tidewater_ledger_state::LedgerState;
 use tidewater_protocol::{Era, Height};
 use tidewater_server::restore_check::{Finality, RestoreCheck};
 
+use super::refusal::{log_refusal, refusal};
 use super::rejoin_rules::{Observations, RejoinDecision};
 use crate::consensus::simplex::{
     Application, ConsensusWal, Decision, Engine, SigningScheme, Start, VoteFilter, VoteKind,
@@ -75,6 +76,8 @@ impl Rejoin {
             voting_era: era,
             lost_view: observed.lost_view,
         };
+        let records_word = observed.relies_on_word() && observed.recovery.is_none();
+        self.progress.set_vouched_height(records_word.then_some(observed.height));
         reporter.pacemaker.lock().enter(era);
         reporter.pacemaker.lock().on_start(reporter.clock.now());
         self.progress.on_joined(
@@ -256,11 +259,18 @@ impl Rejoin {
     }
 
     fn observe_validators(&self, observed: &mut Observations) -> RestoreCheck {
-        let validator_reports::RestoreFindings { check, recovery, may_testify, is_waived } =
-            self.validators.lock().clone();
+        let validator_reports::RestoreFindings {
+            check,
+            recovery,
+            may_testify,
+            is_word_permitted,
+            is_waived,
+        } = self.validators.lock().clone();
         self.progress.set_may_testify(may_testify && observed.has_whole_history());
-        observed.is_current =
-            matches!(check, RestoreCheck::Current) && (is_waived || observed.is_history_proven());
+        observed.is_word_permitted = is_word_permitted;
+        let is_vouched_for = is_word_permitted && observed.relies_on_word();
+        observed.is_current = matches!(check, RestoreCheck::Current)
+            && (is_waived || observed.is_history_proven() || is_vouched_for);
         // A certificate may be forged, so unlike a signed header it does not outweigh running peers.
         observed.lacks_final_header = matches!(check, RestoreCheck::Lacks(Finality::Header(_)));
         observed.recovery = recovery.filter(|_| !observed.is_recovery_needless());
@@ -318,42 +328,21 @@ impl Rejoin {
             observed.do_all_respond && statuses.iter().all(|(_, status)| status.is_new);
         observed.current_stores = usize::from(self.progress.has_current_store())
             + statuses.iter().filter(|(_, status)| status.has_current_store).count();
+        let own = (self.progress.has_current_store(), self.progress.vouched_height());
+        let stores = statuses.iter().map(|(_, it)| (it.has_current_store, it.vouched_height));
+        observed.vouched_stores =
+            stores.chain([own]).filter(|it| *it == (false, Some(executed))).count();
+        observed.height = executed;
         observed.intact_peers =
             statuses.iter().filter_map(|(peer, it)| Some((*peer, it.logged_view?))).collect();
     }
 
     /// Tells the operator why this replica does not vote.
     fn report(&self, refusal: Option<RestartRefusal>) {
-        if self.progress.replace_refusal(refusal.clone()) == refusal {
-            return;
-        }
-        match refusal {
-            None => {}
-            Some(RestartRefusal::AwaitsValidators) => tracing::warn!(
-                "not signing until a quorum of validators confirms that this ledger's data is current"
-            ),
-            Some(RestartRefusal::AwaitsLedgers(silent)) => tracing::warn!(
-                ?silent,
-                "not signing until the other ledgers say what they have accepted from this one, since \
-                 too many validators have lost their votes: see `tidewater health`"
-            ),
-            Some(RestartRefusal::Restored(proof)) => tracing::error!(
-                lost = %proof.id().height,
-                height = %self.ledger.store.committed(),
-                "not signing: this ledger made a block final that no running replica has, as after a \
-                 restore from a backup. Start a replica that has the newer data, or else have the \
-                 governors order a recovery: see `tidewater health`"
-            ),
-            Some(RestartRefusal::Unproven) => tracing::error!(
-                height = %self.ledger.store.committed(),
-                "not signing: too few replicas have their own data to show that this ledger made no \
-                 later block final. Start those that are down, or else have the governors order a \
-                 recovery: see `tidewater health`"
-            ),
-            Some(RestartRefusal::LostVotes) => tracing::warn!(
-                "not voting: this replica has lost its log of votes, and the others have decided no \
-                 block without it. Start the replicas that are down, or else see `tidewater health`"
-            ),
+        if self.progress.replace_refusal(refusal.clone()) != refusal
+            && let Some(refusal) = refusal
+        {
+            log_refusal(&refusal, self.ledger.store.committed());
         }
     }
 }
@@ -410,40 +399,5 @@ impl DownloadWatch {
             self.downloading_at = Some(now);
         }
         self.downloading_at.is_some_and(|then| since(then) < 2 * TIMERS.nonce_wait)
-    }
-}
-
-/// Why a waiting replica does not vote, once it is clear that more waiting is unlikely to help.
-fn refusal(observed: &Observations, check: RestoreCheck) -> Option<RestartRefusal> {
-    let is_stalled = observed.stalled >= TIMERS.nonce_wait;
-    let is_late = observed.waited >= 2 * TIMERS.nonce_wait;
-    match check {
-        RestoreCheck::Lacks(Finality::Certificate(_)) if observed.are_peers_voting => {
-            (observed.has_lost_votes && is_late).then_some(RestartRefusal::LostVotes)
-        }
-        RestoreCheck::Lacks(proof) if observed.recovery.is_none() || !observed.has_lost_votes => {
-            (is_stalled || (is_late && observed.is_caught_up))
-                .then_some(RestartRefusal::Restored(proof))
-        }
-        RestoreCheck::Undecided if !observed.are_peers_voting && observed.recovery.is_none() => {
-            is_stalled.then_some(RestartRefusal::AwaitsValidators)
-        }
-        // The other ledgers may be waiting for this replica, so its lost votes come first.
-        RestoreCheck::AwaitsLedgers(silent)
-            if !observed.are_peers_voting
-                && observed.recovery.is_none()
-                && (observed.has_whole_history() || !observed.has_lost_votes || !is_late) =>
-        {
-            is_stalled.then_some(RestartRefusal::AwaitsLedgers(silent))
-        }
-        RestoreCheck::Current
-            if !observed.is_current
-                && !observed.are_peers_voting
-                && observed.recovery.is_none()
-                && observed.has_whole_history() =>
-        {
-            is_stalled.then_some(RestartRefusal::Unproven)
-        }
-        _ => (observed.has_lost_votes && is_late).then_some(RestartRefusal::LostVotes),
     }
 }

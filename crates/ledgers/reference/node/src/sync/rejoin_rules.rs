@@ -18,14 +18,15 @@
 //!
 //! Both cases also require confirmation that the ledger as a whole has lost no block, either from
 //! f + 1 running peers or from the validators' restore check. Validators see only some blocks, so
-//! their check counts only beside [proof](Observations::is_history_proven) from the replicas.
+//! their check counts only beside [proof](Observations::is_history_proven) from the replicas, or
+//! beside their operators' [word](Observations::relies_on_word).
 //!
 //! If it may have lost blocks, it goes on only by its governors' recovery, in a new
 //! [voting era](crate::view). No vote, decision or log of the lost history counts there.
 
 use std::time::Duration;
 
-use tidewater_protocol::Era;
+use tidewater_protocol::{Era, Height};
 
 use crate::consensus::simplex::{IntactPeers, UNSYNCED_VIEWS};
 use crate::timing::TIMERS;
@@ -44,6 +45,8 @@ pub struct Observations {
     pub decided: View,
     /// The view of the newest executed block. A downloaded block comes without a decision.
     pub executed: View,
+    /// The height of that block.
+    pub height: Height,
     /// The newest view in this replica's write-ahead log.
     pub logged_view: Option<View>,
     /// The view after which that log has every vote, unless it has lost votes.
@@ -58,6 +61,11 @@ pub struct Observations {
     pub intact_peers: Vec<(u16, View)>,
     /// How many stores hold every block that their replica has signed, including this replica's.
     pub current_stores: usize,
+    /// How many other stores end where this replica's does, and have an operator's word that they are
+    /// current. This replica's own may be one.
+    pub vouched_stores: usize,
+    /// Whether the validators' reports let such a word count.
+    pub is_word_permitted: bool,
     /// Whether a quorum responds, and this replica has executed every block that f + 1 peers
     /// report.
     pub is_caught_up: bool,
@@ -71,7 +79,7 @@ pub struct Observations {
     /// nothing.
     pub are_peers_voting: bool,
     /// Whether the validators' reports show that this replica has every certified header, and
-    /// the history is [proven](Self::is_history_proven).
+    /// the history is [proven](Self::is_history_proven) or vouched for.
     pub is_current: bool,
     /// Whether a validator has shown a finality proof of a header that this replica lacks.
     pub lacks_final_header: bool,
@@ -154,9 +162,16 @@ impl Observations {
         let logs = self.intact_peers.iter().map(|(_, view)| *view).chain(own);
         // A log that was begun for a recovery says nothing of the era before it.
         let logs = logs.filter(|view| voting_era(*view) <= voting_era(self.past()));
+        // A log without a vote may be an empty disk beside a restored marker of the first start.
+        let logs = logs.filter(|view| *view > 0 || self.past() == 0);
         self.current_stores.max(logs.count()) > self.outside_quorum
             // A ledger's first start has neither.
             || (self.is_new && self.past() == 0)
+    }
+
+    /// Whether the history is not proven, but would be if the stores that operators vouch for were current.
+    pub fn relies_on_word(&self) -> bool {
+        !self.is_history_proven() && self.current_stores + self.vouched_stores > self.outside_quorum
     }
 
     /// Whether this replica has yet to get back a block that it voted to finalize.

@@ -165,6 +165,7 @@ impl StatusResponder {
                 && !progress.lacks_voted_block(),
             is_new: store.committed().0 == 0 && salvageable.is_none(),
             has_current_store: progress.has_current_store(),
+            vouched_height: progress.vouched_height(),
             logged_view: self.wal.complete_after().map(|it| it.max(self.wal.view().unwrap_or(0))),
             decision: decision.unwrap_or_default(),
             your_vote: your_vote.unwrap_or_default(),

@@ -101,6 +101,8 @@ pub struct Cluster {
     pub is_flooded: Arc<AtomicBool>,
     /// The validators that replicas consult from their next start on.
     pub committee: Option<Arc<Committee>>,
+    /// Whether they then have `skip_validator_checks`.
+    pub waives_silence: bool,
     pub config: LedgerConfig,
     delay: Delay,
     inboxes: Inboxes,
@@ -109,7 +111,9 @@ pub struct Cluster {
     /// Each replica's two disks: one for its store, and one for its write-ahead log.
     disks: [[MemoryDisk; 2]; 4],
     running: [Option<(Replica, Handle<()>)>; 4],
-    has_started: [bool; 4],
+    pub has_started: [bool; 4],
+    /// Whether each store is a copy, and so is not current.
+    pub is_copy: [bool; 4],
     nonce: u64,
 }
 
@@ -136,6 +140,7 @@ pub fn run_test(test: impl AsyncFnOnce(&mut Cluster)) {
             fast_ms,
             is_flooded,
             committee: None,
+            waives_silence: false,
             config,
             delay: Delay::default(),
             inboxes,
@@ -144,6 +149,7 @@ pub fn run_test(test: impl AsyncFnOnce(&mut Cluster)) {
             disks,
             running,
             has_started: [false; 4],
+            is_copy: [false; 4],
             nonce: 0,
         };
         for index in 0..4 {
@@ -167,7 +173,7 @@ impl Cluster {
         }
         let store = Store::open(disk, options).unwrap();
         let setup = Setup {
-            has_current_store: store.committed().0 > 0,
+            has_current_store: store.committed().0 > 0 && !self.is_copy[index],
             config: self.config.clone(),
             key: replica_key(HERE, me),
             store,
@@ -184,6 +190,7 @@ impl Cluster {
             }),
             inbox,
             validators: self.committee.clone().map(|it| it as _),
+            waives_silence: self.waives_silence,
             timings: Box::new(|_, _, _| {}),
         };
         let (started, replica) = oneshot::channel();

@@ -5,6 +5,7 @@
 mod bad_leader;
 mod byzantine;
 mod catch_up;
+mod checkpoints;
 mod cluster;
 mod deliveries;
 mod faults;
@@ -12,3 +13,4 @@ mod leaders;
 mod lost_votes;
 mod operators_word;
 mod validators;
+mod vouching;

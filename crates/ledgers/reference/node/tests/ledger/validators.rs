@@ -19,7 +19,7 @@ use tidewater_ledger_node::hooks::Scheme;
 use tidewater_ledger_node::hooks::message::{Frame, PeerResponse};
 use tidewater_net::Contact;
 use tidewater_protocol::{Checkpoint, Encode, Height, LedgerId, VerifiedHeader, VerifyingKey};
-use tidewater_server::Validators;
+use tidewater_server::{Validators, Witnesses};
 
 use crate::cluster::{Cluster, run_test};
 
@@ -29,25 +29,45 @@ const HOUR_MS: u64 = 3_600_000;
 pub struct Committee {
     clock: Context,
     byzantine: VerifyingKey,
-    state: Mutex<State>,
+    pub state: Mutex<State>,
 }
 
 #[derive(Clone, Default)]
-struct State {
+pub struct State {
     signed: Option<VerifiedHeader>,
     /// Whether the validators have restarted, and so have only their write-ahead logs.
     lack_proofs: bool,
-    are_down: bool,
+    pub are_down: bool,
+    pub memory: Option<pb::Memory>,
     answers: usize,
 }
 
+/// The other ledger answers too, and has accepted nothing.
+impl Witnesses for Committee {
+    fn replicas(&self, _: LedgerId) -> Vec<Contact> {
+        vec![Contact { name: String::new(), address: String::new(), identity: self.byzantine }; 4]
+    }
+
+    fn witness(
+        &self,
+        _: &Contact,
+        _: pb::WitnessRequest,
+    ) -> BoxFuture<'static, Option<pb::WitnessReply>> {
+        Box::pin(async { Some(pb::WitnessReply { newest: None, is_complete: true }) })
+    }
+}
+
 impl Validators for Committee {
+    fn witnesses(&self) -> Option<&dyn Witnesses> {
+        Some(self)
+    }
+
     fn latest(
         &self,
         validator: &Contact,
         _: LedgerId,
     ) -> BoxFuture<'static, Option<pb::LatestReply>> {
-        let State { signed: proof, lack_proofs, are_down, .. } = self.state.lock().clone();
+        let State { signed: proof, lack_proofs, are_down, memory, .. } = self.state.lock().clone();
         self.state.lock().answers += usize::from(!are_down);
         let mut signed = proof.as_ref().map(|it| it.header().checkpoint());
         let mut clock_ms =
@@ -64,14 +84,14 @@ impl Validators for Committee {
             finality,
             clock_ms,
             retired: false,
-            memory: pb::Memory::Current.into(),
+            memory: memory.unwrap_or(pb::Memory::Current).into(),
         };
         Box::pin(async move { (!are_down).then_some(reply) })
     }
 }
 
 /// Makes a payment, which the validators certify, and stops the ledger.
-async fn pay_and_stop(cluster: &mut Cluster) -> Arc<Committee> {
+pub async fn pay_and_stop(cluster: &mut Cluster) -> Arc<Committee> {
     cluster.pay_through(0).await;
     let signed = cluster.replica(0).tip().borrow().as_ref().map(|tip| tip.finality.clone());
     for index in 0..4 {
@@ -83,7 +103,7 @@ async fn pay_and_stop(cluster: &mut Cluster) -> Arc<Committee> {
     cluster.committee.insert(Arc::new(committee)).clone()
 }
 
-async fn start_all(cluster: &mut Cluster) {
+pub async fn start_all(cluster: &mut Cluster) {
     for index in 0..4 {
         cluster.start(index).await;
     }
@@ -128,12 +148,7 @@ fn a_ledger_that_was_restored_or_wiped_signs_nothing_until_one_replica_brings_th
                         replica.store().committed() >= newest && replica.loss_statement().is_some()
                     );
                 }
-                // The operator vouches for it, as with `skip_validator_checks`.
-                cluster.committee = None;
-                for index in 0..4 {
-                    cluster.crash(index).await;
-                }
-                start_all(cluster).await;
+                assert!(cluster.replica(0).vouch(cluster.replica(0).store().committed()));
             }
             cluster.pay_through(3).await;
         });
