@@ -74,7 +74,7 @@ mod tests {
     use tidewater_ledger_state::{AccountId, Action, Transaction};
     use tidewater_protocol::testing::Testnet;
     use tidewater_protocol::{
-        BatchPath, CertificateSignature, Epoch, Era, LedgerId, MAX_MEMBERS, Signature,
+        BatchPath, CertificateSignature, Epoch, Era, IndexedPath, LedgerId, MAX_MEMBERS, Signature,
         SignatureGroup, SigningKey, ValidatorIndex,
     };
 
@@ -124,7 +124,9 @@ mod tests {
         let mebibyte = Submission::Delivery(source.delivery(&checkpoint, LedgerId(0), 0..16));
         assert!(fits(&block_of(&mebibyte, 23)));
         let mut block = block_of(&mebibyte, 24);
-        assert!(!fits(&block) && size(&block) == block.to_bytes().len());
+        // The limit is on the submissions written out, which a table of votes would shorten.
+        let written_out = block.items.iter().map(|it| it.to_bytes().len()).sum::<usize>();
+        assert!(!fits(&block) && size(&block) == Block::default().to_bytes().len() + written_out);
         truncate(&mut block);
         assert_eq!(block.items.len(), 23);
     }
@@ -135,11 +137,17 @@ mod tests {
         let checkpoint = source.cut().checkpoint();
         let mut certificate = source.certify(&checkpoint);
         let group = SignatureGroup {
-            path: BatchPath::Sided(vec![Default::default(); 6]),
+            path: BatchPath::Indexed {
+                count: 64,
+                index: 0,
+                path: IndexedPath(vec![Default::default(); 6]),
+            },
             signatures: vec![(ValidatorIndex(0), Signature([0; 64]))],
         };
         certificate.signature = CertificateSignature::Batch(vec![group; MAX_MEMBERS]);
         let block = block_of(&Submission::Acknowledgement(certificate), BLOCK_SUBMISSIONS);
-        assert!(!fits(&block) && size(&block) == block.to_bytes().len());
+        // The limit is on the submissions written out, which a table of votes would shorten.
+        let written_out = block.items.iter().map(|it| it.to_bytes().len()).sum::<usize>();
+        assert!(!fits(&block) && size(&block) == Block::default().to_bytes().len() + written_out);
     }
 }
