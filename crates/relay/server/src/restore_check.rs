@@ -206,11 +206,11 @@ impl Polls {
         let is_quorum = |counts: fn(Memory) -> bool| {
             memories.iter().filter(|it| counts(**it)).count() >= poll.quorum
         };
-        if self.waives_silence && *is_overdue {
-            RestoreCheck::Current
-        } else if is_quorum(|it| it == Memory::Current) {
+        if is_quorum(|it| it == Memory::Current) {
             // An honest signer of each true certificate is among them, so one that they all deny is forged.
             RestoreCheck::Current
+        } else if self.waives_silence {
+            if *is_overdue { RestoreCheck::Current } else { RestoreCheck::Undecided }
         } else if let Some(lost) = newest_lost(certificates) {
             lost
         } else if is_quorum(|it| it != Memory::Lost) && (silent.is_empty() || *is_overdue) {
