@@ -64,6 +64,7 @@ async fn play(context: Context, edits: &[[u8; 4]]) {
             links: Arc::new(Wires { me, inboxes: inboxes.clone(), edits, sent: 0.into() }),
             inbox,
             validators: None,
+            waives_silence: false,
             timings: Box::new(|_, _, _| {}),
         };
         let (replica, failure) = Replica::start(context.child("replica"), setup).unwrap();
