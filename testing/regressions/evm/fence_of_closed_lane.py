@@ -21,7 +21,9 @@ def play(net):
     need(net.pays("frankfurt", "london", 60), "the lost payment")
     net.run("nodes", "stop", "ledger/1/0..3")
     # Frankfurt applies this when it returns, and only a transfer that it refuses may be paid back.
-    net.show("send", "transfer", "--from", "london/1", "--to", "frankfurt/nobody", "--amount", "100")
+    net.show(
+        "send", "transfer", "--from", "london/1", "--to", "frankfurt/nobody", "--amount", "100"
+    )
     net.show("limits", "close", LANE, *net.governors(0))
     need(
         until(lambda: "100.00" in net.run("limits", "claims", LANE, check=False).stdout, 90),
