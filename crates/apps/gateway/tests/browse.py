@@ -99,8 +99,15 @@ def a_stuck_message_says_why_and_moves_on_by_itself(page):
 
 
 def a_transaction_that_no_block_holds_says_why(page):
-    tidewater("nodes", "stop", "ledger/0/0..1")
-    send(page)
+    # If the stop cuts a block short, the two that remain may not agree on a nonce. Then there is no transaction.
+    for _ in range(10):
+        tidewater("nodes", "stop", "ledger/0/0..1")
+        send(page)
+        sees(page, "cannot tell")
+        if "the faucet has signed nothing" not in page.locator("main").inner_text():
+            break
+        tidewater("nodes", "start", "ledger/0/0..1")
+        tidewater("send", "notice", "--to", "frankfurt/9", "--text", "again", "--wait", "--timeout", "180")
     sees(page, "cannot tell whether transaction")
     search(page, re.search("0/[0-9a-f]{64}", page.locator("main").inner_text())[0])
     sees(page, "ledger london has made no block", "submitted")
