@@ -50,7 +50,8 @@ pub enum HostLedger {
 }
 
 impl HostLedgersArg {
-    pub fn open(&self) -> Result<(Host, BTreeMap<LedgerId, HostLedger>)> {
+    /// Opens the chosen ledgers. The given `stores` may name one that joined, and whose data is gone.
+    pub fn open(&self, stores: &[PathBuf]) -> Result<(Host, BTreeMap<LedgerId, HostLedger>)> {
         let dir = self.dir_arg.open()?;
         let host = self.host.as_ref().map_or_else(|| dir.own_host(), |name| dir.host(name))?;
         let mut ledgers = BTreeMap::new();
@@ -66,7 +67,9 @@ impl HostLedgersArg {
                 let config = Config::load(&host.config(name))?;
                 // The network file does not name a ledger that joined later, but its admission does.
                 if dir.network().has_joined(id) {
-                    stored_admission(dir.network(), id, &config.admission_file());
+                    let given = stores.iter().map(|it| it.with_file_name("admission"));
+                    let mut files = [config.admission_file()].into_iter().chain(given);
+                    files.find_map(|file| stored_admission(dir.network(), id, &file));
                 }
                 replicas.push((index, config));
             }

@@ -1,6 +1,10 @@
 # test: as_root::backup_and_restore_write_to_mount_points
 #   needs: mounts
 #   bug: lead-12
+# test: as_root::backup_and_restore_write_to_bind_mounts_of_their_parents_file_system
+#   arguments: --bind
+#   needs: mounts
+#   bug: lead-12
 """`backup` must write to an empty volume's root, and `restore` must fill a store that is one.
 
 The replica itself runs on such a store. Needs root, for a private mount namespace.
@@ -8,6 +12,8 @@ The replica itself runs on such a store. Needs root, for a private mount namespa
 --control: both are ordinary empty folders."""
 
 import shutil
+import sys
+import tempfile
 
 from common import CONTROL, execute, main, until
 
@@ -16,6 +22,13 @@ NAME = "ledger/0/0"
 
 def play(net):
     empty = (lambda it: it.mkdir(parents=True)) if CONTROL else net.volume
+    if "--bind" in sys.argv:
+
+        def empty(folder):
+            folder.mkdir(parents=True)
+            execute("mount", "--bind", tempfile.mkdtemp(dir=net.root), folder)
+            net.mounts.append(folder)
+
     store = net.data(0) / "store"
     net.init()
     empty(store)

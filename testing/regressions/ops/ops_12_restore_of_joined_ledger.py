@@ -53,7 +53,7 @@ def play(net):
     net.run("backup", "monday", "--dir", machines[2])
     stop(replicas[2])
     shutil.rmtree(machines[2] / "data")
-    done = net.show("restore", "monday", "--dir", machines[2])
+    done = net.show("restore", "monday", "--ledger", "madrid", "--dir", machines[2])
     return ["replica 2 cannot be restored on its own machine"] * (
         "has lost nothing" not in done.text
     )

@@ -48,6 +48,8 @@ def play(net):
     if "--first-version" in sys.argv:
         manifest = net.root / "whole/ledger-1/backup-manifest"
         contents = manifest.read_bytes()
+        for file_list in manifest.parent.glob("store/files-*"):
+            file_list.unlink()
         # The list begins with its length, and that of its first name.
         first_name = min(it.name for it in manifest.parent.glob("store/*[0-9]")).encode()
         manifest.write_bytes(b"\0\1" + contents[2 : contents.index(first_name) - 8])

@@ -23,8 +23,8 @@ use crate::host_ledgers::{
 use crate::names;
 
 const FOR_A_DATABASE: &str = "it is a PostgreSQL database. Back it up with `pg_basebackup \
-    --checkpoint=fast --pgdata=FOLDER`, and check that with `pg_verifybackup FOLDER`. A restore \
-    loses nothing only with a synchronous standby, or with `pg_receivewal --synchronous`";
+    --checkpoint=fast --pgdata=FOLDER`, and check that with `pg_verifybackup FOLDER`. Keep its \
+    agent's journal, which brings that backup forward";
 const FOR_A_CONNECTOR: &str =
     "its connector keeps its data. Make one consistent copy of that store with its own tools";
 
@@ -51,7 +51,7 @@ struct Copied {
 pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let (mut sources, mut not_copied, mut notes) = (Vec::new(), Vec::new(), Vec::new());
     let mut candidates = Vec::new();
-    for (id, ledger) in args.ledgers.open()?.1 {
+    for (id, ledger) in args.ledgers.open(&[])?.1 {
         let reason = match ledger {
             HostLedger::Replicas(replicas) if is_candidate(&replicas, &[]) => {
                 candidates.extend(replicas.iter().any(is_local).then_some((id, replicas)));
@@ -113,6 +113,11 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
                 "Ledger {name} is copied up to {newest}, but its store has yet to fetch older \
                  history or receipts. Let this host's replica run until it is ready, or back up another host."
             ),
+            _ if !backup.damaged_files.is_empty() => format!(
+                "Ledger {name} is copied up to {newest}, and verified back to a gap in its history. \
+                 These files from before the gap are damaged: {}. Keep the older backups.",
+                backup.damaged_files.join(", ")
+            ),
             _ => format!("Ledger {name} is copied and verified, up to {newest}."),
         }
     });
@@ -151,7 +156,10 @@ fn position_elsewhere(
 fn backfilled(replicas: &[(u16, Config)], network: &Network) -> BTreeMap<u16, Position> {
     let is_own = |index| replicas.iter().any(|(it, _)| *it == index);
     let running = replicas.first().and_then(|(_, it)| conditions(it, network, is_own).ok());
-    let finished = running.into_iter().flatten().filter(|(_, it)| it.voting && !it.backfilling);
+    let finished = running
+        .into_iter()
+        .flatten()
+        .filter(|(_, it)| it.voting && !it.backfilling && !it.awaits_peer);
     finished
         .map(|(index, it)| (index, Position { era: Era(it.era), height: Height(it.height) }))
         .collect()

@@ -22,10 +22,8 @@ use crate::host_ledgers::{
 use crate::names;
 
 const FOR_A_DATABASE: &str = "it is a PostgreSQL database. Promote its synchronous standby with \
-    `pg_ctl promote`, or recover its base backup with all the WAL that `pg_receivewal --synchronous` \
-    has written. Either loses nothing. Then give the server a second copy again, and start its \
-    agent if that has stopped. With any older copy, follow \
-    \"After a restore to an earlier time\" in docs/building/postgres.md";
+    `pg_ctl promote`, which loses nothing. Without one, restore its newest backup, and bring that \
+    forward from its agent's journal: see docs/operating/restore-a-database.md";
 const FOR_A_CONNECTOR: &str = "its connector keeps its data. Restore the newest copy of that store \
     with its own tools. `tidewater health` then says whether it lacks a step";
 
@@ -49,13 +47,13 @@ struct Outcome {
 }
 
 pub fn run(args: Args, out: Output) -> Result<ExitCode> {
-    let (host, ledgers) = args.ledgers.open()?;
     let mut stores = Vec::new();
     for folder in &args.copies {
         let found = find_stores(folder)?;
         ensure!(!found.is_empty(), "{} holds no backup, so nothing was changed", folder.display());
         stores.extend(found);
     }
+    let (host, ledgers) = args.ledgers.open(&stores)?;
     let (mut outcomes, mut not_restored) = (Vec::new(), Vec::new());
     let (mut lines, mut failures) = (Vec::new(), Vec::new());
     for (ledger, kind) in ledgers {

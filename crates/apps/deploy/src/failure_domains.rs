@@ -5,15 +5,8 @@
 //! outlives its host, so it counts as a copy elsewhere.
 
 use std::collections::BTreeMap;
-use std::fs;
 
-use tidewater_net::NodeName;
 use tidewater_protocol::quorum;
-
-use crate::error::{At, Result};
-use crate::files;
-use crate::host::Host;
-use crate::node_config::SINGLE_COPY;
 
 /// What the loss of one host would leave of a ledger, if that is too little.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -33,7 +26,7 @@ pub struct TooFewCopies {
 pub fn check_failure_domains<'a>(
     replicas: usize,
     unmirrored: impl IntoIterator<Item = &'a str>,
-) -> std::result::Result<(), TooFewCopies> {
+) -> Result<(), TooFewCopies> {
     let mut losses = BTreeMap::<_, usize>::new();
     unmirrored.into_iter().for_each(|host| *losses.entry(host).or_default() += 1);
     let Some((host, lost)) = losses.into_iter().max_by_key(|(_, lost)| *lost) else {
@@ -43,19 +36,6 @@ pub fn check_failure_domains<'a>(
     match left >= needed {
         true => Ok(()),
         false => Err(TooFewCopies { host: host.into(), replicas, left, needed }),
-    }
-}
-
-impl Host {
-    /// Writes `single_copy = true` in a node's configuration, unless it has that key.
-    pub fn declare_single_copy(&self, name: NodeName) -> Result<()> {
-        let config = self.config(name);
-        let text = fs::read_to_string(&config).at(&config)?;
-        match text.parse::<toml::Table>().at(&config)?.contains_key("single_copy") {
-            true => Ok(()),
-            // At the end of the file it could fall into a table.
-            false => files::write(&config, format!("{SINGLE_COPY}\n{text}")),
-        }
     }
 }
 

@@ -194,6 +194,17 @@ impl Host {
         files::write(&self.config(name), text)
     }
 
+    /// Writes `single_copy = true` in a node's configuration, unless it has that key.
+    pub fn declare_single_copy(&self, name: NodeName) -> Result<()> {
+        let config = self.config(name);
+        let text = fs::read_to_string(&config).at(&config)?;
+        match text.parse::<toml::Table>().at(&config)?.contains_key("single_copy") {
+            true => Ok(()),
+            // At the end of the file it could fall into a table.
+            false => files::write(&config, format!("{}\n{text}", node_config::SINGLE_COPY)),
+        }
+    }
+
     /// Adds its share of the destinations to a relayer's new configuration.
     pub(crate) fn set_shard(&self, relayer: NodeName, shard: Shard) -> Result<()> {
         let config = self.config(relayer);

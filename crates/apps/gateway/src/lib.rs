@@ -25,6 +25,7 @@ pub use observer::gone::Gone;
 pub use observer::health::{Health, OutgoingCommittee, ValidatorHealth};
 pub use observer::lanes::{LaneHealth, Lanes, LedgerHealth};
 pub use observer::limits::{AssetLimits, LaneLimits, Limits, Paused, RefusedRead};
+pub use observer::one_host::OneHostLedger;
 pub use observer::reach::Reach;
 pub use observer::recovery::PendingRecovery;
 pub use observer::replica_problems::ReplicaCondition;

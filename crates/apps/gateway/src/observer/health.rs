@@ -56,6 +56,8 @@ pub struct Health {
     pub validators: Vec<ValidatorHealth>,
     /// The replicas that report lost blocks, damage or a wrong clock.
     pub conditions: Vec<ReplicaCondition>,
+    /// The reference ledgers whose copies are all on one machine.
+    pub on_one_host: Vec<crate::OneHostLedger>,
 }
 
 /// A committee that must still sign a handover. Until it has, the lanes from that ledger wait.
@@ -141,8 +143,9 @@ impl Observer {
     }
 
     async fn read_health(&self) -> Arc<Health> {
-        let (snapshots, pending_recoveries, conditions) =
-            join3(self.snapshots(), self.pending_recoveries(), self.conditions.read()).await;
+        let (snapshots, pending_recoveries, (conditions, on_one_host)) =
+            join3(self.snapshots(), self.pending_recoveries(), self.conditions.read_with_hosts())
+                .await;
         let time_ms = self.network_time_ms();
         // A ledger that does not answer says nothing about the committee, unless none answers.
         let is_any_heard = snapshots.iter().any(Option::is_some);
@@ -211,6 +214,7 @@ impl Observer {
             pending_recoveries,
             validators,
             conditions,
+            on_one_host,
         };
         for lane in &mut health.lanes {
             // Without a quorum, the newest messages of a backlog will not be delivered.

@@ -17,6 +17,7 @@ pub mod health;
 pub mod lane_outcomes;
 pub mod lanes;
 pub mod limits;
+pub mod one_host;
 pub mod reach;
 pub mod recovery;
 mod refunds;

@@ -15,6 +15,7 @@ use tidewater_protocol::{
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
+use super::one_host::OneHostLedger;
 use crate::Observer;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
@@ -163,6 +164,11 @@ impl ReplicaDiagnostics {
 
     /// Returns the replicas that answer and report a problem.
     pub async fn read(&self) -> Vec<ReplicaCondition> {
+        self.read_with_hosts().await.0
+    }
+
+    /// Like [`Self::read`], with the ledgers whose copies are all on one machine.
+    pub async fn read_with_hosts(&self) -> (Vec<ReplicaCondition>, Vec<OneHostLedger>) {
         let ask = async |(ledger, channel): &(LedgerId, Channel)| {
             let mut client = DiagnosticsClient::new(channel.clone());
             let reply = timeout(TIMEOUT, client.condition(pb::ConditionRequest {})).await;
@@ -182,7 +188,11 @@ impl ReplicaDiagnostics {
             let lost_committee = reply.lost_committee.clone().filter(|_| is_vouched);
             self.condition(*ledger, name, pb::ConditionReply { lost_committee, ..reply.clone() })
         });
-        conditions.collect()
+        let on_one_host = self.network.ledgers().filter_map(|ledger| {
+            let own = replies.iter().filter(|it| it.0 == ledger).map(|it| &it.2);
+            OneHostLedger::of(&self.network, ledger, own)
+        });
+        (conditions.collect(), on_one_host.collect())
     }
 
     fn verify_loss(
@@ -237,6 +247,7 @@ impl ReplicaDiagnostics {
             waiting_at,
             single_copy: _,
             has_mirror: _,
+            awaits_peer: _,
         } = reply;
         let lost = lost.and_then(|it| self.verify_loss(ledger, it, lost_committee));
         let has_problem = lost.is_some()

@@ -1,5 +1,7 @@
 //! How far a store has come in fetching what it should retain from before a restored snapshot.
 
+use tidewater_protocol::LedgerId;
+
 /// How much a store holds of what it should retain from before its snapshot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Backfill {
@@ -20,4 +22,8 @@ pub struct Backfilled {
     pub archive: Backfill,
     /// Whether the peers have been asked for all that the inbox archive lacks.
     pub has_inbox: bool,
+    /// The destinations of the lanes of which every peer has said that it has no older message.
+    pub exhausted: Vec<LedgerId>,
+    /// Whether any other lane had room for older messages after the last attempt.
+    pub awaits_peer: bool,
 }

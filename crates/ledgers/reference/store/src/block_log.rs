@@ -6,6 +6,7 @@
 //! caller must have checked each block's height, because an absurdly high one would defeat both.
 
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
@@ -40,6 +41,8 @@ pub struct BlockLog {
     /// For each segment number, the greatest height in the earlier segments.
     segments: RwLock<BTreeMap<u64, u64>>,
     recent: RwLock<BTreeMap<Digest, (Height, BlockLocation)>>,
+    /// See [`Self::read_also_from`].
+    twins: OnceLock<Vec<Volume>>,
 }
 
 #[derive(Default)]
@@ -79,7 +82,7 @@ impl BlockLog {
         }
         let segments = RwLock::new(names.into_iter().map(Into::into).collect());
         let (writer, recent) = (Mutex::new(writer), RwLock::new(recent));
-        Ok(Self { volume, segment_bytes, writer, segments, recent })
+        Ok(Self { volume, segment_bytes, writer, segments, recent, twins: OnceLock::new() })
     }
 
     /// Opens a damaged log for reading. Only the blocks above `sealed` can be found by digest.
@@ -101,7 +104,7 @@ impl BlockLog {
         }
         let segments = RwLock::new(names.into_iter().map(Into::into).collect());
         let (writer, recent) = (Mutex::default(), RwLock::new(recent));
-        Ok(Self { volume, segment_bytes: 0, writer, segments, recent })
+        Ok(Self { volume, segment_bytes: 0, writer, segments, recent, twins: OnceLock::new() })
     }
 
     pub fn volume(&self) -> &Volume {
@@ -156,13 +159,28 @@ impl BlockLog {
         self.recent.read().get(digest).map(|&(_, location)| location)
     }
 
+    /// Lets a damaged log take the blocks that it cannot read from other copies of itself.
+    pub fn read_also_from(&self, twins: Vec<Volume>) {
+        self.twins.get_or_init(|| twins);
+    }
+
     pub fn read(&self, location: BlockLocation, digest: &Digest) -> Result<Block> {
         let lost = || Error::corrupt("the block log", format!("block {digest} is missing"));
-        let highest_before = *self.segments.read().get(&location.segment).ok_or_else(lost)?;
-        let name = self.volume.name(Kind::Blocks, &[location.segment, highest_before]);
-        let (_, found, block): (Height, Digest, Block) =
-            self.volume.open(&name)?.get(location.offset)?;
-        if found == *digest { Ok(block) } else { Err(lost()) }
+        let read = |volume: &Volume, highest_before: Option<u64>| {
+            let name =
+                volume.name(Kind::Blocks, &[location.segment, highest_before.ok_or_else(lost)?]);
+            let (_, found, block): (Height, Digest, Block) =
+                volume.open(&name)?.get(location.offset)?;
+            if found == *digest { Ok(block) } else { Err(lost()) }
+        };
+        let read_twin = |twin: &Volume| {
+            let mut segments = twin.list::<2>(Kind::Blocks).ok()?.into_iter();
+            read(twin, segments.find(|it| it[0] == location.segment).map(|it| it[1])).ok()
+        };
+        let highest_before = self.segments.read().get(&location.segment).copied();
+        read(&self.volume, highest_before).or_else(|error| {
+            self.twins.get().into_iter().flatten().find_map(read_twin).ok_or(error)
+        })
     }
 
     /// The stored blocks above `height`, lowest first.

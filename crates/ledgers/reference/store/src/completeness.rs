@@ -2,7 +2,7 @@
 //! an offset that leads to another page. It also finds what a backfill has yet to fetch.
 
 use tidewater_ledger_state::inbox_archive::{InboxRecord, lane_position, lanes_to_archive};
-use tidewater_protocol::{Decode, Height};
+use tidewater_protocol::{Decode, Height, LedgerId};
 
 use crate::outbox::{PAGE_MESSAGES, Reader};
 use crate::volume::PERMANENT;
@@ -32,9 +32,24 @@ impl Store {
                 }
             }
         }
+        if !self.lanes_with_room()?.is_empty() {
+            return Ok(true);
+        }
         // A lane's archive is fetched after its messages, and only for half of its retention.
         let old_ms = horizon_ms.saturating_sub(self.options.proof_retention_ms / 2);
         Ok(!current.lanes().iter().all(|lane| lane.is_archived_back_to(old_ms)))
+    }
+
+    /// The destinations of the lanes that began at a peer's snapshot, and would keep older messages
+    /// than they have.
+    pub(crate) fn lanes_with_room(&self) -> Result<Vec<LedgerId>> {
+        let current = self.current();
+        if current.volume.generation == PERMANENT + 1 {
+            return Ok(Vec::new());
+        }
+        let first_kept = self.usage()?.first_kept_messages(self.options.keep_bytes);
+        let lanes = (0..).map(LedgerId).zip(current.lanes()).zip(first_kept);
+        Ok(lanes.filter(|((_, lane), first)| *first < lane.oldest()).map(|it| it.0.0).collect())
     }
 
     /// Whether a block lacks its finality proof although a later one has its own. It then has no receipts.

@@ -13,6 +13,7 @@ use crate::{Disk, Error, Options, Result, Store, quarantine};
 /// The store of an earlier release.
 pub struct EarlierStore {
     disk: Arc<dyn Disk>,
+    version: u16,
     identity: Identity,
 }
 
@@ -26,9 +27,14 @@ impl EarlierStore {
         }
         match Identity::read(&root)? {
             (version, _) if !EARLIER_VERSIONS.contains(&version) => Ok(None),
-            _ if !quarantine::numbers(&names).is_empty() => Err(Error::UnfinishedRepair),
-            (_, identity) => Ok(Some(Self { disk, identity })),
+            _ if quarantine::unrepaired(&names) > 0 => Err(Error::UnfinishedRepair),
+            (version, identity) => Ok(Some(Self { disk, version, identity })),
         }
+    }
+
+    /// The version of its format.
+    pub fn version(&self) -> u16 {
+        self.version
     }
 
     /// Opens the store for queries by height. Nothing that is done with it changes the disk.

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use tidewater_protocol::{Height, LedgerId, NetworkId, SignedHeader};
 
 /// The operating system's error for a sector that cannot be read.
-const EIO: i32 = 5;
+pub const EIO: i32 = 5;
 
 /// The result of a store operation.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -44,10 +44,8 @@ pub enum Error {
          it. To upgrade, follow \"Upgrading\" in the changelog, which leads to `tidewater upgrade`"
     )]
     NotUpgraded,
-    /// An earlier release's store has quarantined stores beside it.
-    #[error(
-        "the store is being repaired. Run the earlier release until no `damaged-*` file is left"
-    )]
+    /// An earlier release's store is still being rebuilt from quarantined ones.
+    #[error("the store is being repaired. Run the earlier release until `storage_repairing` is 0")]
     UnfinishedRepair,
     /// Another process has locked the directory.
     #[error("another process is using {folder}; stop it or choose another folder")]

@@ -14,8 +14,9 @@ use crate::volume::{self, Kind, PERMANENT, Volume};
 use crate::{Error, Options, Result};
 
 /// Each frame of the file begins with the version, in every release.
-const VERSION: u16 = 9;
-/// The same layout, in a store whose blocks have not been checked under this release's rules.
+const VERSION: u16 = 10;
+/// The same layout without a file list, in a store whose blocks have not been checked under this
+/// release's rules.
 pub const EARLIER_VERSIONS: Range<u16> = 6..VERSION;
 const COPIES: usize = 2;
 

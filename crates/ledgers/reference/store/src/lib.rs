@@ -9,11 +9,12 @@
 //! | `outbox` | each outbound lane's messages and Merkle tree | lazily: replay rebuilds it |
 //! | `snapshots` | the ledger state at two recent heights | in the background |
 //! | `inbox_archive` | each inbound lane's part of the pruned blocks | before they are pruned |
+//! | `file_list` | the names of every log's segments | before one is pruned |
 //! | `ages` | how long the replica has held its blocks | never: its loss only delays pruning |
 //!
 //! [`state_sync`] brings an empty or old store up to date from peers that it does not trust.
 //! A [`Scrubber`] finds damage, and `quarantine` keeps a damaged store until it has been replaced.
-//! `older_stores` keeps what lies before a gap that neither of them could fill.
+//! `sources` adds other copies to that repair, and `older_stores` keeps what lies before a gap.
 //! Nothing here starts a thread or reads a clock, so a simulation runs it on a [`MemoryDisk`].
 
 mod ages;
@@ -24,6 +25,7 @@ mod completeness;
 mod disk;
 mod earlier_store;
 mod error;
+mod file_list;
 mod frame;
 mod generation;
 mod history;
@@ -31,9 +33,7 @@ mod identity;
 mod inbox_archive;
 mod log;
 mod lookup;
-mod lost_files;
 mod mirrored;
-mod older_files;
 mod older_stores;
 mod open;
 mod options;
@@ -43,6 +43,7 @@ mod quarantine;
 mod queries;
 mod scrub;
 mod snapshots;
+mod sources;
 pub mod state_sync;
 mod store;
 mod usage;
@@ -53,9 +54,9 @@ pub use earlier_store::EarlierStore;
 pub use error::{Error, Result};
 pub use lookup::{Lookup, Notice, Notices, Record};
 pub use mirrored::Mirrored;
-pub use older_files::compare_older_files;
 pub use options::Options;
 pub use pinned_store::{PinnedStore, is_store_file};
 pub use quarantine::{Salvageable, is_quarantined_file};
 pub use scrub::Scrubber;
+pub use sources::SourceRole;
 pub use store::Store;

@@ -1,7 +1,6 @@
 //! A [`Disk`] that writes to two disks, and reads from the first. A sync returns only when both have
 //! synced, so after a crash either holds everything that was called durable.
 
-use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
@@ -10,15 +9,14 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 
-use crate::identity::Identity;
-use crate::log::{Log, TEMP_SUFFIX};
-use crate::volume::{PERMANENT, Volume};
+use crate::log::TEMP_SUFFIX;
 use crate::{Disk, File, volume};
 
 const COMPARED_AT_ONCE: u64 = 1 << 20;
 
 /// The kinds of files that refer to others, each after those to which it refers.
-const COPIED_LAST: [&str; 6] = ["pages", "history", "index", "snapshot", "certificate", "identity"];
+const COPIED_LAST: [&str; 7] =
+    ["pages", "history", "index", "snapshot", "certificate", "files", "identity"];
 
 /// Two disks with the same files.
 pub struct Mirrored {
@@ -40,23 +38,16 @@ impl Mirrored {
         Ok(disk.list()?.iter().any(|name| name == Self::INCOMPLETE))
     }
 
-    /// Gives `disks[source]` the other disk's `borrowed` files, and then makes the other equal to it,
-    /// except for the files that are each disk's `own`.
+    /// Makes the other disk equal to `disks[source]`, except for the files that are each disk's `own`.
     ///
     /// Only files that differ are written. Each is replaced atomically, after those to which it
     /// refers, and removals come last. So a crash leaves a store that was slightly behind intact.
     pub fn new(
         disks: [Arc<dyn Disk>; 2],
         source: usize,
-        borrowed: &BTreeSet<String>,
         own: fn(&str) -> bool,
     ) -> io::Result<Self> {
         let (from, to) = (&*disks[source], &*disks[1 - source]);
-        // A log that is extended backwards must have no gap at any moment.
-        let mut borrowed = Vec::from_iter(borrowed);
-        borrowed.sort_by_cached_key(|name| (stage(name), Reverse(numbers(name))));
-        borrowed.into_iter().try_for_each(|name| copy(to, from, name, name))?;
-        mend_inbox_tails(&disks[1 - source], &disks[source])?;
         unmark(from)?;
 
         let list = |disk: &dyn Disk| {
@@ -90,32 +81,6 @@ impl Mirrored {
         let copies = [open(&*self.disks[0])?, open(&*self.disks[1])?];
         Ok(Arc::new(MirroredFile { copies, writing: self.writing.clone() }))
     }
-}
-
-/// Gives `to` each file of the inbox archive whose end is damaged there, and intact on `from`. Opening
-/// a store takes that damage for a torn write, and no replay brings back a pruned block's record.
-fn mend_inbox_tails(from: &Arc<dyn Disk>, to: &Arc<dyn Disk>) -> io::Result<()> {
-    let Ok((_, identity)) = Identity::read(&Volume::new(to.clone())) else { return Ok(()) };
-    let intact_frames = |disk: &Arc<dyn Disk>, name: &str| {
-        let file = Volume::new(disk.clone()).with(PERMANENT, identity.salt).open(name);
-        let mut frames = Vec::new();
-        let replayed = file.and_then(|file| {
-            Log::replay(&file, |_, frame| {
-                frames.push(frame);
-                Ok(())
-            })
-        });
-        (frames, replayed.is_ok())
-    };
-    for name in to.list()?.iter().filter(|it| matches!(volume::parse(it), Some(("inbox", ..)))) {
-        if let (ours, false) = intact_frames(to, name) {
-            let (theirs, _) = intact_frames(from, name);
-            if theirs.len() > ours.len() && theirs.starts_with(&ours) {
-                copy(&**from, &**to, name, name)?;
-            }
-        }
-    }
-    Ok(())
 }
 
 fn stage(name: &str) -> Option<usize> {

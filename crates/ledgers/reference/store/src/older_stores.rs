@@ -8,15 +8,17 @@
 
 use std::sync::Arc;
 
+use tidewater_ledger_state::AccountId;
 use tidewater_protocol::{Header, Height, LedgerId};
 
 use crate::disk::ReadOnly;
 use crate::identity::Identity;
+use crate::log::Log;
 use crate::outbox::LaneLog;
-use crate::quarantine::{add_copy, open_earlier};
+use crate::quarantine::{open_earlier, prefix};
 use crate::state_sync::first_required;
 use crate::volume::{self, PERMANENT, Volume};
-use crate::{Disk, Lookup, Result, Store};
+use crate::{Disk, Lookup, Notice, Result, SourceRole, Store};
 
 /// The parts of an older store that must stay.
 pub struct Lacked {
@@ -42,8 +44,9 @@ impl Lacked {
 }
 
 impl Store {
-    /// Runs a query for one block or receipt. If that is pruned, the older stores are asked too.
-    /// Ranges must not be read so, because clients take the kept blocks and messages to be consecutive.
+    /// Runs a query for one block or receipt. If that is pruned, the older stores are asked too. They
+    /// prove messages only under a size that the lane had before the gap. Ranges of blocks must not be
+    /// read so, because clients take the kept ones to be consecutive.
     pub fn or_older<T>(&self, query: impl Fn(&Self) -> Result<Lookup<T>>) -> Result<Lookup<T>> {
         match query(self)? {
             Lookup::Pruned => {}
@@ -51,6 +54,49 @@ impl Store {
         }
         let mut ancestors = self.older_stores().into_iter().filter(|it| self.descends_from(it));
         Ok(ancestors.find_map(|it| query(&it).ok()?.found()).map_or(Lookup::Pruned, Lookup::Found))
+    }
+
+    /// The next notices of `account` from an older store that has the block at `first`, where the
+    /// position `after` leads. None skips a block, so an empty list marks the gap.
+    pub fn older_notices(
+        &self,
+        account: AccountId,
+        (after, first): (Notice, Height),
+        limit: usize,
+    ) -> Vec<Notice> {
+        let read = |old: Arc<Self>| {
+            let end = old.current().history.view().first_unreadable?;
+            let mut notices = old.notices(account, Some(after), limit).ok()?.notices;
+            notices.retain(|it| it.height < end);
+            Some(notices).filter(|it| !it.is_empty() && old.oldest() <= first)
+        };
+        let mut ancestors = self.older_stores().into_iter().filter(|it| self.descends_from(it));
+        ancestors.find_map(read).unwrap_or_default()
+    }
+
+    /// The files of the older stores that have a damaged frame. No other check reads those files, since
+    /// many were damaged when they were set aside.
+    pub fn damaged_older_files(&self) -> Result<Vec<String>> {
+        let mut stores = Vec::new();
+        for old in self.earlier.read().iter() {
+            stores.push((String::new(), old.clone(), old.generation()..old.generation() + 1));
+        }
+        for old in self.quarantined.read().iter() {
+            stores.extend(old.store.clone().map(|it| (prefix(old.number), it, 0..u64::MAX)));
+        }
+        let mut damaged = Vec::new();
+        for (prefix, old, generations) in stores {
+            // An offset file has no frames, and the identity has been read already.
+            let has_frames =
+                |it: &String| !it.starts_with("offsets") && !it.starts_with("identity");
+            for name in old.root.files_of(generations)?.into_iter().filter(has_frames) {
+                match Log::replay(&old.blocks.volume().open(&name)?, |_, _| Ok(())) {
+                    Err(error) if error.is_corruption() => damaged.push(format!("{prefix}{name}")),
+                    other => other?,
+                }
+            }
+        }
+        Ok(damaged)
     }
 
     /// Opens the kept generations before that of `identity`, and returns the files of the others.
@@ -73,7 +119,7 @@ impl Store {
 
     /// Adds the verified `copy`, which has these `files`, to the older stores of the next start.
     pub fn add_older(self, copy: &Self, files: &dyn Disk) -> Result<()> {
-        self.root.change("the folder", |disk| add_copy(files, disk, true))?;
+        Self::add_source(files, self.root.disk(), SourceRole::Past)?;
         // No message can be put before an archive, so the backfill must fetch that again.
         let mut lanes = self.lanes_extended_by(copy);
         lanes.try_for_each(|lane| lane.remove_archive())
@@ -124,13 +170,16 @@ impl Store {
         let blocks = old.oldest() < self.oldest().min(old.committed().next())
             && (self.header(self.oldest())?.found().is_none_or(is_retained)
                 || usage.room_for_blocks(keep_bytes) > 0);
+        let old_tip = old.header(old.committed()).ok().and_then(Lookup::found);
+        let is_old_retained = blocks && old_tip.is_some_and(is_retained);
         let first_kept = usage.first_kept_messages(keep_bytes);
         let old_ms = horizon_ms.saturating_sub(self.options.proof_retention_ms / 2);
         let (pairs, mut lanes) =
             (self.current().lanes().into_iter().zip(old.current().lanes()), vec![]);
         for (((new, old), first_kept), to) in pairs.zip(first_kept).zip((0..).map(LedgerId)) {
             let lacks_messages = old.oldest() < new.oldest()
-                && first_kept.min(first_required(self, to, horizon_ms)?) < new.oldest();
+                && (is_old_retained
+                    || first_kept.min(first_required(self, to, horizon_ms)?) < new.oldest());
             let lacks_proofs = old.oldest_archived_page() < new.oldest_archived_page()
                 && (!new.is_archived_back_to(old_ms)
                     || self.first_needed_page(to.index()) < new.oldest_archived_page());

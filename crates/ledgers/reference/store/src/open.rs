@@ -19,7 +19,9 @@ impl Store {
         Self::check_versions(disk.clone(), options)?;
         let root = Volume::new(disk.clone());
         let identity = Identity::establish(&root, &options)?;
-        let current = Generation::open(root.with(identity.generation, identity.salt), options)?;
+        let volume = root.with(identity.generation, identity.salt);
+        volume.open_file_list()?;
+        let current = Generation::open(volume, options)?;
         let committed = current.history.view().committed;
         let blocks =
             BlockLog::open(root.with(PERMANENT, identity.salt), options.segment_bytes, committed)?;

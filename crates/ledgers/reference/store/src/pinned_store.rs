@@ -4,7 +4,7 @@
 //! length, and begins again if the list of files has changed meanwhile. A file's length is noted
 //! before that of the files to which it refers. The result is a state that a crash could have left.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -31,19 +31,6 @@ pub struct PinnedStore(Arc<BTreeMap<String, Arc<PinnedFile>>>);
 struct PinnedFile {
     file: Arc<dyn File>,
     size: u64,
-}
-
-impl PinnedFile {
-    /// Whether `longer` has this file's bytes, and more.
-    fn is_beginning_of(&self, longer: &Self) -> bool {
-        let is_equal_at = |offset: u64| {
-            let mut ours = vec![0; COPIED_AT_ONCE.min((self.size - offset) as usize)];
-            let mut theirs = ours.clone();
-            let read = self.read(offset, &mut ours).and_then(|()| longer.read(offset, &mut theirs));
-            read.is_ok() && ours == theirs
-        };
-        self.size < longer.size && (0..self.size).step_by(COPIED_AT_ONCE).all(is_equal_at)
-    }
 }
 
 impl PinnedStore {
@@ -117,19 +104,14 @@ impl PinnedStore {
     /// This view with the identity file of `other`, unless it has files of a later generation.
     pub fn with_identity_of(&self, other: &Self) -> Option<Self> {
         let newest = |of: &Self| of.0.keys().filter_map(|it| Some(volume::parse(it)?.1)).max();
-        (newest(self) == newest(other)).then(|| self.with(other, &[IDENTITY.into()].into()))
+        let mut files = BTreeMap::clone(&self.0);
+        files.insert(IDENTITY.into(), other.0.get(IDENTITY)?.clone());
+        (newest(self) == newest(other)).then(|| Self(Arc::new(files)))
     }
 
     /// Durably replaces the identity file of `target` by this view's.
     pub fn copy_identity_to(&self, target: &dyn Disk) -> Result<()> {
-        self.copy_files_to(&[IDENTITY.into()], target)
-    }
-
-    /// Durably adds this view's files with these `names` to `target`, one after the other.
-    pub fn copy_files_to(&self, names: &[String], target: &dyn Disk) -> Result<()> {
-        names
-            .iter()
-            .try_for_each(|it| copy(self, target, it, it).map_err(|cause| Error::disk(it, cause)))
+        copy(self, target, IDENTITY, IDENTITY).map_err(|cause| Error::disk(IDENTITY, cause))
     }
 
     /// A disk with these files, whose changes stay in memory.
@@ -137,29 +119,14 @@ impl PinnedStore {
         Ok(Arc::new(CopyOnWrite::new(self).map_err(|cause| Error::disk("the folder", cause))?))
     }
 
-    /// The names of the files that only `other` has, or of which this view has only the beginning.
-    pub fn lacks(&self, other: &Self) -> BTreeSet<String> {
-        let lacked = other.0.iter().filter(|(name, theirs)| {
-            self.0.get(*name).is_none_or(|ours| ours.is_beginning_of(theirs))
-        });
-        lacked.map(|(name, _)| name.clone()).collect()
-    }
-
-    /// The names of the files that both views have, unless they can be read and are equal.
-    pub fn differences(&self, other: &Self) -> BTreeSet<String> {
-        let differing = self.0.iter().filter(|&(name, ours)| {
-            other.0.get(name).is_some_and(|theirs| !is_equal(&**ours, &**theirs).unwrap_or(false))
-        });
-        differing.map(|(name, _)| name.clone()).collect()
-    }
-
-    /// This view, but with `other`'s files of these `names`.
-    #[must_use]
-    pub fn with(&self, other: &Self, names: &BTreeSet<String>) -> Self {
-        let files = self.0.iter().chain(other.0.iter().filter(|(name, _)| names.contains(*name)));
-        let mut merged = BTreeMap::new();
-        merged.extend(files.map(|(name, file)| (name.clone(), file.clone())));
-        Self(Arc::new(merged))
+    /// Whether it keeps an earlier generation with a file that `other` does not have, byte for byte.
+    pub fn has_generation_unlike(&self, other: &Self) -> bool {
+        let is_kept = |name: &String| {
+            volume::parse(name).is_some_and(|(_, of, _)| self.0.contains_key(&format!("ends-{of}")))
+        };
+        self.0.iter().filter(|(name, _)| is_kept(name)).any(|(name, ours)| {
+            other.0.get(name).is_none_or(|theirs| !is_equal(&**ours, &**theirs).unwrap_or(false))
+        })
     }
 
     /// Durably copies the files to an empty disk.

@@ -7,7 +7,6 @@
 //! [older store](crate::older_stores).
 
 use std::collections::BTreeSet;
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -19,7 +18,6 @@ use crate::disk::ReadOnly;
 use crate::generation::Generation;
 use crate::identity::Identity;
 use crate::inbox_archive::InboxArchive;
-use crate::mirrored::{copy, is_equal};
 use crate::store::Quarantined;
 use crate::volume::{self, PERMANENT, Volume};
 use crate::{Disk, Error, Options, Result, Store};
@@ -43,7 +41,7 @@ pub struct Salvageable {
     pub snapshot: Height,
 }
 
-fn prefix(number: u64) -> String {
+pub fn prefix(number: u64) -> String {
     format!("{PREFIX}{number}.")
 }
 
@@ -53,8 +51,13 @@ pub fn numbers(names: &[String]) -> BTreeSet<u64> {
     names.iter().filter_map(number).collect()
 }
 
-fn is_replaced(names: &[String], number: u64) -> bool {
+pub fn is_replaced(names: &[String], number: u64) -> bool {
     names.contains(&(prefix(number) + REPLACED))
+}
+
+/// How many of the quarantined stores that have files among `names` await the end of their repair.
+pub fn unrepaired(names: &[String]) -> usize {
+    numbers(names).into_iter().filter(|it| !is_replaced(names, *it)).count()
 }
 
 /// The number of the quarantine that a crash has interrupted, and that the next one must complete.
@@ -94,7 +97,9 @@ impl Quarantined {
         let open = |number| {
             let root =
                 Volume::new(Arc::new(ReadOnly { disk: disk.clone(), prefix: prefix(number) }));
-            let store = Identity::salvage(&root, &options).and_then(|identity| {
+            // An upgrade does not change the version of what lies before a gap.
+            let store = Identity::read(&root).and_then(|(_, identity)| {
+                let identity = identity.checked(&options)?;
                 let store = salvage(root.clone(), identity, options)?;
                 *store.earlier.write() = open_earlier(&root, identity, options)?;
                 Ok(Arc::new(store))
@@ -109,7 +114,13 @@ impl Quarantined {
                 })),
             }
         };
-        numbers(&names).into_iter().rev().map(open).collect()
+        let all: Vec<_> = numbers(&names).into_iter().rev().map(open).collect::<Result<_>>()?;
+        let stores = || all.iter().flat_map(|it| &it.store);
+        for store in stores() {
+            let twins = stores().filter(|it| it.has_origin_of(store) && !Arc::ptr_eq(it, store));
+            store.blocks.read_also_from(twins.map(|it| it.blocks.volume().clone()).collect());
+        }
+        Ok(all)
     }
 
     /// Whether `store` is still being rebuilt from this one.
@@ -125,9 +136,18 @@ impl Quarantined {
         let lacked = generations
             .map(|old| Ok((old.generation(), store.lacks(&old, store.keep_bytes(), horizon_ms)?)));
         let lacked = lacked.collect::<Result<Vec<_>>>()?;
+        // The history of another copy of the same store may lead to a block that only this one has intact.
+        let mut serves_twin = false;
+        for twin in store.quarantined.read().clone().iter().flat_map(|it| &it.store) {
+            serves_twin |= self.store.as_ref().is_some_and(|own| own.has_origin_of(twin))
+                && store.lacks(twin, store.keep_bytes(), horizon_ms)?.blocks;
+        }
         let is_needed = |name: &str| {
-            let of = volume::parse(name).map_or(PERMANENT, |(_, generation, _)| generation);
-            lacked.iter().any(|(it, lacked)| [PERMANENT, *it].contains(&of) && lacked.needs(name))
+            let (kind, of, _) = volume::parse(name).unwrap_or((name, PERMANENT, Vec::new()));
+            (serves_twin && matches!(kind, "blocks" | "identity" | REPLACED))
+                || lacked
+                    .iter()
+                    .any(|(it, lacks)| [PERMANENT, *it].contains(&of) && lacks.needs(name))
         };
         let (prefix, root) = (prefix(self.number), &store.root);
         if !self.is_replaced.load(SeqCst) {
@@ -146,24 +166,6 @@ impl Quarantined {
     }
 }
 
-/// Copies the store on `from` to a quarantined one on `disk`, unless one has all of its files. One that
-/// `is_replaced` begins no repair.
-pub fn add_copy(from: &dyn Disk, disk: &dyn Disk, is_replaced: bool) -> io::Result<()> {
-    let (present, mut names) = (numbers(&disk.list()?), from.list()?);
-    names.retain(|name| volume::parse(name).is_some());
-    let has = |number, name: &String| {
-        is_equal(&*from.open(name)?, &*disk.open(&(prefix(number) + name))?)
-    };
-    if present.iter().any(|it| names.iter().all(|name| has(*it, name).unwrap_or(false))) {
-        return Ok(());
-    }
-    let prefix = prefix(present.last().map_or(1, |last| last + 1));
-    if is_replaced {
-        disk.create(&format!("{prefix}{REPLACED}"))?;
-    }
-    names.iter().try_for_each(|name| copy(from, disk, name, &format!("{prefix}{name}")))
-}
-
 /// Opens the intact parts of the store on a read-only volume.
 pub fn salvage(root: Volume, identity: Identity, options: Options) -> Result<Store> {
     let current = Generation::salvage(root.with(identity.generation, identity.salt), options)?;
@@ -178,24 +180,16 @@ impl Store {
     /// Quarantines a damaged store, so that the next [`Self::open`] begins its replacement.
     /// Nothing is removed. No store may be open on the disk.
     pub fn quarantine(disk: &dyn Disk) -> Result<()> {
-        Self::quarantine_beside(disk, &[])
-    }
-
-    /// Like [`Self::quarantine`], for a store whose files may later join those with the `other` names.
-    /// It takes a number that none of them has.
-    pub fn quarantine_beside(disk: &dyn Disk, other: &[String]) -> Result<()> {
         let failed = |cause| Error::disk("the folder", cause);
         let names = disk.list().map_err(failed)?;
         let mut live: Vec<_> = names.iter().filter(|name| volume::parse(name).is_some()).collect();
         // The identity file is renamed first, so that a half-renamed store cannot be opened.
         live.sort_by_key(|name| !name.starts_with("identity"));
 
-        let earlier = numbers(&names);
-        let unrepaired = earlier.iter().filter(|it| !is_replaced(&names, **it)).count();
         let number = match interrupted(&names) {
             Some(last) => last,
-            None if unrepaired >= MAX_QUARANTINED => return Err(Error::FailingDisk),
-            None => earlier.union(&numbers(other)).last().map_or(1, |last| last + 1),
+            None if unrepaired(&names) >= MAX_QUARANTINED => return Err(Error::FailingDisk),
+            None => numbers(&names).last().map_or(1, |last| last + 1),
         };
         live.into_iter().try_for_each(|name| {
             disk.rename(name, &(prefix(number) + name)).and_then(|()| disk.sync()).map_err(failed)
@@ -206,12 +200,6 @@ impl Store {
     pub fn is_half_quarantined(disk: &dyn Disk) -> Result<bool> {
         let names = disk.list().map_err(|cause| Error::disk("the folder", cause))?;
         Ok(interrupted(&names).is_some())
-    }
-
-    /// Adds the store on `from` to the quarantined ones of `disk`, as a further source for its repair,
-    /// unless it is one of them already. No store may be open on the disk.
-    pub fn quarantine_copy(from: &dyn Disk, disk: &dyn Disk) -> Result<()> {
-        add_copy(from, disk, false).map_err(|cause| Error::disk("the folder", cause))
     }
 
     fn awaiting_repair(&self) -> Vec<Arc<Quarantined>> {

@@ -15,8 +15,8 @@ use tidewater_protocol::{Height, LedgerId};
 use crate::frame::{FrameFile, OVERHEAD};
 use crate::generation::Generation;
 use crate::log::TEMP_SUFFIX;
-use crate::older_files::is_older_file;
 use crate::outbox::{PAGE_MESSAGES, Reader};
+use crate::quarantine::is_quarantined_file;
 use crate::volume::{self, PERMANENT, Volume};
 use crate::{Error, Result, Store};
 
@@ -112,6 +112,12 @@ impl Scrubber {
     }
 }
 
+/// Whether a file with this name is quarantined, or of a generation before the `current` one.
+fn is_older_file(name: &str, current: u64) -> bool {
+    is_quarantined_file(name)
+        || volume::parse(name).is_some_and(|(_, it, _)| (PERMANENT + 1..current).contains(&it))
+}
+
 /// Whether a file will no longer grow, because it was written at once or its log has a later
 /// segment.
 fn is_complete(name: &str, names: &[String]) -> bool {
@@ -120,7 +126,7 @@ fn is_complete(name: &str, names: &[String]) -> bool {
         let is_same_lane = matches!(kind, "blocks" | "history") || other.first() == numbers.first();
         (other_kind, other_generation) == (kind, generation) && is_same_lane && other > numbers
     };
-    matches!(kind, "identity" | "index" | "snapshot" | "archive")
+    matches!(kind, "identity" | "index" | "snapshot" | "archive" | "files")
         || names.iter().filter_map(|name| volume::parse(name)).any(is_later)
 }
 

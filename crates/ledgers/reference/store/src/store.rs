@@ -222,6 +222,7 @@ impl Store {
             needed.map(|it| lane.bridge_archive(expired_ms, &it)).transpose()?;
         }
         self.blocks.prune(self.oldest_in_block_log()?)?;
+        current.volume.update_file_list()?;
         std::iter::from_fn(|| replaced.pop()).take(2).try_for_each(|name| self.root.remove(&name))
     }
 
@@ -272,6 +273,12 @@ impl Store {
         self.identity.salt == other.identity.salt
     }
 
+    /// Whether both are copies of one store with the same generation. What only the older of them has
+    /// at the start of a log, the newer has pruned.
+    pub fn has_logs_of(&self, other: &Self) -> bool {
+        self.has_origin_of(other) && self.generation() == other.generation()
+    }
+
     pub(crate) fn current(&self) -> Arc<Generation> {
         self.current.read().clone()
     }
@@ -284,8 +291,8 @@ impl Store {
     }
 
     /// Makes a filled volume the current generation, unless the store has reached its height
-    /// meanwhile. The present one is removed, unless it `is_kept` as an older store.
-    pub(crate) fn install(&self, volume: Volume, is_kept: bool) -> Result<Option<Height>> {
+    /// meanwhile. The present one stays as an older store, until the backfill has what is retained of it.
+    pub(crate) fn install(&self, volume: Volume) -> Result<Option<Height>> {
         let generation = Generation::open(volume, self.options)?;
         let height = generation.history.view().committed;
         let (mut replaced, _committing) = (self.background.lock(), self.committing.lock());
@@ -294,8 +301,7 @@ impl Store {
         }
         let (old, identity) =
             (self.current(), self.identity.with_generation(generation.volume.generation));
-        // What a repair has replayed so far is in its quarantined store already.
-        if is_kept && self.committed() > self.salvageable().unwrap_or_default().sealed {
+        if self.committed() > Height(0) {
             let mut ends = Log::create(&old.volume, &old.volume.name(Kind::Ends, &[]))?;
             ends.push(&old.sync_lanes()?);
             old.history.sync().and_then(|()| ends.sync())?;

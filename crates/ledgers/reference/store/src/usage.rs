@@ -18,6 +18,11 @@ impl Store {
         Ok(keep_bytes < self.keep_bytes() && kept(keep_bytes) != kept(self.keep_bytes()))
     }
 
+    /// The size of its files, without those of quarantined stores.
+    pub fn bytes(&self) -> Result<u64> {
+        self.root.files_of(0..u64::MAX)?.iter().map(|it| self.root.open(it)?.size()).sum()
+    }
+
     /// What the current generation stores.
     pub(crate) fn usage(&self) -> Result<StorageUsage> {
         self.root.read(|| self.measure())

@@ -3,12 +3,15 @@
 //! After a failed sync the kernel may have dropped the data, and still report the next sync as a
 //! success. The first failure therefore poisons every volume of the store until it is reopened.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
+
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::{Disk, Error, Result};
 
@@ -33,9 +36,11 @@ pub enum Kind {
     Inbox,
     /// The last positions of the lanes of a generation that a state sync has replaced, but kept.
     Ends,
+    /// See [`crate::file_list`].
+    Files,
 }
 
-const KINDS: [&str; 11] = [
+const KINDS: [&str; 12] = [
     "identity",
     "blocks",
     "history",
@@ -47,6 +52,7 @@ const KINDS: [&str; 11] = [
     "certificate",
     "inbox",
     "ends",
+    "files",
 ];
 
 /// Parses a file name into its kind, its generation and its remaining numbers.
@@ -69,11 +75,21 @@ struct Shared {
     /// The first error's message, and whether it was corruption.
     first_failure: OnceLock<(String, bool)>,
     removals: AtomicU64,
+    file_list: Mutex<FileList>,
+}
+
+/// The newest [file list](crate::file_list) on the disk.
+#[derive(Default)]
+pub struct FileList {
+    pub salt: u64,
+    pub number: u64,
+    pub names: BTreeSet<String>,
 }
 
 impl Volume {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        let shared = Shared { disk, first_failure: OnceLock::new(), removals: 0.into() };
+        let (first_failure, removals, file_list) = Default::default();
+        let shared = Shared { disk, first_failure, removals, file_list };
         Self { shared: Arc::new(shared), generation: PERMANENT, salt: 0 }
     }
 
@@ -114,8 +130,12 @@ impl Volume {
         Ok(found)
     }
 
-    /// Durably removes a file. It must already be unreachable for new readers.
-    pub fn remove(&self, name: &str) -> Result<()> {
+    pub fn file_list(&self) -> MutexGuard<'_, FileList> {
+        self.shared.file_list.lock()
+    }
+
+    /// Like [`Self::remove`], for a file that is not on the file list.
+    pub fn remove_unlisted(&self, name: &str) -> Result<()> {
         self.shared.removals.fetch_add(1, SeqCst);
         self.change(name, |disk| match disk.remove(name) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),

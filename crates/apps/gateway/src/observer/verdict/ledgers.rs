@@ -49,6 +49,19 @@ pub fn absent_nodes(Health { ledgers, .. }: &Health, names: Names) -> Vec<String
     unserved.into_iter().chain(ledgers.iter().filter_map(lacks)).collect()
 }
 
+/// A line for the ledgers whose copies are all on one machine, and whose owners have `declared` that.
+pub fn on_one_host(health: &Health, names: Names, declared: bool) -> Option<String> {
+    let ledgers = health.on_one_host.iter().filter(|it| it.declared == declared);
+    line("Ledgers whose copies are all on one machine", ledgers.map(|it| names.ledger(it.ledger)))
+}
+
+/// The same line for those whose owners have not, with what to do.
+pub fn undeclared_on_one_host(health: &Health, names: Names) -> Option<String> {
+    let advice = "Its loss would end them. Move replicas to other machines, give them mirrors, or \
+                  write `single_copy = true` in their files.";
+    on_one_host(health, names, false).map(|line| format!("{line} {advice}"))
+}
+
 impl LedgerHealth {
     /// For a ledger that has an agent: a line that says why the agent is not ready, if it is not.
     pub fn unready_agent(&self) -> Option<String> {

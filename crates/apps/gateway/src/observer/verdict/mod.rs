@@ -61,6 +61,8 @@ impl Verdict {
             Severity::Failure.of(ledgers::overloads(health, names)),
             Severity::Warning.of(replicas::conditions(health, names)),
             Severity::Warning.of(ledgers::absent_nodes(health, names)),
+            Severity::Warning.of(ledgers::undeclared_on_one_host(health, names)),
+            Severity::Note.of(ledgers::on_one_host(health, names, true)),
         ]
         .concat();
         Self {

@@ -24,11 +24,17 @@ fn healthy() -> Health {
     }
 }
 
+fn on_one_host(declared: bool) -> crate::OneHostLedger {
+    crate::OneHostLedger { ledger: 1, declared }
+}
+
 #[test]
 fn what_delays_a_message_is_a_failure_and_a_lost_spare_is_a_warning() {
     use Severity::{Failure, Note, Warning};
 
-    let cases: [(fn(&mut Health), _, _); 9] = [
+    let cases: [(fn(&mut Health), _, _); 11] = [
+        (|it| it.on_one_host = vec![on_one_host(true)], Note, "all on one machine: 1."),
+        (|it| it.on_one_host = vec![on_one_host(false)], Warning, "machine: 1. Its loss"),
         (|_| {}, Note, "4 of 4 validators are voting"),
         (|it| it.validators[0].lag_ms = None, Warning, "Silent: v."),
         (|it| it.ledgers[1].relayers = Some(0), Warning, "no relayer serves"),

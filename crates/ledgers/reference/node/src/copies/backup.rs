@@ -12,6 +12,7 @@ use super::error::CopyError;
 use super::ledger_copies::{LedgerCopies, Position, StoreCopy};
 use super::manifest::Manifest;
 use crate::config::Config;
+use crate::error::FatalError;
 use crate::store_seal;
 
 /// How long a backup waits for this host to get the blocks that others already have.
@@ -30,6 +31,8 @@ pub struct Backup {
     pub wanted: Position,
     /// Whether its replica had yet to fetch finality proofs, or older data that the ledger retains.
     pub lacks_history: bool,
+    /// The files from before a gap in its history that are damaged, and were copied as they are.
+    pub damaged_files: Vec<String>,
     /// How many ledgers the network had at the copy's newest block.
     #[serde(skip)]
     pub ledger_count: usize,
@@ -106,6 +109,7 @@ impl LedgerCopies {
                         newest,
                         wanted,
                         lacks_history: !is_whole,
+                        damaged_files: store.damaged_older_files().map_err(FatalError::from)?,
                     });
                 }
                 // The target has failed, and an older source is no remedy for that.

@@ -44,11 +44,6 @@ pub enum CopyError {
     #[error("{} holds another ledger's store. Give each store and mirror a folder of its own", .0.display())]
     OtherLedger(PathBuf),
     #[error(
-        "{} has old blocks that the newer copy lacks. To go on without them, move its files away",
-        .0.display()
-    )]
-    OlderBlocks(PathBuf),
-    #[error(
         "the mirror {} had a volume of its own, and is now on the store's. Mount that volume. To keep \
          both copies on one volume, remove {}",
         .mirror.display(), .record.display()

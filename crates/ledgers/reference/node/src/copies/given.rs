@@ -13,6 +13,9 @@ use super::manifest::{Manifest, backup_folder};
 use crate::config::Config;
 use crate::store_seal;
 
+/// The version of the store since which a backup's manifest lists its files.
+const LISTED_SINCE: u16 = 9;
+
 /// The ledger of which the folder `store` holds a copy, by its identity file, or else its manifest, or
 /// else the name that `backup` or `init` gave it. `None` if none of them tells, or it is of another network.
 fn ledger_of(store: &Path, network: NetworkId) -> Option<LedgerId> {
@@ -53,11 +56,12 @@ impl LedgerCopies {
         }
     }
 
-    /// Whether `copy` is a backup, and not a replica's data folder or the backup of an earlier release.
+    /// Whether `copy` is a backup, and not a replica's data folder or a backup from before every one had a manifest.
     fn needs_manifest(&self, copy: &StoreCopy) -> bool {
         copy.folder.ends_with(Path::new(&backup_folder(self.id())).join("store"))
             && store_seal::sealed_height(&copy.folder).is_none()
-            && matches!(EarlierStore::find(Arc::new(copy.files.clone())), Ok(None))
+            && EarlierStore::find(Arc::new(copy.files.clone()))
+                .is_ok_and(|it| it.is_none_or(|it| it.version() >= LISTED_SINCE))
     }
 
     /// Reads those of the `stores` that may be this ledger's.

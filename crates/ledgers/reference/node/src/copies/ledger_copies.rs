@@ -9,7 +9,6 @@ use serde::Serialize;
 use tidewater_ledger_state::{LedgerConfig, UncachedVerifier};
 use tidewater_ledger_store::{
     Directory, Disk, EarlierStore, Error, Options, PinnedStore, Scrubber, Store,
-    is_quarantined_file,
 };
 use tidewater_net::{Network, durable_file};
 use tidewater_protocol::{Era, Genesis, Header, Height, LedgerId};
@@ -41,6 +40,11 @@ pub struct Position {
 impl Position {
     pub(super) fn newest(store: &Store) -> Self {
         Self::at(store, store.committed())
+    }
+
+    /// The newest block of `store` that has a finality proof.
+    pub(super) fn newest_final(store: &Store) -> Self {
+        Self::at(store, Height(store.first_unsealed().0.saturating_sub(1)))
     }
 
     fn at(store: &Store, height: Height) -> Self {
@@ -94,15 +98,9 @@ impl StoreCopy {
         self.header(self.newest.height).map_or(0, |it| it.outbound.len())
     }
 
-    /// The size of its files, without those of quarantined stores.
-    pub fn bytes(&self) -> u64 {
-        let names = self.files.list().into_iter().flatten().filter(|it| !is_quarantined_file(it));
-        names.flat_map(|name| self.files.open(&name)?.size()).sum()
-    }
-
     /// The newest block that has a finality proof.
     pub fn newest_final(&self) -> Position {
-        Position::at(&self.store, Height(self.store.first_unsealed().0.saturating_sub(1)))
+        Position::newest_final(&self.store)
     }
 }
 

@@ -7,42 +7,18 @@ use std::cmp::Reverse;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use tidewater_ledger_store::{Directory, Disk, Error, Options, PinnedStore, Store};
+use tidewater_ledger_store::{Directory, Disk, Error, PinnedStore, SourceRole, Store};
 use tidewater_protocol::Height;
 
 use super::error::CopyError;
+use super::inventory::Inventory;
 use super::ledger_copies::{LedgerCopies, Position, StoreCopy};
 use crate::config::Config;
 use crate::error::FatalError;
-use crate::store_seal;
-
-/// The condition of a replica's store or mirror.
-enum Condition {
-    /// There is no store, or none of its blocks can be read.
-    Absent,
-    Intact {
-        is_current: bool,
-    },
-    /// It is damaged, and no repair has begun. This much of it can be read.
-    Damaged(Box<Store>),
-    /// It is being rebuilt from these quarantined stores.
-    Repairing(Vec<Store>),
-}
-
-impl Condition {
-    fn damaged_stores(&self) -> &[Store] {
-        match self {
-            Self::Absent | Self::Intact { .. } => &[],
-            Self::Damaged(store) => std::slice::from_ref(store),
-            Self::Repairing(stores) => stores,
-        }
-    }
-}
 
 impl LedgerCopies {
     /// If all of this host's stores are damaged, begins their repairs, and adds the newest of the
-    /// `others` that is of its own past to each. A store with a gap gets one that reaches into it,
-    /// and a stopped one without a gap gets back the oldest files that it has lost.
+    /// `others` that is of its own past to each. A store with a gap gets one that reaches into it.
     /// It changes nothing, and fails, if a replica that needs a whole copy is running.
     pub fn lend_to_repairs(&self, others: &[PathBuf]) -> Result<(), CopyError> {
         // `restore` reports the copies that cannot be read.
@@ -53,44 +29,34 @@ impl LedgerCopies {
         self.replicas
             .iter()
             .try_for_each(|(_, it)| self.lend_identity(&copies, &it.store_folder()))?;
-        let stores = self.replicas.iter().map(|(_, it)| self.condition(&it.store_folder(), it));
+        let stores =
+            self.replicas.iter().map(|(_, it)| self.inventory(&it.store_folder(), &it.key));
         let stores = stores.collect::<Result<Vec<_>, _>>()?;
         let are_all_damaged = stores.iter().all(|it| !it.damaged_stores().is_empty());
 
-        let (mut plans, mut running) = (Vec::new(), Vec::new());
+        let (mut loans, mut running) = (Vec::new(), Vec::new());
         for ((index, config), store) in self.replicas.iter().zip(&stores) {
-            let mirror =
-                config.mirror.as_deref().map(|it| self.condition(it, config)).transpose()?;
-            let loan = match (store, &mirror) {
-                (Condition::Intact { .. }, _) => self.copy_for_gap(config, &copies)?,
-                // The next start repairs it from its mirror.
-                (_, Some(Condition::Intact { is_current: true })) => None,
-                // `restore` replaces it.
-                _ if store.damaged_stores().iter().all(|it| Position::newest(it) <= newest) => None,
-                _ if are_all_damaged => self.copy_for_repair(store.damaged_stores(), &copies),
-                _ => None,
+            let mirror = config.mirror.as_deref().map(|it| self.inventory(it, &config.key));
+            let has_current_mirror = mirror.transpose()?.is_some_and(|it| it.is_current);
+            let loan = if store.verified.is_some() && !store.needs_repair() {
+                self.copy_for_gap(config, &copies)?
+            } else if has_current_mirror || store.reach() <= newest || !are_all_damaged {
+                // The next start repairs it from its mirror or its peers, or `restore` replaces it.
+                None
+            } else {
+                self.copy_for_repair(&store.damaged_stores(), &copies)
             };
             if loan.is_some() && lock_if_stopped(&config.store_folder())?.is_none() {
                 running.push(*index);
             }
-            plans.push((config, store, mirror, loan));
+            loans.extend(loan.map(|copy| (copy, config, store)));
         }
         if !running.is_empty() {
             return Err(CopyError::Running(running));
         }
-        for (config, store, mirror, loan) in plans {
-            if let Some(Condition::Damaged(mirror)) = mirror
-                && !matches!(store, Condition::Intact { is_current: true })
-            {
-                let will_be_quarantined = matches!(store, Condition::Damaged(_)) && loan.is_some();
-                self.quarantine_mirror(config, *mirror, &copies, will_be_quarantined)?;
-            }
-            loan.map(|copy| self.lend(copy, config, store)).transpose()?;
-            if let Condition::Intact { .. } = store {
-                copies.iter().try_for_each(|copy| self.return_lost_files(copy, config))?;
-            }
-        }
-        Ok(())
+        Ok(loans
+            .into_iter()
+            .try_for_each(|(copy, config, store)| self.lend(copy, config, store))?)
     }
 
     /// Replaces a lost identity file, whose salt every checksum needs, by that of a copy of the same store.
@@ -98,75 +64,20 @@ impl LedgerCopies {
         let Err(CopyError::Damaged(..)) = self.read(folder) else { return Ok(()) };
         let Some(disk) = lock_if_stopped(folder)? else { return Ok(()) };
         // Its identity has only been renamed, and a new one would split its files between two stores.
-        if Store::is_half_quarantined(&*disk)? {
-            return self.begin_repair(disk);
+        if self.complete_quarantine(&disk)? {
+            return Ok(());
         }
-        let (own, options) = (PinnedStore::open(folder)?, self.store_options()?);
+        let (own, options) = (PinnedStore::open(folder)?, self.options);
         let mut mended =
             copies.iter().filter_map(|it| own.with_identity_of(&it.files.upgraded().ok()?));
         let readable = mended.find(|it| it.read(options).is_ok_and(|it| it.committed().0 > 0));
         Ok(readable.map_or(Ok(()), |it| it.copy_identity_to(&*disk))?)
     }
 
-    /// Gives a stopped replica's intact store the oldest files of each log that only `copy` still has,
-    /// if it passes its verification with them.
-    fn return_lost_files(&self, copy: &StoreCopy, config: &Config) -> Result<(), FatalError> {
-        let folder = config.store_folder();
-        let Some(disk) = lock_if_stopped(&folder)? else { return Ok(()) };
-        let files = PinnedStore::open(&folder)?;
-        // The backfill extends such a store's logs.
-        if files.has_gap() {
-            return Ok(());
-        }
-        // `restore` reports a copy that cannot be read.
-        let lost =
-            |own: Store| own.lost_files(&copy.store, config.last_keep_bytes()).unwrap_or_default();
-        for names in lost(files.read(self.store_options()?)?) {
-            let both = files.with(&copy.files, &names.iter().cloned().collect());
-            // Opening a store removes the files that do not adjoin their log.
-            let are_kept = |both| lost(both).concat().iter().all(|it| !names.contains(it));
-            if self.verify_unchanged(&both).is_ok_and(are_kept) {
-                tracing::warn!(
-                    "{} has lost {}, and gets that back from {}",
-                    folder.display(),
-                    names.join(", "),
-                    copy.folder.display()
-                );
-                both.copy_files_to(&names, &*disk)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Verifies the store in `folder`. Its seal shows only that it is current, and not that it is intact.
-    fn condition(&self, folder: &Path, config: &Config) -> Result<Condition, CopyError> {
-        if !PinnedStore::exists(folder) {
-            return Ok(Condition::Absent);
-        }
-        // `restore` reports a store that cannot be read.
-        let copy = self.read(folder).ok().flatten();
-        let condition = match copy.map(|it| (self.verify_unchanged(&it.files), it.store)) {
-            Some((Ok(store), _)) => Condition::Intact {
-                is_current: store_seal::is_current(folder, &config.key, &store),
-            },
-            Some((Err(error), store)) if error.is_damage() => Condition::Damaged(store.into()),
-            _ => Condition::Absent,
-        };
-        let options = self.store_options()?;
-        let quarantined = PinnedStore::open(folder).and_then(|it| it.read_quarantined(options));
-        let quarantined = quarantined.map_err(FatalError::from)?;
-        let reach =
-            |stores: &[Store]| stores.iter().map(Store::committed).max().unwrap_or_default();
-        Ok(match reach(&quarantined) > reach(condition.damaged_stores()) {
-            true => Condition::Repairing(quarantined),
-            false => condition,
-        })
-    }
-
     /// The newest intact copy that is of the past of the `damaged` stores, or else the newest damaged one.
     fn copy_for_repair<'a>(
         &self,
-        damaged: &[Store],
+        damaged: &[&Store],
         copies: &'a [StoreCopy],
     ) -> Option<&'a StoreCopy> {
         let is_of_its_past = |copy: &&StoreCopy| {
@@ -196,7 +107,7 @@ impl LedgerCopies {
         if !files.has_gap() {
             return Ok(None);
         }
-        let own = files.read(self.store_options()?)?;
+        let own = files.read(self.options)?;
         Ok(copies.iter().rfind(|it| own.is_extended_by(&it.store) && self.is_intact(it)))
     }
 
@@ -204,64 +115,33 @@ impl LedgerCopies {
         copy.files.upgraded().is_ok_and(|files| self.verify_unchanged(&files).is_ok())
     }
 
-    /// Begins the repair of a damaged mirror whose store cannot replace it. The next start then puts its
-    /// files beside the store, and takes their newer blocks. A store that `will_be_quarantined` too gets
-    /// them first, or its own would take their names.
-    fn quarantine_mirror(
-        &self,
-        config: &Config,
-        mirror: Store,
-        copies: &[StoreCopy],
-        will_be_quarantined: bool,
-    ) -> Result<(), FatalError> {
-        let Some(disk) = config.mirror.as_deref().map(lock_if_stopped).transpose()?.flatten()
-        else {
-            return Ok(());
-        };
-        if will_be_quarantined {
-            Store::quarantine_copy(&*disk, &Directory::open(config.store_folder())?)?;
-            return self.begin_repair(disk);
-        }
-        // Any of these may become the store, whose files would replace the mirror's of the same names.
-        let own = self.replicas.iter().flat_map(|(_, it)| PinnedStore::open(&it.store_folder()));
-        let stores = own.chain(copies.iter().map(|it| it.files.clone()));
-        Store::quarantine_beside(
-            &*disk,
-            &Vec::from_iter(stores.flat_map(|it| it.list()).flatten()),
-        )?;
-        Store::open(disk.clone(), self.store_options()?)?;
-        // A repair that skips to the mirror's snapshot discards the store that it began with.
-        match self.copy_for_repair(&[mirror], copies) {
-            Some(copy) => Ok(Store::quarantine_copy(&copy.files.upgraded()?, &*disk)?),
-            None => Ok(()),
-        }
+    /// Makes the damaged store on `disk` a source of a new, empty one.
+    pub(super) fn begin_repair(&self, disk: &Arc<dyn Disk>) -> Result<(), FatalError> {
+        Store::quarantine(&**disk)?;
+        Ok(Store::open(disk.clone(), self.options).map(drop)?)
     }
 
-    fn begin_repair(&self, disk: Arc<Directory>) -> Result<(), FatalError> {
-        Store::quarantine(&*disk)?;
-        Ok(Store::open(disk, self.store_options()?).map(drop)?)
+    /// Finishes [`Self::begin_repair`] if a crash has interrupted it, and returns whether it had.
+    pub(super) fn complete_quarantine(&self, disk: &Arc<dyn Disk>) -> Result<bool, FatalError> {
+        let was_interrupted = Store::is_half_quarantined(&**disk)?;
+        was_interrupted.then(|| self.begin_repair(disk)).transpose().map(|it| it.is_some())
     }
 
-    fn lend(&self, copy: &StoreCopy, config: &Config, store: &Condition) -> Result<(), FatalError> {
+    fn lend(&self, copy: &StoreCopy, config: &Config, store: &Inventory) -> Result<(), FatalError> {
         let files = copy.files.upgraded()?;
-        if let Condition::Intact { .. } = store {
-            let store = Store::open(config.open_disk()?, self.store_options()?)?;
+        if !store.needs_repair() {
+            let store = Store::open(config.open_disk()?, self.options)?;
             return Ok(store.add_older(&copy.store, &files)?);
         }
-        let disk = Arc::new(Directory::open(config.store_folder())?);
-        if let Condition::Damaged(_) = store {
-            self.begin_repair(disk.clone())?;
+        let disk: Arc<dyn Disk> = Arc::new(Directory::open(config.store_folder())?);
+        if store.damage.is_some() {
+            self.begin_repair(&disk)?;
         }
-        Ok(Store::quarantine_copy(&files, &*disk)?)
-    }
-
-    fn store_options(&self) -> Result<Options, FatalError> {
-        let (_, config) = &self.replicas[0];
-        Ok(config.store_options(self.network(), &config.ledger_config(self.network())?))
+        Ok(Store::add_source(&files, &*disk, SourceRole::Repair)?)
     }
 }
 
-fn lock_if_stopped(folder: &Path) -> Result<Option<Arc<Directory>>, FatalError> {
+fn lock_if_stopped(folder: &Path) -> Result<Option<Arc<dyn Disk>>, FatalError> {
     match Directory::open(folder) {
         Err(Error::Locked { .. }) => Ok(None),
         disk => Ok(Some(Arc::new(disk?))),

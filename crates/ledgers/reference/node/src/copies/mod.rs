@@ -5,12 +5,14 @@
 mod backup;
 mod error;
 mod given;
+mod inventory;
 mod ledger_copies;
 mod lend;
 mod manifest;
 mod mirror;
 mod mirror_volume;
 mod mount_point;
+mod plan;
 mod restore;
 
 pub use backup::Backup;

@@ -91,16 +91,10 @@ struct Local<'a> {
     /// The lock on its store, or `None` while the replica runs.
     lock: Option<Arc<Directory>>,
     copy: Option<StoreCopy>,
-    /// The newest block that an unfinished repair has quarantined.
-    quarantined: Position,
+    /// The newest block of its store, and of the sources of an unfinished repair.
+    newest: Position,
     is_damaged: bool,
     is_current: bool,
-}
-
-impl Local<'_> {
-    fn newest(&self) -> Position {
-        self.copy.as_ref().map(|it| it.newest).unwrap_or_default().max(self.quarantined)
-    }
 }
 
 impl LedgerCopies {
@@ -117,7 +111,7 @@ impl LedgerCopies {
         let intact = locals.iter().filter(|it| !it.is_damaged);
         let mut sources = Vec::from_iter(intact.clone().flat_map(|it| &it.copy).chain(copies));
         // Of equally new copies, the largest has the most history.
-        sources.sort_by_cached_key(|it| Reverse((it.newest, it.bytes())));
+        sources.sort_by_cached_key(|it| Reverse((it.newest, it.store.bytes().unwrap_or(0))));
         let newest = *sources.first().ok_or(CopyError::NoStore)?;
         sources.iter().try_for_each(|it| check_one_branch(it, newest))?;
         let newest_final = sources.iter().map(|it| it.newest_final()).max().unwrap_or_default();
@@ -126,7 +120,7 @@ impl LedgerCopies {
         given.iter().try_for_each(|it| it.check_listed_within(newest))?;
         // A store's quarantined files stay with it, and are copied with it.
         let copied = self.newest_quarantined(&sources[0].folder)?.max(newest);
-        let kept = locals.iter().map(Local::newest).fold(copied, Position::max);
+        let kept = locals.iter().map(|it| it.newest).fold(copied, Position::max);
         for folder in given.iter().map(|it| it.folder) {
             if self.newest_quarantined(folder)? > kept {
                 return Err(CopyError::NewerDamaged(CopyError::Repairing(folder.into()).into()));
@@ -137,7 +131,7 @@ impl LedgerCopies {
         let is_local = |index| locals.iter().any(|it| it.index == index);
         let answers = running.iter().filter(|it| it.is_current && !is_local(it.index));
         let answers = answers.map(|it| (it.index, Position { height: it.height, ..newest }));
-        let own = locals.iter().filter(|it| it.is_current).map(|it| (it.index, it.newest()));
+        let own = locals.iter().filter(|it| it.is_current).map(|it| (it.index, it.newest));
         let current = BTreeMap::from_iter(answers.chain(own));
         let reached = current.values().copied().max().unwrap_or_default();
         let needed = self.replica_count() - quorum(self.replica_count()) + 1;
@@ -150,9 +144,8 @@ impl LedgerCopies {
         // A current store is worth more than a copy, so it stays if a peer will have the newer blocks.
         let is_free = |it: &Local| it.lock.is_some() && !it.is_current;
         let has_peer =
-            reached >= newest || intact.clone().any(|it| is_free(it) || it.newest() == newest);
-        let is_behind =
-            |it: &Local| it.newest() < newest || (it.is_damaged && it.newest() == newest);
+            reached >= newest || intact.clone().any(|it| is_free(it) || it.newest == newest);
+        let is_behind = |it: &Local| it.newest < newest || (it.is_damaged && it.newest == newest);
         let replaced = locals.iter().filter(|it| is_behind(it) && (is_free(it) || !has_peer));
         let unlocked = replaced.clone().filter(|it| it.lock.is_none());
         let unlocked = Vec::from_iter(unlocked.map(|it| it.index));
@@ -164,8 +157,8 @@ impl LedgerCopies {
         for local in &locals {
             let (newest, change) = match replaced.contains(&local.index) {
                 true => (newest, self.replace(local, &mut sources)?),
-                false if local.is_damaged => (local.newest(), Change::KeptDamaged),
-                false => (local.newest(), Change::Kept),
+                false if local.is_damaged => (local.newest, Change::KeptDamaged),
+                false => (local.newest, Change::Kept),
             };
             replicas.push(RestoredReplica { replica: local.index, newest, change });
         }
@@ -199,31 +192,19 @@ impl LedgerCopies {
             lock => Some(Arc::new(lock.map_err(FatalError::from)?)),
         };
         new.into_iter().for_each(|it| give_to_owner(config, it));
-        let (copy, damage) = match self.read(&folder) {
-            Err(error @ CopyError::Damaged(..)) => (None, Some(error)),
-            copy => (copy?, None),
+        let mut found = match lock {
+            Some(_) => self.inventory(&folder, &config.key)?,
+            None => self.survey(&folder)?,
         };
-        let is_current = match (damage, &lock, &copy) {
-            (Some(damage), ..) => Err(damage),
-            (_, None, _) => Ok(running.iter().any(|it| it.index == index && it.is_current)),
-            (_, Some(_), None) => Ok(false),
-            (_, Some(_), Some(copy)) => (self.verify_unchanged(&copy.files))
-                .map(|store| store_seal::is_current(&folder, &config.key, &store))
-                .map_err(|error| CopyError::of_store(&folder, error)),
-        };
-        let (is_damaged, is_current) = match is_current {
-            Err(error @ CopyError::Damaged(..)) => {
-                tracing::warn!("{error}");
-                (true, false)
-            }
-            is_current => (false, is_current?),
-        };
-        let quarantined = self.newest_quarantined(&folder)?;
-        let is_damaged =
-            is_damaged || quarantined > copy.as_ref().map(|it| it.newest).unwrap_or_default();
+        found.is_current |= lock.is_none()
+            && found.damage.is_none()
+            && running.iter().any(|it| it.index == index && it.is_current);
+        found.damage.iter().for_each(|error| tracing::warn!("{error}"));
+        let (is_damaged, is_current, newest) =
+            (found.needs_repair(), found.is_current, found.reach());
         // Locking a store may create a file.
         lock.iter().for_each(|_| give_to_owner(config, &folder));
-        Ok(Local { index, config, folder, lock, copy, quarantined, is_damaged, is_current })
+        Ok(Local { index, config, folder, lock, copy: found.copy, newest, is_damaged, is_current })
     }
 
     /// Whether `folder` is the store or the mirror of one of this host's replicas.

@@ -85,10 +85,6 @@ impl<C: Clock> state_sync::Peers for StateSyncClient<'_, C> {
             || proven.any(|(later, first)| later > era && first <= height)
     }
 
-    fn keep_less_than(&self, keep_bytes: u64) -> bool {
-        self.peers.vouched(|status| status.keep_bytes).unwrap_or(0) < keep_bytes
-    }
-
     fn now(&self) -> Duration {
         Duration::from_micros(unix_us(self.clock))
     }

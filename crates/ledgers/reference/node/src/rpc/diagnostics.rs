@@ -48,6 +48,7 @@ impl Diagnostics for Replica {
             unproven: refusal == Some(RestartRefusal::Unproven),
             voting: self.progress.is_voting(),
             single_copy: self.single_copy,
+            awaits_peer: self.store().awaits_peer(),
             has_mirror: self.store().has_mirror(),
             ..report_loss(self, lost)
         }))

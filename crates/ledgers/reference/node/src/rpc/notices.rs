@@ -43,14 +43,17 @@ impl RpcState {
             after.map(|it| it.height.0.saturating_add((it.id.lane.source.0 == u16::MAX).into()));
         let (account, limit) = (AccountId(request.account), NOTICES.min(request.limit as usize));
         let read = self.query(connection, move |rpc| {
-            let held = rpc.read_store(|store| store.notices(account, after, limit))?;
+            let mut held = rpc.read_store(|store| store.notices(account, after, limit))?;
             // A page must not jump over blocks that this replica lacks. Until the replica is ready
             // it may still be fetching them.
             if held.since.0 > first_wanted.unwrap_or(0).max(1) {
                 if !rpc.replica.is_ready() {
                     return Err(lacks_blocks());
-                } else if after.is_some() {
-                    return Err(to_status(LedgerError::Pruned));
+                } else if let Some(cursor) = after.zip(first_wanted.map(|it| Height(it.max(1)))) {
+                    held.notices = rpc.replica.store().older_notices(account, cursor, limit);
+                    if held.notices.is_empty() {
+                        return Err(to_status(LedgerError::Pruned));
+                    }
                 }
             }
             let mut found = held.notices;
@@ -68,8 +71,8 @@ impl RpcState {
         let (mut notices, mut bytes) = (Vec::new(), 0);
         for of_block in found.chunk_by(|a, b| a.height == b.height).take(NOTICE_BLOCKS) {
             let height = of_block[0].height;
-            let block = self.read_store(|store| store.block_at(height))?.found();
-            let record = self.read_store(|store| store.record(height))?.found();
+            let block = self.read_store(|store| store.or_older(|it| it.block_at(height)))?.found();
+            let record = self.read_store(|store| store.or_older(|it| it.record(height)))?.found();
             let (block, record) = block.zip(record).ok_or_else(lacks_blocks)?;
             for MessageId { lane, sequence } in of_block.iter().map(|notice| notice.id) {
                 let entry = record

@@ -67,6 +67,7 @@ impl History {
         for first in volume.list::<1>(Kind::History)?.concat() {
             let index = indexes.iter().find(|it| it[0] == first);
             let mut unindexed = None;
+            let readable = view.first_unreadable.get_or_insert(Height(first));
             let (file, mut rows) =
                 (volume.open(&volume.name(Kind::History, &[first]))?, Vec::new());
             Log::salvage(&file, |offset, payload| match IndexedRecord::read(&file, payload) {
@@ -74,11 +75,14 @@ impl History {
                     unindexed = index.is_none().then_some((offset, bytes));
                 }
                 Some(IndexedRecord::Commit { height, outcomes }) => {
+                    let mut is_indexed = index.is_some();
                     if let Some((_, bytes)) = unindexed.take_if(|(at, _)| *at == outcomes)
                         && let Ok(Outcomes { events, notices }) = file.decode(bytes)
                     {
                         rows.extend(segment::rows(&events, &notices, height));
+                        is_indexed = true;
                     }
+                    readable.0 += u64::from(is_indexed && *readable == height);
                     view.committed = view.committed.max(height);
                     rows.push((Key::commit(height), offset));
                 }

@@ -25,6 +25,8 @@ pub struct HistoryView {
     pub after_gap: Height,
     /// Whether searches pass over the headers that cannot be read.
     pub(super) is_salvaged: bool,
+    /// In a salvaged history, the end of the run of heights from the oldest on whose events are indexed.
+    pub first_unreadable: Option<Height>,
 }
 
 impl Default for HistoryView {
@@ -36,6 +38,7 @@ impl Default for HistoryView {
             first_unsealed: Height(1),
             after_gap: Height(1),
             is_salvaged: false,
+            first_unreadable: None,
         }
     }
 }

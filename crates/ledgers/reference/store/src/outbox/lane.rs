@@ -208,8 +208,7 @@ impl LaneLog {
             || tail.archive.front().is_some_and(|oldest| oldest.pruned_ms < time_ms)
     }
 
-    /// Whether the lane has Merkle nodes from before its oldest message. No older message can then
-    /// be added.
+    /// Whether the lane has Merkle nodes from before its oldest message.
     pub fn has_archive(&self) -> bool {
         !self.tail.read().archive.is_empty()
     }

@@ -3,8 +3,10 @@
 
 use tidewater_protocol::{Frontier, MessageBatch};
 
-use super::lane::LaneLog;
+use super::archive::ChunkFile;
+use super::lane::{LaneLog, chunk_name};
 use super::page::Page;
+use super::reader::Reader;
 use crate::Result;
 use crate::log::{Log, TEMP_SUFFIX};
 
@@ -47,20 +49,34 @@ impl<'a> OlderSegment<'a> {
         self.lane.volume.remove(&format!("{}{TEMP_SUFFIX}", self.pages.frames.name))
     }
 
-    /// Durably adds the segment to its lane, and returns its size. It is discarded if it no longer
-    /// adjoins the lane. The caller holds the lock for background work.
+    /// Durably adds the segment to its lane, in place of that part of the archive, and returns its size.
+    /// It is discarded if it no longer adjoins the lane, or begins inside a bridge. The caller holds the
+    /// lock for background work.
     pub fn prepend(mut self) -> Result<Option<u64>> {
-        let LaneLog { volume, tail, .. } = self.lane;
-        if self.lane.has_archive() || tail.read().oldest_page() != self.open.number() {
+        let (lane @ LaneLog { volume, tail, .. }, first) = (self.lane, self.first);
+        let is_cut = |file: &&ChunkFile| file.pages.start < first && first < file.pages.end;
+        let cut = tail.read().archive.iter().find(is_cut).cloned();
+        let cut = cut.map(|file| volume.read(|| Reader::new(lane).chunk(&file))).transpose()?;
+        if tail.read().oldest_page() != self.open.number() || cut.iter().any(|it| it.is_bridge()) {
             return self.discard().map(|()| None);
         }
-        let [_, name] = self.lane.names(self.first);
+        // A start keeps whichever chunks adjoin the oldest segment that it finds.
+        let rest = cut.map(|it| (it.pages().start..first, it));
+        let rest = rest.map(|(pages, it)| lane.write_chunk(&it.slice(pages))).transpose()?;
+        let [_, name] = lane.names(first);
         let offsets = volume.create(&name, &name)?;
         offsets.write(0, &self.offsets)?;
         offsets.sync()?;
         volume.sync()?;
         self.pages.sync()?;
-        tail.write().segments.push_front(self.first);
+
+        let mut tail = tail.write();
+        let kept = tail.archive.partition_point(|file| file.pages.end <= first);
+        let replaced = tail.archive.split_off(kept);
+        tail.archive.extend(rest);
+        tail.segments.push_front(first);
+        drop(tail);
+        replaced.iter().try_for_each(|it| volume.remove(&chunk_name(volume, lane.lane, it)))?;
         Ok(Some(self.pages.end()))
     }
 }

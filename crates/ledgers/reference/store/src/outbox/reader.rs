@@ -165,13 +165,20 @@ impl<'a> Reader<'a> {
 
     /// An empty chunk at the oldest size from which the lane can prove consistency.
     pub fn archive_start(&self) -> Result<ArchiveChunk> {
-        let oldest = self.log.oldest() / MESSAGES;
-        let before = match (self.chunk_file(0), self.nearest(oldest)) {
-            (Some(file), _) => self.chunk(&file)?.before,
-            (None, page) if page.number() == oldest => page.before.clone(),
-            (None, _) => self.page_header(oldest)?.before,
+        let before = match self.chunk_file(0) {
+            Some(file) => self.chunk(&file)?.before,
+            None => self.before_oldest()?,
         };
         Ok(ArchiveChunk { before, subtrees: Vec::new(), pruned_ms: u64::MAX })
+    }
+
+    /// The frontier of the tree before the oldest stored message.
+    pub fn before_oldest(&self) -> Result<Frontier> {
+        let oldest = self.log.oldest() / MESSAGES;
+        match self.nearest(oldest) {
+            page if page.number() == oldest => Ok(page.before.clone()),
+            _ => Ok(self.page_header(oldest)?.before),
+        }
     }
 
     /// Fails unless a full page's offset leads to its header.

@@ -21,6 +21,11 @@ impl Store {
         let Backfilled { history, messages, archive, .. } = *current.backfilled.lock();
         if self.awaits_inbox() { Backfill::Unfinished } else { history.min(messages).min(archive) }
     }
+
+    /// Whether it has room for older messages, and some peer has yet to say that it has none.
+    pub fn awaits_peer(&self) -> bool {
+        self.current().backfilled.lock().awaits_peer
+    }
 }
 
 /// Extends the history backwards until it covers the retention period, any extra one and the blocks'

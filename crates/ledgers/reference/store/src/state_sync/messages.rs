@@ -5,7 +5,8 @@
 //! is enough. The messages that were *sent* within the retention are required. Older ones may have
 //! been acknowledged within it, which no header shows, or be kept by size, so they are fetched from any peer
 //! that proves them. They are awaited while f + 1 peers hold them or may: a silent peer has not said that
-//! it lacks them. A lane that may not be pruned awaits every peer.
+//! it lacks them. A lane that may not be pruned awaits every peer. The backfill then counts as finished,
+//! but a lane that has room goes on asking until every peer has answered.
 
 use std::ops::Range;
 
@@ -36,18 +37,28 @@ pub async fn backfill_messages(
         return Ok(false);
     }
     let mut outcome = Backfill::Complete;
+    let mut awaited = store.lanes_with_room()?;
+    awaited.retain(|it| !current.backfilled.lock().exhausted.contains(it));
     for (destination, log) in (0..).map(LedgerId).zip(current.lanes()) {
-        if log.oldest() > 0 && !log.has_archive() {
-            let lane = Lane { source: store.options.ledger, destination };
-            let required = first_required(store, destination, store.horizon_ms(now_ms))?;
-            let backfill = LaneBackfill { store, sources: &sources, lane, log: &log };
-            let end = backfill.run(required, keep.contains(&destination)).await?;
-            if log.oldest() > required || end == Backfill::Unfinished {
-                outcome = outcome.min(end);
-            }
+        let (is_due, is_awaited) = (!log.has_archive(), awaited.contains(&destination));
+        if log.oldest() == 0 || !(is_due || is_awaited) {
+            continue;
+        }
+        let lane = Lane { source: store.options.ledger, destination };
+        let required = first_required(store, destination, store.horizon_ms(now_ms))?;
+        let backfill = LaneBackfill { store, sources: &sources, lane, log: &log };
+        let end = backfill.run(required, keep.contains(&destination)).await?;
+        if is_due && (log.oldest() > required || end == Backfill::Unfinished) {
+            outcome = outcome.min(end);
+        }
+        if is_awaited && backfill.is_exhausted().await {
+            awaited.retain(|it| *it != destination);
+            current.backfilled.lock().exhausted.push(destination);
         }
     }
-    let best = &mut current.backfilled.lock().messages;
+    let backfilled = &mut *current.backfilled.lock();
+    backfilled.awaits_peer = !awaited.is_empty();
+    let best = &mut backfilled.messages;
     *best = outcome.max(*best);
     Ok(*best != Backfill::Unfinished)
 }
@@ -119,13 +130,23 @@ impl<P: Peers> LaneBackfill<'_, P> {
         Ok(Backfill::Complete)
     }
 
+    /// Whether the lane has its first message, or every peer answers that it lacks the page before the oldest.
+    async fn is_exhausted(&self) -> bool {
+        match self.log.oldest().checked_sub(PAGE_MESSAGES) {
+            Some(first) => {
+                self.sources.count_holders(self.request(first..first + 1)).await == (0, 0)
+            }
+            None => true,
+        }
+    }
+
     /// Fetches and stores whole pages that end at the lane's oldest. Returns their size.
     async fn fetch_segment(&self, range: Range<u64>) -> Result<Result<u64, Backfill>> {
         let start = self.store.root.read(|| {
-            self.is_current().then(|| Reader::new(self.log).archive_start()).transpose()
+            self.is_current().then(|| Reader::new(self.log).before_oldest()).transpose()
         })?;
         let Some(start) = start else { return Ok(Err(Backfill::Unfinished)) };
-        let (head, mut segment, mut next) = (start.before.head(), None, range.start);
+        let (head, mut segment, mut next) = (start.head(), None, range.start);
         while next < range.end {
             let verify = |response| verify_messages(response, self.lane, next, &head);
             let fetched = self.sources.fetch_older(self.request(next..range.end), verify).await;

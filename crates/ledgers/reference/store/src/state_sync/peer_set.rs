@@ -31,11 +31,6 @@ pub trait Peers {
     fn is_abandoned(&self, _header: &Header) -> bool {
         false
     }
-
-    /// Whether the peers may have smaller [`crate::Options::keep_bytes`] than these.
-    fn keep_less_than(&self, _keep_bytes: u64) -> bool {
-        false
-    }
 }
 
 pub(super) struct PeerSet<'a, P> {

@@ -2,8 +2,8 @@
 //!
 //! The new generation is built beside the old one, which is still served, and replaces it
 //! atomically. A crash or failure before that changes nothing. The block log is kept. The old
-//! history does not adjoin the snapshot, so it is discarded, and [`super::backfill`] fetches it
-//! again. If the peers keep less than this store, it stays as an older store until that is done.
+//! history does not adjoin the snapshot, so it stays as an older store until
+//! [`super::backfill`] has fetched all of it that this store retains.
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_ledger_state::AccountNames;
@@ -82,7 +82,7 @@ async fn restore_snapshot(
     };
     History::write_segment(&volume, &[tip])?;
     Snapshots::open(volume.clone())?.save(manifest, &state, &positions, WriteSpeed::Full)?;
-    store.install(volume, sources.peers.keep_less_than(store.keep_bytes()))
+    store.install(volume)
 }
 
 /// Whether `later` is shown not to descend from `own`, because one of its lanes or its trail does not

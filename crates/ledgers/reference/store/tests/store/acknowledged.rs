@@ -4,7 +4,7 @@ use futures::executor::block_on;
 use tidewater_ledger_store::state_sync::{
     Backfill, backfill, backfill_archive, backfill_inbox, backfill_messages, restore,
 };
-use tidewater_ledger_store::{Fault, Result, Scrubber, Store};
+use tidewater_ledger_store::{Fault, MemoryDisk, Options, Result, Scrubber, Store};
 use tidewater_protocol::Sequence;
 
 use crate::audit::audit;
@@ -102,4 +102,34 @@ fn kept_messages_are_fetched_from_the_only_peer_that_has_them() {
     peers.peers[2].0 = &holder;
     assert_eq!(recover(&store, &peers, now_ms).unwrap(), Backfill::Complete);
     assert_eq!(oldest_message(&store), 0);
+}
+
+/// Two peers have pruned the old messages, and have only their archive.
+#[test]
+fn a_ready_store_gets_the_messages_of_a_silent_peer_once_it_answers_and_no_crash_undoes_that() {
+    let ((_, holder), (_, pruned), now_ms) = (played(55), played(55), RETENTION_MS + 100_000);
+    pruned.prune(now_ms, &[]).unwrap();
+    let peers = |conduct| ThreePeers {
+        peers: [(&pruned, Honest), (&pruned, Honest), (&holder, conduct)],
+        asked: 0.into(),
+    };
+    let (options, waiting) = (Options { keep_bytes: 1 << 30, ..options() }, MemoryDisk::new());
+    let store = start_with(&waiting, options).unwrap();
+    assert_ne!(recover(&store, &peers(Silent), now_ms).unwrap(), Backfill::Unfinished);
+    assert!(oldest_message(&store) > 0 && store.awaits_peer() && store.lacks_past().unwrap());
+    for at in 0.. {
+        let disk = waiting.copy();
+        let store = start_with(&disk, options).unwrap();
+        disk.fail_after(at, Fault::Crash);
+        let has_ended = recover(&store, &peers(Honest), now_ms).is_ok();
+        disk.crash(at);
+        let store = start_with(&disk, options).unwrap();
+        let sizes = [3, 50].map(|height| head(height, PARTNER).size);
+        assert!(store.consistency(PARTNER, sizes[0], sizes[1]).unwrap().found().is_some());
+        recover(&store, &peers(Honest), now_ms).and_then(|_| audit(&store)).unwrap();
+        assert!(oldest_message(&store) == 0 && !store.awaits_peer());
+        if has_ended {
+            return;
+        }
+    }
 }

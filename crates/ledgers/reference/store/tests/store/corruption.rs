@@ -1,11 +1,11 @@
 //! Tests that damaged, missing and mismatched files give an error or a correct result, never a
 //! wrong one.
 
-use tidewater_ledger_store::{Disk, Error, Fault, MemoryDisk, Scrubber, Store};
+use tidewater_ledger_store::{Disk, Error, Fault, MemoryDisk, Options, Scrubber, Store};
 use tidewater_protocol::{Height, testing::replica_key};
 
 use crate::audit::audit;
-use crate::chain::{options, play, played, start, step};
+use crate::chain::{options, play, played, start, start_with, step};
 
 /// The store's committed height if it is intact, or `None` if it is reported as corrupt.
 fn verdict(disk: &MemoryDisk) -> Option<u64> {
@@ -67,6 +67,34 @@ fn no_missing_or_shortened_file_changes_an_answer() {
         emptied.damage(&name, Vec::clear);
         for damaged in [missing, halved, emptied] {
             assert!(verdict(&damaged).is_none_or(|committed| committed >= 30), "{name}");
+        }
+    }
+}
+
+#[test]
+fn a_lost_segment_of_any_log_is_damage_at_a_start_and_while_the_store_runs() {
+    let (disk, options) = (MemoryDisk::new(), Options { keep_bytes: 150_000, ..options() });
+    let store = start_with(&disk, options).unwrap();
+    play(&store, 55).unwrap();
+    store.prune(55_000, &[]).unwrap();
+    // The tests of the inbox archive cover its segments.
+    for kind in ["blocks", "history", "pages", "archive"] {
+        let names =
+            Vec::from_iter(disk.list().unwrap().into_iter().filter(|it| it.starts_with(kind)));
+        assert!(!names.is_empty(), "{kind}");
+        for name in names {
+            let damaged = disk.copy();
+            let running = start_with(&damaged, options).unwrap();
+            running.prune(0, &[]).unwrap();
+            // A start writes the newest pages again, and may cut them into other segments.
+            if damaged.remove(&name).is_err() {
+                continue;
+            }
+            assert!(
+                start_with(&damaged.copy(), options).is_err_and(|it| it.is_corruption()),
+                "{name}"
+            );
+            assert!(running.prune(0, &[]).is_err_and(|it| it.is_corruption()), "{name}");
         }
     }
 }

@@ -6,10 +6,10 @@ use futures::executor::block_on;
 use tidewater_ledger_state::inbox_archive::{InboxRecord, lane_position};
 use tidewater_ledger_state::{Block, ExecutedBlock};
 use tidewater_ledger_store::state_sync::{Backfill, restore};
-use tidewater_ledger_store::{Disk, Fault, MemoryDisk, Options, Scrubber, Store};
+use tidewater_ledger_store::{Disk, Fault, MemoryDisk, Options, Scrubber, SourceRole, Store};
 use tidewater_protocol::{Decode, Encode, Header, Height, testing::finalize};
 
-use crate::acknowledged::recover;
+use crate::acknowledged::{oldest_message, recover};
 use crate::chain::*;
 use crate::peers::Behaviour::{self, *};
 use crate::peers::ThreePeers;
@@ -99,28 +99,26 @@ fn pruned(disk: &MemoryDisk) -> Store {
     store
 }
 
+/// The backup is of another replica, whose files have other checksums.
 #[test]
-fn a_copy_shows_the_lost_oldest_file_of_each_log_but_none_that_would_be_pruned() {
-    let (whole, disk) = (MemoryDisk::new(), MemoryDisk::new());
-    pruned(&whole);
-    // Without a share for them, messages are pruned too.
-    let store = open(&disk, 0);
-    play(&store, HEIGHTS).unwrap();
-    let unpruned = open(&disk.copy(), 0);
-    store.prune(100_000, &[]).unwrap();
-    assert!(store.lost_files(&unpruned, KEEP_BYTES).unwrap().is_empty());
-
-    for (whole, log) in [(&whole, "inbox-0-1-"), (&disk, "archive-1-1-"), (&whole, "pages-1-1-")] {
+fn a_lost_oldest_file_is_damage_that_any_copy_repairs() {
+    let (holder, whole, backup) =
+        (pruned(&MemoryDisk::new()), MemoryDisk::new(), MemoryDisk::new());
+    let (original, _) = (pruned(&whole), pruned(&backup));
+    for log in ["inbox-0-1-", "pages-1-1-"] {
         let numbers = |name: &String| name[log.len()..].split('-').next()?.parse::<u64>().ok();
         let names = whole.list().unwrap().into_iter().filter(|it| it.starts_with(log));
         let (oldest, damaged) = (names.min_by_key(numbers).unwrap(), whole.copy());
         damaged.remove(&oldest).unwrap();
-        let (store, copy) = (open(&damaged, KEEP_BYTES), open(whole, KEEP_BYTES));
-        let lacked = whole.list().unwrap().into_iter().filter(|it| damaged.open(it).is_err());
-        let mut lost = store.lost_files(&copy, KEEP_BYTES).unwrap().concat();
-        lost.sort();
-        assert_eq!(lost, Vec::from_iter(lacked));
-        assert_eq!(store.lost_files(&copy, 0).unwrap().is_empty(), log.starts_with("inbox"));
+        let opened = Store::open(Arc::new(damaged.clone()), options());
+        assert!(opened.is_err_and(|it| it.is_corruption()), "{oldest}");
+
+        Store::quarantine(&damaged).unwrap();
+        Store::add_source(&backup, &damaged, SourceRole::Repair).unwrap();
+        let (store, new) = (restored(&damaged, &holder), restored(&MemoryDisk::new(), &holder));
+        backfill(&store, &new, [Honest; 3]);
+        assert_eq!(archived(&store), Vec::from_iter(2..=HEIGHTS), "{oldest}");
+        assert!(oldest_message(&store) <= oldest_message(&original), "{oldest}");
     }
 }
 
@@ -202,7 +200,8 @@ fn a_repair_without_peers_loses_only_the_damaged_record() {
 fn an_old_backup_that_is_lent_to_a_repair_hides_no_later_record() {
     let (holder, disk) = (pruned(&MemoryDisk::new()), MemoryDisk::new());
     drop(pruned(&disk));
-    Store::quarantine(&disk).and_then(|()| Store::quarantine_copy(&played(20).0, &disk)).unwrap();
+    Store::quarantine(&disk).unwrap();
+    Store::add_source(&played(20).0, &disk, SourceRole::Repair).unwrap();
     let (store, new) = (restored(&disk, &holder), restored(&MemoryDisk::new(), &holder));
     backfill(&store, &new, [Honest; 3]);
     assert_eq!(archived(&store).len() as u64, HEIGHTS - 1);

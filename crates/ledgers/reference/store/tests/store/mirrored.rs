@@ -1,6 +1,5 @@
 //! A store on two disks.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidewater_ledger_store::{Disk, Fault, Mirrored, Store};
@@ -14,7 +13,7 @@ fn after_a_crash_at_any_write_a_mirror_is_marked_incomplete_or_has_every_commit(
         let (first, mirror) = (original.copy(), old.copy());
         mirror.fail_after(operations, Fault::Crash);
         let disks = [first, mirror.clone()].map(|it| Arc::new(it) as Arc<dyn Disk>);
-        let mirrored = Mirrored::new(disks, 0, &BTreeSet::new(), |_| false).ok();
+        let mirrored = Mirrored::new(disks, 0, |_| false).ok();
         let store = mirrored.and_then(|it| Store::open(Arc::new(it), options()).ok());
         let has_ended = store.as_ref().is_some_and(|store| {
             let mut replayed = (11..=15).map(|it| store.commit(&crate::chain::step(it).executed));
@@ -41,7 +40,7 @@ fn a_crash_at_any_write_of_a_start_leaves_an_intact_copy_intact() {
             let mirror = old.copy();
             mirror.fail_after(operations, Fault::Crash);
             let disks = [original.copy(), mirror.clone()].map(|it| Arc::new(it) as Arc<dyn Disk>);
-            let has_ended = Mirrored::new(disks, 0, &BTreeSet::new(), |_| false).is_ok();
+            let has_ended = Mirrored::new(disks, 0, |_| false).is_ok();
             mirror.crash(operations);
             assert!(height < 25 || !Mirrored::is_incomplete(&mirror).unwrap());
             let store = start(&mirror).unwrap();

@@ -111,7 +111,7 @@ fn a_restore_keeps_unsettled_blocks_and_clears_the_old_state_away() {
     let (pruned_store, (disk, store)) = (pruned_store(), played(15));
     store.persist_block(&step(51).block).unwrap();
     recover(&store, &ThreePeers::new(&pruned_store, [Honest; 3])).unwrap();
-    (0..30).for_each(|_| store.prune(0, &[]).unwrap());
+    store.discard_replaced(RETENTION_MS + 30_000).unwrap();
     assert!(!disk.list().unwrap().iter().any(|name| name.starts_with("history-1-")));
     disk.crash(0);
     let store = start(&disk).unwrap();
