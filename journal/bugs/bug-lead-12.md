@@ -18,4 +18,6 @@ Its script also waited for `health` to report lost blocks, although the backup c
 
 **Test.** `testing/regressions/lead/lead_12_mount_points.py`, which is skipped where mounts are not allowed. It imitates an interruption by removing the identity file and the blocks. A unit test in `mount_point.rs` needs no mount.
 
-**Cost.** A backup to a mount point is one folder deeper. Before Linux 5.8, a bind mount from the parent's own file system is not recognised, and still fails.
+**Cost.** A backup to a mount point is one folder deeper.
+
+**Later.** A bind mount from the parent's own file system was recognised only from Linux 5.8 on. Every kernel refuses a rename across two mounts before it looks at the names, so that is now the test, and `--bind` plays it.
