@@ -7,9 +7,9 @@ use tidewater_ledger_state::inbox_archive::{InboxRecord, lane_position};
 use tidewater_ledger_state::{Block, ExecutedBlock};
 use tidewater_ledger_store::state_sync::{Backfill, restore};
 use tidewater_ledger_store::{Disk, Fault, MemoryDisk, Options, Scrubber, SourceRole, Store};
-use tidewater_protocol::{Decode, Encode, Header, Height, testing::finalize};
+use tidewater_protocol::{Decode, Encode, Header, Height, Sequence, testing::finalize};
 
-use crate::acknowledged::{oldest_message, recover};
+use crate::acknowledged::recover;
 use crate::chain::*;
 use crate::peers::Behaviour::{self, *};
 use crate::peers::ThreePeers;
@@ -104,7 +104,9 @@ fn pruned(disk: &MemoryDisk) -> Store {
 fn a_lost_oldest_file_is_damage_that_any_copy_repairs() {
     let (holder, whole, backup) =
         (pruned(&MemoryDisk::new()), MemoryDisk::new(), MemoryDisk::new());
-    let (original, _) = (pruned(&whole), pruned(&backup));
+    // A disk's salt depends on its past.
+    backup.sync().unwrap();
+    assert!(!pruned(&whole).has_origin_of(&pruned(&backup)));
     for log in ["inbox-0-1-", "pages-1-1-"] {
         let numbers = |name: &String| name[log.len()..].split('-').next()?.parse::<u64>().ok();
         let names = whole.list().unwrap().into_iter().filter(|it| it.starts_with(log));
@@ -118,7 +120,9 @@ fn a_lost_oldest_file_is_damage_that_any_copy_repairs() {
         let (store, new) = (restored(&damaged, &holder), restored(&MemoryDisk::new(), &holder));
         backfill(&store, &new, [Honest; 3]);
         assert_eq!(archived(&store), Vec::from_iter(2..=HEIGHTS), "{oldest}");
-        assert!(oldest_message(&store) <= oldest_message(&original), "{oldest}");
+        let sent = head(HEIGHTS, PARTNER);
+        let first = store.read_messages(PARTNER, Sequence(0)..Sequence(1), sent.size, 0).unwrap();
+        first.found().unwrap().verify(&sent).unwrap();
     }
 }
 
