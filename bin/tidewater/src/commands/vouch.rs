@@ -21,7 +21,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args, out: Output) -> Result<ExitCode> {
-    let mut ledgers = args.ledger.open()?.1.into_iter();
+    let mut ledgers = args.ledger.open(&[])?.1.into_iter();
     let (Some((id, ledger)), None) = (ledgers.next(), ledgers.next()) else {
         bail!("name one ledger: each needs a word of its own");
     };
