@@ -2,7 +2,7 @@
 
 from struct import pack
 
-from ..formats import Convicted, Outcome, digest, tagged
+from ..formats import Convicted, Outcome, Vouched, digest, tagged
 
 MOST_SUBMISSIONS, MOST_TRANSACTION_BYTES, MOST_BYTES = 96, 4 << 20, 24 << 20
 
@@ -30,12 +30,12 @@ def blocks_descend_and_keep_their_limits(history, tally):
 def checkpoints_are_cut_when_there_is_news(history, tally, ledger):
     """Before its first checkpoint a ledger has nothing to compare with, so that one may come at any cut.
 
-    A greeting or evidence earns a checkpoint even if no lane has moved.
+    A greeting, evidence or an operator's word earns a checkpoint even if no lane has moved.
     """
     told, earned, era = None, False, 0
     for block in history.chains[ledger]:
         header, earned = block.finality.header, earned or bool(block.outline.greetings)
-        earned |= any(isinstance(entry, Convicted) for entry in block.entries)
+        earned |= any(isinstance(entry, (Convicted, Vouched)) for entry in block.entries)
         sizes = [head.size for to, head in enumerate(header.outbound) if to != ledger]
         state, begins_era, era = (sizes, header.applied, header.adopted, header.epoch), header.era != era, header.era
         due = bool(header.next or begins_era or block.outline.cut and (earned or state != told))

@@ -1,3 +1,5 @@
+# test: an_old_folder_beside_read_only_keys_does_not_pass_for_current
+#   needs: mounts
 """If the key's folder is read-only, an old data folder that is moved back passes for current.
 
 Needs root, for a private mount namespace.
@@ -25,6 +27,9 @@ def play(net):
     old = net.data(0).rename(net.root / "old")
     shutil.copytree(old, net.data(0))
     net.run("nodes", "start", "ledger/0/0")
+    # Beside read-only keys even the newest data is a copy.
+    vouch = ("vouch", "--ledger", "london")
+    need(CONTROL or until(lambda: net.run(*vouch, check=False).returncode == 0, 60), "the word")
     net.pay("london/2", "frankfurt/2", 500, "--wait")
     time.sleep(6)
     net.run("nodes", "stop", "ledger/0/0")
