@@ -19,4 +19,7 @@ mod restore;
 mod serial_execution;
 mod signatures;
 mod snapshots;
+mod succession;
+mod succession_play;
+mod successors;
 mod transactions;
