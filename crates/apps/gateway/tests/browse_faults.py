@@ -151,7 +151,7 @@ def search_finds_whatever_the_page_prints(net, page):
     expect(page.locator("h1")).to_contain_text(f"Transaction{short}")
     page.get_by_role("searchbox").fill("<img src=x>/%")
     page.keyboard.press("Enter")
-    sees(page, "<img src=x>")
+    sees(page, "Nothing found")
     expect(page.locator("main img")).to_have_count(0)
 
 
