@@ -32,6 +32,7 @@ limits close, limits skip, limits debit, limits credit, limits approve, keys new
 committee candidate, committee propose, committee approve, ledger candidate, evidence make, evidence verify, recovery propose,
 keys list, keys propose, keys review, keys sign, keys accept, keys submit,
 recovery show, recovery order, recovery adopt, recovery reconcile, recovery statement, recovery trust, postgres install, postgres agent, postgres prune,
+postgres replay, postgres open-gate, postgres journal, agent replay, agent open-gate, agent journal,
 evm deploy, evm show, evm actions, evm approve, evm key, evm sealer, evm courier, evm chain,
 connector check"""
 

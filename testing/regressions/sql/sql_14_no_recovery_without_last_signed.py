@@ -9,6 +9,8 @@ and agent.md says that a recovery needs no such word.
 The control makes a payment after the backup, so that the validators know of the loss.
 """
 
+import shutil
+
 from common import CONTROL, Bank, Server, ended, need, one, pay, status, until, verdict
 
 STEP = "select step from tidewater_private.last_step"
@@ -29,6 +31,7 @@ with Bank() as net:
     net.run("nodes", "stop", "ledger/0/0")
     net.run("nodes", "stop", "database/0")
     (net.host / "ledger-0-0.last-signed").unlink()
+    shutil.rmtree(net.host / "ledger-0-0.last-signed.journal")
     (net.host / "ledger-0-0.shown-proofs").unlink(missing_ok=True)
     backup.start()
     restored = one(london.root, STEP)

@@ -147,7 +147,7 @@ impl Command {
             Self::Evm(args) => evm::run(args, out),
             Self::Connector(args) => connector::run(args, out),
             Self::Replica(args) => replica::run(args, out),
-            Self::Agent(args) => agent::run(args),
+            Self::Agent(args) => agent::run(args, out),
             Self::Validator(args) => validator::run(args),
             Self::Relayer(args) => relayer::run(args),
             Self::Database(args) => database::run(args),

@@ -2,7 +2,6 @@
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -12,6 +11,8 @@ use tidewater_cli::{Output, block_on};
 use tidewater_postgres::{
     Database, InstallOptions, Installation, PostgresConnector, SCHEMA_VERSION,
 };
+
+use super::agent::{Agent, journal, replay};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -56,19 +57,23 @@ enum Subcommand {
         checked: bool,
     },
     /// Run the agent of a PostgreSQL ledger
-    Agent {
-        /// The agent's configuration file, as `tidewater init` writes it
-        #[arg(long, short, value_name = "FILE")]
-        config: PathBuf,
-
-        /// A file with the connection string of the agent's login
-        #[arg(long, value_name = "FILE")]
-        url_file: PathBuf,
-
-        /// Require TLS, and trust only the certificate authorities in this PEM file
-        #[arg(long, value_name = "FILE")]
-        ca_file: Option<PathBuf>,
+    Agent(AgentArgs),
+    /// Bring an old copy of the database forward from the agent's journal
+    Replay {
+        #[command(flatten)]
+        agent: AgentArgs,
+        #[command(flatten)]
+        replay: replay::Args,
     },
+    /// Let applications send again after a replay
+    OpenGate {
+        #[command(flatten)]
+        agent: AgentArgs,
+        #[command(flatten)]
+        server: replay::ServerArg,
+    },
+    /// Show how old a backup the agent's journal can bring forward, or prune it up to a backup
+    Journal(journal::Args),
     /// Delete old sends that have ended, with their proofs, and old receipts. Their keys stay used
     Prune {
         #[command(flatten)]
@@ -78,6 +83,35 @@ enum Subcommand {
         #[arg(long, value_name = "DAYS")]
         keep_days: u32,
     },
+}
+
+#[derive(clap::Args)]
+struct AgentArgs {
+    /// The agent's configuration file, as `tidewater init` writes it
+    #[arg(long, short, value_name = "FILE")]
+    config: PathBuf,
+
+    /// A file with the connection string of the agent's login
+    #[arg(long, value_name = "FILE")]
+    url_file: PathBuf,
+
+    /// Require TLS, and trust only the certificate authorities in this PEM file
+    #[arg(long, value_name = "FILE")]
+    ca_file: Option<PathBuf>,
+}
+
+impl AgentArgs {
+    /// `makes_steps` is false for the owner's commands. What they write can be written again, so they
+    /// need no second copy.
+    fn load(&self, makes_steps: bool) -> Result<Agent> {
+        let database = read_url_file(&self.url_file, self.ca_file.clone())?;
+        let config = Config::load(&self.config)?;
+        let connector = PostgresConnector::new(database)
+            .with_second_copy(makes_steps && config.needs_standby());
+        let mut files = vec![("config", &*self.config), ("url-file", &*self.url_file)];
+        files.extend(self.ca_file.as_deref().map(|it| ("ca-file", it)));
+        Agent::new(config, connector, "postgres", &files)
+    }
 }
 
 #[derive(clap::Args)]
@@ -144,13 +178,14 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
                     ),
                 )?;
             }
-            Subcommand::Agent { config, url_file, ca_file } => {
-                let database = read_url_file(&url_file, ca_file)?;
-                let config = Config::load(&config)?;
-                let connector =
-                    PostgresConnector::new(database).with_second_copy(!config.single_copy);
-                match tidewater_agent::run(&config, Arc::new(connector)).await? {}
+            Subcommand::Agent(agent) => agent.load(true)?.run().await?,
+            Subcommand::Replay { agent, replay } => {
+                replay::run(agent.load(false)?, replay, out).await?
             }
+            Subcommand::OpenGate { agent, server } => {
+                replay::open_gate(agent.load(false)?, server, out).await?;
+            }
+            Subcommand::Journal(args) => journal::run(args, out)?,
             Subcommand::Prune { database, keep_days } => {
                 let keep = Duration::from_secs(u64::from(keep_days) * 24 * 60 * 60);
                 let deleted = tidewater_postgres::prune(&database.parse()?, keep).await?;

@@ -48,6 +48,7 @@ pub struct Config {
     pub retention_s: Option<u64>,
     /// How many bytes of the newest blocks and messages are never released, for other ledgers'
     /// restores. The default is [`tidewater_net::default_keep_bytes`] of the folder of `last_signed`.
+    /// With `single_copy` it also bounds the journal.
     pub keep_bytes: Option<u64>,
     /// The retention of the Merkle trees, one week by default. A validator that is offline for longer
     /// may have to abstain on this ledger until the next epoch.
@@ -55,6 +56,12 @@ pub struct Config {
     /// A file for the last header that this agent signed. It reveals a store that has lost or changed
     /// a header that no validator saw. The default is beside the key, as `.last-signed`.
     pub last_signed: Option<PathBuf>,
+    /// The folder of the agent's journal, which brings an old backup of the store forward. The default
+    /// is `last_signed` with `.journal` added.
+    pub journal: Option<PathBuf>,
+    /// The owner's command for a replay, without its `--server`, for the agent's messages.
+    #[serde(skip)]
+    pub replay_command: Option<String>,
     // Lets an audit tell the stages of a delivery apart. Its cost was not measured. It is off because
     // only a measurement reads the file. Turn it on to measure a network on several machines. See
     // journal/measurements/separate-machines.md.
@@ -63,8 +70,8 @@ pub struct Config {
     // Lets a ledger start while more than f validators are down. The gain was not measured. It is
     // off because they are how a ledger learns that its data is old. Turn it on for one start, if
     // they are gone for good and the data is surely the newest. See journal/decisions/restores-and-clocks.md.
-    /// Starts without asking the validators. This is for a ledger whose committee is gone for good.
-    /// If the store is in fact old, the ledger forks and is frozen.
+    /// Starts without waiting for silent validators. This is for a ledger whose committee is gone for
+    /// good. It replaces neither the journal nor the operator's word, and overrides no later header.
     #[serde(default)]
     pub skip_validator_checks: bool,
     /// A proxy through which to reach other nodes.
@@ -91,6 +98,8 @@ impl Config {
             keep_bytes: None,
             proof_retention_s: None,
             last_signed: None,
+            journal: None,
+            replay_command: None,
             timings: None,
             skip_validator_checks: false,
             proxy: None,
@@ -109,10 +118,16 @@ impl Config {
 
     /// Returns every path in the configuration, for a larger file that contains it.
     pub fn paths(&mut self) -> Vec<&mut PathBuf> {
-        let optional = [&mut self.connector, &mut self.last_signed, &mut self.timings];
+        let optional =
+            [&mut self.connector, &mut self.last_signed, &mut self.journal, &mut self.timings];
         [&mut self.network, &mut self.key]
             .into_iter()
             .chain(optional.into_iter().flatten())
             .collect()
     }
+}
+
+/// [`Config::last_signed`], or its default.
+pub fn last_signed_file(config: &Config) -> PathBuf {
+    config.last_signed.clone().unwrap_or_else(|| config.key.with_extension("last-signed"))
 }

@@ -62,8 +62,11 @@ pub fn plan(
         let mut copy = host.clone();
         let mut block =
             copy.begin_stored_block(time_ms, Some(Digest::default()), is_of_earlier_release);
-        apply(&mut block, submissions, verifier, |id, body| {
-            plan.effects.push(effect(register, id, body));
+        apply(&mut block, submissions, verifier, |submission, id, body| {
+            let era = submission.certificate().map_or(0, |it| it.checkpoint.era.0);
+            // A source's governors choose its era, and the connector's integers are signed.
+            let era = era.min(i64::MAX as u64);
+            plan.effects.push(Effect { era, ..effect(register, id, body) });
             plan.messages.push(Some(id));
             Ok(())
         });
@@ -90,7 +93,7 @@ pub fn execute(
     }
     let mut planned = (0..).zip(planned).filter_map(|(index, id)| Some((index, (*id)?))).peekable();
     let mut refusals = refusals.iter().peekable();
-    apply(block, submissions, verifier, |id, _| {
+    apply(block, submissions, verifier, |_, id, _| {
         // A message that was over a limit in the first pass was never given to the ledger.
         let (index, _) = planned.next_if(|(_, next)| *next == id).ok_or(MessageError::OverCap)?;
         refusals.next_if(|it| it.index == index).map_or(Ok(()), |refusal| {
@@ -114,12 +117,12 @@ fn apply(
     block: &mut BlockExecution<NoEvent>,
     submissions: &[Submission],
     verifier: &mut impl Verifier,
-    accept: impl FnMut(MessageId, &Body) -> Result<(), MessageError>,
+    mut accept: impl FnMut(&Submission, MessageId, &Body) -> Result<(), MessageError>,
 ) {
     // Refusals can pause a lane, which would end the second pass before the first.
     block.defer_pauses();
-    let mut accounts = Accounts(accept);
     for submission in submissions {
+        let mut accounts = Accounts(|id, body: &Body| accept(submission, id, body));
         // An invalid submission changes nothing, so the block goes on.
         _ = block.apply(submission, &mut accounts, verifier);
     }

@@ -7,6 +7,8 @@ use tidewater_connector::api::ConnectorError;
 use tidewater_net::{NetworkError, keyfile};
 use tidewater_protocol::LedgerId;
 
+use crate::ReplayError;
+
 /// A failure of the agent.
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's message is its documentation")]
@@ -35,12 +37,12 @@ pub enum AgentError {
     )]
     LastSignedDamaged(PathBuf),
     #[error(
-        "{} is {state}, so the agent cannot tell what it last signed. Make sure that the store has not \
-         been restored to an earlier time, and then run `touch {}`. If it may have been, the governors \
-         must order a recovery",
+        "{} {state}, so the agent cannot tell what it last signed. Make sure that the store has not \
+         been restored to an earlier time, and then run `touch {}`. If it may have been, give no word, \
+         and start the agent that has the current files",
         .path.display(), .word.display()
     )]
-    LastSignedMissing { path: PathBuf, state: &'static str, word: PathBuf },
+    LastSignedMissing { path: PathBuf, state: String, word: PathBuf },
     /// Not a failure: the next session checks the store again.
     #[error("the last signed header, or the operator's word, is now there")]
     LastSignedFound,
@@ -55,6 +57,18 @@ pub enum AgentError {
          earlier release for ten minutes without sends or relayers, and then `tidewater upgrade`"
     )]
     EarlierStep(u64),
+    #[error("another agent or a replay is using the journal in {}", .0.display())]
+    JournalInUse(PathBuf),
+    #[error("{} belongs to the journal of another ledger or network", .0.display())]
+    ForeignJournal(PathBuf),
+    #[error("{} holds no journal with a step", .0.display())]
+    EmptyJournal(PathBuf),
+    #[error(
+        "no backup can have step {step}, since the journal ends at step {newest}. Nothing was deleted"
+    )]
+    FutureBackup { step: u64, newest: u64 },
+    #[error(transparent)]
+    Replay(#[from] ReplayError),
     /// A failure to listen, or to start a thread.
     #[error(transparent)]
     System(#[from] io::Error),

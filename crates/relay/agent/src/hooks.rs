@@ -75,6 +75,7 @@ impl Stepper {
             takes: state.takes(step.is_checkpoint, Vec::new(), step.lane_share),
             seed: Some(step.seed),
             predates_windows: false,
+            flags: Some(state.flags()),
         };
         // Only the retention is read from it.
         let config =

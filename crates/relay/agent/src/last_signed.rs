@@ -1,15 +1,14 @@
-//! The last header that this agent signed, and the file that keeps it through a power loss.
+//! The last header that this agent or sealer signed, in a file that tells itself from a copy.
 //!
-//! The file has four slots of equal size. Each header is written to slots 0 and 2, or to slots 1 and 3,
-//! in turn, and synced before anybody sees its signature. So a torn write harms only a header that was
-//! never shown, and damage in one place leaves a copy of the newest.
+//! The file has four slots of equal size, and appears, whole, with the first header. One that holds no
+//! header is therefore damaged. A sealer and a standby write each header to slots 0 and 2, or to slots 1
+//! and 3, in turn, and sync it. So a torn write harms only a header that was never shown, and damage in
+//! one place leaves a copy of the newest. An active agent syncs its [journal](crate::journal) instead.
+//! It writes only slots 0 and 2, without a sync, so a power cut cannot tear the other two.
 //!
-//! The file appears, whole, with the first header. One that holds no header is therefore damaged.
-//! Without the file, nothing shows that a used store is the newest. The agent then needs its operator's
-//! word, which is a marker file that the next header removes.
-//!
-//! A copy of the file may lack any later header, so it needs that word too. Each slot ends with the
-//! file's own [seal], the file is replaced whenever that is due, and a high-water mark lies beside it.
+//! A copy of the file may lack any later header. So each slot ends with the file's own [seal], the file
+//! is replaced whenever that is due, and a high-water mark lies beside it. [`crate::proof`] says when
+//! the agent needs its operator's word, which is a marker file that the next step removes.
 
 use std::fs::{self, File};
 use std::io::{self, Read};
@@ -21,15 +20,23 @@ use bytes::Bytes;
 use tidewater_net::durable_file::seal::{self, Stamp};
 use tidewater_net::durable_file::{self, HighWaterMark};
 use tidewater_protocol::{
-    DecodeError, Digest, Encode, Genesis, Header, LedgerId, Reader, SignedHeader, VerifiedHeader,
+    DecodeError, Digest, Encode, Era, Genesis, Header, Height, LedgerId, Reader, SignedHeader,
+    VerifiedHeader,
 };
 
 use crate::AgentError;
+use crate::proof::{self, Basis, Doubt, Proof, Reading, Run, Store};
 
 const SLOTS: usize = 4;
 /// A slot is a whole number of pages, so that a write to one cannot tear another.
 const PAGE_BYTES: usize = 4096;
 const STAMP_BYTES: usize = size_of::<Stamp>();
+/// A slot's [`Basis`] lies before its stamp. Earlier releases left zeros there, or a header's end.
+const BASIS_BYTES: usize = 16;
+const JOURNAL_BASIS: [u8; 8] = *b"journal\0";
+const FOLLOWED_BASIS: [u8; 8] = *b"followed";
+/// The contents of the word that a new ledger's agent gives itself, for its first step.
+const FIRST_STEP: &[u8] = b"the ledger has made no step yet\n";
 
 /// A header whose signatures have been checked.
 pub trait Signed: Clone {
@@ -49,8 +56,8 @@ impl Signed for VerifiedHeader {
 pub struct LastSigned<H = VerifiedHeader> {
     path: PathBuf,
     header: Option<H>,
-    /// Whether `header` is the newest, since it does not rest on a copy of the file alone.
-    is_newest: bool,
+    /// What the file said when it was last read or written.
+    reading: Option<Reading>,
     /// The file that this session has written.
     slots: Option<Slots>,
 }
@@ -60,6 +67,7 @@ struct Slots {
     slot_bytes: usize,
     /// The first of the two slots for the next header: 0 or 1.
     next: usize,
+    basis: Basis,
     sealed_at: Instant,
     mark: HighWaterMark,
 }
@@ -76,20 +84,27 @@ impl LastSigned {
         })
     }
 
-    /// Records a header that the active agent has shown to this standby. A file that both share
-    /// already has it, and so is never written here.
-    pub fn follow(&mut self, shown: &VerifiedHeader, genesis: &Genesis) -> Result<(), AgentError> {
+    /// Records a header that the active agent has shown to this standby during a `run` of the store, and
+    /// returns whether it is new. A file that both share already has it, and so is never written here.
+    pub fn follow(
+        &mut self,
+        shown: &VerifiedHeader,
+        run: Option<Run>,
+        genesis: &Genesis,
+    ) -> Result<bool, AgentError> {
         let known = self.read(genesis, shown.header().ledger)?;
-        if known.is_none_or(|it| it.header().position() < shown.header().position()) {
-            self.set(shown)?;
+        let is_new = known.is_none_or(|it| it.header().position() < shown.header().position());
+        if is_new {
+            self.write(shown, run.map_or(Basis::Synced, Basis::Followed))?;
+            self.remove_word()?;
         }
-        Ok(())
+        Ok(is_new)
     }
 }
 
 impl<H: Signed> LastSigned<H> {
     pub fn new(path: PathBuf) -> Self {
-        Self { path, header: None, is_newest: false, slots: None }
+        Self { path, header: None, reading: None, slots: None }
     }
 
     /// Like [`LastSigned::read`], for a file whose headers are those that `verify` accepts.
@@ -111,11 +126,13 @@ impl<H: Signed> LastSigned<H> {
         if let Some(rules) = later_rules(&bytes) {
             return Err(AgentError::LaterRules { path: self.path.clone(), rules });
         }
+        let basis = basis_in(&bytes);
         let stored = Vec::from_iter(copies(bytes).into_iter().filter_map(verify));
-        if stored.is_empty() {
+        let Some(newest) = stored.iter().map(|it| it.header().position()).max() else {
             return Err(AgentError::LastSignedDamaged(self.path.clone()));
-        }
-        self.is_newest |= !is_copy && stored.iter().any(|it| mark_of(it) >= mark);
+        };
+        let mark = (Era((mark >> 64) as u64), Height(mark as u64));
+        self.reading = Some(Reading { is_copy, basis, newest, mark });
         let known = stored.into_iter().chain(self.header.take());
         self.header = known.max_by_key(|it| (it.header().era, it.header().height));
         Ok(self.header.clone())
@@ -130,17 +147,42 @@ impl<H: Signed> LastSigned<H> {
         durable_file::create(&self.word_file(), &[]).map_err(AgentError::file(&self.word_file()))
     }
 
-    /// Fails unless the newest header is known, or the word has been given.
-    pub fn require_header_or_word(&self) -> Result<(), AgentError> {
-        if self.is_newest || self.word_file().exists() {
-            return Ok(());
+    /// Notes that the store is new, since its first step is committed before any header is signed.
+    pub fn note_first_step(&self) -> Result<(), AgentError> {
+        let file = self.word_file();
+        durable_file::create(&file, FIRST_STEP).map_err(AgentError::file(&file))
+    }
+
+    /// Whether the operator's word is there.
+    pub fn has_word(&self) -> bool {
+        self.word_file().exists() && !self.has_first_step_note()
+    }
+
+    fn has_first_step_note(&self) -> bool {
+        fs::read(self.word_file()).is_ok_and(|it| it == FIRST_STEP)
+    }
+
+    /// Removes the word, which counts once.
+    pub fn remove_word(&self) -> Result<(), AgentError> {
+        let Some(word) = Some(self.word_file()).filter(|it| it.exists()) else { return Ok(()) };
+        let removed = fs::remove_file(&word).and_then(|()| durable_file::sync_name(&word));
+        removed.map_err(AgentError::file(&word))
+    }
+
+    /// What shows that no later header was signed, as of the last reading.
+    pub fn proof(&self, journal_step: Option<u64>, store: Store) -> Proof {
+        match proof::doubt(self.reading, journal_step, store) {
+            None => Proof::OwnFiles,
+            Some(Doubt::Missing) if self.has_first_step_note() => Proof::OwnFiles,
+            Some(_) if self.has_word() => Proof::Word,
+            Some(doubt) => Proof::None(doubt),
         }
-        let state = if self.header.is_some() { "a copy" } else { "missing" };
-        Err(AgentError::LastSignedMissing {
-            path: self.path.clone(),
-            state,
-            word: self.word_file(),
-        })
+    }
+
+    /// The error that asks the operator for the word.
+    pub fn ask_for_word(&self, doubt: Doubt) -> AgentError {
+        let (path, word) = (self.path.clone(), self.word_file());
+        AgentError::LastSignedMissing { path, state: doubt.to_string(), word }
     }
 
     /// Removes the empty file that an earlier release left on a standby. Call it only while another
@@ -153,58 +195,81 @@ impl<H: Signed> LastSigned<H> {
 
     /// Durably records a header before anybody sees its signature, or any record that builds on it.
     pub fn set(&mut self, header: &H) -> Result<(), AgentError> {
+        self.write(header, Basis::Synced)
+    }
+
+    /// Records a header. With [`Basis::Journal`], the journal must have synced its step.
+    pub fn write(&mut self, header: &H, basis: Basis) -> Result<(), AgentError> {
+        let (bytes, newest) = (header.proof().to_bytes(), header.header().position());
+        let is_same_era = self.reading.is_some_and(|it| it.newest.0 == newest.0);
         self.header = Some(header.clone());
-        let bytes = header.proof().to_bytes();
-        let word = self.slots.is_none().then(|| self.word_file());
+        self.reading = Some(Reading { is_copy: false, basis, newest, mark: newest });
+        let position = u128::from(newest.0.0) << 64 | u128::from(newest.1.0);
         match &mut self.slots {
-            Some(slots) if slots.can_take(&bytes) => slots.write(&bytes, mark_of(header)),
-            slots => {
-                Slots::create(&self.path, &bytes, mark_of(header)).map(|new| *slots = Some(new))
+            // The journal names no era, so the file always has the newest.
+            Some(slots) if is_same_era && slots.can_take(&bytes, basis) => {
+                slots.write(&bytes, position)
             }
+            slots => Slots::create(&self.path, &bytes, basis, position).map(|it| *slots = Some(it)),
         }
-        .map_err(AgentError::file(&self.path))?;
-        let Some(word) = word.filter(|it| it.exists()) else { return Ok(()) };
-        let removed = fs::remove_file(&word).and_then(|()| durable_file::sync_name(&word));
-        removed.map_err(AgentError::file(&word))
+        .map_err(AgentError::file(&self.path))
     }
 }
 
 impl Slots {
     /// Atomically replaces the file with one whose slots all hold `header`.
-    fn create(path: &Path, header: &[u8], position: u128) -> io::Result<Self> {
-        let slot_bytes = (header.len() + STAMP_BYTES).next_multiple_of(PAGE_BYTES);
+    fn create(path: &Path, header: &[u8], basis: Basis, position: u128) -> io::Result<Self> {
+        let slot_bytes = (header.len() + BASIS_BYTES + STAMP_BYTES).next_multiple_of(PAGE_BYTES);
         durable_file::create_sealed(path, |stamp| {
             let mut slot = header.to_vec();
-            slot.resize(slot_bytes - STAMP_BYTES, 0);
+            slot.resize(slot_bytes - BASIS_BYTES - STAMP_BYTES, 0);
+            slot.extend(match basis {
+                Basis::Synced => [0; BASIS_BYTES].to_vec(),
+                Basis::Journal => [JOURNAL_BASIS, [0; 8]].concat(),
+                Basis::Followed(Run(run)) => [FOLLOWED_BASIS, run].concat(),
+            });
             stamp.encode(&mut slot);
             slot.repeat(SLOTS)
         })?;
         let file = File::options().write(true).open(path)?;
         let mark = HighWaterMark::create(&mark_file(path), position)?;
-        Ok(Self { file, slot_bytes, next: 0, sealed_at: Instant::now(), mark })
+        Ok(Self { file, slot_bytes, next: 0, basis, sealed_at: Instant::now(), mark })
     }
 
-    fn can_take(&self, header: &[u8]) -> bool {
-        header.len() + STAMP_BYTES <= self.slot_bytes && self.sealed_at.elapsed() < seal::RENEWAL
+    fn can_take(&self, header: &[u8], basis: Basis) -> bool {
+        header.len() + BASIS_BYTES + STAMP_BYTES <= self.slot_bytes
+            && basis == self.basis
+            && self.sealed_at.elapsed() < seal::RENEWAL
     }
 
     fn write(&mut self, header: &[u8], position: u128) -> io::Result<()> {
         for slot in [self.next, self.next + 2] {
             self.file.write_all_at(header, (slot * self.slot_bytes) as u64)?;
         }
-        self.next = 1 - self.next;
-        self.file.sync_data()?;
+        if self.basis != Basis::Journal {
+            self.next = 1 - self.next;
+            self.file.sync_data()?;
+        }
         self.mark.raise(position)
     }
 }
 
-fn mark_file(path: &Path) -> PathBuf {
-    path.with_added_extension("mark")
+/// The basis that any slot of a file names.
+fn basis_in(bytes: &[u8]) -> Basis {
+    let named = |slot: &[u8]| {
+        let trailer = slot.last_chunk::<{ BASIS_BYTES + STAMP_BYTES }>()?;
+        let (kind, rest) = trailer.split_first_chunk()?;
+        match *kind {
+            JOURNAL_BASIS => Some(Basis::Journal),
+            FOLLOWED_BASIS => Some(Basis::Followed(Run(*rest.first_chunk()?))),
+            _ => None,
+        }
+    };
+    bytes.chunks((bytes.len() / SLOTS).max(1)).find_map(named).unwrap_or(Basis::Synced)
 }
 
-/// A header's era and height, as one number that rises with them.
-fn mark_of(header: &impl Signed) -> u128 {
-    u128::from(header.header().era.0) << 64 | u128::from(header.header().height.0)
+fn mark_file(path: &Path) -> PathBuf {
+    path.with_added_extension("mark")
 }
 
 /// A file's contents, and whether they were sealed in another file. An earlier release left zeros
@@ -250,101 +315,4 @@ fn copies(bytes: Bytes) -> Vec<SignedHeader> {
 }
 
 #[cfg(test)]
-mod tests {
-    use tidewater_protocol::Rules;
-    use tidewater_protocol::testing::{Testnet, finalize};
-
-    use super::*;
-
-    const LEDGER: LedgerId = LedgerId(0);
-
-    /// Signs `count` headers, and returns them with the file's contents after each.
-    fn sign(keys: &Testnet, path: &Path, count: usize) -> Vec<(VerifiedHeader, Vec<u8>)> {
-        let (mut source, mut last_signed) = (keys.source(LEDGER), LastSigned::new(path.into()));
-        Vec::from_iter((0..count).map(|_| {
-            let header = finalize(&source.cut()).verify(&keys.genesis).unwrap();
-            last_signed.set(&header).unwrap();
-            (header, fs::read(path).unwrap())
-        }))
-    }
-
-    fn read(keys: &Testnet, path: &Path, bytes: &[u8]) -> Option<Digest> {
-        fs::write(path, bytes).unwrap();
-        match LastSigned::new(path.into()).read(&keys.genesis, LEDGER) {
-            Err(AgentError::LastSignedDamaged(_)) => None,
-            found => Some(found.unwrap().unwrap().header().digest()),
-        }
-    }
-
-    #[test]
-    fn neither_a_torn_write_nor_damage_in_one_place_hides_a_header_that_was_shown() {
-        let (keys, folder) = (Testnet::new(4, 2), tempfile::tempdir().unwrap());
-        let (signed, path) = (sign(&keys, &folder.path().join("a"), 4), folder.path().join("b"));
-        for ((shown, before), (_, after)) in signed.iter().zip(&signed[1..]) {
-            let expected = Some(shown.header().digest());
-            for page in 0..SLOTS {
-                let mut damaged = before.clone();
-                damaged[page * PAGE_BYTES..][..PAGE_BYTES].fill(0);
-                assert_eq!(read(&keys, &path, &damaged), expected);
-            }
-            let pages = before.chunks(PAGE_BYTES).zip(after.chunks(PAGE_BYTES));
-            let torn = pages.map(|(old, new)| if old == new { old } else { &[7; PAGE_BYTES] });
-            assert_eq!(read(&keys, &path, &Vec::from_iter(torn).concat()), expected);
-        }
-    }
-
-    #[test]
-    fn a_header_of_later_rules_is_not_taken_for_damage() {
-        let (keys, folder) = (Testnet::under(Rules::TWO, 4, 2), tempfile::tempdir().unwrap());
-        let path = folder.path().join("a");
-        let (header, mut bytes) = sign(&keys, &path, 1).pop().unwrap();
-        let rules_at = b"\xffTWRULES\0".len();
-        bytes[rules_at] = 9;
-        assert_eq!(read(&keys, &path, &bytes), Some(header.header().digest()));
-        bytes[2 * PAGE_BYTES + rules_at] = 9;
-        fs::write(&path, bytes).unwrap();
-        let found = LastSigned::new(path).read(&keys.genesis, LEDGER);
-        assert!(matches!(found, Err(AgentError::LaterRules { rules: 9, .. })));
-    }
-
-    fn needs_word(keys: &Testnet, path: &Path) -> bool {
-        let mut last_signed = LastSigned::new(path.into());
-        last_signed.read(&keys.genesis, LEDGER).unwrap().expect("even a copy binds the agent");
-        last_signed.require_header_or_word().is_err()
-    }
-
-    #[test]
-    fn a_copy_needs_the_operators_word_and_a_renamed_file_does_not() {
-        let (keys, folder) = (Testnet::new(4, 2), tempfile::tempdir().unwrap());
-        let [path, copy, renamed] = ["a", "b", "c"].map(|it| folder.path().join(it));
-        let signed = sign(&keys, &path, 3);
-        assert!(!needs_word(&keys, &path));
-        fs::copy(&path, &copy).unwrap();
-        assert!(needs_word(&keys, &copy), "a copy on another machine");
-        fs::write(&path, &signed[1].1).unwrap();
-        assert!(needs_word(&keys, &path), "a recent copy, written over the file");
-        fs::write(&path, &signed[2].1).unwrap();
-        fs::rename(&path, &renamed).unwrap();
-        assert!(!needs_word(&keys, &renamed));
-    }
-
-    #[test]
-    fn a_standby_with_a_copy_needs_no_word_once_it_has_followed_the_active_agent() {
-        let (keys, folder) = (Testnet::new(4, 2), tempfile::tempdir().unwrap());
-        let (signed, copy) = (sign(&keys, &folder.path().join("a"), 2), folder.path().join("b"));
-        fs::write(&copy, &signed[0].1).unwrap();
-        LastSigned::new(copy.clone()).follow(&signed[1].0, &keys.genesis).unwrap();
-        assert!(!needs_word(&keys, &copy));
-    }
-
-    #[test]
-    fn an_empty_or_shortened_file_is_damaged_and_one_of_an_earlier_release_is_read() {
-        let (keys, folder) = (Testnet::new(4, 2), tempfile::tempdir().unwrap());
-        let path = folder.path().join("a");
-        let (header, bytes) = sign(&keys, &path, 3).pop().unwrap();
-        for length in [0, 1, PAGE_BYTES, bytes.len() - 1] {
-            assert_eq!(read(&keys, &path, &bytes[..length]), None, "{length} bytes");
-        }
-        assert_eq!(read(&keys, &path, &header.proof().to_bytes()), Some(header.header().digest()));
-    }
-}
+mod tests;

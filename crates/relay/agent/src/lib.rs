@@ -7,13 +7,14 @@
 //! 1. `sequencer` chooses the step's input, and `effects` finds what the ledger must apply;
 //! 2. the connector stores the input, applies the effects, and takes waiting sends;
 //! 3. `state` executes the block from the input and the connector's result;
-//! 4. the agent signs the header. The next step stores what the block produced.
+//! 4. the agent syncs the step to its `journal`, and signs the header. The next step stores what the block produced.
 //!
 //! The state is a deterministic replay of the stored inputs and results, so a crash, a lost reply and
 //! a takeover by a standby all recover in the same way: `process` starts a new session.
 //! docs/operating/agent.md is the operator's guide, and journal/decisions/agent.md gives the reasons.
 
 mod adopted_records;
+mod alerts;
 mod asset_names;
 mod config;
 mod cursor_index;
@@ -22,6 +23,7 @@ mod error;
 mod history;
 pub mod hooks;
 mod inbox_archive;
+mod journal;
 mod last_signed;
 mod ledger;
 mod listener_lock;
@@ -30,9 +32,13 @@ mod node;
 mod outbox;
 mod outcomes;
 mod process;
+mod proof;
 mod recall;
 mod recent_records;
 mod records;
+mod refusal;
+mod replay;
+mod replay_error;
 mod restore;
 mod retention;
 mod returns;
@@ -43,6 +49,7 @@ mod selection;
 mod sends;
 mod sequencer;
 mod slow_lanes;
+mod standby;
 mod state;
 mod step_size;
 mod stored_history;
@@ -51,5 +58,9 @@ mod watchdog;
 
 pub use config::Config;
 pub use error::AgentError;
+pub use journal::{JournalSummary, inspect_journal};
 pub use node::host_config;
 pub use process::{check_upgrade, run};
+pub use refusal::quoted;
+pub use replay::{ReplayOptions, SendFate, open_gate, replay};
+pub use replay_error::ReplayError;

@@ -21,6 +21,8 @@ pub struct AgentMetrics {
     pub registry: Metrics,
     pub blocks_lost: Gauge,
     pub failures: Counter,
+    pub alerts: AlertGauges,
+    pub journal_us: Counter,
     active: Gauge,
     height: Gauge,
     steps: Counter,
@@ -35,6 +37,36 @@ pub struct AgentMetrics {
     next_sample: Mutex<Instant>,
 }
 
+/// What [`crate::alerts`] has last seen.
+pub struct AlertGauges {
+    pub journal_bytes: Gauge,
+    pub journal_reach_s: Gauge,
+    pub journal_gaps: Gauge,
+    pub journal_full_in_s: Gauge,
+    pub unposted: Gauge,
+    pub gate_shut: Gauge,
+}
+
+impl AlertGauges {
+    fn new(registry: &Metrics) -> Self {
+        let gauge = |name, help| registry.gauge(name, help);
+        let journal_full_in_s =
+            gauge("agent_journal_full_in_seconds", "When the journal fills its disk, or -1");
+        journal_full_in_s.set(-1);
+        Self {
+            journal_bytes: gauge("agent_journal_bytes", "The size of the journal"),
+            journal_reach_s: gauge(
+                "agent_journal_reach_seconds",
+                "The oldest backup that it serves",
+            ),
+            journal_gaps: gauge("agent_journal_gaps", "Runs of steps that the journal lacks"),
+            journal_full_in_s,
+            unposted: gauge("agent_unposted", "Signed debits and credits that the books lack"),
+            gate_shut: gauge("agent_gate_shut", "Whether sends wait for the owner after a replay"),
+        }
+    }
+}
+
 impl AgentMetrics {
     pub fn new() -> Self {
         let registry = Metrics::new();
@@ -43,6 +75,9 @@ impl AgentMetrics {
                 .gauge("ledger_blocks_lost", "Whether the store lacks a signed header"),
             failures: registry
                 .counter("agent_sessions_failed", "Sessions that a failed call ended"),
+            alerts: AlertGauges::new(&registry),
+            journal_us: registry
+                .counter("agent_journal_microseconds", "Time spent journalling steps"),
             active: registry.gauge("agent_active", "Whether this agent holds the lease and signs"),
             height: registry.gauge("ledger_height", "The newest block with a finality proof"),
             steps: registry.counter("agent_steps", "Steps that the connector committed"),

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidewater_aggregator::{await_admission, await_own_key};
 use tidewater_connector::AddressBook;
-use tidewater_connector::api::Connector;
+use tidewater_connector::api::{self, Connector, OpenRequest};
 use tidewater_connector::pb::diagnostics_server::DiagnosticsServer;
 use tidewater_connector::pb::history_server::HistoryServer;
 use tidewater_connector::pb::relay_server::RelayServer;
@@ -21,12 +21,11 @@ use tidewater_net::{
 use tidewater_protocol::{Admission, AppliedChange, Digest, LedgerId};
 use tidewater_server::rpc::{ArchiveService, Frontend};
 use tidewater_server::{
-    CertificateCache, LiveState, PollListener, RelayService, Sockets, audit_checkpoints,
-    await_new_keys, known_nodes, poll_validators, submit_close_pages, submit_conflicts,
-    submit_handover_proofs,
+    CertificateCache, LiveState, RelayService, Sockets, audit_checkpoints, await_new_keys,
+    known_nodes, poll_validators, submit_close_pages, submit_conflicts, submit_handover_proofs,
 };
-use tokio::time::sleep;
 
+use crate::config::last_signed_file;
 use crate::history::HistoryService;
 use crate::ledger::{Agent, AgentLedger};
 use crate::metrics::AgentMetrics;
@@ -37,11 +36,8 @@ use crate::seals::Seals;
 use crate::watchdog::Watchdog;
 use crate::{AgentError, Config};
 
-/// The pause between two restore checks without validators.
-const RETRY: Duration = Duration::from_millis(250);
-
 pub struct Node<'a> {
-    config: &'a Config,
+    pub config: &'a Config,
     pub network: Network,
     pub agent: Arc<Agent>,
     /// This node's address and key.
@@ -50,8 +46,8 @@ pub struct Node<'a> {
     pub timings: Option<File>,
 }
 
-pub fn last_signed_file(config: &Config) -> PathBuf {
-    config.last_signed.clone().unwrap_or_else(|| config.key.with_extension("last-signed"))
+pub fn new_lease() -> u64 {
+    rand::random_range(1..1 << 63)
 }
 
 fn ring_file(config: &Config) -> PathBuf {
@@ -172,6 +168,16 @@ impl<'a> Node<'a> {
         }
     }
 
+    pub fn open_request(&self, lease: u64) -> OpenRequest {
+        let ledger = &self.agent.host_config.genesis.register.ledgers()[self.config.ledger.index()];
+        OpenRequest { version: api::VERSION, lease, ledger: ledger.name.clone() }
+    }
+
+    /// [`Config::takeover_ms`], or its default.
+    pub fn takeover(&self) -> Duration {
+        Duration::from_millis(self.config.takeover_ms.unwrap_or(3000))
+    }
+
     /// The dialer for the active agent, which has the address that this one would have.
     pub fn own_dialer(&self) -> Dialer {
         self.addresses.dialer().with_locator(Arc::new(self.contact.clone()))
@@ -234,11 +240,7 @@ impl<'a> Node<'a> {
             beside.with_extension("unchecked"),
             retention,
         ));
-        if self.config.skip_validator_checks {
-            tokio::spawn(check_alone(gate.clone()));
-        } else {
-            tokio::spawn(poll_validators(ledger.clone(), gate.clone(), sockets));
-        }
+        tokio::spawn(poll_validators(ledger.clone(), gate.clone(), sockets));
         let frontend = Frontend::new(ledger.clone(), self.network.read_policy().into());
         let relay = RelayService::start(frontend.clone(), Arc::default());
         let routes = routes
@@ -270,14 +272,5 @@ impl<'a> Node<'a> {
         let access = Access { listing, public: self.config.public, limits: Limits::default() };
         let runtimes = Runtimes { clients, nodes, ..Runtimes::current() };
         async move { serve_on(listener, &key, routes, access, runtimes).await }
-    }
-}
-
-/// Runs the restore check with no validators, so that only the agent's own last header can fail it.
-async fn check_alone(gate: Arc<RestoreGate>) {
-    while gate.is_starting() {
-        let gate = gate.clone();
-        _ = tokio::task::spawn_blocking(move || gate.on_reports(&Default::default())).await;
-        sleep(RETRY).await;
     }
 }

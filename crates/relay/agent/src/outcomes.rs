@@ -3,6 +3,8 @@
 //! The host gives each outcome under the root that the destination reported. It counts only if that
 //! root is a prefix of this ledger's own lane, which is checked here. Each outcome is reported once:
 //! a refusal in the same step as its refund, and deliveries in the order of the lane, in bounded ranges.
+//! A send whose outcome is hidden ends as unknown once a later one has its outcome. A destination that
+//! applies a lane again after a recovery may refuse what it had delivered, which is a correction.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -36,8 +38,10 @@ impl Outcomes {
     ) -> Result<(), AgentError> {
         let (mut forged, mut page) = (BTreeSet::new(), None);
         for Settled { destination, sequences, head, refusal } in events {
-            let start = sequences.start.0.max(self.reported(*destination));
-            if start >= head.size || forged.contains(destination) {
+            let reported = self.reported(*destination);
+            let start = sequences.start.0.max(reported);
+            let reason = refusal.filter(|it| *it != MessageError::AppliedEarlier);
+            if (start >= head.size && reason.is_none()) || forged.contains(destination) {
                 continue;
             }
             // Section 7, "Outcomes": the destination applied exactly this ledger's messages. After one
@@ -48,19 +52,24 @@ impl Outcomes {
                 forged.insert(*destination);
                 continue;
             }
-            self.0.insert(*destination, head.size);
+            self.0.insert(*destination, reported.max(head.size));
             let destination = &register.ledgers()[destination.index()].name;
-            let mut before = head.size;
-            match refusal {
-                None => {}
-                // Only the destination knows what became of that message.
-                Some(MessageError::AppliedEarlier) => before -= 1,
-                Some(reason) => request.refused.push(api::Refused {
-                    destination: destination.clone(),
-                    sequence: before - 1,
-                    reason: snake_case(&format!("{reason:?}")),
-                    detail: reason.to_string(),
-                }),
+            let refused = reason.map(|reason| api::Refused {
+                destination: destination.clone(),
+                sequence: head.size - 1,
+                reason: snake_case(&format!("{reason:?}")),
+                detail: reason.to_string(),
+            });
+            if start >= head.size {
+                request.corrections.extend(refused);
+                continue;
+            }
+            request.refused.extend(refused);
+            // Only the destination knows what became of a message that it had applied earlier.
+            let before = head.size - u64::from(*refusal == Some(MessageError::AppliedEarlier));
+            for (start, before) in [(reported, start), (before, head.size)] {
+                let hidden = || api::Settled { destination: destination.clone(), start, before };
+                request.unknown.extend((start < before).then(hidden));
             }
             match request.settled.last_mut() {
                 Some(last) if (&last.destination, last.before) == (destination, start) => {
@@ -152,7 +161,8 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_false_root_or_an_earlier_application_leaves_a_send_without_an_outcome() {
+    async fn a_false_root_or_an_earlier_application_ends_a_send_as_unknown_and_a_late_refusal_corrects()
+     {
         let (source, destination) = (LedgerId(0), LedgerId(1));
         let (lane, register) = (Lane { source, destination }, Testnet::new(4, 2).genesis.register);
         let connector = Arc::new(api::socket::connect("unused"));
@@ -172,12 +182,16 @@ mod tests {
         let (mut outcomes, mut request) = (Outcomes::default(), CommitRequest::default());
         for events in [
             [event(0, 2, None), event(0, 3, Some(MessageError::OverCap))],
-            [event(2, 3, Some(MessageError::Declined)), forged],
+            [event(1, 2, Some(MessageError::Declined)), forged],
             [event(5, 7, Some(MessageError::AppliedEarlier)), event(7, 10, None)],
         ] {
             outcomes.report(&events, &register, &outboxes, &records, &mut request).await.unwrap();
         }
         assert!(request.settled.iter().map(|it| it.start..it.before).eq([0..3, 5..6, 7..10]));
         assert!(request.refused.iter().map(|it| (it.sequence, &*it.reason)).eq([(2, "over_cap")]));
+        assert!(request.unknown.iter().map(|it| it.start..it.before).eq([3..5, 6..7]));
+        assert!(
+            request.corrections.iter().map(|it| (it.sequence, &*it.reason)).eq([(1, "declined")])
+        );
     }
 }

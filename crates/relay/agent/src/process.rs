@@ -2,10 +2,6 @@
 //!
 //! A session takes the lease, replays the store, passes the restore check and makes steps. Any failed
 //! call ends it, with its listener and its threads, so there is one way to recover from everything.
-//!
-//! An agent starts a session only while no agent answers at the ledger's address in the network file.
-//! That rule serves availability. Safety rests on the connector, which commits each step once, or
-//! else on the record of the last signed header.
 
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
@@ -14,40 +10,37 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use tidewater_connector::api::{
-    self, Connector, ConnectorError, LoadRequest, OpenRequest, PollRequest,
+    Connector, ConnectorError, DescribeRequest, LoadRequest, PollRequest,
 };
-use tidewater_connector::pb::ConditionRequest;
-use tidewater_connector::pb::diagnostics_client::DiagnosticsClient;
-use tidewater_connector::{Source, connect_all};
 use tidewater_host::HostConfig;
 use tidewater_net::tonic::service::Routes;
 use tidewater_net::{listen, run_on};
 use tidewater_protocol::{CommitteeChange, Digest};
 use tidewater_server::{FinalChain, LiveState};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{sleep, timeout};
 
+use crate::config::last_signed_file;
+use crate::journal::{self, Journal, Tip, copy_from_store};
 use crate::last_signed::LastSigned;
 use crate::ledger::{Agent, AgentLedger};
-use crate::node::{Node, Threads, last_signed_file};
+use crate::node::{Node, Threads, new_lease};
+use crate::proof::{Doubt, Proof, Run, Store};
 use crate::records::{Log, Records, with_timeout};
-use crate::restore::RestoreGate;
+use crate::restore::{OwnRecord, RestoreGate};
 use crate::second_copy::WithSecondCopy;
 use crate::sequencer::Sequencer;
 use crate::slow_lanes::SlowLanes;
+use crate::standby::{RETRY, Standby};
 use crate::state::State;
 use crate::step_size::StepSize;
-use crate::{AgentError, Config, listener_lock};
+use crate::{AgentError, Config, alerts, listener_lock, refusal};
 
-/// The pause between two sessions, and between two questions to the active agent.
-const RETRY: Duration = Duration::from_millis(250);
 /// How long a new agent waits for a record before it takes the lease without having checked one.
 const OWNER_CHECK: Duration = Duration::from_secs(10);
 /// The pause between two checks of the lease for callers.
 const LEASE_CHECK: Duration = Duration::from_millis(5);
 /// The same for a connector that can show its last step only by returning that step's record.
 const RECORD_CHECK: Duration = Duration::from_millis(250);
-/// How often a fenced agent doubles its wait for the other.
-const MAX_DOUBLINGS: u32 = 8;
 
 /// Runs an agent for `connector`, until a failure that the operator must mend. All calls to the
 /// connector are made on the current runtime.
@@ -68,9 +61,18 @@ async fn run_with_current_keys(
         if config.needs_standby() { Arc::new(WithSecondCopy(connector)) } else { connector };
     let mut process = Process::new(config, connector).await?;
     let _metrics_thread = process.node.serve_metrics()?;
+    let agent = process.agent.clone();
+    tokio::select! {
+        failed = run_sessions(&mut process) => failed,
+        never = alerts::watch_journal(config, &agent) => match never {},
+    }
+}
+
+async fn run_sessions(process: &mut Process<'_>) -> Result<Infallible, AgentError> {
     let (mut was_fenced, mut last_error) = (false, String::new());
     loop {
-        process.stand_by(was_fenced).await;
+        let Process { node, last_signed, journal, lost_races, .. } = process;
+        Standby { node, last_signed, lost_races }.run(journal, was_fenced).await;
         process.node.check_keys()?;
         let threads = Threads::start()?;
         let Err(error) = process.session(&threads).await;
@@ -80,10 +82,12 @@ async fn run_with_current_keys(
         metrics.registry.set_problem(Some(error.to_string()));
         // The threads may be waiting for the connector, which needs this runtime.
         _ = tokio::task::spawn_blocking(move || drop(threads)).await;
+        process.agent.records.connector.release();
         was_fenced = match &error {
             AgentError::Connector(ConnectorError::Fenced(_)) => true,
             AgentError::Connector(ConnectorError::Unavailable(_) | ConnectorError::Held { .. })
             | AgentError::System(_)
+            | AgentError::JournalInUse(_)
             | AgentError::LastSignedDamaged(_)
             | AgentError::LastSignedFound => false,
             _ => return Err(error),
@@ -115,7 +119,7 @@ pub async fn check_upgrade(
         timeout(OWNER_CHECK, Process::new(config, connector)).await.map_err(unadmitted)??;
     let Agent { host_config, records, certificates, .. } = &*process.agent;
     State::check_owner(records).await?;
-    let last = with_timeout(records.connector.open(process.open_request(new_lease()))).await?;
+    let last = with_timeout(records.connector.open(process.node.open_request(new_lease()))).await?;
     let (state, _) = State::load(host_config.clone(), records, last, &mut &*certificates).await?;
     // Each earlier header is the parent of a stored step.
     let (header, signed) =
@@ -129,15 +133,12 @@ pub async fn check_upgrade(
     Ok(host_config.admission.0.iter().chain(own).map(|it| it.change.clone()).collect())
 }
 
-fn new_lease() -> u64 {
-    rand::random_range(1..1 << 63)
-}
-
 struct Process<'a> {
     config: &'a Config,
     node: Node<'a>,
     agent: Arc<Agent>,
     last_signed: LastSigned,
+    journal: Journal,
     /// The folder of `last_signed`, which two agents on one machine share.
     folder: PathBuf,
     step_size: StepSize,
@@ -166,6 +167,7 @@ impl<'a> Process<'a> {
         Ok(Self {
             config,
             agent: node.agent.clone(),
+            journal: Journal::new(journal::folder(config), node.agent.host_config.genesis_digest()),
             node,
             last_signed,
             folder,
@@ -177,80 +179,12 @@ impl<'a> Process<'a> {
         })
     }
 
-    fn open_request(&self, lease: u64) -> OpenRequest {
-        let ledger = &self.agent.host_config.genesis.register.ledgers()[self.config.ledger.index()];
-        OpenRequest { version: api::VERSION, lease, ledger: ledger.name.clone() }
-    }
-
-    fn takeover(&self) -> Duration {
-        Duration::from_millis(self.config.takeover_ms.unwrap_or(3000))
-    }
-
-    /// Waits until no other agent answers. Once one is known to exist, it is given `takeover_ms`.
-    ///
-    /// An agent is silent during its replay, so two could fence each other for ever. The loser of
-    /// each such race therefore waits longer, with exponential backoff and jitter.
-    async fn stand_by(&mut self, mut is_other_known: bool) {
-        let takeover = self.takeover();
-        let doublings = if is_other_known { self.lost_races.min(MAX_DOUBLINGS) } else { 0 };
-        let backoff = (takeover * ((1 << doublings) - 1)).mul_f64(rand::random_range(1.0..1.5));
-        let mut client = DiagnosticsClient::new(self.node.own_dialer().channel(&self.node.contact));
-        let active = connect_all(&self.node.network, &self.node.own_dialer(), 0)
-            .0
-            .remove(self.config.ledger.index());
-        let (mut deadline, mut has_logged) = (Instant::now() + takeover + backoff, false);
-        while Instant::now() < deadline && self.node.check_keys().is_ok() {
-            match timeout_at(deadline, client.condition(ConditionRequest {})).await {
-                Ok(Ok(reply))
-                    if reply.get_ref().unproven
-                        && has_header_or_word(&self.agent, &mut self.last_signed) =>
-                {
-                    // The other cannot sign. Once it is fenced, it frees the address and stands by.
-                    let fence = self.agent.records.connector.open(self.open_request(new_lease()));
-                    _ = with_timeout(fence).await;
-                    return sleep(2 * RETRY).await;
-                }
-                Ok(Ok(reply)) => {
-                    (is_other_known, deadline) = (true, Instant::now() + RETRY + takeover);
-                    if reply.get_ref().voting {
-                        self.last_signed.remove_if_empty();
-                        _ = timeout_at(deadline, self.follow(&*active)).await;
-                    }
-                    self.lost_races = 0;
-                }
-                _ if is_other_known => {}
-                _ => return,
-            }
-            if !std::mem::replace(&mut has_logged, true) {
-                self.agent.metrics.registry.set_problem(Some("this agent stands by".into()));
-                let HostConfig { genesis, ledger, .. } = &*self.agent.host_config;
-                if let Err(error) = self.last_signed.read(genesis, *ledger) {
-                    tracing::error!("this standby could not take over: {error}");
-                }
-                tracing::info!(
-                    "another agent is active at {}, so this one stands by",
-                    self.node.contact.address
-                );
-            }
-            sleep(RETRY).await;
-        }
-    }
-
-    /// Fills `last_signed` with the active agent's newest header, so that this one can take over unaided.
-    async fn follow(&mut self, active: &dyn Source) {
-        let Ok(shown) = active.newest().await else { return };
-        if let Err(error) = self.last_signed.follow(&shown, &self.agent.host_config.genesis) {
-            let problem = format!("this standby could not take over: {error}");
-            self.agent.metrics.registry.set_problem(Some(problem));
-        }
-    }
-
     async fn session(&mut self, threads: &Threads) -> Result<Infallible, AgentError> {
         // An agent that cannot listen must not take the lease from one that can.
         let address = self.config.listen;
         let listener = run_on(threads.handshakes.runtime(), async move { listen(address) }).await?;
         if listener.as_ref().is_err_and(|it| it.kind() == std::io::ErrorKind::AddrInUse) {
-            listener_lock::end_if_hung(&self.folder, address, self.takeover()).await?;
+            listener_lock::end_if_hung(&self.folder, address, self.node.takeover()).await?;
         }
         let listener = listener?;
         // Only a standby on this machine needs the lock, so the ledger goes on without it.
@@ -258,7 +192,8 @@ impl<'a> Process<'a> {
             .inspect_err(|error| tracing::debug!(%error, "cannot take the listener's lock"));
         let (agent, lease) = (self.agent.clone(), new_lease());
         let Agent { host_config, records, certificates, .. } = &*agent;
-        // Nor must one whose file is damaged.
+        // Nor must one whose file is damaged, or whose owner is replaying its journal.
+        let in_journal = self.journal.lock()?.tip();
         let is_missing = self.last_signed.read(&host_config.genesis, host_config.ledger)?.is_none();
         if is_missing && self.had_damaged_file {
             // The operator was told to remove it only if the store is current.
@@ -271,35 +206,65 @@ impl<'a> Process<'a> {
         {
             return Err(error);
         }
-        let last = with_timeout(records.connector.open(self.open_request(lease))).await?;
+        let last = with_timeout(records.connector.open(self.node.open_request(lease))).await?;
         let loaded = State::load(host_config.clone(), records, last, &mut &*certificates).await;
         // The records seem broken if another agent has taken the lease and changed them meanwhile.
         let poll = records.connector.poll(PollRequest { lease, is_restoring: false });
         with_timeout(poll).await?;
         let (state, headers) = loaded?;
         self.is_own_store = true;
+        let status = with_timeout(records.connector.describe(DescribeRequest {})).await?;
         let keep_bytes = self.node.keep_bytes()?;
+        self.journal.keep_bytes = self.config.single_copy.then_some(keep_bytes);
         agent.metrics.registry.set_problem(None);
 
         let ledger = AgentLedger::new(agent.clone(), &state.host, &state.stored.outboxes, headers);
         let last_signed = self.last_signed.read(ledger.genesis(), ledger.id())?;
         let is_new = is_missing && state.step() == 0;
-        let missing = self.last_signed.require_header_or_word().err().filter(|_| !is_new);
-        let gate = RestoreGate::new(ledger.clone(), last_signed, missing.is_none());
+        let store = Store { run: Run::of(&status.run), has_standby: self.config.needs_standby() };
+        let journal_step = in_journal.map(|it| it.step);
+        let proof =
+            if is_new { Proof::OwnFiles } else { self.last_signed.proof(journal_step, store) };
+        let gate = RestoreGate::new(
+            ledger.clone(),
+            OwnRecord { last_signed, journal: in_journal, proof },
+            self.config,
+        );
         let serving = self.node.serve(listener, &ledger, &gate, Routes::default(), threads);
         let sequence = async {
-            let found =
-                missing.map(|it| await_header_or_word(&agent, &mut self.last_signed, &gate, it));
+            let doubt = if let Proof::None(doubt) = proof { Some(doubt) } else { None };
+            let found = doubt.map(|it| {
+                await_proof(&agent, &mut self.last_signed, &gate, it, (journal_step, store))
+            });
+            let stored = state.step();
+            let explain_loss = async {
+                let lost = gate.wait_until_lost().await;
+                let problem = refusal::store_is_behind(self.config, &status, stored, lost.0);
+                tracing::error!("{problem}");
+                agent.metrics.registry.set_problem(Some(problem));
+                std::future::pending::<Infallible>().await
+            };
             let first = tokio::select! {
                 first = gate.wait() => first,
+                never = explain_loss => match never {},
                 Some(found) = OptionFuture::from(found) => return Err(found),
                 Err(error) = keep_lease(records, lease, &gate) => return Err(error.into()),
             };
             agent.metrics.registry.set_problem(None);
             if is_new {
-                // The first step is committed before its header is signed.
-                self.last_signed.give_word()?;
+                self.last_signed.note_first_step()?;
             }
+            // Another agent with the same files has gone on meanwhile.
+            if self.journal.lock()?.tip() != in_journal {
+                return Err(AgentError::LastSignedFound);
+            }
+            // A recovery's store may differ from what was signed, and so replaces no step before its own.
+            if stored > 0 && (first.is_empty() || journal_step < Some(stored)) {
+                let newest = Tip { step: stored, digest: state.host.header().digest() };
+                copy_from_store(&mut self.journal, records, newest, Some(state.result())).await?;
+            }
+            // The word stays until the step that records it.
+            let is_vouched = first.is_empty() && self.last_signed.has_word();
             let (config, default_ms) =
                 (self.config, self.node.network.file().parameters.checkpoint_ms);
             let checkpoint_ms = config.checkpoint_ms.unwrap_or(default_ms).get();
@@ -311,9 +276,11 @@ impl<'a> Process<'a> {
                 keep_bytes,
                 checkpoint_ms,
                 lease,
+                is_vouched,
                 ledger,
                 state,
                 last_signed,
+                journal: self.journal.lock()?,
                 timings,
                 step_size,
                 slow_lanes: &mut self.slow_lanes,
@@ -326,25 +293,23 @@ impl<'a> Process<'a> {
         tokio::select! {
             failed = sequence => failed,
             revised = self.node.watch_keys(&ledger, threads) => revised,
+            never = alerts::watch_store(&agent) => match never {},
             never = confirm_lease(&ledger, lease) => match never {},
             failed = run_on(threads.handshakes.runtime(), serving) => Ok(failed??),
         }
     }
 }
 
-/// Reads `last_signed` again, and returns whether it or the operator's word vouches for a store.
-fn has_header_or_word(agent: &Agent, last_signed: &mut LastSigned) -> bool {
-    let HostConfig { genesis, ledger, .. } = &*agent.host_config;
-    last_signed.read(genesis, *ledger).is_ok() && last_signed.require_header_or_word().is_ok()
-}
-
-/// Asks the operator for what is `missing`, and ends the session once that is there.
-async fn await_header_or_word(
+/// Asks the operator for the word, and ends the session once that or a current file is there.
+async fn await_proof(
     agent: &Agent,
     last_signed: &mut LastSigned,
     gate: &RestoreGate,
-    missing: AgentError,
+    doubt: Doubt,
+    (journal_step, store): (Option<u64>, Store),
 ) -> AgentError {
+    let HostConfig { genesis, ledger, .. } = &*agent.host_config;
+    let missing = last_signed.ask_for_word(doubt);
     let registry = agent.metrics.registry.clone();
     let ask = async {
         gate.wait_until_unproven().await;
@@ -353,7 +318,9 @@ async fn await_header_or_word(
         std::future::pending().await
     };
     let found = async {
-        while !has_header_or_word(agent, last_signed) {
+        while last_signed.read(genesis, *ledger).is_err()
+            || matches!(last_signed.proof(journal_step, store), Proof::None(_))
+        {
             sleep(RETRY).await;
         }
     };

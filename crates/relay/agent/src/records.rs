@@ -19,8 +19,8 @@ use tokio::runtime::Handle;
 
 use crate::AgentError;
 
-/// Up to version 2, a step's input had no seed, and up to version 3 no windows.
-const VERSION: u8 = 4;
+/// Up to version 2, a step's input had no seed, up to version 3 no windows, and up to version 4 no flags.
+const VERSION: u8 = 5;
 /// The version of a release whose steps had other effects on the connector.
 const EARLIER_VERSION: u8 = 1;
 const TAG_BYTES: usize = 32;
@@ -38,7 +38,7 @@ const BYTE_COST: Duration = Duration::from_nanos(8);
 /// One of the agent's logs.
 #[derive(Clone, Copy, Debug)]
 pub enum Log {
-    /// The input of each step since the snapshot, by step.
+    /// The input of each step since the snapshot before the last, by step.
     Steps,
     /// The one snapshot, at the step after which it was taken.
     Snapshots,

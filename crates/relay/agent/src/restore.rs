@@ -1,9 +1,9 @@
 //! The restore check at the start of each session, and the `Diagnostics` service that reports it.
 //!
 //! The agent commits and signs nothing until n - f validators confirm that the store has every header
-//! that they know, and the store also has the last header that this agent signed. If it lacks one,
-//! or nothing shows what the agent last signed, only a governance recovery that begins a later era
-//! lets the ledger go on.
+//! that they know, and the store also has the last step of this agent's journal. If it lacks one, the
+//! owner's [replay](crate::replay) brings it forward. If nothing shows what the agent last signed, the
+//! operator's word can stand in.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -21,8 +21,10 @@ use tidewater_server::{
 };
 use tokio::sync::watch;
 
-use crate::effects;
+use crate::journal::Tip;
 use crate::ledger::AgentLedger;
+use crate::proof::Proof;
+use crate::{Config, alerts, effects};
 
 #[derive(Default)]
 struct Findings {
@@ -31,6 +33,23 @@ struct Findings {
     first_step: Option<Vec<Submission>>,
     /// See [`Polls::may_testify`].
     may_testify: bool,
+    /// The height of a signed header that the store lacks.
+    lost: Option<Height>,
+    /// Whether too few validators have their logs for the operator's word to count.
+    word_is_barred: bool,
+}
+
+/// What an agent knows of its own signatures.
+pub struct OwnRecord {
+    pub last_signed: Option<VerifiedHeader>,
+    /// It is later than `last_signed` after a power cut, or if that file is lost.
+    pub journal: Option<Tip>,
+    pub proof: Proof,
+}
+
+impl OwnRecord {
+    /// A sealer's chain is its record.
+    pub const OF_SEALER: Self = Self { last_signed: None, journal: None, proof: Proof::OwnFiles };
 }
 
 impl Findings {
@@ -43,22 +62,19 @@ impl Findings {
 /// One session's restore check.
 pub struct RestoreGate {
     ledger: AgentLedger,
-    last_signed: Option<VerifiedHeader>,
-    /// Whether `last_signed` is the newest header, or the operator vouches for the store.
-    has_header_or_word: bool,
+    own: OwnRecord,
+    /// [`Config::skip_validator_checks`].
+    waives_silence: bool,
     findings: watch::Sender<Findings>,
     /// The digests of the headers that reports have named. A header that is not stored has none.
     digests: Mutex<HashMap<Height, Option<Digest>>>,
 }
 
 impl RestoreGate {
-    pub fn new(
-        ledger: AgentLedger,
-        last_signed: Option<VerifiedHeader>,
-        has_header_or_word: bool,
-    ) -> Arc<Self> {
+    pub fn new(ledger: AgentLedger, own: OwnRecord, config: &Config) -> Arc<Self> {
         let (findings, digests) = Default::default();
-        Arc::new(Self { ledger, last_signed, has_header_or_word, findings, digests })
+        let waives_silence = config.skip_validator_checks;
+        Arc::new(Self { ledger, own, waives_silence, findings, digests })
     }
 
     /// Waits until the ledger may sign, and returns the submissions that its first step must have.
@@ -70,7 +86,14 @@ impl RestoreGate {
 
     /// Waits until the check is complete, and only the operator's word or a recovery is missing.
     pub async fn wait_until_unproven(&self) {
-        _ = self.findings.subscribe().wait_for(Findings::is_unproven).await;
+        _ = self.findings.subscribe().wait_for(|it| it.is_unproven() && it.lost.is_none()).await;
+    }
+
+    /// Waits until the store is known to lack a signed header, and returns that header's height.
+    pub async fn wait_until_lost(&self) -> Height {
+        let mut findings = self.findings.subscribe();
+        let found = findings.wait_for(|it| it.lost.is_some()).await;
+        found.ok().and_then(|it| it.lost).expect("the sender lives as long as self")
     }
 
     /// The agent's signed statement that its store may have lost steps.
@@ -81,7 +104,7 @@ impl RestoreGate {
 
     /// Whether the store is known to lack a signed header.
     pub fn has_found_loss(&self) -> bool {
-        matches!(self.findings.borrow().check, RestoreCheck::Lacks(_))
+        self.findings.borrow().lost.is_some()
     }
 
     /// Whether the store's history includes a header.
@@ -116,6 +139,10 @@ impl PollListener for RestoreGate {
         self.findings.borrow().first_step.is_none()
     }
 
+    fn waives_silence(&self) -> bool {
+        self.waives_silence
+    }
+
     fn on_clock_offset(&self, offset_ms: i64) {
         let skew_ms = self.ledger.max_clock_skew_ms();
         let correction_ms = if offset_ms.unsigned_abs() > skew_ms { offset_ms } else { 0 };
@@ -138,7 +165,7 @@ impl PollListener for RestoreGate {
         // The agent's own report can prove a loss, but does not count towards the quorum.
         let own = Report {
             signed: None,
-            finality: self.last_signed.clone(),
+            finality: self.own.last_signed.clone(),
             retired: true,
             memory: Memory::FromDisk,
         };
@@ -158,29 +185,44 @@ impl PollListener for RestoreGate {
             Vec::from_iter(pool.recoveries().filter(|_| pool.consents_to(&check)).cloned())
         });
         let later = (!recoveries.is_empty()).then(|| self.era_after(&recoveries));
+        // A store in a later era than the agent's own files has abandoned their steps.
+        let is_own_era = self.own.last_signed.as_ref().is_none_or(|it| it.header().era >= era);
+        let in_journal = self.own.journal.filter(|_| is_own_era);
+        let in_journal =
+            in_journal.map(|it| HeaderId { era, height: Height(it.step), digest: it.digest });
+        let lacked = in_journal.filter(|it| !has(*it)).map(|it| it.height);
+        let word_is_barred = !polls.permit_word(era, has);
+        let is_whole = match self.own.proof {
+            // No word overrides a later header.
+            _ if lacked.is_some() => false,
+            Proof::OwnFiles => true,
+            Proof::Word => !word_is_barred,
+            Proof::None(_) => false,
+        };
         let first_step = match check {
-            RestoreCheck::Current if self.has_header_or_word => Some(Vec::new()),
+            RestoreCheck::Current if is_whole => Some(Vec::new()),
             // An order that is only scheduled would be signed in the old era.
             RestoreCheck::Current if later <= Some(era) => None,
             _ => later.is_some_and(|it| polls.permit_recovery(it, has)).then_some(recoveries),
         };
-        let may_testify = polls.may_testify(era, later, has);
+        let may_testify =
+            polls.may_testify(era, later, has) && (lacked.is_none() || later.is_some());
         if has_failed.get() || !self.is_starting() {
             return;
         }
         let lost = match &check {
-            RestoreCheck::Lacks(lost) if first_step.is_none() => Some(lost.id().height),
-            _ => None,
+            _ if first_step.is_some() => None,
+            RestoreCheck::Lacks(lost) => Some(lost.id().height).max(lacked),
+            _ => lacked,
         };
-        let was_lost = self.ledger.agent.metrics.blocks_lost.set(lost.is_some().into()) != 0;
-        if let Some(lost) = lost.filter(|_| !was_lost && !self.ledger.agent.is_sealer()) {
-            tracing::error!(
-                "the connector's store lacks the header that this ledger signed at height {lost}, so \
-                 the agent refuses to sign. Connect it to a store that has the newer data. If there is \
-                 none, the governors must order a recovery: see `tidewater recovery --help`"
-            );
-        }
-        self.findings.send_replace(Findings { check, first_step, may_testify });
+        self.ledger.agent.metrics.blocks_lost.set(lost.is_some().into());
+        self.findings.send_replace(Findings {
+            check,
+            first_step,
+            may_testify,
+            lost,
+            word_is_barred,
+        });
     }
 
     fn on_committee_changed(&self) {}
@@ -199,7 +241,8 @@ impl Diagnostics for RestoreGate {
             Some(RestoreCheck::AwaitsLedgers(silent)) => (None, silent.as_slice()),
             _ => Default::default(),
         };
-        Ok(Response::new(pb::ConditionReply {
+        let reply = pb::ConditionReply {
+            word_is_barred: findings.is_unproven() && findings.word_is_barred,
             awaits_validators: matches!(
                 check,
                 Some(RestoreCheck::Undecided | RestoreCheck::AwaitsLedgers(_))
@@ -212,7 +255,8 @@ impl Diagnostics for RestoreGate {
             loss_statement: findings.is_unproven().then(|| self.loss_statement().to_bytes()),
             voting: self.ledger.is_ready(),
             ..report_loss(&self.ledger, lost)
-        }))
+        };
+        Ok(Response::new(alerts::add_to(reply, &self.ledger.agent)))
     }
 
     async fn witness(

@@ -44,6 +44,10 @@ impl Connector for WithSecondCopy {
         self.0.show(step).await
     }
 
+    fn release(&self) {
+        self.0.release();
+    }
+
     async fn describe(&self, request: DescribeRequest) -> Result<StoreStatus, ConnectorError> {
         self.0.describe(request).await
     }

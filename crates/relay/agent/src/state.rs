@@ -10,9 +10,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use prost::Message;
 use tidewater_connector::api::{CommitRequest, StepResult};
-use tidewater_host::{BlockEvents, Host, HostConfig, HostSnapshot, StorageUsage, Verifier};
+use tidewater_host::{BlockEvents, Event, Host, HostConfig, HostSnapshot, StorageUsage, Verifier};
 use tidewater_protocol::{
-    Decode, DecodeError, Delivery, Digest, Encode, Header, MessageId, Reader, Submission,
+    Decode, DecodeError, Delivery, Digest, Encode, Header, MessageId, Reader, Submission, canonical,
 };
 
 use crate::asset_names::AssetNames;
@@ -51,7 +51,19 @@ pub struct StepInput {
     pub seed: Option<Digest>,
     /// Whether the last release with seeds and without windows made the step.
     pub predates_windows: bool,
+    /// The steps from before the journal have none, which means the same as the default.
+    pub flags: Option<StepFlags>,
 }
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StepFlags {
+    /// Whether an earlier step has had an event that no checkpoint covers yet.
+    pub owes_checkpoint: bool,
+    /// Whether the operator has vouched for the store before this step.
+    pub is_vouched: bool,
+}
+
+canonical!(struct StepFlags { owes_checkpoint, is_vouched });
 
 /// The byte that follows the seed of a step that has windows.
 const HAS_WINDOWS: u8 = 1;
@@ -62,6 +74,7 @@ impl Encode for StepInput {
         (&self.submissions, &self.takes).encode(out);
         self.seed.inspect(|seed| seed.encode(out));
         out.extend((!self.is_of_earlier_release()).then_some(HAS_WINDOWS));
+        self.flags.inspect(|flags| flags.encode(out));
     }
 }
 
@@ -72,6 +85,7 @@ impl Decode for StepInput {
             reader.read()?;
         let seed = (reader.remaining() > 0).then(|| reader.read()).transpose()?;
         let predates_windows = seed.is_some() && !reader.skip_prefix(&[HAS_WINDOWS]);
+        let flags = (reader.remaining() > 0).then(|| reader.read()).transpose()?;
         Ok(Self {
             parent,
             time_ms,
@@ -81,6 +95,7 @@ impl Decode for StepInput {
             takes,
             seed,
             predates_windows,
+            flags,
         })
     }
 }
@@ -180,6 +195,8 @@ pub struct State {
     result: Bytes,
     /// The number of steps since the snapshot, and the size of their records.
     since_snapshot: (u64, usize),
+    /// See [`StepFlags::owes_checkpoint`]. No snapshot needs it, since a session begins with a checkpoint.
+    owes_checkpoint: bool,
 }
 
 /// Everything that [`State::request`] and [`State::plan`] change.
@@ -234,6 +251,7 @@ impl State {
             doubted,
             result,
             since_snapshot,
+            owes_checkpoint: false,
         };
         let mut headers = VecDeque::from([state.host.header().clone()]);
         let (mut step, mut unexecuted) = (state.step() + 1, None);
@@ -318,6 +336,16 @@ impl State {
     /// The number of the last step.
     pub fn step(&self) -> u64 {
         self.host.header().height.0
+    }
+
+    /// The last step's encoded result.
+    pub fn result(&self) -> Bytes {
+        self.result.clone()
+    }
+
+    /// The flags of a next step that follows no word of the operator.
+    pub fn flags(&self) -> StepFlags {
+        StepFlags { owes_checkpoint: self.owes_checkpoint, is_vouched: false }
     }
 
     /// Whether the application has yet to be told something that the last step found out.
@@ -422,8 +450,9 @@ impl State {
                 (&self.returns, &self.stored.inbox, &self.asset_names),
             );
             request.records.push(records.encode(Log::Snapshots, step - 1, &snapshot));
-            request.deletions.extend([Log::Snapshots.before(step - 1), Log::Steps.before(step)]);
-            (self.since_snapshot, self.result) = Default::default();
+            // The steps since the previous snapshot stay, so that a standby has time to copy them.
+            let kept = step - std::mem::take(&mut self.since_snapshot).0;
+            request.deletions.extend([Log::Snapshots.before(step - 1), Log::Steps.before(kept)]);
         }
         let is_kept = input.has_certificate();
         request.records.extend(is_kept.then(|| records.encode(Log::Deliveries, step, input)));
@@ -496,10 +525,16 @@ impl State {
         }
         self.doubted = self.queues.send(&mut block, &register, &mut self.recall, &mut self.next);
         self.returns.extend(std::mem::take(&mut self.next.returned));
-        if input.is_first {
+        let flags = input.flags.unwrap_or_default();
+        if input.is_first || flags.owes_checkpoint {
             block.mark_dirty();
         }
+        if flags.is_vouched {
+            block.record_operators_word();
+        }
         let output = block.finish(digest, input.checkpoint_requested);
+        self.owes_checkpoint =
+            !output.header.is_checkpoint && output.events.iter().any(Event::needs_checkpoint);
 
         // A step of an earlier release used the register's names.
         if !input.is_of_earlier_release() {

@@ -18,7 +18,7 @@ use crate::memory_connector::Stage;
 use crate::network::{BINARY, Network, agent, metric_at, notice, transfer};
 
 /// Runs `faults` while both ledgers send transfers and notices, some of which fail, and then audits.
-fn under_load(network: &Network, faults: impl FnOnce()) {
+pub fn under_load(network: &Network, faults: impl FnOnce()) {
     struct Stop<'a>(&'a AtomicBool);
     impl Drop for Stop<'_> {
         fn drop(&mut self) {
@@ -51,7 +51,7 @@ fn under_load(network: &Network, faults: impl FnOnce()) {
 
 /// Waits until ledger 0 has learnt of more deliveries.
 #[track_caller]
-fn await_progress(network: &Network) {
+pub fn await_progress(network: &Network) {
     let before = network.store(0).count(Stage::Delivered);
     eventually(|| network.store(0).count(Stage::Delivered) > before);
 }

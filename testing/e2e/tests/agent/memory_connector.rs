@@ -16,6 +16,7 @@ pub enum Stage {
     Refused(String),
     Returned(String),
     InDoubt,
+    Unknown,
 }
 
 /// Everything that the connector stores. A clone is a backup.
@@ -38,6 +39,8 @@ pub struct Store {
     /// Every effect, and whether it was applied.
     pub effects: Vec<(Effect, bool)>,
     pub ledgers: Vec<LedgerInfo>,
+    /// The first step that was replayed since the gate was opened, or 0.
+    pub replayed_from: u64,
     /// The promises that the agent has broken.
     pub violations: Vec<String>,
 }
@@ -51,6 +54,42 @@ impl Store {
         self.made_ms.push(std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64);
         self.sends.push((Outgoing { id, ..send }, Stage::Waiting));
         id
+    }
+
+    /// Like [`send`](Self::send), but a repeated key pays nothing, and a shut gate takes no send.
+    #[allow(dead_code)]
+    pub fn pay(&mut self, key: &str, send: Outgoing) -> Option<u64> {
+        let earlier = self.sends.iter().find(|(it, _)| it.key == key).map(|(it, _)| it.id);
+        let key = key.to_owned().into();
+        (self.replayed_from == 0)
+            .then(|| earlier.unwrap_or_else(|| self.send(Outgoing { key, ..send })))
+    }
+
+    /// Takes the recorded sends of a replayed step. An id is an index, so one that was never taken
+    /// leaves a blank send, which counts as returned.
+    fn put_back(&mut self, request: &CommitRequest) -> Result<ReplayReply, ConnectorError> {
+        let (mut reply, blank) =
+            (ReplayReply::default(), (Outgoing::default(), Stage::Returned("".into())));
+        for recorded in &request.recorded_sends {
+            let (id, index) = (recorded.id, recorded.id as usize);
+            self.sends.resize(self.sends.len().max(index + 1), blank.clone());
+            self.made_ms.resize(self.sends.len(), 0);
+            let (found, stage) =
+                std::mem::replace(&mut self.sends[index], (recorded.clone(), Stage::Taken));
+            self.waiting.entry(found.destination.clone()).or_default().retain(|it| *it != id);
+            match stage {
+                Stage::Waiting if found == *recorded => continue,
+                Stage::Waiting if request.cancels_conflicts => {
+                    self.credit(&found.sender, amount(&found.amount));
+                    reply.cancelled.push(found);
+                }
+                _ if found == blank.0 => {}
+                _ => return Err(ConnectorError::Conflict(format!("another send has the id {id}"))),
+            }
+            self.credit(&recorded.sender, -amount(&recorded.amount));
+            reply.inserted.push(id);
+        }
+        Ok(reply)
     }
 
     /// Lets a send that is in doubt leave, as the ledger's owner does.
@@ -121,9 +160,18 @@ impl Store {
             let send = self.sends[*send as usize].0.clone();
             self.credit(&send.sender, amount(&send.amount));
         }
-        let mut result = StepResult { step: request.step, ..StepResult::default() };
+        let mut result = StepResult {
+            step: request.step,
+            sends: request.recorded_sends.clone(),
+            refusals: Vec::new(),
+        };
         for (index, effect) in (0..).zip(&request.effects) {
             let reason = match &effect.recipient {
+                _ if !request.run.is_empty() => request
+                    .recorded_refusals
+                    .iter()
+                    .find(|it| it.index == index)
+                    .map(|it| it.reason()),
                 to if to == "nobody" => Some(RefusalReason::UnknownRecipient),
                 to => self.closed.contains(to).then_some(RefusalReason::Declined),
             };
@@ -134,6 +182,17 @@ impl Store {
                 None => self.credit(&effect.recipient, amount(&effect.amount)),
             }
             self.effects.push((effect.clone(), reason.is_none()));
+        }
+        for Settled { destination, start, before } in &request.unknown {
+            let lane = self.numbered.entry(destination.clone()).or_default();
+            for send in Vec::from_iter(lane.range(start..before).map(|(_, send)| *send)) {
+                self.advance(send, Stage::Numbered, Stage::Unknown);
+            }
+        }
+        for Refused { destination, sequence, reason, .. } in &request.corrections {
+            if let Some(&send) = self.numbered.get(destination).and_then(|it| it.get(sequence)) {
+                self.sends[send as usize].1 = Stage::Refused(reason.clone());
+            }
         }
         for Refused { destination, sequence, reason, .. } in &request.refused {
             if let Some(&send) = self.numbered.get(destination).and_then(|it| it.get(sequence)) {
@@ -191,6 +250,8 @@ type Hook = dyn FnMut(&CommitRequest, Option<&mut StepResult>) -> Result<(), Con
 pub struct MemoryConnector {
     store: Mutex<Store>,
     hook: Mutex<Option<Box<Hook>>>,
+    /// The store's run. Without one, the connector lacks the optional calls.
+    pub run: Mutex<String>,
 }
 
 impl MemoryConnector {
@@ -233,6 +294,35 @@ impl Connector for MemoryConnector {
         let mut result = self.store().commit(&request)?;
         self.run_hook(&request, Some(&mut result))?;
         Ok(result)
+    }
+
+    async fn describe(&self, _: DescribeRequest) -> Result<StoreStatus, ConnectorError> {
+        let (run, replayed_from) = (self.run.lock().unwrap().clone(), self.store().replayed_from);
+        let can_replay = !run.is_empty();
+        Ok(StoreStatus { server: "memory".into(), run, can_replay, replayed_from, unposted: 0 })
+    }
+
+    async fn replay(&self, request: CommitRequest) -> Result<ReplayReply, ConnectorError> {
+        self.run_hook(&request, None)?;
+        assert_eq!(request.run, *self.run.lock().unwrap());
+        let (reply, mut result) = {
+            let mut store = self.store();
+            // A step that fails changes nothing.
+            let mut next = store.clone();
+            next.commit(&request)?;
+            let reply = next.put_back(&request)?;
+            next.replayed_from =
+                if next.replayed_from == 0 { request.step } else { next.replayed_from };
+            *store = next;
+            (reply, store.last.clone())
+        };
+        self.run_hook(&request, Some(&mut result))?;
+        Ok(reply)
+    }
+
+    async fn open_gate(&self, _: OpenGateRequest) -> Result<OpenGateReply, ConnectorError> {
+        self.store().replayed_from = 0;
+        Ok(OpenGateReply {})
     }
 
     async fn poll(&self, request: PollRequest) -> Result<PollReply, ConnectorError> {

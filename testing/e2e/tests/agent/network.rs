@@ -136,6 +136,14 @@ impl Network {
         self.supervisor.start(name, self.workspace.host().launch(name, Path::new(BINARY))).unwrap();
     }
 
+    /// Kills ledger 0's agent, and removes what it knows of its own signatures, as on a new machine.
+    pub fn lose_agents_disk(&self) {
+        self.supervisor.kill(agent(0));
+        let file = self.workspace.host().folder().join("ledger-0-0.last-signed");
+        std::fs::remove_dir_all(file.with_added_extension("journal")).unwrap();
+        std::fs::remove_file(file).unwrap();
+    }
+
     pub fn log(&self, name: NodeName) -> String {
         std::fs::read_to_string(self.workspace.host().log(name)).unwrap_or_default()
     }

@@ -27,8 +27,7 @@ pub fn await_refusal(network: &Network) {
 
 /// Starts the agent as on a new machine, so that only the validators know what it has signed.
 fn start_afresh(network: &Network) {
-    network.supervisor.kill(agent(0));
-    std::fs::remove_file(network.workspace.host().folder().join("ledger-0-0.last-signed")).unwrap();
+    network.lose_agents_disk();
     network.start_node(agent(0));
 }
 

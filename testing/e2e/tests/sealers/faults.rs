@@ -87,6 +87,12 @@ fn one_lying_sealer_stops_no_lane_and_changes_no_limit_even_with_the_owner() {
 
     network.wipe(0);
     let _liar = TestSealer::start(network, 0, Fault::ChangesTimes);
+    let contact = network.dir.network().replica_contacts(CHAIN).remove(0);
+    let peer = network.workspace.path(".tidewater/hosts/local/keys/ledger-0-1.identity.key");
+    let dialer = Dialer::new(&keyfile::read_signing_key(&peer).unwrap());
+    let request = SealRequest { height: 1, archived_for: None };
+    let seal = async || SealingClient::new(dialer.channel(&contact)).seal(request).await;
+    eventually(|| network.runtime.block_on(seal()).is_ok());
     network.pay_both_ways();
     assert_eq!(network.workspace.run("evm actions 0")["actions"], json!([]));
     assert_eq!((network.lane().is_stopped, network.lane().nonce), (false, 0));

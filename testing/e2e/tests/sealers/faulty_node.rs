@@ -128,11 +128,18 @@ impl TestSealer {
     /// Takes the place of a sealer that has been stopped.
     pub fn start(network: &Network, index: u16, fault: Fault) -> Self {
         let (mut config, node) = (network.config(index), network.node());
-        config.node.skip_validator_checks = fault == Fault::ChangesTimes;
+        // A liar would fail its own restore check, so its calls go to a proxy that never answers.
+        let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        if fault == Fault::ChangesTimes {
+            let address = silent.local_addr().unwrap().to_string();
+            config.node.proxy = Some(tidewater_net::Proxy { address, only: Vec::new() });
+            config.node.skip_validator_checks = true;
+        }
         std::fs::create_dir_all(&config.data).unwrap();
         let faults = Arc::new(Faults { current: fault.into(), answers: 0.into() });
         let (shared, (stop, stopped)) = (faults.clone(), oneshot::channel());
         let seal = async move || {
+            let _silent = silent;
             let key = AccountKey::read(&config.evm.account_key).unwrap();
             let chain = RpcChain::new(node.clone(), Some(key)).unwrap();
             let (chain, store) =

@@ -2,7 +2,8 @@
 //! says is verified, or agreed by f + 1 replicas, and what it denies comes from a [`CurrentState`].
 //! Nothing is assumed about a ledger that does not answer.
 
-pub mod aggregate_proof;
+pub mod agent_alerts;
+mod aggregate_proof;
 pub mod cache;
 mod clock;
 mod closure;

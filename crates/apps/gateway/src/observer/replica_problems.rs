@@ -15,6 +15,7 @@ use tidewater_protocol::{
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
+use super::agent_alerts::AgentAlerts;
 use crate::Observer;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
@@ -68,6 +69,9 @@ pub struct ReplicaCondition {
     /// How many views have ended without a block since the replica started, not counting skipped
     /// views.
     pub failed_views: u64,
+    /// What an agent reports of its journal and its store.
+    #[serde(skip)]
+    pub agent_alerts: AgentAlerts,
     /// Whether only another ledger's certificate shows the lost height, and no signed header.
     pub lost_by_certificate: bool,
     /// The proof of the lost height, which has been verified.
@@ -211,7 +215,13 @@ impl ReplicaDiagnostics {
         name: &str,
         reply: pb::ConditionReply,
     ) -> Option<ReplicaCondition> {
+        let agent_alerts = AgentAlerts::of(&reply);
         let pb::ConditionReply {
+            journal_reach_s: _,
+            journal_full_in_s: _,
+            journal_has_gap: _,
+            unposted: _,
+            gate_is_shut: _,
             lost,
             awaits_validators,
             awaits_operator,
@@ -240,6 +250,7 @@ impl ReplicaDiagnostics {
         } = reply;
         let lost = lost.and_then(|it| self.verify_loss(ledger, it, lost_committee));
         let has_problem = lost.is_some()
+            || agent_alerts != AgentAlerts::default()
             || awaits_validators
             || awaits_operator
             || lacks_voted_block
@@ -265,6 +276,7 @@ impl ReplicaDiagnostics {
                 .map(|it| it.0)
                 .filter(|it| awaits_ledgers.contains(&(*it).into()))
                 .collect(),
+            agent_alerts,
             lost_by_certificate: matches!(lost, Some(LossProof::Certificate(_))),
             clock_error_ms,
             repairing,

@@ -23,8 +23,9 @@ use super::poster::{Checked, Poster};
 use super::sealing::Sealing;
 use super::store::Store;
 use crate::Config;
-use crate::node::{Node, Threads, last_signed_file};
-use crate::restore::RestoreGate;
+use crate::config::last_signed_file;
+use crate::node::{Node, Threads};
+use crate::restore::{OwnRecord, RestoreGate};
 
 /// The pause between two questions for a new block, and after a failed one.
 const POLL: Duration = Duration::from_millis(50);
@@ -95,7 +96,7 @@ async fn seal(
     let (address, handshakes) = (config.listen, threads.handshakes.runtime());
     let listener = run_on(handshakes, async move { listen(address) }).await??;
     // The chain decides each of a sealer's headers, so it needs no word for its store.
-    let gate = RestoreGate::new(ledger.clone(), None, true);
+    let gate = RestoreGate::new(ledger.clone(), OwnRecord::OF_SEALER, config);
     let routes = Routes::new(SealingServer::from_arc(sealing.clone()));
     let serving = node.serve(listener, &ledger, &gate, routes, threads);
     let follow = async {

@@ -55,6 +55,9 @@ pub trait Connector: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Says that the agent holds no lease any more, so later calls may reach any server of the store.
+    fn release(&self) {}
+
     /// Describes the store. It may be called while any other call is running.
     async fn describe(&self, _: DescribeRequest) -> Result<StoreStatus, ConnectorError> {
         Ok(StoreStatus::default())

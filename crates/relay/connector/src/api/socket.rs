@@ -104,9 +104,9 @@ impl Service<http::Request<Body>> for Channel {
 struct Server(Arc<dyn Connector>);
 
 /// Implements each call for the client, and for the server. A call may give a status code a meaning of
-/// its own.
+/// its own. The server shows a step as soon as it is committed, since a socket has no call for that.
 macro_rules! calls {
-    ($($name:ident($request:ty) -> $reply:ty $(, $code:path => $meaning:expr)?;)+) => {
+    ($($name:ident($request:ty $(, shows $step:ident)?) -> $reply:ty $(, $code:path => $meaning:expr)?;)+) => {
         #[async_trait]
         impl Connector for ConnectorClient<Channel> {$(
             async fn $name(&self, request: $request) -> Result<$reply, ConnectorError> {
@@ -121,7 +121,10 @@ macro_rules! calls {
         #[async_trait]
         impl connector_server::Connector for Server {$(
             async fn $name(&self, request: Request<$request>) -> Result<Response<$reply>, Status> {
-                Ok(Response::new(self.0.$name(request.into_inner()).await?))
+                $(let $step = request.get_ref().$step;)?
+                let reply = self.0.$name(request.into_inner()).await?;
+                $(self.0.show($step).await?;)?
+                Ok(Response::new(reply))
             }
         )+}
     };
@@ -129,11 +132,11 @@ macro_rules! calls {
 
 calls! {
     open(OpenRequest) -> StepResult;
-    commit(CommitRequest) -> StepResult;
+    commit(CommitRequest, shows step) -> StepResult;
     poll(PollRequest) -> PollReply;
     load(LoadRequest) -> LoadReply;
     describe(DescribeRequest) -> StoreStatus, Code::Unimplemented => undescribed;
-    replay(CommitRequest) -> ReplayReply, Code::AlreadyExists => conflict;
+    replay(CommitRequest, shows step) -> ReplayReply, Code::AlreadyExists => conflict;
     open_gate(OpenGateRequest) -> OpenGateReply;
 }
 

@@ -1,6 +1,7 @@
 //! The [`Verdict`] on a network's health. `tidewater health`, the HTTP API and the explorer all show
 //! this one, so none of them can look healthier than another. No I/O.
 
+mod agents;
 mod committee;
 mod lanes;
 mod ledgers;
@@ -59,6 +60,7 @@ impl Verdict {
             Severity::Warning.of(ledgers::recoveries(health, names)),
             Severity::Failure.of(lanes::stops(health, names)),
             Severity::Failure.of(ledgers::overloads(health, names)),
+            Severity::Warning.of(agents::alerts(health, names)),
             Severity::Warning.of(replicas::conditions(health, names)),
             Severity::Warning.of(ledgers::absent_nodes(health, names)),
         ]

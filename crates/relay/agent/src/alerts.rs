@@ -1,0 +1,71 @@
+//! Watches the journal and the store for what their owner must act on, for the metrics and `health`.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tidewater_connector::api::DescribeRequest;
+use tidewater_connector::pb;
+
+use crate::Config;
+use crate::journal::{self, Catalog, JournalSummary};
+use crate::ledger::Agent;
+use crate::records::with_timeout;
+
+/// The least time between two looks.
+const INTERVAL: Duration = Duration::from_secs(2);
+/// The rest after a look is this many times as long, since a journal may have very many segments.
+const REST_FACTOR: u32 = 20;
+
+/// Keeps the journal's gauges current, whether or not the agent is active.
+pub async fn watch_journal(config: &Config, agent: &Agent) -> Infallible {
+    let (folder, keep_bytes) = (Arc::new(journal::folder(config)), journal::least_bound(config));
+    let (gauges, mut gaps) = (&agent.metrics.alerts, Vec::new());
+    loop {
+        let (folder, began) = (folder.clone(), Instant::now());
+        let measure =
+            move || JournalSummary::measure(&folder, &Catalog::read_heads(&folder)?, keep_bytes);
+        // The session reports a journal that cannot be read.
+        if let Ok(Ok(summary)) = tokio::task::spawn_blocking(measure).await {
+            gauges.journal_bytes.set(summary.bytes as i64);
+            gauges.journal_reach_s.set((summary.reach_ms / 1000) as i64);
+            gauges.journal_gaps.set(summary.gaps.len() as i64);
+            gauges.journal_full_in_s.set(summary.full_in_s.map_or(-1, |it| it.min(1 << 62) as i64));
+            for gap in summary.gaps.iter().filter(|it| !gaps.contains(*it)) {
+                tracing::warn!(
+                    "the journal lacks steps {} to {}, so it cannot bring forward an older backup \
+                     alone. Take a new backup",
+                    gap.start,
+                    gap.end - 1
+                );
+            }
+            gaps = summary.gaps;
+        }
+        tokio::time::sleep(INTERVAL.max(began.elapsed().min(INTERVAL) * REST_FACTOR)).await;
+    }
+}
+
+/// Keeps the store's gauges current during a session.
+pub async fn watch_store(agent: &Agent) -> Infallible {
+    loop {
+        if let Ok(status) = with_timeout(agent.records.connector.describe(DescribeRequest {})).await
+        {
+            agent.metrics.alerts.unposted.set(status.unposted as i64);
+            agent.metrics.alerts.gate_shut.set((status.replayed_from > 0).into());
+        }
+        tokio::time::sleep(INTERVAL).await;
+    }
+}
+
+/// Adds the gauges' values to an agent's `condition`.
+pub fn add_to(condition: pb::ConditionReply, agent: &Agent) -> pb::ConditionReply {
+    let gauges = &agent.metrics.alerts;
+    pb::ConditionReply {
+        journal_reach_s: gauges.journal_reach_s.get() as u64,
+        journal_full_in_s: gauges.journal_full_in_s.get().try_into().ok(),
+        journal_has_gap: gauges.journal_gaps.get() > 0,
+        unposted: gauges.unposted.get() as u64,
+        gate_is_shut: gauges.gate_shut.get() > 0,
+        ..condition
+    }
+}

@@ -1,0 +1,175 @@
+//! Appending to a journal.
+//!
+//! No byte is ever changed. After a torn write or damage, a gap or a recovery, the next step begins a
+//! new segment. A lock on the folder excludes a second writer, and the owner's replay.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use tidewater_net::durable_file;
+use tidewater_protocol::Digest;
+
+use super::catalog::{Catalog, segment_path};
+use super::segment::{Encoder, Entry, Head};
+use crate::AgentError;
+
+/// A segment takes no further step once it has this many bytes.
+const SEGMENT_BYTES: u64 = 16 << 20;
+
+/// A journal's newest step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Tip {
+    pub step: u64,
+    /// The digest of its header.
+    pub digest: Digest,
+}
+
+/// An agent's journal. It remembers where it ends, so that taking the lock again is cheap.
+pub struct Journal {
+    folder: PathBuf,
+    ledger: Digest,
+    pub(super) segment_bytes: u64,
+    /// How many bytes of the newest steps to keep. Without it, only the owner prunes.
+    pub keep_bytes: Option<u64>,
+    next_number: u64,
+    newest: Option<Newest>,
+}
+
+/// The segment with the newest step.
+struct Newest {
+    number: u64,
+    file: File,
+    bytes: u64,
+    tip: Tip,
+    encoder: Encoder,
+    /// Whether it is the last file, and ends with an intact step.
+    is_open: bool,
+}
+
+/// A journal whose lock is held.
+pub struct Writer<'a> {
+    journal: &'a mut Journal,
+    _lock: File,
+}
+
+/// Takes the lock of the journal in `folder` until the result is dropped, or fails at once.
+pub fn lock(folder: &Path) -> Result<File, AgentError> {
+    if !folder.exists() {
+        durable_file::create_private_folder(folder).map_err(AgentError::file(folder))?;
+    }
+    let file = File::create(folder.join("lock")).map_err(AgentError::file(folder))?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => Err(AgentError::JournalInUse(folder.into())),
+        Err(TryLockError::Error(error)) => Err(AgentError::File(folder.into(), error)),
+    }
+}
+
+impl Journal {
+    /// The journal in `folder` of the ledger whose genesis has this digest.
+    pub fn new(folder: PathBuf, ledger: Digest) -> Self {
+        let segment_bytes = SEGMENT_BYTES;
+        Self { folder, ledger, segment_bytes, keep_bytes: None, next_number: 0, newest: None }
+    }
+
+    /// Takes the lock, and finds the journal's end.
+    pub fn lock(&mut self) -> Result<Writer<'_>, AgentError> {
+        let lock = lock(&self.folder)?;
+        let size =
+            |number| fs::metadata(segment_path(&self.folder, number)).map(|it| it.len()).ok();
+        let is_unchanged = self.newest.as_ref().is_some_and(|it| size(it.number) == Some(it.bytes))
+            && size(self.next_number).is_none();
+        if !is_unchanged {
+            self.find_end()?;
+        }
+        Ok(Writer { journal: self, _lock: lock })
+    }
+
+    fn find_end(&mut self) -> Result<(), AgentError> {
+        let catalog = Catalog::read_heads(&self.folder)?;
+        catalog.require_ledger(self.ledger)?;
+        (self.next_number, self.newest) = (catalog.next_number, None);
+        for segment in catalog.segments.into_iter().rev() {
+            let mut frames = segment.frames()?;
+            let Some(((digest, _), step)) = frames.by_ref().zip(segment.head.first..).last() else {
+                continue;
+            };
+            // A process that was killed may have left its last step readable, and not yet durable.
+            let reopen = || {
+                let file = File::options().append(true).open(&segment.path)?;
+                file.sync_data().and_then(|()| durable_file::sync_name(&segment.path))?;
+                Ok(file)
+            };
+            self.newest = Some(Newest {
+                number: segment.number,
+                file: reopen().map_err(AgentError::file(&segment.path))?,
+                bytes: segment.bytes,
+                tip: Tip { step, digest },
+                encoder: Encoder::default(),
+                is_open: frames.is_whole() && segment.number + 1 == self.next_number,
+            });
+            break;
+        }
+        Ok(())
+    }
+
+    fn write(&mut self, entry: &Entry) -> io::Result<()> {
+        let parent = Tip { step: entry.step - 1, digest: entry.input.parent };
+        let tip = Tip { step: entry.step, digest: entry.digest };
+        if let Some(newest) = &mut self.newest
+            && newest.is_open
+            && newest.tip == parent
+            && newest.bytes < self.segment_bytes
+        {
+            let frame = newest.encoder.frame(entry);
+            (newest.bytes, newest.tip) = (newest.bytes + frame.len() as u64, tip);
+            return newest.file.write_all(&frame);
+        }
+        // The new head says where the previous segment ends, which must be true after a power cut.
+        self.sync()?;
+        let previous = self.newest.as_ref().map(|it| (it.number, it.tip.step + 1));
+        let head =
+            Head { ledger: self.ledger, first: entry.step, time_ms: entry.input.time_ms, previous };
+        let (number, mut encoder) = (self.next_number, Encoder::default());
+        let (path, start) =
+            (segment_path(&self.folder, number), [head.to_start(), encoder.frame(entry)].concat());
+        let mut file = File::options().append(true).create_new(true).mode(0o600).open(&path)?;
+        file.write_all(&start)?;
+        durable_file::sync_name(&path)?;
+        let bytes = start.len() as u64;
+        self.newest = Some(Newest { number, file, bytes, tip, encoder, is_open: true });
+        self.next_number += 1;
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.newest.as_ref().map_or(Ok(()), |it| it.file.sync_data())
+    }
+}
+
+impl Writer<'_> {
+    pub fn tip(&self) -> Option<Tip> {
+        self.journal.newest.as_ref().map(|it| it.tip)
+    }
+
+    /// Appends steps, and returns once they are durable.
+    pub fn append(&mut self, entries: &[Entry]) -> Result<(), AgentError> {
+        let (number, journal) = (self.journal.next_number, &mut *self.journal);
+        let written = entries.iter().try_for_each(|it| journal.write(it));
+        if let Err(error) = written.and_then(|()| journal.sync()) {
+            journal.newest = None;
+            return Err(AgentError::File(journal.folder.clone(), error));
+        }
+        let Some(keep_bytes) = journal.keep_bytes.filter(|_| journal.next_number > number) else {
+            return Ok(());
+        };
+        let mut catalog = Catalog::read_heads(&journal.folder)?;
+        let mut left = catalog.bytes();
+        catalog.prune(|oldest| {
+            left -= oldest.bytes;
+            left >= keep_bytes
+        })
+    }
+}
