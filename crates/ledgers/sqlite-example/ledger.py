@@ -6,9 +6,13 @@ ledger's application. Both keep everything in one database, in the folder TIDEWA
 
 import os
 import re
+import secrets
+import socket
 import sqlite3
 import sys
+import time
 from collections import Counter
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from functools import partial
@@ -33,8 +37,17 @@ CREATE TABLE IF NOT EXISTS agent (id INTEGER PRIMARY KEY, lease INTEGER, last_re
 CREATE TABLE IF NOT EXISTS restoring (id INTEGER PRIMARY KEY);
 CREATE TABLE IF NOT EXISTS lost (
     destination TEXT, sequence INTEGER, sender BLOB, asset TEXT, amount TEXT, may_be_in_doubt INTEGER);
+CREATE TABLE IF NOT EXISTS keys (sender BLOB, key BLOB, send INTEGER UNIQUE, PRIMARY KEY (sender, key));
+CREATE TABLE IF NOT EXISTS gate (id INTEGER PRIMARY KEY, run TEXT, checked_run TEXT, replayed_from INTEGER);
+CREATE TABLE IF NOT EXISTS unposted (effect BLOB);
 INSERT OR IGNORE INTO agent VALUES (1, 0, x'');
+INSERT OR IGNORE INTO gate VALUES (1, '', '', 0);
 """
+
+# The fields of an `Outgoing`. The last is the one that `max_bytes` counts.
+OUTGOING = ["id", "key", "destination", "sender", "recipient", "asset", "amount", "data"]
+SELECT_SENDS = """SELECT id, coalesce(key, x''), destination, sends.sender, recipient, asset, amount, data
+    FROM sends LEFT JOIN keys ON send = id"""
 
 # Joins a lost payment to each send that it may be. Such a send has its debit already.
 MAY_BE_THE_SAME = """lost.may_be_in_doubt AND (lost.destination, lost.sender, lost.asset, ltrim(lost.amount, '0'))
@@ -85,25 +98,45 @@ def address(text):
     return bytes.fromhex(text[2:]) if re.fullmatch("0x([0-9a-fA-F]{2})*", text) else text.encode()
 
 
-def send(sender, destination, recipient, asset, amount, data=""):
-    """Debits the sender and stores a waiting send in one transaction. A notice has no asset or amount."""
-    fields = [sender, destination, recipient, asset, amount]
+def send(sender, destination, recipient, asset, amount, data="", key=""):
+    """Debits the sender and stores a waiting send in one transaction. A notice has no asset or amount.
+
+    A repeat of the sender's `key` returns the first send's id, and debits nothing."""
+    fields = [sender, destination, recipient, asset, amount, key]
     if len(data.encode()) > 2**20 or any(len(field.encode()) > 255 for field in fields):
         sys.exit("The send is too large.")
     if (asset or amount) and not (asset and amount.isascii() and amount.isdigit()):
         sys.exit("A transfer needs an asset, and an amount in minor units.")
     sender = sender.encode()
     with transaction() as db:
+        if db.execute("SELECT 1 FROM gate WHERE run IS NOT checked_run OR replayed_from > 0").fetchone():
+            sys.exit("The ledger takes no send until its agent has checked it, and its gate is open after a replay.")
+        if repeated := db.execute("SELECT send FROM keys WHERE sender = ? AND key = ?", [sender, key.encode()]).fetchone():
+            return repeated[0]
         if db.execute("SELECT 1 FROM restoring").fetchone():
             sys.exit("The ledger was restored, and takes no send until its lost payments are debited.")
         if db.execute("SELECT 1 FROM lost WHERE sender = ?", [sender]).fetchone():
             sys.exit("The sender has a send in doubt that may be a lost payment. Resolve that first.")
         if not has_account(db, sender) or get_balance(db, sender, asset) < int(amount or 0):
             sys.exit("The sender has no account, or too small a balance.")
-        if asset:
-            add_to_balance(db, sender, asset, -int(amount))
-        insert = "INSERT INTO sends (destination, sender, recipient, asset, amount, data) VALUES (?, ?, ?, ?, ?, ?)"
-        return db.execute(insert, [destination, sender, address(recipient), asset, amount, data.encode()]).lastrowid
+        new = pb.Outgoing(destination=destination, sender=sender, recipient=address(recipient), asset=asset)
+        new.amount, new.data, new.key = amount, data.encode(), key.encode()
+        return insert_send(db, new, "waiting")
+
+
+def insert_send(db: sqlite3.Connection, new: pb.Outgoing, state: str) -> int | None:
+    """Stores a send with its key, and debits its sender. One without an id gets the next."""
+    if new.asset:
+        add_to_balance(db, new.sender, new.asset, -int(new.amount))
+    row = [new.id or None, new.destination, new.sender, new.recipient, new.asset, new.amount, new.data, state]
+    send_id = db.execute("INSERT INTO sends VALUES (?, ?, ?, ?, ?, ?, ?, ?, NULL)", row).lastrowid
+    if new.key:
+        db.execute("INSERT INTO keys VALUES (?, ?, ?)", [new.sender, new.key, send_id])
+    return send_id
+
+
+def outgoing(row: tuple[int | str | bytes, ...]) -> pb.Outgoing:
+    return pb.Outgoing(**dict(zip(OUTGOING, row, strict=True)))
 
 
 def show_send(column, send_id):
@@ -172,16 +205,100 @@ def set_restoring(db: sqlite3.Connection, is_restoring: bool) -> None:
     db.execute("INSERT OR IGNORE INTO restoring VALUES (1)" if is_restoring else "DELETE FROM restoring")
 
 
-def skip_lost_ids(db: sqlite3.Connection, era: int) -> None:
-    """Numbers new sends above any that a history from before this era's restore has used."""
-    query = "SELECT 1 FROM sqlite_sequence WHERE name = 'sends' AND seq >= ?"
-    if era and not db.execute(query, [first := era * 10**12]).fetchone():
+def skip_ids(db: sqlite3.Connection, last: int) -> None:
+    """Numbers new sends above `last`."""
+    if last and not db.execute("SELECT 1 FROM sqlite_sequence WHERE name = 'sends' AND seq >= ?", [last]).fetchone():
         db.execute("DELETE FROM sqlite_sequence WHERE name = 'sends'")
-        db.execute("INSERT INTO sqlite_sequence VALUES ('sends', ?)", [first])
+        db.execute("INSERT INTO sqlite_sequence VALUES ('sends', ?)", [last])
+
+
+def apply_effects(db: sqlite3.Connection, effects: Iterable[pb.Effect]) -> list[int]:
+    """Applies each effect whose recipient has an account, and returns the indexes of the others."""
+    effects = list(effects)
+    known = {name for name in {it.recipient for it in effects} if has_account(db, name)}
+    totals: Counter[tuple[bytes, str]] = Counter()
+    for effect in (it for it in effects if it.recipient in known):
+        if effect.kind == pb.EFFECT_KIND_NOTICE:
+            notice = [effect.recipient, effect.source, effect.sender, effect.data]
+            db.execute("INSERT INTO notices VALUES (?, ?, ?, ?)", notice)
+        else:  # A transfer, a refund and a pay-out are all credits.
+            totals[effect.recipient, effect.asset] += int(effect.amount)
+    for (account, asset), total in totals.items():  # A busy account is written once in a step.
+        add_to_balance(db, account, asset, total)
+    return [index for index, effect in enumerate(effects) if effect.recipient not in known]
+
+
+def post(db: sqlite3.Connection, effects: list[pb.Effect]) -> None:
+    """Applies effects that have been signed for. Those that the books refuse are kept as unposted."""
+    for index in apply_effects(db, effects):
+        db.execute("INSERT INTO unposted VALUES (?)", [effects[index].SerializeToString()])
+
+
+def begin_step(db: sqlite3.Connection, request: pb.CommitRequest, context: grpc.ServicerContext) -> None:
+    """Checks a step, and handles the fields that `Commit` and `Replay` treat alike."""
+    check_lease(db, request.lease, context)
+    if request.step != last_result(db).step + 1:
+        context.abort(grpc.StatusCode.ABORTED, "this is not the next step")
+    # This ledger ignores `ledgers`, `assets` and `releases`, so it keeps every proof.
+    for record in request.records:
+        db.execute("REPLACE INTO records VALUES (?, ?, ?)", [record.log, record.position, record.data])
+    for prefix in request.deletions:
+        db.execute("DELETE FROM records WHERE log = ? AND position < ?", [prefix.log, prefix.before])
+    for item in request.numbered:
+        db.execute("UPDATE sends SET state = 'numbered', sequence = ? WHERE id = ?", [item.sequence, item.send])
+    for item in request.returned:
+        return_send(db, item.send)
+    # Outcomes move no value: a refused transfer's amount comes back in a refund effect.
+    sql = "UPDATE sends SET state = ? WHERE state = ? AND destination = ? AND sequence BETWEEN ? AND ?"
+    for item in request.unknown:
+        db.execute(sql, ["unknown", "numbered", item.destination, item.start, item.before - 1])
+    for item in request.refused:
+        db.execute(sql, ["refused", "numbered", item.destination, item.sequence, item.sequence])
+    for item in request.settled:
+        db.execute(sql, ["delivered", "numbered", item.destination, item.start, item.before - 1])
+    for item in request.corrections:
+        for state in ("numbered", "delivered", "unknown"):
+            db.execute(sql, ["refused", state, item.destination, item.sequence, item.sequence])
+    # These two follow a recovery that has abandoned steps.
+    for item in request.recalled:
+        state = "delivered" if item.is_delivered else "in_doubt"
+        db.execute("UPDATE sends SET state = ? WHERE id = ?", [state, item.send])
+    for item in request.lost:
+        payment = [item.destination, item.sequence, item.sender, item.asset, item.amount, item.may_be_in_doubt]
+        db.execute("INSERT INTO lost VALUES (?, ?, ?, ?, ?, ?)", payment)
+    debit_lost_payments(db)
+    skip_ids(db, request.numbered_era * 10**12)
+    set_restoring(db, request.is_restoring)
+
+
+def put_back(db: sqlite3.Connection, request: pb.CommitRequest, context: grpc.ServicerContext) -> pb.ReplayReply:
+    """Marks each recorded send as taken, or else inserts and debits it. That can leave a balance below zero."""
+    reply = pb.ReplayReply()
+    for recorded in request.recorded_sends:
+        query = SELECT_SENDS + " WHERE id IN (?, (SELECT send FROM keys WHERE sender = ? AND key = ?))"
+        found = [outgoing(row) for row in db.execute(query, [recorded.id, recorded.sender, recorded.key])]
+        take = "UPDATE sends SET state = 'taken' WHERE id = ? AND state = 'waiting'"
+        if found == [recorded] and db.execute(take, [recorded.id]).rowcount:
+            continue
+        for other in found:
+            if not (request.cancels_conflicts and db.execute(take, [other.id]).rowcount):
+                cause = f"send {other.id} has the id or the key of the recorded send {recorded.id}"
+                context.abort(grpc.StatusCode.ALREADY_EXISTS, cause)
+            return_send(db, other.id)
+            db.execute("DELETE FROM sends WHERE id = ?", [other.id])
+            db.execute("DELETE FROM keys WHERE send = ?", [other.id])
+            reply.cancelled.append(other)
+        reply.inserted.append(insert_send(db, recorded, "taken"))
+    return reply
+
+
+def check_run(db: sqlite3.Connection, run: str, context: grpc.ServicerContext) -> None:
+    if db.execute("SELECT run FROM gate").fetchone()[0] != run:
+        context.abort(grpc.StatusCode.ABORTED, "the connector has restarted")
 
 
 class Connector(connector_pb2_grpc.ConnectorServicer):
-    """The four calls. Any exception rolls back and fails the call, after which the agent calls Open."""
+    """The calls. Any exception rolls back and fails the call, after which the agent calls Open."""
 
     def Open(self, request, context):
         if request.version != 1:
@@ -192,57 +309,49 @@ class Connector(connector_pb2_grpc.ConnectorServicer):
 
     def Commit(self, request, context):
         with transaction() as db:  # The `return` below commits before gRPC sends the reply.
-            check_lease(db, request.lease, context)
-            if request.step != last_result(db).step + 1:
-                context.abort(grpc.StatusCode.ABORTED, "this is not the next step")
+            begin_step(db, request, context)
             result = pb.StepResult(step=request.step)
-            # This ledger ignores `ledgers`, `assets` and `releases`, so it keeps every proof.
-            for record in request.records:
-                db.execute("REPLACE INTO records VALUES (?, ?, ?)", [record.log, record.position, record.data])
-            for prefix in request.deletions:
-                db.execute("DELETE FROM records WHERE log = ? AND position < ?", [prefix.log, prefix.before])
-            for item in request.numbered:
-                db.execute("UPDATE sends SET state = 'numbered', sequence = ? WHERE id = ?", [item.sequence, item.send])
-            for item in request.returned:
-                return_send(db, item.send)
-            known = {name for name in {it.recipient for it in request.effects} if has_account(db, name)}
-            totals: Counter[tuple[bytes, str]] = Counter()
-            for index, effect in enumerate(request.effects):
-                if effect.recipient not in known:
-                    result.refusals.add(index=index, reason=pb.REFUSAL_REASON_UNKNOWN_RECIPIENT)
-                elif effect.kind == pb.EFFECT_KIND_NOTICE:
-                    notice = [effect.recipient, effect.source, effect.sender, effect.data]
-                    db.execute("INSERT INTO notices VALUES (?, ?, ?, ?)", notice)
-                else:  # A transfer, a refund and a pay-out are all credits.
-                    totals[effect.recipient, effect.asset] += int(effect.amount)
-            for (account, asset), total in totals.items():  # A busy account is written once in a step.
-                add_to_balance(db, account, asset, total)
-            # Outcomes move no value: a refused transfer's amount comes back in a refund effect.
-            sql = "UPDATE sends SET state = ? WHERE state = 'numbered' AND destination = ? AND sequence BETWEEN ? AND ?"
-            for item in request.refused:
-                db.execute(sql, ["refused", item.destination, item.sequence, item.sequence])
-            for item in request.settled:
-                db.execute(sql, ["delivered", item.destination, item.start, item.before - 1])
+            unposted = db.execute("DELETE FROM unposted RETURNING effect").fetchall()
+            post(db, [pb.Effect.FromString(effect) for (effect,) in unposted])
+            for index in apply_effects(db, request.effects):
+                result.refusals.add(index=index, reason=pb.REFUSAL_REASON_UNKNOWN_RECIPIENT)
             for take in request.takes:
-                columns = ["id", "destination", "sender", "recipient", "asset", "amount", "data"]
-                query = f"SELECT {','.join(columns)} FROM sends WHERE state = 'waiting' AND destination = ?"
                 # No waiting send has a sequence, and naming it lets the index give the order.
-                rows = db.execute(query + " ORDER BY sequence, id LIMIT ?", [take.destination, take.max_sends])
-                for row in list(up_to_bytes(rows, take.max_bytes)):
+                query = SELECT_SENDS + " WHERE state = 'waiting' AND destination = ? ORDER BY sequence, id LIMIT ?"
+                for row in list(up_to_bytes(db.execute(query, [take.destination, take.max_sends]), take.max_bytes)):
                     db.execute("UPDATE sends SET state = 'taken' WHERE id = ?", [row[0]])
-                    result.sends.add(**dict(zip(columns, row, strict=True)))
-            # These two follow a restore from a backup.
-            for item in request.recalled:
-                state = "delivered" if item.is_delivered else "in_doubt"
-                db.execute("UPDATE sends SET state = ? WHERE id = ?", [state, item.send])
-            for item in request.lost:
-                payment = [item.destination, item.sequence, item.sender, item.asset, item.amount, item.may_be_in_doubt]
-                db.execute("INSERT INTO lost VALUES (?, ?, ?, ?, ?, ?)", payment)
-            debit_lost_payments(db)
-            skip_lost_ids(db, request.numbered_era)
-            set_restoring(db, request.is_restoring)
+                    result.sends.append(outgoing(row))
+            db.execute("UPDATE gate SET checked_run = run")  # The agent commits only once it has checked the store.
             db.execute("UPDATE agent SET last_result = ?", [result.SerializeToString()])
             return result
+
+    def Replay(self, request: pb.CommitRequest, context: grpc.ServicerContext) -> pb.ReplayReply:
+        with transaction() as db:
+            check_run(db, request.run, context)
+            begin_step(db, request, context)
+            refused = {it.index for it in request.recorded_refusals}
+            post(db, [effect for index, effect in enumerate(request.effects) if index not in refused])
+            reply = put_back(db, request, context)
+            # The lost copy gave ids to sends that it never took. It made fewer than one in a microsecond.
+            skip_ids(db, time.time_ns() // 1000)
+            shut = "UPDATE gate SET checked_run = NULL, replayed_from = iif(replayed_from, replayed_from, ?)"
+            db.execute(shut, [request.step])
+            result = pb.StepResult(step=request.step, refusals=request.recorded_refusals, sends=request.recorded_sends)
+            db.execute("UPDATE agent SET last_result = ?", [result.SerializeToString()])
+            return reply
+
+    def Describe(self, request: pb.DescribeRequest, context: grpc.ServicerContext) -> pb.StoreStatus:
+        with transaction(write=False) as db:
+            query = "SELECT run, replayed_from, (SELECT count(*) FROM unposted) FROM gate"
+            run, first, unposted = db.execute(query).fetchone()
+        server = f"{socket.gethostname()}:{os.path.abspath(os.environ['TIDEWATER_DATA'])}"
+        return pb.StoreStatus(server=server, run=run, can_replay=True, replayed_from=first, unposted=unposted)
+
+    def OpenGate(self, request: pb.OpenGateRequest, context: grpc.ServicerContext) -> pb.OpenGateReply:
+        with transaction() as db:
+            check_run(db, request.run, context)
+            db.execute("UPDATE gate SET replayed_from = 0")
+        return pb.OpenGateReply()
 
     def Poll(self, request, context):
         with transaction(write=request.is_restoring) as db:
@@ -266,6 +375,7 @@ def serve():
     connector_pb2_grpc.add_ConnectorServicer_to_server(Connector(), server)
     with connect() as db:  # While one connection stays open, SQLite keeps its write-ahead log between calls.
         db.executescript(SCHEMA)
+        db.execute("UPDATE gate SET run = ?", [secrets.token_hex()])  # The file may now be an old copy.
         server.add_insecure_port("unix:" + os.environ["TIDEWATER_SOCKET"])  # gRPC replaces an old socket file.
         server.start()
         server.wait_for_termination()

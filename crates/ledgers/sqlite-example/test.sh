@@ -92,6 +92,34 @@ grep --quiet 'refused it .* the recipient is unknown' "$work/refused.txt"
 await 9999999986.50 reference_balance frankfurt/0
 echo "ok      a payment that the SQLite ledger refuses is refunded"
 
+# The backup lacks a new account, a credit to it, and a payment with its key.
+copy() { .venv/bin/python -c 'import sqlite3, sys; a, b = map(sqlite3.connect, sys.argv[1:]); a.backup(b)' "$work/$1" "$work/$2"; }
+copy ledger.db backup.db
+ledger open bob >/dev/null
+"$tidewater" send transfer --from frankfurt/1 --to london/bob --asset EUR --amount 9.00 --wait --timeout 120 >/dev/null
+paid=$(ledger send bob frankfurt 8 EUR 400 'Invoice 4' invoice-4)
+await delivered ledger status "$paid"
+kill -KILL "$connector"
+wait "$connector" 2>/dev/null || true
+copy backup.db ledger.db
+start_connector
+# advice START: prints the command in backquotes that begins so, without the program's name.
+advice() { grep --only-matching --max-count 1 "\`tidewater $1[^\`]*" | cut --delimiter ' ' --fields 2-; }
+is_advised() { { "$tidewater" health || true; } | advice 'agent replay --config' >"$work/advice" && echo yes; }
+await yes is_advised
+xargs "$tidewater" <"$work/advice" >"$work/replay.txt"
+grep --quiet "Put back send $paid with key \"invoice-4\"" "$work/replay.txt"
+grep --quiet 'have refused 1 debits and credits' "$work/replay.txt"
+ledger open bob >/dev/null
+await 500 ledger balance bob EUR
+if ledger send bob frankfurt 8 EUR 1 'Too early' 2>/dev/null; then exit 1; fi
+advice 'agent open-gate' <"$work/replay.txt" | xargs "$tidewater" >/dev/null
+await "$paid" ledger send bob frankfurt 8 EUR 400 'Invoice 4' invoice-4
+await delivered ledger status "$paid"
+await 500 ledger balance bob EUR
+await 10000000004.00 reference_balance frankfurt/8
+echo "ok      a backup is brought forward as \`health\` says, and a repeated key pays nothing"
+
 # Nothing was applied twice: alice holds exactly what frankfurt's two accounts have lost together.
 await 800 ledger balance alice EUR
 await 10000000005.50 reference_balance frankfurt/7

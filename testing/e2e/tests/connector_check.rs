@@ -24,7 +24,7 @@ fn a_correct_connector_passes() {
 #[test]
 fn the_postgres_connector_passes_while_its_server_is_killed_with_it() {
     let (output, text) = check("postgres", &[]);
-    assert!(output.status.success() && text.contains("All 15 checks passed"), "{text}");
+    assert!(output.status.success() && text.contains("All 17 checks passed"), "{text}");
 }
 
 #[test]

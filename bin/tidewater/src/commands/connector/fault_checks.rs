@@ -85,6 +85,8 @@ pub async fn kills(ledger: &mut Ledger) -> Result<()> {
     let mut delay: Option<Duration> = None;
     let mut stride = Duration::ZERO;
     for _ in 0..ROUNDS {
+        // A connector with a gate takes no send between a restart and a step.
+        ledger.step(CommitRequest::default()).await?;
         let send = ledger.send("paris", 1, "").await?;
         let (mut state, step) = (ledger.state().await?, ledger.busy_step(STEP_SIZE));
         let (commit, began) = (call(ledger.connector.commit(step.clone())), Instant::now());

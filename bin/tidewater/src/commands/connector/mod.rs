@@ -7,6 +7,7 @@
 mod fault_checks;
 mod ledger;
 mod process;
+mod replay_checks;
 mod store_checks;
 mod value_checks;
 
@@ -79,7 +80,11 @@ const CHECKS: &[Check] = checks![
     fault_checks::kills: "a killed step is whole or absent, and one that was reported is kept",
     fault_checks::backup: "a restored backup is the whole ledger as it was",
     store_checks::size: "requests and replies may be large",
+    replay_checks::replay: "a restored backup is brought forward, and takes no send until the gate opens",
+    replay_checks::conflicts: "a replay names a conflict, and keeps what the books refuse as unposted",
 ];
+/// The checks of the optional calls.
+const OPTIONAL: [&str; 2] = ["replay", "conflicts"];
 
 pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let Subcommand::Check { serve, app, only } = args.subcommand;
@@ -101,7 +106,14 @@ async fn run_checks(
 ) -> Result<ExitCode> {
     let mut ledger = Ledger::create(process).await?;
     let (mut results, mut failed) = (Vec::new(), 0);
+    let can_replay = replay_checks::describe(&ledger).await?.can_replay;
     for Check { name, claim, run } in checks {
+        if !can_replay && OPTIONAL.contains(name) {
+            if !out.json {
+                out.result(&(), format_args!("skipped {name:<10} the connector offers no Replay"))?;
+            }
+            continue;
+        }
         let result = async {
             ledger.begin_check(name).await?;
             run(&mut ledger).await
@@ -124,6 +136,6 @@ async fn run_checks(
             folder.display()
         ),
     };
-    out.result(&json!({ "passed": failed == 0, "checks": results, "folder": folder }), text)?;
+    out.result(&json!({ "passed": failed == 0, "can_replay": can_replay, "checks": results, "folder": folder }), text)?;
     Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -111,6 +111,9 @@ pub async fn takes(ledger: &mut Ledger) -> Result<()> {
             "a step took {count} sends, of {} that wait, with max_sends {max_sends} and max_bytes {max_bytes}",
             waiting.len()
         );
+        // The connector chooses a send's key and its extra bytes.
+        let plain = |it| Outgoing { key: Default::default(), extra: Default::default(), ..it };
+        let sends = Vec::from_iter(sends.into_iter().map(plain));
         expect("the sends that were taken", sends, waiting.drain(..count).collect())?;
     }
     ledger.restart().await?;
