@@ -33,7 +33,7 @@ committee candidate, committee propose, committee approve, ledger candidate, evi
 keys list, keys propose, keys review, keys sign, keys accept, keys submit,
 recovery show, recovery order, recovery adopt, recovery reconcile, recovery statement, recovery trust, postgres install, postgres agent, postgres prune,
 postgres replay, postgres open-gate, postgres journal, agent replay, agent open-gate, agent journal,
-evm deploy, evm show, evm actions, evm approve, evm key, evm sealer, evm courier, evm chain,
+evm deploy, evm show, evm actions, evm approve, evm upgrade, evm key, evm sealer, evm courier, evm chain,
 connector check"""
 
 DENIAL = re.compile(r"there is no |is not final yet|has not been applied|has recorded no|no evidence")
@@ -167,7 +167,12 @@ class Oracle:
 
         final = lambda it: about(transaction=it["id"], height=it["height"], exists=it["outcome"] == "accepted")
         progress = lambda it: final(it["receipt"]) if it["stage"] == "final" else about(exists=None if it["stage"] == "unknown" else it["stage"])
-        listed = lambda it: about(exists=[item["message"] for item in it["items"]] == [name])
+
+        def listed(it):
+            known = [item["outcome"] for item in it["items"] if item["outcome"] != "unknown"]
+            outcome = about(refused={"applied": False, "refused": True, "pending": "no"}[known[0]]) if known else {}
+            return outcome | about(exists=[item["message"] for item in it["items"]] == [name])
+
         page = "?limit=1" + f"&after={sequence - 1}" * (sequence > 0)
         denied, unapplied = about(exists=False), about(refused="no")
         yield lambda: self.route(message, *parts), status, denied
