@@ -19,6 +19,7 @@ mod asset_names;
 mod config;
 mod cursor_index;
 mod effects;
+mod ended;
 mod error;
 mod history;
 pub mod hooks;
@@ -57,6 +58,7 @@ mod usage;
 mod watchdog;
 
 pub use config::Config;
+pub use ended::EndedStore;
 pub use error::AgentError;
 pub use journal::{JournalSummary, inspect_journal};
 pub use node::host_config;
