@@ -1,4 +1,5 @@
 //! A claim that a closing made is paid back only if its transfer can never be credited.
+#![allow(clippy::unwrap_used)]
 
 use tidewater_host::*;
 use tidewater_protocol::testing::finalize;

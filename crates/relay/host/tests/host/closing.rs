@@ -1,4 +1,5 @@
 //! The governors' order to close both lanes with a peer, and the claims that its pages make.
+#![allow(clippy::unwrap_used)]
 
 use std::ops::Range;
 

@@ -1,4 +1,5 @@
 //! Successions of real ledgers, against a twin that has lost nothing.
+#![allow(clippy::unwrap_used)]
 
 use std::collections::BTreeMap;
 

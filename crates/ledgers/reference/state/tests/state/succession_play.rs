@@ -2,6 +2,7 @@
 //!
 //! A seed plays transfers and refunds among three ledgers, and copies are taken on the way. The ended
 //! ledger's last state is the twin: it knows the fate of every message that it has applied.
+#![allow(clippy::unwrap_used)]
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -275,7 +276,7 @@ impl Play {
         let next = genesis
             .committee
             .clone()
-            .with_standings(ended.iter().map(|it| (*it, gone.clone())).collect())
+            .with_standings(ended.iter().map(|it| (*it, gone)).collect())
             .unwrap();
         let change = self.net.keys.change(tidewater_protocol::Epoch(0), &genesis.committee, &next);
         assert!(self.net.execute(peer, Submission::CommitteeChange(change)).header.next.is_some());

@@ -1,4 +1,5 @@
 //! A ledger that opens with the accounts of an ended one.
+#![allow(clippy::unwrap_used)]
 
 use std::sync::Arc;
 
