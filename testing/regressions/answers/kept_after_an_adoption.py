@@ -7,10 +7,12 @@ A gateway that withholds the adoption, or passes another receipt off as it, gets
 """
 
 import shutil
+import time
 from contextlib import suppress
 
 from fixture import Bug, Network, expect, main, until
 from tidewater import Client, VerifyError, reported_genesis
+from tidewater.client import ERA_TTL_MS
 
 
 def gateway_of_london(net):
@@ -31,14 +33,16 @@ def check():
     net.govern(1, "recovery", "adopt", "plan.toml", "--from", "london", "--timeout", 120)
     net.pay("london/1", "frankfurt/2", 5, "--wait")
 
+    # A receipt's own header counts as the newest for a few seconds.
+    served = net.get(f"/v1/messages/{paid}/receipt")[1]
+    until("the receipt to age", lambda: time.time() * 1000 > served["time_ms"] + ERA_TTL_MS)
     url = gateway_of_london(net)
     client = Client(url, reported_genesis(url))
     expect(client.wait(paid).refused is None, "`wait` refuses a kept receipt")
     expect(client.proof(paid).receipts, "`proof` refuses a kept receipt")
     expect(next(client.follow(0, 1)).message.sequence == 0, "`follow` refuses a kept receipt")
 
-    receipt = net.get(f"/v1/messages/{paid}/receipt")[1]["receipt"]
-    for lie in None, receipt:
+    for lie in None, served["receipt"]:
         victim = Client(url, client.genesis)
 
         def ask(*path, honest=victim._gateway.ask, lie=lie, **query):
