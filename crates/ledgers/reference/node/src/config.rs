@@ -59,10 +59,11 @@ pub struct Config {
     /// durable.
     pub timings: Option<PathBuf>,
     // Lets a ledger start while more than f validators are down. The gain was not measured. It is
-    // off because they are how a ledger learns that its data is old. Turn it on for one start, if
-    // they are gone for good and the data is surely the newest. See journal/decisions/restores-and-clocks.md.
-    /// Starts without asking the validators. This is for a ledger whose committee is gone for good.
-    /// If the data is in fact old, the ledger forks and is frozen.
+    // off because they are how a ledger learns that its whole disks were rolled back. Turn it on for
+    // one start, if they are gone for good. See journal/decisions/operators-word.md.
+    /// Starts although the validators or other ledgers do not answer. This is for a ledger whose
+    /// committee is gone for good. Its replicas still need their own data, and no later signed header
+    /// may be shown to them.
     #[serde(default)]
     pub skip_validator_checks: bool,
     /// A proxy through which to reach other nodes.
@@ -72,21 +73,7 @@ pub struct Config {
 impl Config {
     /// The genesis state and parameters that `network` gives this replica's ledger.
     pub fn ledger_config(&self, network: &Network) -> Result<LedgerConfig, FatalError> {
-        let keys = network.read_keys(&self.network, self.ledger)?;
-        let rules = network.file().parameters;
-        let mut ledger_config = LedgerConfig::new((**network.genesis()).clone(), self.ledger, keys);
-        ledger_config.opening_balance = rules.opening_balance.into();
-        ledger_config.accounts_elsewhere = network.accounts_elsewhere(self.ledger);
-        let names = network.ledger(self.ledger).map(|entry| entry.addresses.clone());
-        ledger_config.names = names.into_iter().flatten().collect();
-        ledger_config.lane_limit = rules.lane_limit;
-        ledger_config.limits.cap = rules.limits.cap.into();
-        ledger_config.limits.budget = rules.limits.budget();
-        ledger_config.state_bytes = rules.state_bytes;
-        ledger_config.state_quota = rules.state_quota;
-        ledger_config.checkpoint_ms = rules.checkpoint_ms.get();
-        ledger_config.snapshots.ms = rules.snapshot_ms;
-        Ok(ledger_config.admitted_by(network.admission(self.ledger).unwrap_or_default()))
+        crate::genesis::ledger_config(network, &self.network, self.ledger)
     }
 
     pub(crate) fn store_options(&self, network: &Network, ledger: &LedgerConfig) -> Options {

@@ -1,0 +1,160 @@
+//! Successions of real ledgers, against a twin that has lost nothing.
+#![allow(clippy::unwrap_used)]
+
+use std::collections::BTreeMap;
+
+use proptest::prelude::*;
+use tidewater_governance::succession::*;
+use tidewater_protocol::{Delivery, Lane, LedgerId, LimitChange, MessageId, Sequence};
+
+use crate::network::{A, B, C};
+use crate::succession_play::{ACCOUNTS, LEDGERS, Play, Step, euros, steps};
+
+/// Each account's opening balance, with any overdraft that the suspense account shows for it.
+fn balances(file: &Succession) -> Vec<i128> {
+    let balance = |account: &Account| {
+        let is_overdraft = |it: &&SuspenseLine| {
+            it.cause == SuspenseCause::Overdrawn && it.subject == account.address.to_string()
+        };
+        euros(&account.balances)
+            + file.suspense.iter().filter(is_overdraft).map(|it| it.amount).sum::<i128>()
+    };
+    file.accounts.iter().flatten().take(ACCOUNTS as usize).map(balance).collect()
+}
+
+fn has_unexplained(file: &Succession) -> bool {
+    file.suspense.iter().any(|it| it.cause == SuspenseCause::Unexplained)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    /// One of the three ledgers is the asset's home.
+    #[test]
+    fn a_successor_has_its_twins_balances_and_no_receipt_that_a_peer_saw_becomes_false(steps in steps(), ended in 0..3u16) {
+        let (mut play, ended) = (Play::new(&steps), LedgerId(ended));
+        let peers = play.end_ledgers(&[ended], || false, 0).remove(0);
+        let file = play.file(ended, &peers);
+        prop_assert!(file.suspense.iter().all(|it| it.cause == SuspenseCause::Overdrawn), "{:?}", file.suspense);
+        prop_assert_eq!(balances(&file), play.twin(ended, &peers));
+        for (&peer, found) in &peers {
+            let Peer::Running { paid_back: Some(paid), records, .. } = found else { unreachable!() };
+            let lane = Lane { source: peer, destination: ended };
+            for &sequence in paid {
+                let may_be_unseen = sequence >= records.end.acknowledged && records.end.payments[&sequence].expires_ms.is_some();
+                let fate = play.fate(MessageId { lane, sequence });
+ prop_assert!(may_be_unseen || fate != Some(true));
+            }
+            // Whatever a peer has credited, and the copy has no outcome of, must not be repeated.
+            let copy = &play.copies[ended.index()];
+            let decided = LaneEnd::in_host(copy.host(), peer).outcomes.decided;
+            let sent = play.payments(play.net.of(ended), peer, decided.0);
+            let ids = sent.iter().filter(|it| it.1.refund_of.is_none()).map(|it| MessageId { lane: lane.reverse(), sequence: *it.0 });
+            let register = &play.net.keys.genesis.register;
+            let made = ids.filter(|it| play.fate(*it) == Some(true)).map(|it| register.message_name(it));
+            let listed = file.made.iter().filter(|it| it.destination == register.ledger_name(peer));
+            prop_assert_eq!(Vec::from_iter(made), Vec::from_iter(listed.map(|it| it.message.clone())));
+        }
+        play.assert_conserved(&[ended], &[file]);
+    }
+
+    #[test]
+    fn every_cent_is_explained_whatever_the_peers_decide(steps in steps(), ended in 0..3u16, mut choices: u64) {
+        let (mut play, ended) = (Play::new(&steps), LedgerId(ended));
+        let disobey = || { choices = choices.rotate_left(1); choices % 2 == 1 };
+        let peers = play.end_ledgers(&[ended], disobey, 0).remove(0);
+        let file = play.file(ended, &peers);
+        prop_assert!(!has_unexplained(&file), "{:?}", file.suspense);
+        play.assert_conserved(&[ended], &[file]);
+    }
+
+    #[test]
+    fn pruning_costs_names_and_no_total(steps in steps(), ended in 0..3u16, pruned in 1..8u64, keeps_decisions: bool) {
+        let (mut play, ended) = (Play::new(&steps), LedgerId(ended));
+        let mut peers = play.end_ledgers(&[ended], || false, pruned).remove(0);
+        for peer in peers.values_mut().filter(|_| !keeps_decisions) {
+            let Peer::Running { paid_back, .. } = peer else { unreachable!() };
+            *paid_back = None;
+        }
+        let file = play.file(ended, &peers);
+        let mut whole = Play::new(&steps);
+        let peers = whole.end_ledgers(&[ended], || false, 0).remove(0);
+        for (lane, true_lane) in file.lanes.iter().zip(&whole.file(ended, &peers).lanes) {
+            prop_assert!(lane.entries.iter().all(|it| true_lane.entries.contains(it)), "an entry is a guess");
+        }
+        play.assert_conserved(&[ended], &[file]);
+    }
+
+    #[test]
+    fn the_copies_of_ledgers_that_end_together_stand_in_for_each_other(steps in steps(), count in 2..=3usize, first in 0..3usize) {
+        let (mut play, ended) = (Play::new(&steps), Vec::from_iter((0..count).map(|it| LEDGERS[(first + it) % 3])));
+        let peers = play.end_ledgers(&ended, || false, 0);
+        let files = Vec::from_iter(ended.iter().zip(&peers).map(|(it, peers)| play.file(*it, peers)));
+        prop_assert!(!files.iter().any(has_unexplained), "{files:?}");
+        play.assert_conserved(&ended, &files);
+    }
+}
+
+/// B's copy is from before it paid C 300, which C has credited.
+fn with_a_lost_payment() -> Play {
+    let lane = Lane { source: B, destination: C };
+    let pay = Step::Pay { lane, from: 1, to: 2, amount: 300, expires: false };
+    Play::new(&[pay, Step::Deliver { lane, most: 1 }])
+}
+
+#[test]
+fn no_file_is_made_while_a_peer_is_silent_or_its_records_can_change() {
+    let mut play = with_a_lost_payment();
+    play.step(&Step::Pay {
+        lane: Lane { source: C, destination: B },
+        from: 0,
+        to: 0,
+        amount: 5,
+        expires: false,
+    });
+    let waits = |play: &Play| {
+        let peers = BTreeMap::from([(A, Peer::Silent), (C, play.running(C, B, None, 0))]);
+        let Plan::Waits(mut waiting) = play.plan(B, &peers) else { panic!("a file was made") };
+        assert_eq!(waiting[&A], Waiting::Answer);
+        waiting.remove(&C)
+    };
+    assert_eq!(waits(&play), Some(Waiting::Closing));
+    play.order(Lane { source: B, destination: C }, LimitChange::Close { from: Sequence(0) });
+    assert_eq!(waits(&play), Some(Waiting::Page));
+    play.close(C, B);
+    let advice = Advice { claim: 0, reason: AdviceReason::WillBeCredited };
+    assert_eq!(waits(&play), Some(Waiting::Claims(vec![advice])));
+}
+
+#[test]
+fn a_false_position_lands_in_suspense_and_debits_no_account() {
+    let mut play = with_a_lost_payment();
+    let mut peers = play.end_ledgers(&[B], || false, 0).remove(0);
+    let Some(Peer::Running { records, .. }) = peers.get_mut(&C) else { unreachable!() };
+    records.end.assets[0].position += 77;
+    let file = play.file(B, &peers);
+    assert_eq!(balances(&file), [1000, 700, 1000, 1000]);
+    let [line] = &file.suspense[..] else { panic!("{:?}", file.suspense) };
+    assert_eq!((line.cause, line.amount), (SuspenseCause::Unexplained, -77));
+
+    let mut edited = file.clone();
+    edited.accounts.as_mut().unwrap()[1].balances.insert("EUR".into(), 701);
+    assert!(file.check().is_ok() && edited.check().is_err());
+}
+
+#[test]
+fn a_payment_without_a_valid_certificate_is_no_debit() {
+    let play = with_a_lost_payment();
+    let ((delivery, events), committee) = (&play.deliveries[0], &play.net.keys.genesis.committee);
+    let mut forged = delivery.clone();
+    forged.certificate.checkpoint.time_ms += 1;
+    let adds = |it: &Delivery| {
+        AppliedPayments::default().add(
+            it.lane(),
+            &events[0],
+            std::slice::from_ref(it),
+            std::slice::from_ref(committee),
+        )
+    };
+    assert_eq!([delivery, &forged].map(adds), [true, false]);
+}
