@@ -2,7 +2,8 @@
 //! says is verified, or agreed by f + 1 replicas, and what it denies comes from a [`CurrentState`].
 //! Nothing is assumed about a ledger that does not answer.
 
-pub mod aggregate_proof;
+pub mod agent_alerts;
+mod aggregate_proof;
 pub mod cache;
 mod clock;
 mod closure;
@@ -17,6 +18,7 @@ pub mod health;
 pub mod lane_outcomes;
 pub mod lanes;
 pub mod limits;
+pub mod one_host;
 pub mod reach;
 pub mod recovery;
 mod refunds;

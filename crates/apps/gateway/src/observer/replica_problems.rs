@@ -15,6 +15,8 @@ use tidewater_protocol::{
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
+use super::agent_alerts::AgentAlerts;
+use super::one_host::OneHostLedger;
 use crate::Observer;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
@@ -68,6 +70,9 @@ pub struct ReplicaCondition {
     /// How many views have ended without a block since the replica started, not counting skipped
     /// views.
     pub failed_views: u64,
+    /// What an agent reports of its journal and its store.
+    #[serde(skip)]
+    pub agent_alerts: AgentAlerts,
     /// Whether only another ledger's certificate shows the lost height, and no signed header.
     pub lost_by_certificate: bool,
     /// The proof of the lost height, which has been verified.
@@ -163,6 +168,11 @@ impl ReplicaDiagnostics {
 
     /// Returns the replicas that answer and report a problem.
     pub async fn read(&self) -> Vec<ReplicaCondition> {
+        self.read_with_hosts().await.0
+    }
+
+    /// Like [`Self::read`], with the ledgers whose copies are all on one machine.
+    pub async fn read_with_hosts(&self) -> (Vec<ReplicaCondition>, Vec<OneHostLedger>) {
         let ask = async |(ledger, channel): &(LedgerId, Channel)| {
             let mut client = DiagnosticsClient::new(channel.clone());
             let reply = timeout(TIMEOUT, client.condition(pb::ConditionRequest {})).await;
@@ -182,7 +192,11 @@ impl ReplicaDiagnostics {
             let lost_committee = reply.lost_committee.clone().filter(|_| is_vouched);
             self.condition(*ledger, name, pb::ConditionReply { lost_committee, ..reply.clone() })
         });
-        conditions.collect()
+        let on_one_host = self.network.ledgers().filter_map(|ledger| {
+            let own = replies.iter().filter(|it| it.0 == ledger).map(|it| &it.2);
+            OneHostLedger::of(&self.network, ledger, own)
+        });
+        (conditions.collect(), on_one_host.collect())
     }
 
     fn verify_loss(
@@ -211,7 +225,13 @@ impl ReplicaDiagnostics {
         name: &str,
         reply: pb::ConditionReply,
     ) -> Option<ReplicaCondition> {
+        let agent_alerts = AgentAlerts::of(&reply);
         let pb::ConditionReply {
+            journal_reach_s: _,
+            journal_full_in_s: _,
+            journal_has_gap: _,
+            unposted: _,
+            gate_is_shut: _,
             lost,
             awaits_validators,
             awaits_operator,
@@ -237,9 +257,11 @@ impl ReplicaDiagnostics {
             waiting_at,
             single_copy: _,
             has_mirror: _,
+            awaits_peer: _,
         } = reply;
         let lost = lost.and_then(|it| self.verify_loss(ledger, it, lost_committee));
         let has_problem = lost.is_some()
+            || agent_alerts != AgentAlerts::default()
             || awaits_validators
             || awaits_operator
             || lacks_voted_block
@@ -265,6 +287,7 @@ impl ReplicaDiagnostics {
                 .map(|it| it.0)
                 .filter(|it| awaits_ledgers.contains(&(*it).into()))
                 .collect(),
+            agent_alerts,
             lost_by_certificate: matches!(lost, Some(LossProof::Certificate(_))),
             clock_error_ms,
             repairing,

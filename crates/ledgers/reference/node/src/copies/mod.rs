@@ -6,12 +6,14 @@ mod backup;
 mod ended;
 mod error;
 mod given;
+mod inventory;
 mod ledger_copies;
 mod lend;
 mod manifest;
 mod mirror;
 mod mirror_volume;
 mod mount_point;
+mod plan;
 mod restore;
 
 pub use backup::Backup;

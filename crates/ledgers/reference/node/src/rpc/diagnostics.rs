@@ -50,6 +50,7 @@ impl Diagnostics for Replica {
             is_vouched_for: self.progress.vouched_height().is_some(),
             voting: self.progress.is_voting(),
             single_copy: self.single_copy,
+            awaits_peer: self.store().awaits_peer(),
             has_mirror: self.store().has_mirror(),
             ..report_loss(self, lost)
         }))
