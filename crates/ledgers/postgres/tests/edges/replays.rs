@@ -251,3 +251,27 @@ async fn no_replay_cancels_a_send_that_has_left_or_goes_on_in_another_run_of_the
     let result = agent.connector.open_gate(OpenGateRequest { run }).await;
     assert!(matches!(result, Err(ConnectorError::Fenced(_))));
 }
+
+#[tokio::test]
+async fn the_views_show_no_step_before_the_agent_has_it_in_its_journal() {
+    let mut ledger = Ledger::start().await;
+    let step =
+        CommitRequest { lease: ledger.agent.lease, step: 2, ..applying([transfer(0, "bob", 100)]) };
+    ledger.agent.connector.commit(step).await.unwrap();
+    assert_eq!(ledger.balance("bob").await, "1000.00");
+    ledger.agent.show(2).await.unwrap();
+    assert_eq!(ledger.balance("bob").await, "1001.00");
+}
+
+#[tokio::test]
+async fn an_agent_that_stands_by_again_reads_a_server_that_has_restarted() {
+    let mut ledger = Ledger::start().await;
+    let connector = &ledger.agent.connector;
+    let before = connector.describe(DescribeRequest {}).await.unwrap();
+    connector.release();
+    ledger.process.take().unwrap().stop();
+    ledger.process = Some(ledger.server.start().unwrap());
+    ledger.connect(Login::App).await;
+    let after = connector.describe(DescribeRequest {}).await.unwrap();
+    assert!(after.server == before.server && after.run != before.run, "{before:?} {after:?}");
+}
