@@ -34,7 +34,7 @@ class Application:
 
     def __init__(self, database, destination):
         self.database, self.destination, self.confirmed = database, destination, {}
-        self.stopping = threading.Event()
+        self.stopping, self.errors = threading.Event(), []
         self.threads = [threading.Thread(target=self.run, args=it, daemon=True) for it in "012"]
         at_exit(self.stopping.set)
         for thread in self.threads:
@@ -57,6 +57,9 @@ class Application:
                 except psycopg.OperationalError:
                     link = link and link.close()
                     self.stopping.wait(0.2)
+                except psycopg.Error as error:
+                    self.errors.append(error)
+                    return
             if self.stopping.wait(0.01):
                 return
 
@@ -68,6 +71,7 @@ class Application:
         self.stopping.set()
         for thread in self.threads:
             thread.join()
+        expect(not self.errors, f"a good payment has failed for good: {self.errors}")
 
 
 def base_backup(_net, london):

@@ -11,7 +11,7 @@ use tidewater_protocol::LedgerId;
 
 use crate::colluding_validators::ColludingValidators;
 use crate::cut::Cut;
-use crate::driver::{OPENING_BALANCE, Workspace, signal};
+use crate::driver::{OPENING_BALANCE, Workspace, eventually, signal};
 use crate::governors::govern;
 use crate::{THREE_LEDGERS, each, pay};
 

@@ -94,18 +94,22 @@ begin
 end $$;
 
 -- The result of a request that was not stored: the id of the send that it repeats, or its error.
-create or replace function tidewater_private.unstored_result(index integer, r tidewater.request) returns tidewater.result
+create or replace function tidewater_private.unstored_result(index integer, r tidewater.request, was_open boolean)
+returns tidewater.result
 language plpgsql as $$
 declare
     earlier bigint;
 begin
     perform tidewater_private.require_valid(r);
     earlier := tidewater_private.earlier_send(r);
-    if earlier is null then
+    if earlier is null and not was_open then
+        perform tidewater_private.require_open_gate('{}');
+        raise object_not_in_prerequisite_state using message = 'the gate was shut during this send: repeat it';
+    elsif earlier is null then
         raise check_violation using message = format('an earlier row of this set has the key %L too, and has failed', r.key);
     end if;
     return (index, earlier, null, null)::tidewater.result;
-exception when data_exception or integrity_constraint_violation then
+exception when data_exception or integrity_constraint_violation or object_not_in_prerequisite_state then
     return (index, null, sqlstate, sqlerrm)::tidewater.result;
 end $$;
 
@@ -123,6 +127,7 @@ declare
     respelled text[] collate "C";
     unnamed text[] collate "C";
     debited record;
+    was_open boolean;
     ids bigint[];
     payments tidewater_private.payment[];
     failures tidewater.result[] := '{}';
@@ -143,8 +148,9 @@ begin
     end if;
 
     ids := array(select nextval('tidewater_private.sends_id_seq') from generate_series(1, cardinality(requests)));
+    was_open := (select xmin = tidewater_private.open_gate_version() or tidewater_private.is_gate_open() from tidewater_private.send_gate) is true;
     begin
-        payments := tidewater_private.store_sends(requests, ids);
+        payments := case when was_open then tidewater_private.store_sends(requests, ids) else '{}' end;
     exception when data_exception then
         payments := tidewater_private.store_sends(
             array(select case when tidewater_private.is_valid(r) then r end from unnest(requests) r), ids);
@@ -191,7 +197,7 @@ begin
         union all
         select * from unnest(failures)
     ), others as materialized (
-        select tidewater_private.unstored_result(index, r) as result
+        select tidewater_private.unstored_result(index, r, was_open) as result
         from (select unnest(requests) as r, generate_series(1, cardinality(requests)) as index) given
         where index not in (select index from known))
     select index, id, error_code, case when tidewater_private.is_utf8(error) then error else 'SQLSTATE ' || error_code end

@@ -185,6 +185,14 @@ begin
         hint = 'Nothing was sent. Repeat the send later, with the same key. See "The gate" in docs/building/postgres.md.';
 end $$;
 
+-- Whether the gate is open, at least for some accounts. A send must not be stored otherwise, even to be undone:
+-- a replay may need its id or its key at that moment.
+create or replace function tidewater_private.is_gate_open() returns boolean
+language plpgsql stable as $$
+begin
+    return (select not is_restoring and replayed_from = 0 and tidewater_private.is_checked(g, g.xmin) from tidewater_private.send_gate g);
+end $$;
+
 -- The version of the gate's row, if it lets every account send, and otherwise null.
 --
 -- It is declared immutable so that a session works it out once, when it plans a send. That is safe because

@@ -2,12 +2,13 @@
 
 use tidewater_connector::api::{
     CommitRequest, Connector, ConnectorError, DescribeRequest, Effect, EffectKind, Numbered,
-    OpenGateRequest, Refused, ReplayReply, Returned, Settled, StepResult, StoreStatus,
+    OpenGateRequest, PollRequest, Refused, ReplayReply, Returned, Settled, StepResult, StoreStatus,
 };
 use tidewater_postgres::Login;
 
 use crate::fixture::{
-    Ledger, applying, assert_fails, pay, references, run, taking, transfer, wait_until,
+    Ledger, applying, assert_fails, pay, pay_many, references, request, run, taking, transfer,
+    wait_until,
 };
 
 const BOOKS: &str = "select account, asset, round(balance, 2) from ledger.balances order by 1, 2;
@@ -274,4 +275,21 @@ async fn an_agent_that_stands_by_again_reads_a_server_that_has_restarted() {
     ledger.connect(Login::App).await;
     let after = connector.describe(DescribeRequest {}).await.unwrap();
     assert!(after.server == before.server && after.run != before.run, "{before:?} {after:?}");
+}
+
+#[tokio::test]
+async fn a_send_at_a_shut_gate_takes_no_id_or_key_that_a_replay_needs() {
+    let mut twins = Twins::start().await;
+    run(&twins.original.app, &pay("rent", "alice", "1")).await;
+    twins.step(taking(9)).await;
+    let poll = PollRequest { lease: twins.backup.agent.lease, is_restoring: true };
+    twins.backup.agent.connector.poll(poll).await.unwrap();
+    let open = twins.backup.connect(Login::App).await;
+    let set = format!("begin; {}", pay_many([request("rent", "alice", "1")]));
+    assert!(run(&open, &set).await.contains("|55000|"));
+    assert_eq!(twins.replay(false).await.unwrap().inserted, [1]);
+
+    // In the middle of a replayed step, the next id may be one that the step has put back.
+    run(&twins.backup.owner, "select setval('tidewater_private.sends_id_seq', 1, false)").await;
+    assert_fails(&twins.backup.app, &pay("new", "alice", "1"), "takes no send").await;
 }

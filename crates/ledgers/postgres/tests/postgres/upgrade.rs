@@ -516,13 +516,13 @@ async fn a_snapshot_from_before_an_upgrade_does_not_pay_a_pruned_key_again() {
     assert_eq!(run(&owner, PRUNE_20).await, "1");
     // A session that has the earlier `ledger.pay` in its caches would fail before it looks for the key.
     let app = bank(&ledger, Login::App).connect().await.unwrap();
-    run(&app, "begin isolation level repeatable read; select 1; savepoint early").await;
+    run(&app, "begin isolation level repeatable read; select 1").await;
     install(&bank(&ledger, Login::Owner), InstallOptions::default()).await.unwrap();
     let many = "select ledger.pay_many(array[tidewater.request('rent', 'alice', 'paris', 'carol', 'EUR', 5)])";
-    for repeat in [&one, many] {
-        assert_fails(&app, repeat, "upgraded during this transaction").await;
-        run(&app, "rollback to early").await;
-    }
+    // This snapshot has the gate of the earlier version, which is shut, so it makes no new send at all.
+    assert_eq!(run(&app, &one).await, id);
+    assert_eq!(run(&app, many).await, format!("(1,{id},,)"));
+    assert_fails(&app, &pay("new", "alice", "5"), "takes no send").await;
     run(&app, "rollback").await;
     assert_eq!(run(&app, &one).await, id);
 }
