@@ -7,7 +7,8 @@ use tidewater_postgres::{
 };
 
 use crate::fixture::{
-    Agent, Ledger, applying, assert_fails, pay, references, run, transfer, try_run, wait_until,
+    Agent, Ledger, applying, assert_fails, pay, pay_many, references, request, run, transfer,
+    try_run, wait_until,
 };
 
 /// What version 6 installed under the prefix `bank`, with a credit and an agent's lease.
@@ -518,10 +519,10 @@ async fn a_snapshot_from_before_an_upgrade_does_not_pay_a_pruned_key_again() {
     let app = bank(&ledger, Login::App).connect().await.unwrap();
     run(&app, "begin isolation level repeatable read; select 1").await;
     install(&bank(&ledger, Login::Owner), InstallOptions::default()).await.unwrap();
-    let many = "select ledger.pay_many(array[tidewater.request('rent', 'alice', 'paris', 'carol', 'EUR', 5)])";
+    let many = &pay_many([request("rent", "alice", "5")]);
     // This snapshot has the gate of the earlier version, which is shut, so it makes no new send at all.
     assert_eq!(run(&app, &one).await, id);
-    assert_eq!(run(&app, many).await, format!("(1,{id},,)"));
+    assert_eq!(run(&app, many).await, format!("1|{id}||"));
     assert_fails(&app, &pay("new", "alice", "5"), "takes no send").await;
     run(&app, "rollback").await;
     assert_eq!(run(&app, &one).await, id);
