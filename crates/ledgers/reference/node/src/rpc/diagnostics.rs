@@ -45,9 +45,12 @@ impl Diagnostics for Replica {
             failed_views,
             loss_statement: self.loss_statement().map(|it| it.to_bytes()),
             has_current_store: self.progress.has_current_store(),
-            unproven: refusal == Some(RestartRefusal::Unproven),
+            unproven: refusal.as_ref().is_some_and(RestartRefusal::is_for_want_of_proof),
+            word_is_barred: refusal == Some(RestartRefusal::Unprovable),
+            is_vouched_for: self.progress.vouched_height().is_some(),
             voting: self.progress.is_voting(),
             single_copy: self.single_copy,
+            awaits_peer: self.store().awaits_peer(),
             has_mirror: self.store().has_mirror(),
             ..report_loss(self, lost)
         }))
