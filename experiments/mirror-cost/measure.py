@@ -10,7 +10,7 @@ import sys
 import time
 from pathlib import Path
 
-from fixture import Network, main
+from fixture import Network, main  # type: ignore[import-not-found]
 from tidewater import Transfer
 
 SECONDS = 12

@@ -12,7 +12,7 @@ use crate::state::{StepFlags, StepInput};
 pub fn entry(history: &str, step: u64) -> Entry {
     let digest = |step: u64| Digest::of(&(history, step).to_bytes());
     let destinations =
-        (0..127).map(|it| format!("ledger-{it}")).filter(|_| step % 3 != 0).collect();
+        (0..127).map(|it| format!("ledger-{it}")).filter(|_| !step.is_multiple_of(3)).collect();
     let input = StepInput {
         parent: digest(step - 1),
         time_ms: step * 1000,
