@@ -41,6 +41,9 @@ class Sweep:
 
 def role_of(pid: int) -> str:
     words = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
+    if not words[0]:
+        # A process that is ending has no command line, and keeps the role that it had.
+        raise ProcessLookupError(pid)
     if "postgres" in words[0]:
         return "database"
     names = {"attack": "attacker", "bench": "load"}
