@@ -65,5 +65,5 @@ Of that work 82% is computing, 2% sending, 4% the disk and 6% sleeping and wakin
 ## What failed
 
 - Sampling each thread by itself found 0.15 of 3.7 cores on a busy machine. Sampling every core agrees with the kernel's own sums.
-- In four of six runs the script lost the roles of processes that were ending, and so has no split by role. Their latencies are not affected. That is fixed.
+- In three of six runs the script lost the roles of processes that were ending, and so has no split by role. Their latencies are not affected. That is fixed.
 - Not measured: the spread among validators, which [the timeline of a round](round-timeline.md) has from an earlier commit, and the network of 128 ledgers on many machines.
