@@ -32,6 +32,20 @@ Each begins with a summary.
 
 Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its cause, its fix, its test and its cost. [The checks of the promises](reviews/promise-checks.md) records each check from outside, and [another page](measurements/cost-of-the-fixes.md) what the fixes have cost. [The open bugs](bugs/open-bugs.md) has the causes of new ones that are not fixed.
 
+## One history for each ledger
+
+| entry | status |
+| --- | --- |
+| [Two failure domains, and copies that are never mixed](decisions/failure-domains.md) | current |
+| [One history for each ledger](decisions/one-history.md) | current |
+| [A ledger proves that it is whole, or its operator vouches for it](decisions/operators-word.md) | current |
+| [The gate opens only in a run of the server that the agent has checked](decisions/send-gate.md) | current |
+| [The successor of a ledger that has ended](decisions/succession.md) | current |
+| [Tests run the rules that ship](decisions/testing-rules-2.md) | current |
+| [The time that a backlog has left](decisions/time-left.md) | current |
+| [An outcome that the books cannot post stands, as an unposted entry](decisions/unposted-entries.md) | current |
+| [Where the time goes](measurements/where-the-time-goes.md) | current |
+
 ## Restores, privacy, the checks and the next rules
 
 | entry | status |

@@ -362,7 +362,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [tcore-8: a gone ledger cannot start again after changes of committee (open)](bug-tcore-8.md)
 - [tops-12: two damaged copies did not always repair each other](bug-tops-12.md)
 - [Python and the faucet paid an address whose checksum is wrong](bug-evm-checksum.md)
-- [Within one set, a failed row's key cannot be used again (open)](bug-key-of-a-failed-row.md)
+- [Within one set, a failed row's key could not be used again](bug-key-of-a-failed-row.md)
 - [A lane stood after a recovery and a revision of its source (open, seen once)](bug-lane-stood-once.md)
 - [`backup --ledger` did not know a joined ledger's name](bug-backup-by-name.md)
 - [What we know of the open bugs that the first fixes left or caused](open-bugs.md)
@@ -380,7 +380,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [uops-3: a second restore from one backup paid a claim twice](bug-uops-3.md)
 - [ops-13: an old plan abandoned a later loss](bug-ops-13.md)
 - [vops-2: a second move counted as a restore](bug-vops-2.md)
-- [vops-4: an old archive with the keys passes for a move (open)](bug-vops-4.md)
+- [vops-4: an old archive with the keys passes for a move](bug-vops-4.md)
 - [ucore-3: a leaver erased its key when its clock was set](bug-ucore-3.md)
 - [recovery-gives-up: a recovery's commands ended at one silent read](bug-recovery-gives-up.md)
 - [ufix-1: send ids were used again after a restore that lost no step](bug-ufix-1.md)
@@ -397,9 +397,9 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [wclient-5: a snapshot from before the upgrade paid a pruned key again](bug-wclient-5.md)
 - [wcore-4: one account's nonces left a snapshot that no replica could load](bug-wcore-4.md)
 - [`recovery adopt` exited with 0 before the era had begun](bug-adopt-too-early.md)
-- [A good payment is refused if the owner's function fails for a minute (open)](bug-lasting-error.md)
+- [A good payment was refused if the owner's function failed for a minute](bug-lasting-error.md)
 - [A Rust `Session` and `Client::blocks` could wait for ever](bug-session-lost-message.md)
-- [sql-7: a database that was restored in place took sends (open for a disk's snapshot)](bug-sql-7.md)
+- [sql-7: a database that was restored in place took sends](bug-sql-7.md)
 - [wclient-1, wclient-2: the repeat of a `send` from a chain denied its payment, or never decided](bug-wclient-1.md)
 - [wclient-3: sealers without their node said "not yet" of a final message](bug-wclient-3.md)
 - [wclient-6: a repeat failed if the owner's `account` raised](bug-wclient-6.md)
@@ -408,7 +408,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [xfix-1: a delivered call lost its writes because its onward lane had closed](bug-xfix-1.md)
 - [xfix-2, xfix-5: a restore forgot that a call without an outcome had run (partly open)](bug-xfix-2.md)
 - [xfix-3: a restored ledger waited for one that was gone](bug-xfix-3.md)
-- [yclient-1: a base backup counted as the second copy under a lowered timeout (open for a named slot with a timeout of its own)](bug-yclient-1.md)
+- [yclient-1: a base backup counted as the second copy under a lowered timeout](bug-yclient-1.md)
 - [yclient-2: `RESET ALL` undid the connector's settings](bug-yclient-2.md)
 - [yclient-3: a first pruning in a subtransaction made a database pass for a copy](bug-yclient-3.md)
 - [yclient-4: nothing named a dead standby](bug-yclient-4.md)
@@ -419,14 +419,14 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [wops-8: `keys host` could not be repeated after a kill or a full disk](bug-wops-8.md)
 - [wops-9: `nodes start` said "running" of a node that ended at once](bug-wops-9.md)
 - [xfix-4: `restore` left out a joined ledger whose backup had no admission](bug-xfix-4.md)
-- [`health` trusts its caller's clock (open)](bug-callers-clock.md)
+- [`health` and `status` trusted their caller's clock](bug-callers-clock.md)
 - [sweep-1: a backup that was lent to a repair cost it the later inbox records](bug-sweep-1.md)
 - [sweep-2: a lone store's lost oldest file passed for pruning](bug-sweep-2.md)
 - [tf-1: `restore` exited with 0 and left a ledger's only store damaged](bug-tf-1.md)
 - [wcore-3: a new disk did not find nodes that had moved and changed their keys](bug-wcore-3.md)
 - [wops-6: one damaged block made a repair delete the older ones](bug-wops-6.md)
 - [yclient-5: a ledger stood if the agent's role was `NOINHERIT` too](bug-yclient-5.md)
-- [yclient-6: a base backup under a standby's name confirms a send (open)](bug-yclient-6.md)
+- [yclient-6: a base backup under a standby's name confirms a send](bug-yclient-6.md)
 - [ycore-1: a refused call ran after a restore (partly open)](bug-ycore-1.md)
 - [ycore-2: a delivered call trapped after a restore (partly open)](bug-ycore-2.md)
 - [ycore-3: a gone ledger ended a restored one's refunds](bug-ycore-3.md)
@@ -445,7 +445,28 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [zclient-1: after a restore, the quota of refused messages deleted nothing](bug-zclient-1.md)
 - [zclient-2: a revision took a database whose files were once moved for a copy](bug-zclient-2.md)
 - [zops-4: a mirror did not repair the files from before a gap](bug-zops-4.md)
-- [aclient-3: a template's copy from before revision 1 takes sends (open)](bug-aclient-3.md)
+- [aclient-3: a template's copy from before revision 1 takes sends](bug-aclient-3.md)
 - [aclient-2: a chain with a slow node gets 503 for every denial (open)](bug-aclient-2.md)
-- [acore-5: one equivocating replica makes its honest peers say that they cannot keep up (open)](bug-acore-5.md)
-- [aops-4: a repair does not end although its replica is ready (open)](bug-aops-4.md)
+- [acore-5: one equivocating replica makes its honest peers say that they cannot keep up](bug-acore-5.md)
+- [aops-4: a repair does not end although its replica is ready](bug-aops-4.md)
+- [A step of a running replica's clock goes unnoticed](a-clock-step-goes-unnoticed.md)
+- [The audit called an unanswered payment "not sent"](audit-called-an-unanswered-payment-unsent.md)
+- [A verified backup had no receipts for some blocks](backup-without-receipts.md)
+- [A stream of decoys could evict a reported forgery from the monitor](bug-decoys-evict-a-reported-forgery.md)
+- [A send during a replay failed with `unique_violation`](bug-duplicate-id-during-a-replay.md)
+- [`recovery examine` left out a forgery before a gap, and one validator could lower the margin](bug-examine-before-a-gap.md)
+- [A payment to an IBAN on an EVM chain was delivered to nobody](bug-iban-on-a-chain.md)
+- [Two received payments had one id](bug-received-without-era.md)
+- [A lying gateway gave Python a receipt that an adoption had replaced](bug-replaced-receipt.md)
+- [After a change of keys, a served receipt needed more than genesis, and retired keys could convict](bug-served-without-keys.md)
+- [A lookup by key took over a second under PostgreSQL's defaults](bug-slow-lookups-in-views.md)
+- [`status` called a message applied without saying that its source had not confirmed it](bug-unconfirmed-by-source.md)
+- [A closed lane's claim and its transfer were both paid](closed-lanes-claim-paid-twice.md)
+- [The explorer looked healthier than `health`](explorer-looked-healthier-than-health.md)
+- [The losers of a race for nonces waited for two minutes](losers-of-a-race-waited-for-minutes.md)
+- [A store took the loss of its oldest file for pruning](lost-file-passed-for-pruning.md)
+- [A newcomer waited for a ledger that was gone before it joined](newcomer-waits-for-a-gone-ledger.md)
+- [A refused payment looked paid](refused-payment-looked-paid.md)
+- [Room was shown that the asset's home refused](room-that-the-home-refused.md)
+- [A signed pay-out never expired](signed-order-never-expires.md)
+- [A slow chain's node made the gateway give 503](slow-chain-node-gave-503.md)

@@ -32,14 +32,11 @@ The headings below are those of the [known issues](../../README.md#known-issues)
 | An earlier release's backup lists no files | `a_backup_with_an_earlier_manifest_that_lacks_its_inbox_stops_a_restore` |
 | A call that had run expires | `a_call_that_ran_in_time_does_not_expire_if_its_onward_call_was_certified_late` † |
 | A contract repeats its call | `a_restore_does_not_repeat_an_onward_call_that_holds_the_time`, `a_restore_does_not_repeat_an_onward_call_that_its_destination_has_pruned` † |
-| An old archive passes for a move | `an_old_archive_of_data_and_keys_is_not_taken_for_a_move` |
 | A send in doubt is debited twice | `a_send_that_is_resolved_as_credited_is_not_debited_again_if_a_late_list_names_it` † |
-| A lost payment's value is spent again | `no_account_spends_after_a_deferral_what_it_had_paid_to_the_silent_ledger` †, `a_database_that_is_restored_from_a_disks_snapshot_takes_no_send` |
+| A lost payment's value is spent again | `no_account_spends_after_a_deferral_what_it_had_paid_to_the_silent_ledger` † |
 | A database forgets its lost keys | `the_repeat_of_a_payment_that_a_restore_has_lost_pays_nothing` † |
-| A template's early copy takes sends | `a_templates_copy_from_before_the_revision_takes_no_send` † |
 | A pruned payment is debited from nobody | `a_lost_payment_that_its_destination_has_pruned_is_debited_again` † |
-| A closed lane's claim is paid twice | `a_closed_lanes_transfer_is_not_credited_once_its_claim_is_paid` † |
-| Signatures never expire | `a_pay_out_is_not_executed_ten_years_after_it_was_signed` †, `an_earlier_releases_signature_abandons_no_block_of_ten_years_later` † |
+| A signature never expires | `an_earlier_releases_signature_abandons_no_block_of_ten_years_later` † |
 | A reserved nonce pays again | `a_later_eras_nonce_that_an_earlier_release_took_is_not_taken_again_after_a_restore` † |
 | A copied payment without a stamp | `under_rules_1_an_earlier_releases_copied_payment_is_credited_once_too` † |
 
@@ -49,61 +46,33 @@ These have none:
 - A call that takes another branch, fails by the time, or traps although its onward call stands.
 - The wrong one of two expired calls, and a call that is answered twice.
 - A refund that is skipped, and credited by a statement.
-- A database that is restored by `rsync --inplace` or a tool that keeps no times, and the reuse of a lost send's id in an unrecognised copy.
 - The skipping of pruned payments, and a statement's wrong line.
-- A database's block that no validator saw.
-- Old data that passes for current, in all its forms. `lead/lead_18_*.py` shows the one of read-only keys, by hand.
+- A backup that an earlier restore abandoned, and the inbox archive that only one peer has.
 - The incomplete records of earlier releases' restores.
-
-### A copy of confirmed data is missing, or falsely called good
-
-| issue | test |
-| --- | --- |
-| A base backup confirms an application's commit | `a_base_backup_under_a_standbys_name_confirms_no_send` |
-| A base backup counts as the second copy | `a_base_backup_with_a_named_slot_and_a_short_timeout_is_no_second_copy` |
-
-These have none:
-
-- A lost oldest file that `restore` does not bring back.
-- A damaged mirror's files beside a gap, and the messages and notices from before one.
-- A change feed that confirms a commit.
-- History that only a longer `retention_s` keeps, and the archives or messages that only one peer has.
-- Missing finality proofs. `record/record_8_*.py` and `store/store_10_*.py` show them by hand, and hang on a race.
 
 ### Wrong answers
 
 | issue | test |
 | --- | --- |
-| Python's `follow` takes a replaced receipt | `python_follow_takes_no_receipt_that_an_adoption_has_replaced` |
 | An unseen id is too old to know | `an_id_that_a_restored_ledger_has_yet_to_see_is_not_too_old` |
-| A good payment is refused after a minute's failure | `a_table_that_is_missing_for_longer_than_the_hold_refuses_no_payment` † |
-| `health` trusts its caller's clock | `health_calls_no_ledger_halted_because_its_callers_clock_is_ahead` |
 | Steps overflow an `integer` | `a_step_fits_an_integer_after_22_restores` †, `a_step_fits_an_integer_after_the_restore_of_a_backup_that_is_four_months_old` † |
 
 These have none:
 
-- A replaced receipt in a Python call that has only an id.
 - A claim that is listed under another payment's id.
-- A send without an outcome, or with a wrong one.
-- The clock in `status`, and the step of a running replica's.
-- The peers of an equivocating replica, which fail `/readyz`.
-- The forgery that `recovery examine` leaves out, and a false margin.
 
 ### Leaks, and guilt that goes unnamed
 
 | issue | test |
 | --- | --- |
 | Public headers under rules 1 | `under_rules_1_a_public_header_does_not_confirm_a_guess_of_its_only_event` †. `api/api_1_*.py` and `core/core_3_*.py` show it on real nodes, by hand. |
-| Conflicting votes among invalid pairs | `an_equivocator_is_named_although_an_invalid_pair_waits_before_its_valid_one` † |
-| Promise 5 under rules 1 | `under_rules_1_a_restored_ledger_uses_no_height_twice_or_else_fourteen_are_named` †, `under_rules_1_a_lane_that_a_recovery_began_takes_no_certificate_for_an_earlier_epochs_height` † |
+| Promise 5 under rules 1 | `under_rules_1_a_lane_that_a_recovery_began_takes_no_certificate_for_an_earlier_epochs_height` † |
 | A forgery while its source has lost its keys | `a_ledger_without_keys_disputes_a_forgery_while_its_revision_is_not_endorsed` |
 
 These have none:
 
 - An earlier release's open network, and its bodies without a salt.
-- Conflicting votes at different heights.
-- A forgery while its source is halted, just after its recovery, or once its headers are pruned.
-- Receipts and evidence after a change of keys.
+- A forgery while its source is halted, or just after its recovery.
 
 ### A ledger, a lane, a node or a command stops
 
@@ -133,7 +102,6 @@ No other issue under this heading has one. Most need the whole machine, and [per
 | issue | test |
 | --- | --- |
 | Refused messages fill a database | `refused_notices_fill_no_database` |
-| A failed row's key in `pay_many` | `a_failed_rows_key_is_free_for_a_later_row_of_its_set` |
 
 No other issue under this heading has one.
 
