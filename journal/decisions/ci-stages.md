@@ -89,3 +89,21 @@ We guessed that `up` waits for the thousand syncs of `initdb`. One `syncfs` in t
 `cargo build --bin` resolves features without the development dependencies, so the stand-in for the next release had compiled tokio, hyper and what depends on them a second time. An example among its targets prevents that.
 
 Six tests of `network_tests` had missed a limit or a timeout [when they were starved](../bugs/bug-checks-on-busy-cores.md). Two of them, on Byzantine leaders, failed again with six tests on four cores. All six now run in `deadline_tests`, unchanged.
+
+### What the first measured run showed
+
+The goal was 20 minutes, and the run took 31.6, with about 2,700 Rust tests and scripts. No test failed for want of the processor. It used 9 GiB of disk.
+
+We had guessed that the tests mostly wait, and that the run was short of slots. It is short of processor time. It used 841 core-minutes, which are 26.3 minutes of 32 cores, and the cores were 85% busy. So no schedule reaches 20 minutes.
+
+| work | core-minutes | what could be saved |
+| --- | --- | --- |
+| 1,073 tests in `network_tests` | 373 | A test takes 22 s and 0.96 of a core, a quarter of it in the kernel, so more than 36 slots gain nothing. Thirty scripts used no less on 4 cores than on 32, so smaller thread pools gain nothing either. The 20 dearest tests take a quarter. Optimising the workspace further was not tried. |
+| The build and the lints | 140 | The build takes 101. Build scripts and macros are optimised like the libraries, which they need not be. |
+| The deadlines | 100 | `a_quiet_ledger_restarts_quickly` takes a third. Three tests take about 250 s each, which is the whole stage. |
+| The planted bugs | 55 | Each search starts 32 seeds, and most bugs show in one of the first few. On four cores the search took 8. |
+| The simulation, the stand-in and the packages | 28, 27 and 14 | |
+| The disks, the checker, the browser and the upgrade | 65 | The checker's six plays take 287 s, one after another, and 110 s longer than the rest of their stage. |
+| The pure tests and the drains | 28 and 7 | |
+
+The longest test, `evidence_at_the_end_of_a_long_chain_can_be_exported`, took 545 s of the 900 that any test may take.
