@@ -107,3 +107,10 @@ We had guessed that the tests mostly wait, and that the run was short of slots. 
 | The pure tests and the drains | 28 and 7 | |
 
 The longest test, `evidence_at_the_end_of_a_long_chain_can_be_exported`, took 545 s of the 900 that any test may take.
+
+## Packages
+
+`cargo package` needed a version for each dependency of the workspace, and three files that lay outside their crates, which are now reached through links. `testing/packages` unpacks the packages outside the checkout and checks that the program compiles from them.
+A debug program that was built so ran the commands of the README's first tour, on two ledgers and four validators.
+
+A package has none of the workspace's profiles or `.cargo/config.toml`. So a release build from packages has no overflow checks and does not abort on a panic, and the crates should not be published until that is settled. A build from the repository has both.
