@@ -105,8 +105,9 @@ struct Server(Arc<dyn Connector>);
 
 /// Implements each call for the client, and for the server. A call may give a status code a meaning of
 /// its own. The server shows a step as soon as it is committed, since a socket has no call for that.
+/// `Open` shows the last step again, in case the connector was killed before it had shown that.
 macro_rules! calls {
-    ($($name:ident($request:ty $(, shows $step:ident)?) -> $reply:ty $(, $code:path => $meaning:expr)?;)+) => {
+    ($($name:ident($request:ty $(, shows $step:ident)? $(; shows_last $last:ident)?) -> $reply:ty $(, $code:path => $meaning:expr)?;)+) => {
         #[async_trait]
         impl Connector for ConnectorClient<Channel> {$(
             async fn $name(&self, request: $request) -> Result<$reply, ConnectorError> {
@@ -124,6 +125,7 @@ macro_rules! calls {
                 $(let $step = request.get_ref().$step;)?
                 let reply = self.0.$name(request.into_inner()).await?;
                 $(self.0.show($step).await?;)?
+                $(self.0.show(reply.$last).await?;)?
                 Ok(Response::new(reply))
             }
         )+}
@@ -131,7 +133,7 @@ macro_rules! calls {
 }
 
 calls! {
-    open(OpenRequest) -> StepResult;
+    open(OpenRequest; shows_last step) -> StepResult;
     commit(CommitRequest, shows step) -> StepResult;
     poll(PollRequest) -> PollReply;
     load(LoadRequest) -> LoadReply;
