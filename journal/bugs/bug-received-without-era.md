@@ -6,4 +6,4 @@
 
 **Fix.** The agent gives each effect its era, and `tidewater.received` and `unposted` show it. It is null in rows from before schema 22.
 
-**Test.** `two_received_payments_with_one_number_have_different_eras`.
+**Tests.** `two_received_payments_with_one_number_have_different_eras`, and `a_database_gives_no_two_payments_of_a_forked_ledger_one_id` on real processes.

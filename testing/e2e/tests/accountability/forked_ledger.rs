@@ -6,10 +6,12 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use tidewater_connector::pb::{ValidatorStatusRequest, validator_client::ValidatorClient};
 use tidewater_net::Dialer;
+use tidewater_postgres::Login;
+use tidewater_protocol::LedgerId;
 
 use crate::colluding_validators::ColludingValidators;
 use crate::cut::Cut;
-use crate::driver::{OPENING_BALANCE, Workspace, signal};
+use crate::driver::{OPENING_BALANCE, Workspace, eventually, signal};
 use crate::governors::govern;
 use crate::{THREE_LEDGERS, each, pay};
 
@@ -156,4 +158,25 @@ fn a_forked_ledger_goes_on_in_a_new_era_with_the_same_committee() {
     let evidence = workspace.run("evidence list")["evidence"].clone();
     assert!(each(&evidence, "effect").iter().all(|effect| **effect == "recovered"), "{evidence}");
     assert!(each(&evidence, "validators").iter().all(|named| **named == json!([])), "{evidence}");
+}
+
+#[test]
+fn a_database_gives_no_two_payments_of_a_forked_ledger_one_id() {
+    let workspace = &Workspace::new();
+    let _up = workspace.up(&format!("{THREE_LEDGERS} --kinds reference,postgres"));
+    fork(workspace, &["validator", "relayer"], "");
+    await_evidence(workspace);
+    workspace.run("recovery propose plan.toml");
+    govern(workspace, "order", 0);
+    govern(workspace, "adopt", 1);
+    pay(workspace, 0, 1, 7, "--wait");
+
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let database = workspace.host().database(LedgerId(1)).unwrap();
+    let client = runtime.block_on(database.connect(Login::App)).unwrap();
+    let count = |query: &str| runtime.block_on(client.query(query, &[])).unwrap().len();
+    eventually(|| count("select from tidewater.received where amount = 0.07") == 1);
+    let sharing = |id| format!("select from tidewater.received group by {id} having count(*) > 1");
+    assert_eq!(count(&sharing("source, sequence")), 1, "the recovery has reused no number");
+    assert_eq!(count(&sharing("source, sequence, era")), 0);
 }
