@@ -15,7 +15,7 @@
 
 **One call in a step.** An owner's `apply` need not work twice in a transaction, so credits join the step's own batch, as returns do. The search for a failing effect repeats the batch's accepted messages in each probe. So an entry that has failed before is first tried alone, and stays out of the batch if it fails again.
 
-**Bounds.** A step offers at most 256 entries and 4 MiB, and 16 that have failed. With 20,000 failing entries due, a test counts 16 calls of the owner's function for them in a step. A debit takes locks that an application can hold, so it waits 20 ms at most, and no error of it fails the step.
+**Bounds.** A step offers at most 256 entries and 4 MiB, and 16 that have failed. With 20,000 failing entries due, a test counts 16 calls of the owner's function for them in a step. A review found that another ledger's users could grow the table without bound, with any text that trips an error. So a lane with 10,000 entries or 64 MiB is held again. A debit takes locks that an application can hold, so it waits 20 ms at most, and no error of it fails the step.
 
 **The era is no field of an effect.** An owner's `insert ... select * from unnest(effects)` would break on a new field. So `tidewater.received` keeps the eras beside each batch.
 

@@ -111,6 +111,7 @@ declare
     return_count constant integer := cardinality(earlier);
     first_message constant integer := return_count + cardinality(credits);
     eras jsonb := coalesce(request -> 'eras', '{}');
+    overdue constant jsonb := case when request -> 'overdue' <> '{}' then tidewater_private.with_room(request -> 'overdue') else '{}' end;
     -- The effects that are left out of the call of the owner's function.
     decided tidewater_private.refusal[] := '{}';
     offered tidewater_private.effect[];
@@ -152,7 +153,7 @@ begin
     if decided <> '{}' then
         offered := array(select e from unnest(effects) e where e.index not in (select index from unnest(decided)));
     end if;
-    failed := tidewater_private.apply_batch(coalesce(offered, effects), request -> 'overdue',
+    failed := tidewater_private.apply_batch(coalesce(offered, effects), overdue,
                                             case when is_replay then cardinality(effects) else first_message end) || decided;
 
     if failed <> '{}' then

@@ -65,14 +65,15 @@ begin
     if request -> 'corrections' <> '[]' then
         perform tidewater_private.correct_outcomes(this_step, request -> 'corrections');
     end if;
-    if request -> 'unknown' <> '[]' then
-        perform tidewater_private.end_ranges(this_step, request -> 'unknown', 'unknown');
-    end if;
 
     if request -> 'numbered' <> '[]' then
         insert into tidewater_private.messages (send, more, sequence, destination, step, era)
         select *, this_step, coalesce((request ->> 'numbered_era')::numeric, 0)
         from jsonb_to_recordset(request -> 'numbered') n (send bigint, more bigint[], sequence bigint, destination text);
+    end if;
+
+    if request -> 'unknown' <> '[]' then
+        perform tidewater_private.end_ranges(this_step, request -> 'unknown', 'unknown');
     end if;
 
     if request -> 'returned' <> '[]' or request -> 'refused' <> '[]' then

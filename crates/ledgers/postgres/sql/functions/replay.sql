@@ -37,23 +37,36 @@ begin
     order by r.place;
 end $$;
 
--- Returns a waiting send to its sender, and frees its id and key. Its row stays, under a negative id.
-create or replace function tidewater_private.cancel_send(cancelled bigint, shown_step bigint) returns void
-language plpgsql as $$
+-- Removes sends from the queue, and returns those that were in it. The queue has no index of ids, and `is true`
+-- makes this one pass over it, with a hash table of the ids.
+create or replace function tidewater_private.dequeue(ids bigint[]) returns bigint[]
+language sql as $$
+    with removed as (delete from tidewater_private.queue where (send in (select unnest(ids))) is true returning send)
+    select array(select send from removed)
+$$;
+
+-- Returns sends that have left the queue to their senders, and frees their ids and keys. Their rows stay, under negative ids.
+create or replace function tidewater_private.cancel_sends(ids bigint[], shown_step bigint) returns void
+language plpgsql set enable_seqscan = off as $$
 declare
-    new_id constant bigint := (select least(min(id), 0) - 1 from tidewater_private.sends);
+    lowest constant bigint := (select least(min(id), 0) from tidewater_private.sends);
 begin
-    delete from tidewater_private.queue where send = cancelled;
-    with removed as (delete from tidewater_private.sends where id = cancelled returning *)
-    insert into tidewater_private.sends (id, sent_at, expires_at, key, sender, destination, recipient, asset, amount, reference, login)
-    overriding system value
-    select new_id, sent_at, expires_at, format('%s (cancelled at step %s)', key, shown_step), sender, destination, recipient,
-           asset, amount, reference, login
-    from removed;
-    insert into tidewater_private.outcomes (send, step, status, reason, detail)
-    values (new_id, shown_step, 'returned', 'cancelled', format('it was send %s, and a replayed send has its id or its key', cancelled));
-    insert into tidewater_private.pending_returns (send, retry_at)
-    select id, now() from tidewater_private.sends where id = new_id and asset is not null;
+    with removed as (
+        delete from tidewater_private.sends where id = any (ids) returning *
+    ), renumbered as materialized (
+        select *, lowest - row_number() over (order by id) as new_id from removed
+    ), stored as (
+        insert into tidewater_private.sends (id, sent_at, expires_at, key, sender, destination, recipient, asset, amount, reference, login)
+        overriding system value
+        select new_id, sent_at, expires_at, format('%s (cancelled at step %s)', key, shown_step), sender, destination, recipient,
+               asset, amount, reference, login
+        from renumbered
+    ), ended as (
+        insert into tidewater_private.outcomes (send, step, status, reason, detail)
+        select new_id, shown_step, 'returned', 'cancelled', format('it was send %s, and a replayed send has its id or its key', id)
+        from renumbered
+    )
+    insert into tidewater_private.pending_returns (send, retry_at) select new_id, now() from renumbered where asset is not null;
 end $$;
 
 -- Marks the step's sends as taken, and returns their ids. It stores and debits each that the database lacks.
@@ -66,7 +79,7 @@ declare
     failures jsonb;
 begin
     if waiting <> '{}' then
-        delete from tidewater_private.queue where send in (select unnest(waiting));
+        perform tidewater_private.dequeue(waiting);
         delete from tidewater_private.doubts where send = any (waiting);
         -- An application may have repeated a lost send before the replay, and have got the same id.
         update tidewater_private.sends s set (sent_at, login, recipient, reference) = (r.sent_at, r.login, r.recipient, r.reference)
@@ -104,7 +117,8 @@ language plpgsql security definer set search_path = pg_catalog, pg_temp set jit 
 declare
     remedy constant text := 'This database is no earlier copy of the one that the journal has recorded: restore another backup';
     conflict record;
-    rivals bigint[] := '{}';
+    rivals bigint[];
+    waiting bigint[];
 begin
     perform tidewater_private.lock_lease(held_lease);
     perform tidewater_private.require_run(request ->> 'run');
@@ -122,17 +136,20 @@ begin
                                                           conflict.id, conflict.sender, conflict.key, remedy);
         end if;
     end if;
-    for conflict in select * from tidewater_private.conflicts(request) loop
-        if not exists (select from tidewater_private.queue where send = conflict.stored) then
+    rivals := array(select distinct stored from tidewater_private.conflicts(request) order by 1);
+    if rivals <> '{}' then
+        waiting := tidewater_private.dequeue(rivals);
+        select cause, stored in (select unnest(waiting)) as waits into conflict from tidewater_private.conflicts(request) order by 2, recorded;
+        if not conflict.waits then
             raise sqlstate 'TW002' using message = format('%s, which no longer waits. %s', conflict.cause, remedy);
         elsif not request @> '{"cancels_conflicts": true}' then
             raise sqlstate 'TW006' using message = conflict.cause;
-        elsif conflict.stored <> all (rivals) then
-            rivals := rivals || conflict.stored;
         end if;
-    end loop;
+    end if;
     cancelled := tidewater_private.result((this_step, '{}', '{}', rivals, '{}', '{}'));
-    perform tidewater_private.cancel_send(id, this_step + tidewater_private.era_offset()) from unnest(rivals) id;
+    if rivals <> '{}' then
+        perform tidewater_private.cancel_sends(rivals, this_step + tidewater_private.era_offset());
+    end if;
 
     inserted := array(select r.id from tidewater_private.recorded_sends(request) r
                       where not exists (select from tidewater_private.sends s where s.id = r.id offset 0) order by r.place);

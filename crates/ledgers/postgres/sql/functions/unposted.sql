@@ -19,6 +19,18 @@ begin
         where failed <= 16 and bytes < 4 << 20);
 end $$;
 
+-- Leaves out of `overdue` each lane that has 10,000 unposted entries, or 64 MiB of them. Its errors then hold it
+-- until the owner has acted, so that no other ledger's users can fill the table.
+create or replace function tidewater_private.with_room(overdue jsonb) returns jsonb
+language plpgsql set enable_seqscan = off set enable_bitmapscan = off as $$
+begin
+    return overdue - array(
+        select lane from jsonb_object_keys(overdue) lane
+        where (select count(*) = 10000 or sum(bytes) >= 64 << 20
+               from (select octet_length(reference) as bytes from tidewater_private.unposted
+                     where ledger = lane and step <> 0 limit 10000) kept));
+end $$;
+
 -- When to offer an entry again, with an exponential backoff. One that was not tried by itself has none.
 create or replace function tidewater_private.next_offer(since timestamptz, detail text) returns timestamptz
 language sql stable

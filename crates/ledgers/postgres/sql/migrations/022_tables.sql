@@ -39,6 +39,7 @@ create table tidewater_private.unposted (
 ) with (vacuum_truncate = off);
 create index on tidewater_private.unposted (retry_at, step, index);
 create index on tidewater_private.unposted (sender collate "C") where kind = 'debit';
+create index on tidewater_private.unposted (ledger) where step <> 0;
 
 -- The file from which a successor has taken its opening balances. The table has at most one row.
 create table tidewater_private.opening (

@@ -28,9 +28,10 @@ async fn a_hidden_outcome_is_unknown_and_a_later_refusal_corrects_it_or_a_delive
     let paris = || "paris".to_owned();
     let number = |send| Numbered { send, destination: paris(), sequence: send };
     let range = |start, before| vec![Settled { destination: paris(), start, before }];
-    let (numbered, settled) = ((1..=5).map(number).collect(), range(1, 3));
+    let (numbered, settled) = ((1..=3).map(number).collect(), range(1, 3));
     ledger.agent.step(CommitRequest { numbered, settled, ..Default::default() }).await;
-    ledger.agent.step(CommitRequest { unknown: range(2, 5), ..Default::default() }).await;
+    let (numbered, unknown) = ((4..=5).map(number).collect(), range(2, 5));
+    ledger.agent.step(CommitRequest { numbered, unknown, ..Default::default() }).await;
     let statuses = "select string_agg(status, ' ' order by id) from tidewater.sends";
     assert_eq!(run(&ledger.app, statuses).await, "delivered delivered unknown unknown sent");
 

@@ -70,7 +70,7 @@ async fn an_error_that_outlasts_its_hold_frees_the_lane_and_its_credit_is_posted
 }
 
 #[tokio::test]
-async fn a_step_offers_only_a_few_of_many_entries_that_keep_failing() {
+async fn a_step_offers_only_a_few_of_many_failing_entries_and_their_lane_adds_no_more() {
     let mut ledger = with_missing_table().await;
     let many = "insert into tidewater_private.unposted (step, index, kind, ledger, sender, recipient, asset, amount, reference, retry_at)
                 select 1, n, 'transfer', 'paris', 'carol', 'alice', 'EUR', 1, '', now() from generate_series(1, 20000) n";
@@ -78,6 +78,10 @@ async fn a_step_offers_only_a_few_of_many_entries_that_keep_failing() {
     insist(&mut ledger, applying([transfer(0, "bob", 100)])).await;
     assert_eq!(run(&ledger.owner, "select last_value from public.offers").await, "16");
     assert_eq!(ledger.balance("bob").await, "1001.00");
+    for _ in 0..3 {
+        let result = ledger.agent.try_step(applying([transfer(1, "alice", 100)])).await;
+        assert!(matches!(result, Err(ConnectorError::Held { .. })), "{result:?}");
+    }
     assert_eq!(run(&ledger.owner, COUNT).await, "20000");
 }
 
