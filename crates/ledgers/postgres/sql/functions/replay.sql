@@ -126,6 +126,12 @@ begin
         raise sqlstate 'TW001' using message = format('step %s is not the next step', this_step);
     end if;
     if (select replayed_from = 0 from tidewater_private.send_gate) then
+        -- Such a transaction holds its sends' ids and keys, and the lost copy may have committed it.
+        if tidewater_private.prepared_sends() is not null then
+            raise sqlstate 'TW002' using message = format(
+                'the replay waits for prepared transactions that have sends: commit or roll back %s, as their coordinator '
+                'has decided', tidewater_private.prepared_sends());
+        end if;
         delete from tidewater_private.put_back;
     end if;
 

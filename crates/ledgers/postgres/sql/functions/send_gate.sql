@@ -56,6 +56,15 @@ language sql stable as $$
         order by position desc limit 1) newest
 $$;
 
+-- The quoted names of the prepared transactions that have made a send, or null.
+create or replace function tidewater_private.prepared_sends() returns text
+language sql as $$
+    with locks as materialized (select * from pg_locks where pid is null)
+    select string_agg(distinct quote_literal(p.gid), ', ')
+    from pg_prepared_xacts p join locks own on own.transactionid = p.transaction join locks other using (virtualtransaction)
+    where p.database = current_database() and other.relation = 'tidewater_private.queue'::regclass
+$$;
+
 -- Records which sends are from before a restore, in the first step that reports the `era` which that restore began.
 -- The recovery's step has closed the gate by then. A deferred lane's reconciliation closes it again, and marks nothing.
 -- It fails while a prepared transaction has a send, since no step could compare that with the lost history.
@@ -71,10 +80,7 @@ begin
         return;
     -- The first step after an installation or an upgrade cannot tell when its era began.
     elsif gate.restored_era is not null then
-        with locks as materialized (select * from pg_locks where pid is null)
-        select string_agg(distinct quote_literal(p.gid), ', ') into undecided
-        from pg_prepared_xacts p join locks own on own.transactionid = p.transaction join locks other using (virtualtransaction)
-        where p.database = current_database() and other.relation = 'tidewater_private.queue'::regclass;
+        undecided := tidewater_private.prepared_sends();
         if undecided is not null then
             raise object_not_in_prerequisite_state using message =
                 'the recovery waits for prepared transactions that have sends: commit or roll back ' || undecided;

@@ -293,3 +293,32 @@ async fn a_send_at_a_shut_gate_takes_no_id_or_key_that_a_replay_needs() {
     run(&twins.backup.owner, "select setval('tidewater_private.sends_id_seq', 1, false)").await;
     assert_fails(&twins.backup.app, &pay("new", "alice", "1"), "takes no send").await;
 }
+
+#[tokio::test]
+async fn a_replay_names_a_prepared_send_and_debits_it_once_however_that_ends() {
+    for end in ["commit", "rollback"] {
+        let mut twins = Twins::start().await;
+        let backup = &mut twins.backup;
+        let superuser = backup.connect(Login::Superuser).await;
+        run(&superuser, "alter system set max_prepared_transactions = 1").await;
+        backup.process.take().unwrap().stop();
+        backup.process = Some(backup.server.start().unwrap());
+        backup.app = backup.connect(Login::App).await;
+        backup.agent.open().await.unwrap();
+        backup.agent.take(9).await;
+        twins.step(taking(9)).await;
+        let rent = pay("rent", "alice", "1");
+        let id = run(&twins.backup.app, &format!("begin; {rent}; prepare transaction 'rent'")).await;
+        let same_id = format!("select setval('tidewater_private.sends_id_seq', {id}, false)");
+        run(&twins.original.owner, &same_id).await;
+        run(&twins.original.app, &rent).await;
+        twins.step(taking(9)).await;
+
+        let error = twins.replay(false).await.unwrap_err().to_string();
+        assert!(error.contains("commit or roll back 'rent'"), "{error}");
+        run(&twins.backup.app, &format!("{end} prepared 'rent'")).await;
+        twins.replay(false).await.unwrap();
+        assert_eq!(twins.backup.agent.take(9).await, []);
+        twins.assert_same_books().await;
+    }
+}
