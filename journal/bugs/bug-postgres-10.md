@@ -10,7 +10,7 @@
 The connector refuses the effect once the same error has held the lane for a minute, or for an hour if it is one of resources. A broken constraint that has outlasted its minute refuses at once for an hour, since each cent sent to a bad account would otherwise hold the lane anew.
 A function that fails on an empty batch holds its lanes without refusing, and no longer makes the agent exit. A return that fails is kept, and offered again with a backoff.
 
-**Tests.** `a_table_that_is_missing_for_a_moment_refuses_no_payment_and_strands_no_return`, `a_return_on_which_the_function_fails_is_offered_until_it_is_credited_once`, `an_unexplained_error_holds_only_its_own_lane_and_refuses_only_after_a_minute`, and `testing/regressions/database/passing_failures.py --exhausted`.
+**Tests.** `a_table_that_is_missing_for_a_moment_refuses_no_payment_and_strands_no_return`, `a_return_on_which_the_function_fails_is_offered_until_it_is_credited_once`, `an_unexplained_error_holds_only_its_own_lane_and_after_a_minute_leaves_its_credit_unposted`, and `testing/regressions/database/passing_failures.py --exhausted`.
 
 **Cost.** A message that breaks a constraint delays its own lane by a minute, once an hour for each constraint. A passing cause that lasts over a minute still refuses. The agent copies a step's pending reports before each delivery. Not measured.
 
