@@ -308,7 +308,8 @@ async fn a_replay_names_a_prepared_send_and_debits_it_once_however_that_ends() {
         backup.agent.take(9).await;
         twins.step(taking(9)).await;
         let rent = pay("rent", "alice", "1");
-        let id = run(&twins.backup.app, &format!("begin; {rent}; prepare transaction 'rent'")).await;
+        let id =
+            run(&twins.backup.app, &format!("begin; {rent}; prepare transaction 'rent'")).await;
         let same_id = format!("select setval('tidewater_private.sends_id_seq', {id}, false)");
         run(&twins.original.owner, &same_id).await;
         run(&twins.original.app, &rent).await;
