@@ -34,7 +34,7 @@ Messages only say whose the difference from C is. A transfer and its refund are 
 | from P | refused | its claim dismissed | credit suspense |
 
 A send of C without a number is returned. If the lost blocks sent it, that message is debited by the third row, so the sender pays once, and nothing is matched by content. Equal content only sets a warning.
-The rest of each position is `unexplained`. Accounts that C lacks, and balances below 0, go to suspense as named lines.
+The rest of each position is `unexplained`. That includes what a frozen lane has applied, and what an adoption has reopened, which a second reading found the first version to name wrongly. Accounts that C lacks, and balances below 0, go to suspense as named lines.
 
 ## Choices
 

@@ -2,7 +2,9 @@
 
 use tidewater_connector::{GrpcLedger, Source};
 use tidewater_ledger_state::{Body, Content};
-use tidewater_protocol::{JointConfirmation, LaneState, MessageId, NonDelivery, Sequence};
+use tidewater_protocol::{
+    Era, JointConfirmation, LaneState, MessageId, NonDelivery, Sequence, TreeHead,
+};
 
 use crate::{Client, Error};
 
@@ -16,6 +18,8 @@ pub enum ClosedTransfer {
     Delivered,
     /// It has not applied the transfer, and still can.
     Pending,
+    /// Its cursor shows neither, because of a recovery or a forgery, or a proof could not be read.
+    Unclear,
 }
 
 impl Client {
@@ -28,28 +32,49 @@ impl Client {
         let word =
             JointConfirmation { log, ..JointConfirmation::new(signed.proof(), own, None, None) };
         let proved = |refund| Ok(ClosedTransfer::Undelivered(NonDelivery { word, refund }.into()));
+        let has_adopted = header.adopted.get(own.index()).is_some_and(|it| *it > Era(0));
         if header.cursor(own) <= transfer.sequence.0 {
-            let is_final = header.lane_state(own) == LaneState::Closed;
-            return if is_final { proved(None) } else { Ok(ClosedTransfer::Pending) };
+            return match (header.lane_state(own) == LaneState::Closed, has_adopted) {
+                (_, true) => Ok(ClosedTransfer::Unclear),
+                (true, false) => proved(None),
+                (false, false) => Ok(ClosedTransfer::Pending),
+            };
         }
+        let closed = self.newest(own).await?;
+        let (sender, sent) =
+            (GrpcLedger::new(self.ledger(own)?.clone()), closed.header().lane_head(peer));
         let (source, head) = (GrpcLedger::new(self.ledger(peer)?.clone()), header.lane_head(own));
         // A refund that the source had applied would have left no claim. A later era may reuse numbers.
-        let closed = self.newest(own).await?;
         let mut next = match closed.header().adopted.get(peer.index()) == Some(&header.era) {
             true => Sequence(closed.header().cursor(peer)),
             false => self.pruned_from(transfer.lane.reverse(), Sequence(0), head).await?.end,
         };
-        let is_refund = |(_, bytes): &(Sequence, &[u8])| {
-            let content = Body::parse(bytes).map(|it| it.content);
-            matches!(content, Some(Content::Refusal { of, refund: Some(_), .. }) if of == transfer.sequence)
-        };
+        let mut is_clear = !has_adopted;
         while next.0 < head.size {
             let batch = source.read(own, next..Sequence(head.size), head, READ_BYTES).await?;
-            if let Some((refund, _)) = batch.messages.iter().find(is_refund) {
-                return proved(Some(source.read(own, refund..refund.next(), head, 0).await?));
+            for (at, bytes) in batch.messages.iter() {
+                let content = Body::parse(bytes).map(|it| it.content);
+                let Some(Content::Refusal { of, root, refund: Some(_), .. }) = content else {
+                    continue;
+                };
+                if of != transfer.sequence {
+                    continue;
+                }
+                // A forgery may have had the same number, and its refund says nothing of the transfer.
+                match sender.consistency(peer, TreeHead { size: of.next().0, root }, sent).await {
+                    Ok(prefix) => {
+                        return proved(Some((
+                            source.read(own, at..at.next(), head, 0).await?,
+                            prefix,
+                        )));
+                    }
+                    Err(_) => is_clear = false,
+                }
             }
             next = batch.messages.end();
         }
-        Ok(ClosedTransfer::Delivered)
+        let applied = header.applied.get(own.index()).copied().unwrap_or_default();
+        let is_clear = is_clear && sender.consistency(peer, applied, sent).await.is_ok();
+        Ok(if is_clear { ClosedTransfer::Delivered } else { ClosedTransfer::Unclear })
     }
 }

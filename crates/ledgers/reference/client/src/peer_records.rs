@@ -3,7 +3,7 @@
 //! It reads only that ledger's state, its lane and its ordinary blocks, so a key that may read the two
 //! lanes is enough.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::pin::pin;
 
@@ -15,7 +15,8 @@ use tidewater_governance::succession::{
 use tidewater_ledger_state::limits::{Claim, ClaimsPage};
 use tidewater_ledger_state::{Applied, LedgerEvent};
 use tidewater_protocol::{
-    Committee, Delivery, Header, Height, Lane, LaneState, LimitChange, Sequence, VerifiedHeader,
+    Committee, Delivery, Era, Header, Height, Lane, LaneState, LimitChange, Sequence,
+    VerifiedHeader,
 };
 
 use crate::blocks::{CONCURRENT_BLOCKS, blocks_or_excerpts};
@@ -33,7 +34,10 @@ struct History {
     /// Whether they begin before the closing, and so have every page and every decision.
     has_closing: bool,
     listed: Vec<Range<Sequence>>,
-    paid_claims: BTreeSet<u64>,
+    /// The amount of each claim that was paid, by number.
+    paid_claims: BTreeMap<u64, u128>,
+    /// The furthest that the cursor has been, which an adoption may have moved back since.
+    reached: Sequence,
 }
 
 impl Client {
@@ -56,6 +60,7 @@ impl Client {
             applied =
                 client.certified(lane, std::mem::take(&mut history.applied), committees).await?;
         }
+        end.reopened_end = history.reached;
         if end.is_closed {
             let listed = history.listed.iter().map(|it| it.start);
             let first = listed.fold(end.first_needed(copy), Ord::min);
@@ -63,7 +68,8 @@ impl Client {
                 client.kept_payments(tip, lane.reverse(), first).await?.into_iter().collect();
         }
         let paid_back = (history.has_closing)
-            .then(|| paid_back(&end, &history.listed, &history.paid_claims, next_claim));
+            .then(|| paid_back(&end, &history.listed, &history.paid_claims, next_claim))
+            .flatten();
         Ok(Peer::Running { records: PeerRecords { end, applied }, awaits_page, paid_back })
     }
 
@@ -83,6 +89,7 @@ impl Client {
         let (tip, limits) = (self.newest(peer).await?, self.lane_limits(lane).await?);
         let end = LaneEnd {
             is_closed: report.is_closed(),
+            is_frozen: report.frozen,
             acknowledged: Sequence(report.acknowledged),
             outcomes: self.outcome_log(lane.reverse()).await?,
             assets: limits.ok_or(LedgerError::NotYet)?.assets,
@@ -138,8 +145,10 @@ impl Client {
     ) -> Result<Reading<History>, Error> {
         let (ended, replicas) = (lane.source, self.ledger(lane.destination)?);
         let is_open = |it: &Header| it.lane_state(ended) != LaneState::Closed;
-        let is_needless =
-            |it: Header| std::future::ready(Ok(is_open(&it) && it.cursor(ended) <= known.0));
+        let has_adopted = tip.adopted.get(ended.index()).is_some_and(|it| *it > Era(0));
+        let is_needless = |it: Header| {
+            std::future::ready(Ok(is_open(&it) && it.cursor(ended) <= known.0 && !has_adopted))
+        };
         let start = self.reading_start(oldest, tip, Some(ended), is_needless).await?;
         let first = start.map_or(oldest, |it| it.height);
         let blocks = blocks_or_excerpts(replicas.clone(), Some(first), Some(ended));
@@ -148,16 +157,17 @@ impl Client {
         while let Some(FinalBlock { finality, entries, .. }) = blocks.try_next().await? {
             last = finality.header().height;
             history.has_closing |= is_open(finality.header()) || last == Height(1);
+            history.reached = history.reached.max(Sequence(finality.header().cursor(ended)));
             let mut applied = Vec::new();
             for event in entries.into_iter().filter(|it| it.peer() == Some(ended)) {
                 match event {
                     LedgerEvent::Applied(it) if it.sequences.end > known => applied.push(it),
                     LedgerEvent::Listed { sequences, .. } => history.listed.push(sequences),
                     LedgerEvent::LimitsChanged {
-                        change: LimitChange::PayOut { claim, .. },
+                        change: LimitChange::PayOut { claim, amount, .. },
                         ..
                     } => {
-                        history.paid_claims.insert(claim);
+                        history.paid_claims.insert(claim, amount);
                     }
                     _ => {}
                 }

@@ -36,6 +36,10 @@ pub(super) fn are_comparable(copy: &LaneEnd, peer: &LaneEnd) -> bool {
 
 /// The changes for the ended ledger's own transfers.
 pub(super) fn outbound<'a>(copy: &'a LaneEnd, peer: &'a PeerRecords) -> Vec<Change<'a>> {
+    // A forgery has a valid certificate too, and takes the number of a true message.
+    if peer.end.is_frozen {
+        return Vec::new();
+    }
     let mut changes = BTreeMap::new();
     let mut add = |kind, transfer, payment| {
         changes.entry(transfer).or_insert(Change { kind, transfer, payment });
@@ -43,7 +47,7 @@ pub(super) fn outbound<'a>(copy: &'a LaneEnd, peer: &'a PeerRecords) -> Vec<Chan
     // The copy has debited these, and has no refund of them.
     let is_open = |it: Sequence| (copy.outcomes.decided..copy.sent).contains(&it);
     for (transfer, payment) in copy.transfers() {
-        if is_open(transfer) && transfer >= peer.end.applied {
+        if is_open(transfer) && transfer >= peer.end.applied.max(peer.end.reopened_end) {
             add(EntryKind::Undelivered, transfer, payment);
         }
     }
@@ -53,8 +57,8 @@ pub(super) fn outbound<'a>(copy: &'a LaneEnd, peer: &'a PeerRecords) -> Vec<Chan
         }
     }
     // The copy has debited none of these, so one that was refused changes nothing.
-    for (transfer, (payment, is_credited)) in peer.applied.payments.range(copy.sent..) {
-        if *is_credited && payment.refund_of.is_none() {
+    for (transfer, (payment, is_credited, era)) in peer.applied.payments.range(copy.sent..) {
+        if *is_credited && *era == copy.eras.0 && payment.refund_of.is_none() {
             add(EntryKind::Sent, *transfer, payment);
         }
     }
@@ -73,6 +77,10 @@ pub(super) fn inbound<'a>(
     let change = |(transfer, payment): (Sequence, &'a Payment)| {
         // The peer has the refund, or has forgotten whether it does.
         if refunded.contains(&transfer) || transfer < peer.end.outcomes.known_from {
+            return None;
+        }
+        // The copy may have credited it before an adoption.
+        if (copy.applied..copy.reopened_end).contains(&transfer) {
             return None;
         }
         let (is_in_copy, is_decided) =
@@ -103,7 +111,7 @@ pub(super) fn delivered<'a>(
     changes: &[Change<'a>],
 ) -> Vec<(Sequence, &'a Payment)> {
     let changed = BTreeSet::from_iter(changes.iter().map(|it| it.transfer));
-    let applied = copy.outcomes.decided..peer.end.applied;
+    let applied = copy.outcomes.decided..peer.end.applied.max(peer.end.reopened_end);
     let in_copy = copy.transfers().filter(|it| applied.contains(&it.0) && !changed.contains(&it.0));
     let later = changes.iter().filter(|it| it.kind == EntryKind::Sent);
     in_copy.chain(later.map(|it| (it.transfer, it.payment))).collect()

@@ -65,6 +65,8 @@ pub struct LaneEnd {
     pub eras: (Era, Era),
     /// Whether it has closed the lanes.
     pub is_closed: bool,
+    /// Whether evidence shows that some of what it has applied may be forged.
+    pub is_frozen: bool,
     /// How many messages it has sent.
     pub sent: Sequence,
     /// How many of those the other is certified to have applied.
@@ -75,6 +77,8 @@ pub struct LaneEnd {
     pub payments: BTreeMap<Sequence, Payment>,
     /// How many of the other's messages it has applied.
     pub applied: Sequence,
+    /// It may have applied any message before this one, before an adoption moved its cursor back.
+    pub reopened_end: Sequence,
     /// Its position, by asset.
     pub assets: Vec<AssetLimits>,
     /// Its open claims, with their numbers.
@@ -103,6 +107,8 @@ impl LaneEnd {
         };
         let claims = host.limits().open_claims().filter(|it| it.0 == other);
         Self {
+            is_frozen: client.is_frozen(),
+            reopened_end: client.reopened_end(),
             acknowledged: Sequence(client.acknowledged()),
             outcomes: state.outcome_log(other, host.header()),
             assets: limits.assets().to_vec(),
@@ -160,8 +166,8 @@ pub struct EndedCopy {
 /// The ended ledger's payments that a peer has applied, each under a valid certificate.
 #[derive(Clone, Debug, Default)]
 pub struct AppliedPayments {
-    /// Each payment, and whether the peer credited it.
-    pub(super) payments: BTreeMap<Sequence, (Payment, bool)>,
+    /// Each payment, whether the peer credited it, and the era of its certificate.
+    pub(super) payments: BTreeMap<Sequence, (Payment, bool, Era)>,
 }
 
 impl AppliedPayments {
@@ -184,9 +190,10 @@ impl AppliedPayments {
         let Some(delivery) = carriers.find(is_certified) else {
             return false;
         };
+        let era = delivery.certificate.checkpoint.era;
         let applied = Payment::among(&delivery.batch.messages);
         for (sequence, payment) in applied.filter(|it| event.sequences.contains(&it.0)) {
-            self.payments.insert(sequence, (payment, event.failure(sequence).is_none()));
+            self.payments.insert(sequence, (payment, event.failure(sequence).is_none(), era));
         }
         true
     }
@@ -245,20 +252,25 @@ impl Peer {
 }
 
 /// The transfers of a closed lane whose claims were paid. `listed` are the messages that its pages have
-/// covered, `paid` the numbers of all claims that were paid, and `next_claim` the number after its last.
+/// covered, `paid` the amounts of all claims that were paid, by number, and `next_claim` the number after its last.
 ///
-/// A page makes claims in the order of the lane, and nothing else makes one on a closed lane. So the
-/// numbers are counted back from the last, which also works if the oldest messages are pruned.
+/// A page makes claims in the order of the lane, so the numbers are counted back from the last. That also
+/// works if the oldest messages are pruned. A claim that is paid in part makes another and shifts the
+/// numbers, so the result is `None` if an amount does not match.
 pub fn paid_back(
     end: &LaneEnd,
     listed: &[Range<Sequence>],
-    paid: &BTreeSet<u64>,
+    paid: &BTreeMap<u64, u128>,
     next_claim: u64,
-) -> BTreeSet<Sequence> {
+) -> Option<BTreeSet<Sequence>> {
     let refused = end.refusals();
     let is_claimed =
         |it: &Sequence| !refused.contains(it) && listed.iter().any(|of| of.contains(it));
     let claimed = Vec::from_iter(end.transfers().map(|it| it.0).filter(is_claimed));
     let numbered = (0..next_claim).rev().zip(claimed.into_iter().rev());
-    numbered.filter(|it| paid.contains(&it.0)).map(|it| it.1).collect()
+    let transfer = |(number, transfer)| {
+        let is_match = *paid.get(&number)? == end.payments[&transfer].amount.unsigned_abs();
+        Some(is_match.then_some(transfer))
+    };
+    numbered.filter_map(transfer).collect()
 }

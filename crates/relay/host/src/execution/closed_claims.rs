@@ -4,7 +4,8 @@
 //! So the claim is paid only when no second credit of that value can be spent in the network.
 
 use tidewater_protocol::{
-    Decode, Lane, LaneState, LimitChange, LimitOrder, NonDelivery, Sequence, VerifyError,
+    Decode, Era, Lane, LaneState, LimitChange, LimitOrder, NonDelivery, Sequence, TreeHead,
+    VerifyError,
 };
 
 use crate::limits::Cause;
@@ -38,18 +39,22 @@ impl Host {
         let row = header.row(own).ok().filter(|_| header.ledger == inbound.source)?;
         let is_final = match refund {
             // It has refused the transfer, and this ledger's closed lane will never take the refund.
-            Some(batch) => {
-                let refunds = |(_, bytes)| {
-                    let content = Body::parse(bytes).map(|it| it.content);
-                    matches!(content, Some(Content::Refusal { of, refund: Some(_), .. }) if of == transfer)
+            Some((batch, prefix)) => {
+                let body = Body::parse(batch.messages.iter().next()?.1)?;
+                let Content::Refusal { of, root, refund: Some(_), .. } = body.content else {
+                    return None;
                 };
-                batch.messages.lane() == inbound
-                    && batch.messages.iter().any(refunds)
+                // Only the root shows that it refused this very transfer, and no forgery with its number.
+                let refused = TreeHead { size: transfer.next().0, root };
+                (batch.messages.lane(), of) == (inbound, transfer)
+                    && prefix.verify(&refused, &self.header.lane_head(inbound.source)).is_ok()
                     && batch.verify(&row.outbound).is_ok()
             }
-            // It has closed its own lanes before it came to the transfer.
+            // It has closed its own lanes before it came to the transfer. An adoption may have moved
+            // its cursor back over a transfer that stays credited, so after one the cursor shows nothing.
             None => word.log.as_ref().is_some_and(|log| {
                 log.row.state == LaneState::Closed
+                    && row.adopted == Era(0)
                     && row.applied.size <= transfer.0
                     && header.verify_log_opening(own, log).is_ok()
             }),

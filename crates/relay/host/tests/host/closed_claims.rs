@@ -2,7 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 use tidewater_host::*;
-use tidewater_protocol::testing::finalize;
+use tidewater_protocol::testing::{adoption, finalize};
 use tidewater_protocol::*;
 
 use crate::closing::{self, close, mark_gone, page};
@@ -44,7 +44,7 @@ fn word_of(net: &Network, ledger: LedgerId) -> NonDelivery {
 
 fn with_first_message(net: &Network) -> NonDelivery {
     let Submission::Delivery(delivery) = net.delivery(B, A, 0..1) else { unreachable!() };
-    NonDelivery { refund: Some(delivery.batch), ..word_of(net, B) }
+    NonDelivery { refund: Some((delivery.batch, ConsistencyProof::default())), ..word_of(net, B) }
 }
 
 /// Whether A's governors get the claim paid with this proof.
@@ -88,6 +88,38 @@ fn a_refund_that_the_closed_lane_will_never_take_lets_the_claim_be_paid() {
     net.deliver_all(A, B);
     let proof = with_first_message(&net);
     assert!(is_paid(&mut net, Some(proof)));
+}
+
+#[test]
+fn the_refund_of_a_forgery_with_its_number_does_not_pay_the_claim_of_a_transfer() {
+    let mut net = with_a_claim(BOB);
+    let forged = as_sent(0, transfer(B, NOBODY, 8).body(&ALICE.address()));
+    let refused = net.execute(B, Submission::Delivery(net.forge(&[forged])));
+    assert_eq!(reasons(&refused), [MessageError::UnknownRecipient]);
+    let proof = with_first_message(&net);
+    assert!(!is_paid(&mut net, Some(proof)));
+}
+
+#[test]
+fn a_cursor_that_an_adoption_has_moved_back_does_not_pay_the_claim_of_a_credited_transfer() {
+    let mut net = closing::network();
+    let recovery = net.recover(A);
+    // The old committee certifies a copy of the new era's transfer, and B credits that.
+    let mut forger = net.keys.source(A);
+    forger.send(B, &as_sent(0, transfer(B, BOB, 8).body(&ALICE.address())));
+    let checkpoint = forger.cut().checkpoint();
+    let adoption = adoption(B, &recovery, net.resumption(0, forger.tree(B)));
+    net.send(A, [transfer(B, BOB, 8)]);
+    net.execute(B, Submission::Delivery(forger.delivery(&checkpoint, B, 0..1)));
+    net.execute(B, Submission::Adoption(adoption));
+    assert_eq!((net.cursor(A, B), net.balance(B, BOB)), (0, OPENING + 8));
+
+    net.execute(A, close(&net, 0));
+    net.execute(A, sent(Submission::ClosePage(page(&net, 0..1))));
+    assert_eq!(net.of(A).limits().open_claims().count(), 1);
+    close_other_end(&mut net, B);
+    let proof = word_of(&net, B);
+    assert!(!is_paid(&mut net, Some(proof)));
 }
 
 #[test]

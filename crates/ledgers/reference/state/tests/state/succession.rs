@@ -158,3 +158,23 @@ fn a_payment_without_a_valid_certificate_is_no_debit() {
     };
     assert_eq!([delivery, &forged].map(adds), [true, false]);
 }
+
+#[test]
+fn no_account_is_debited_or_refunded_for_a_message_that_a_forgery_or_an_adoption_leaves_in_doubt() {
+    let lane = Lane { source: B, destination: C };
+    let mut play = with_a_lost_payment();
+    let mut peers = play.end_ledgers(&[B], || false, 0).remove(0);
+    let Some(Peer::Running { records, .. }) = peers.get_mut(&C) else { unreachable!() };
+    records.end.is_frozen = true;
+    let file = play.file(B, &peers);
+    assert_eq!((balances(&file), file.totals["EUR"].suspense), (vec![1000; 4], -300));
+
+    // C has credited the copy's payment, and an adoption has moved its cursor back over it.
+    let pay = Step::Pay { lane, from: 1, to: 2, amount: 300, expires: false };
+    let mut play = Play::new(&[pay, Step::Copy(B), Step::Deliver { lane, most: 1 }]);
+    let mut peers = play.end_ledgers(&[B], || false, 0).remove(0);
+    let Some(Peer::Running { records, .. }) = peers.get_mut(&C) else { unreachable!() };
+    (records.end.applied, records.end.reopened_end) = (Sequence(0), Sequence(1));
+    let file = play.file(B, &peers);
+    assert_eq!((balances(&file)[1], file.suspense.len(), file.made.len()), (700, 0, 1));
+}

@@ -321,7 +321,7 @@ impl Play {
                 let advice =
                     if let Some(Waiting::Claims(it)) = waiting.get(&peer) { &it[..] } else { &[] };
                 assert_eq!(advice.len(), claims.len(), "each claim has its advice");
-                let (mut paid, mut transfers) = (BTreeSet::new(), BTreeSet::new());
+                let (mut paid, mut transfers) = (BTreeMap::new(), BTreeSet::new());
                 for (advice, (claim, it)) in advice.iter().zip(claims) {
                     // An asset's home pays out only what is locked.
                     let can_pay = self
@@ -340,7 +340,7 @@ impl Play {
                                 amount: it.amount,
                             },
                         );
-                        paid.insert(claim);
+                        paid.insert(claim, it.amount);
                         transfers.extend(if let Cause::Closed(it) = it.cause {
                             Some(it)
                         } else {
@@ -359,7 +359,8 @@ impl Play {
                     std::slice::from_ref(&listed[&(peer, own)]),
                     &paid,
                     next,
-                );
+                )
+                .unwrap();
                 assert!(
                     found.iter().eq(transfers.range(Sequence(pruned)..)),
                     "the claims are matched with their transfers"
