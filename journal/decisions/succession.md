@@ -33,7 +33,7 @@ Messages only say whose the difference from C is. A transfer and its refund are 
 | from P | credited | its claim paid | debit suspense |
 | from P | refused | its claim dismissed | credit suspense |
 
-A send of C without a number is returned. If the lost blocks sent it, that message is debited by the third row, so the sender pays once, and nothing is matched by content. Equal content only sets a warning.
+A send of C without a number is returned. If the lost blocks sent it, that message is debited by the third row, so the sender pays once, and nothing is matched by content. Equal content, or a gap in the peer's records, only marks it as possibly made.
 The rest of each position is `unexplained`. That includes what a frozen lane has applied, and what an adoption has reopened, which a second reading found the first version to name wrongly. Accounts that C lacks, and balances below 0, go to suspense as named lines.
 
 ## Choices
@@ -50,6 +50,8 @@ So the advice is to pay back only what C refused, what has no recipient in C, an
 **Two ended ledgers.** Our first guess was that each takes the other's position. That is wrong: the copies are of different moments, and the two results would miss by their sum. Now a transfer counts if either copy shows it as delivered, and any other is returned. That is one symmetric function of the two copies.
 
 **A deficit is a floor under the suspense account.** Balances cannot be negative, and cutting every account in proportion would take from people whose records are exact.
+
+**New accounts begin a new range of numbers.** The first version gave the suspense account the next number, which the lost blocks may have given to somebody whose money is in suspense under it.
 
 **A database opens with empty books.** Converting the copy in place would keep its keys, but steps, message numbers and the owner's own references to them would all begin again in the same tables.
 

@@ -81,7 +81,7 @@ pub fn genesis(
             opening.balances.push((number, register.parse_asset(asset)?, amount.unsigned_abs()));
         }
     }
-    let suspense = AccountId(number(all.last().context(not_reference)?)?.0.saturating_add(1));
+    let suspense = Opening::number_after(number(all.last().context(not_reference)?)?);
     let key = Some(suspense_key(suspense.0)?);
     opening.accounts.push(CarriedAccount { number: suspense, key, sponsor: AccountId(0) });
     opening.names.push((suspense_name, suspense.0));

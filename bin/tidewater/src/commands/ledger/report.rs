@@ -214,7 +214,12 @@ pub fn figures(file: &Succession) -> String {
     );
     if returned > 0 {
         text += &format!(
-            "Under `returned`, it lists {returned} sends that had no number. {twice} of them equal a payment under `made`.\n"
+            "Under `returned`, it lists {returned} sends that had no number. {twice} of them may have been made since, and are marked.\n"
+        );
+    }
+    if let in_doubt @ 1.. = file.in_doubt.len() {
+        text += &format!(
+            "Under `in_doubt`, it lists {in_doubt} payments of whose fate no record is left. Their senders stay debited.\n"
         );
     }
     text

@@ -109,7 +109,8 @@ pub async fn run(args: Args, dir: &NetworkDir, client: &Client, out: Output) -> 
     let mut addresses = BTreeSet::new();
     for id in register.ledger_ids().filter(|it| *it != ended) {
         let Some(records) = peers.entry(id).or_insert(Peer::Unheard).records() else {
-            lanes.insert(id, own_end(id));
+            let has_all = LaneEnd { applied: own_end(id).sent, ..LaneEnd::default() };
+            lanes.insert(id, copy.lane_end(id, &has_all).await?);
             continue;
         };
         let end = copy.lane_end(id, &records.end).await?;

@@ -58,6 +58,12 @@ impl Opening {
             && self.deficits.iter().all(|it| it.0.index() < assets)
     }
 
+    /// The number of the suspense account, if `last` is the ended ledger's last account. It begins a new
+    /// range, because the lost blocks may have given the next numbers to other people.
+    pub fn number_after(last: AccountId) -> AccountId {
+        AccountId(last.0.saturating_add(NUMBERS_PER_ERA + 1))
+    }
+
     /// The suspense account's number.
     pub fn suspense_account(&self) -> Option<AccountId> {
         self.accounts.last().map(|it| it.number)

@@ -191,9 +191,10 @@ impl LedgerState {
             InvalidTransaction::NonceInDoubt { .. } => return true,
             InvalidTransaction::NonceOfLaterEra { .. } => true,
             InvalidTransaction::UnknownAccount { account } => {
+                let range = self.application.accounts.restores.last().map_or(0, |it| it.1);
+                let range = range.max(self.host.relay_state().restored_era().0);
                 let slots = self.config().accounts().saturating_add(max_created(self.config()));
-                account.0 / NUMBERS_PER_ERA <= self.host.relay_state().restored_era().0
-                    && account.0 % NUMBERS_PER_ERA < slots
+                account.0 / NUMBERS_PER_ERA <= range && account.0 % NUMBERS_PER_ERA < slots
             }
             InvalidTransaction::Send(InvalidSend::NoLane { destination }) => {
                 destination != self.config().ledger && destination.index() < MAX_LEDGERS

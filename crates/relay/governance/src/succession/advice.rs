@@ -28,6 +28,9 @@ pub enum Reason {
     Delivered,
     /// It may have credited the transfer, and its successor will.
     WillBeCredited,
+    /// One of the two has a recovery that the other lacks, so its number tells nothing. If the ended
+    /// ledger had not credited it, the successor's suspense account gets it.
+    InDoubt,
     /// It has refused the transfer, or has sent a refund that the peer could not credit.
     Refused,
     /// Its copy has no such recipient, or the transfer has been pruned.
@@ -39,7 +42,7 @@ pub enum Reason {
 impl Advice {
     /// Whether to pay the claim, or else to dismiss it.
     pub fn is_to_pay(&self) -> bool {
-        !matches!(self.reason, Reason::Delivered | Reason::WillBeCredited)
+        !matches!(self.reason, Reason::Delivered | Reason::WillBeCredited | Reason::InDoubt)
     }
 }
 
@@ -52,6 +55,7 @@ pub(super) fn advise(
 ) -> Vec<Advice> {
     let refused = BTreeSet::from_iter(copy.payments.values().filter_map(|it| it.refund_of));
     let of_transfer = |transfer: Sequence| match peer.payments.get(&transfer) {
+        _ if copy.eras != (peer.eras.1, peer.eras.0) => Reason::InDoubt,
         _ if refused.contains(&transfer) => Reason::Refused,
         _ if transfer < copy.applied.max(peer.outcomes.decided) => Reason::Delivered,
         Some(it) if has_account(&it.to) => {

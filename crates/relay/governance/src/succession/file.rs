@@ -31,6 +31,8 @@ pub struct Succession {
     /// The payments that a peer has applied and is not known to have refused, and of which the copy has
     /// no outcome. None may be repeated.
     pub made: Vec<MadePayment>,
+    /// The copy's payments of whose fate no record is left. Their senders stay debited.
+    pub in_doubt: Vec<MadePayment>,
     /// The accounts, with their opening balances. A peer's [extract](Self::extract) has none.
     pub accounts: Option<Vec<Account>>,
 }
@@ -201,11 +203,12 @@ pub struct Unsent {
     pub amount: i128,
     /// Its reference.
     pub reference: String,
-    /// Whether an equal payment was made after the copy. It may be this very send.
+    /// Whether an equal payment was made after the copy, or its destination's records have a gap. It may
+    /// then have been made.
     pub may_have_been_made: bool,
 }
 
-/// A payment that was delivered.
+/// A payment that has left the ended ledger.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct MadePayment {
@@ -242,6 +245,7 @@ impl Succession {
             suspense: Vec::new(),
             returned: Vec::new(),
             made: self.made.iter().filter(|it| it.destination == peer).cloned().collect(),
+            in_doubt: self.in_doubt.iter().filter(|it| it.destination == peer).cloned().collect(),
             accounts: None,
         }
     }

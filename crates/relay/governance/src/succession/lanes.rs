@@ -34,12 +34,20 @@ pub(super) fn are_comparable(copy: &LaneEnd, peer: &LaneEnd) -> bool {
     copy.eras == (peer.eras.1, peer.eras.0) && !copy.is_closed
 }
 
-/// The changes for the ended ledger's own transfers.
+/// Whether the peer's cursor tells the fate of the ended ledger's transfers. On a frozen lane it may have
+/// passed forgeries, which have valid certificates and the numbers of true messages.
+pub(super) fn shows_outcomes(copy: &LaneEnd, peer: &LaneEnd) -> bool {
+    are_comparable(copy, peer) && !peer.is_frozen
+}
+
+/// Whether the peer's records have every payment that was made after the copy.
+pub(super) fn shows_later_payments(copy: &LaneEnd, peer: &PeerRecords) -> bool {
+    let later = copy.sent..peer.end.applied.max(peer.end.reopened_end);
+    shows_outcomes(copy, &peer.end) && peer.applied.covers(copy.eras.0, later)
+}
+
+/// The changes for the ended ledger's own transfers, if the peer [shows their outcomes](shows_outcomes).
 pub(super) fn outbound<'a>(copy: &'a LaneEnd, peer: &'a PeerRecords) -> Vec<Change<'a>> {
-    // A forgery has a valid certificate too, and takes the number of a true message.
-    if peer.end.is_frozen {
-        return Vec::new();
-    }
     let mut changes = BTreeMap::new();
     let mut add = |kind, transfer, payment| {
         changes.entry(transfer).or_insert(Change { kind, transfer, payment });

@@ -12,7 +12,7 @@ use super::file::{
     Witness,
 };
 use super::lanes::{self, Change, Decisions};
-use super::records::{EndedCopy, LaneEnd, Peer, PeerRecords};
+use super::records::{EndedCopy, LaneEnd, Payment, Peer, PeerRecords};
 use super::stand_in;
 
 /// No honest position is larger, and sums of all ledgers' positions stay far within 128 bits.
@@ -60,6 +60,8 @@ pub fn plan_succession(
         moved_assets: &moved_assets,
         books: OpeningBooks::new(books.accounts),
         made: Vec::new(),
+        in_doubt: Vec::new(),
+        with_gaps: BTreeSet::new(),
     };
     let waits = |&(id, own, peer)| Some((id, planner.waits_for(own, peer, now_ms)?));
     let waiting = BTreeMap::from_iter(others.iter().filter_map(waits));
@@ -87,7 +89,7 @@ pub fn plan_succession(
     let statements = others.iter().map(|&(id, own, peer)| planner.settle(id, own, peer));
     let statements = statements.collect::<Result<Vec<_>>>()?;
 
-    let Planner { books, made, .. } = planner;
+    let Planner { books, made, in_doubt, with_gaps, .. } = planner;
     let (accounts, suspense) = books.close();
     for (asset, total) in &mut totals {
         let positions = statements.iter().filter_map(|it| it.positions.get(asset));
@@ -99,8 +101,8 @@ pub fn plan_succession(
         made.iter().map(|it| (it.from, &it.destination, &it.asset, it.amount, &it.reference));
     let equal = BTreeSet::from_iter(equal);
     for it in &mut returned {
-        it.may_have_been_made =
-            equal.contains(&(it.from, &it.destination, &it.asset, it.amount, &it.reference));
+        it.may_have_been_made = with_gaps.contains(&it.destination)
+            || equal.contains(&(it.from, &it.destination, &it.asset, it.amount, &it.reference));
     }
     let file = Succession {
         version: Succession::VERSION,
@@ -113,6 +115,7 @@ pub fn plan_succession(
         suspense,
         returned,
         made,
+        in_doubt,
         accounts: Some(accounts),
     };
     file.check().map(|()| Plan::Ready(file.into()))
@@ -124,6 +127,9 @@ struct Planner<'a> {
     moved_assets: &'a BTreeMap<AssetId, AssetId>,
     books: OpeningBooks,
     made: Vec<MadePayment>,
+    in_doubt: Vec<MadePayment>,
+    /// The peers that may have got payments of which `made` says nothing.
+    with_gaps: BTreeSet<String>,
 }
 
 impl Planner<'_> {
@@ -176,6 +182,9 @@ impl Planner<'_> {
             Peer::Ended(it) => (Witness::PeersCopy, Some((it, Decisions::Returned))),
             Peer::Unheard | Peer::Silent => (Witness::Nobody, None),
         };
+        if !own.is_closed {
+            self.note_doubts(id, own, found.map(|it| it.0));
+        }
         let entries = match found.filter(|it| lanes::are_comparable(own, &it.0.end)) {
             Some((records, decisions)) => self.post_entries(id, own, records, decisions),
             None => Vec::new(),
@@ -203,6 +212,30 @@ impl Planner<'_> {
         Ok(LaneStatement { peer: name, witness, peer_sent, peer_applied, positions, entries })
     }
 
+    /// Notes what the `records` of `peer` do not say of the payments to it.
+    fn note_doubts(&mut self, peer: LedgerId, own: &LaneEnd, records: Option<&PeerRecords>) {
+        if !records.is_some_and(|it| lanes::shows_later_payments(own, it)) {
+            self.with_gaps.insert(self.register.ledger_name(peer));
+        }
+        if !records.is_some_and(|it| lanes::shows_outcomes(own, &it.end)) {
+            for (sequence, it) in own.transfers().filter(|it| it.0 >= own.outcomes.decided) {
+                self.in_doubt.push(self.describe(peer, sequence, it));
+            }
+        }
+    }
+
+    fn describe(&self, peer: LedgerId, sequence: Sequence, it: &Payment) -> MadePayment {
+        MadePayment {
+            message: self.message_name(Lane { source: self.ended, destination: peer }, sequence),
+            from: it.from,
+            destination: self.register.ledger_name(peer),
+            to: it.to,
+            asset: self.asset_name(it.asset),
+            amount: it.amount,
+            reference: String::from_utf8_lossy(&it.reference).into(),
+        }
+    }
+
     fn post_entries(
         &mut self,
         peer: LedgerId,
@@ -211,17 +244,12 @@ impl Planner<'_> {
         decisions: Decisions,
     ) -> Vec<Entry> {
         let lane = Lane { source: self.ended, destination: peer };
-        let outbound = lanes::outbound(own, records);
-        for (sequence, it) in lanes::delivered(own, records, &outbound) {
-            self.made.push(MadePayment {
-                message: self.message_name(lane, sequence),
-                from: it.from,
-                destination: self.register.ledger_name(peer),
-                to: it.to,
-                asset: self.asset_name(it.asset),
-                amount: it.amount,
-                reference: String::from_utf8_lossy(&it.reference).into(),
-            });
+        let mut outbound = Vec::new();
+        if lanes::shows_outcomes(own, &records.end) {
+            outbound = lanes::outbound(own, records);
+            for (sequence, it) in lanes::delivered(own, records, &outbound) {
+                self.made.push(self.describe(peer, sequence, it));
+            }
         }
         let inbound = lanes::inbound(own, records, decisions).into_iter();
         let all =

@@ -168,6 +168,8 @@ pub struct EndedCopy {
 pub struct AppliedPayments {
     /// Each payment, whether the peer credited it, and the era of its certificate.
     pub(super) payments: BTreeMap<Sequence, (Payment, bool, Era)>,
+    /// The end of each run of messages that was found, by its era and its start.
+    runs: BTreeMap<(Era, Sequence), Sequence>,
 }
 
 impl AppliedPayments {
@@ -191,6 +193,8 @@ impl AppliedPayments {
             return false;
         };
         let era = delivery.certificate.checkpoint.era;
+        let end = self.runs.entry((era, event.sequences.start)).or_default();
+        *end = event.sequences.end.max(*end);
         let applied = Payment::among(&delivery.batch.messages);
         for (sequence, payment) in applied.filter(|it| event.sequences.contains(&it.0)) {
             self.payments.insert(sequence, (payment, event.failure(sequence).is_none(), era));
@@ -201,6 +205,16 @@ impl AppliedPayments {
     /// Adds the payments that another reading has found.
     pub fn merge(&mut self, other: Self) {
         self.payments.extend(other.payments);
+        self.runs.extend(other.runs);
+    }
+
+    /// Whether every message among `sequences` was found, under a certificate of `era`.
+    pub(super) fn covers(&self, era: Era, sequences: Range<Sequence>) -> bool {
+        let runs = self.runs.iter().filter(|it| it.0.0 == era);
+        let extend = |next: Sequence, (&(_, start), &end): (&(Era, Sequence), &Sequence)| {
+            if start <= next { next.max(end) } else { next }
+        };
+        runs.fold(sequences.start, extend) >= sequences.end
     }
 }
 

@@ -178,3 +178,38 @@ fn no_account_is_debited_or_refunded_for_a_message_that_a_forgery_or_an_adoption
     let file = play.file(B, &peers);
     assert_eq!((balances(&file)[1], file.suspense.len(), file.made.len()), (700, 0, 1));
 }
+
+#[test]
+fn a_returned_send_is_marked_unless_the_records_show_that_it_was_never_made() {
+    let is_marked = |amount, pruned| {
+        let mut play = with_a_lost_payment();
+        let destination = play.net.keys.genesis.register.ledger_name(C);
+        let (from, asset) = ("1".parse().unwrap(), "EUR".into());
+        let (key, to, reference) = ("key".into(), "2".into(), "rent".into());
+        let may_have_been_made = false;
+        play.unsent = vec![Unsent {
+            key,
+            from,
+            destination,
+            to,
+            asset,
+            amount,
+            reference,
+            may_have_been_made,
+        }];
+        let peers = play.end_ledgers(&[B], || false, pruned).remove(0);
+        play.file(B, &peers).returned[0].may_have_been_made
+    };
+    assert_eq!([is_marked(300, 0), is_marked(7, 0), is_marked(7, 1)], [true, false, true]);
+}
+
+#[test]
+fn the_payments_in_flight_to_a_peer_that_is_not_heard_are_listed_as_in_doubt() {
+    let lane = Lane { source: B, destination: C };
+    let pay = Step::Pay { lane, from: 1, to: 2, amount: 300, expires: false };
+    let mut play = Play::new(&[pay, Step::Copy(B)]);
+    let mut peers = play.end_ledgers(&[B], || false, 0).remove(0);
+    peers.insert(C, Peer::Unheard);
+    let file = play.file(B, &peers);
+    assert_eq!((balances(&file)[1], file.made.len(), file.in_doubt.len()), (700, 0, 1));
+}

@@ -66,6 +66,8 @@ pub struct Play {
     pub copies: Vec<LedgerState>,
     /// Each delivery, with its destination and its events.
     pub deliveries: Vec<(Delivery, Vec<Applied>)>,
+    /// The sends without a number that each copy is given, as if it were a database's.
+    pub unsent: Vec<Unsent>,
 }
 
 fn applied_in(block: &ExecutedBlock) -> Vec<Applied> {
@@ -81,7 +83,8 @@ pub fn euros(amounts: &BTreeMap<String, i128>) -> i128 {
 impl Play {
     pub fn new(steps: &[Step]) -> Self {
         let net = Network::under(Testnet::under(Rules::TWO, 4, 3), |_| {});
-        let mut play = Self { copies: net.state.clone(), net, deliveries: Vec::new() };
+        let mut play =
+            Self { copies: net.state.clone(), net, deliveries: Vec::new(), unsent: Vec::new() };
         steps.iter().for_each(|it| play.step(it));
         play
     }
@@ -193,7 +196,7 @@ impl Play {
         let copy = EndedCopy {
             ledger: ended,
             height: copy.header().height,
-            books: Books { accounts, issued: Some(issued), unsent: Vec::new() },
+            books: Books { accounts, issued: Some(issued), unsent: self.unsent.clone() },
             lanes: peers.iter().map(lane).collect(),
             moved_assets: BTreeMap::new(),
         };

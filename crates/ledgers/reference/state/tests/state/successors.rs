@@ -11,7 +11,7 @@ use crate::network::*;
 const CARRIED: AccountId = AccountId(5);
 /// An account that was opened after a restore of the ended ledger.
 const LATER: AccountId = AccountId(10_000_000_007);
-const SUSPENSE: AccountId = AccountId(LATER.0 + 1);
+const SUSPENSE: AccountId = AccountId(20_000_000_008);
 const EUR: AssetId = AssetId(0);
 
 fn opening() -> Opening {
@@ -70,6 +70,17 @@ fn a_suspense_account_spends_nothing_until_its_deficit_is_made_up() {
         (account.balances[0], account.debts[0])
     };
     assert_eq!([15, 15, 1].map(&mut after_credit), [(0, 5), (10, 0), (0, 0)]);
+}
+
+#[test]
+fn a_new_account_has_no_number_that_the_lost_blocks_can_have_given_out() {
+    assert_eq!(Opening::number_after(LATER), SUSPENSE);
+    let net = network(opening());
+    let next = AccountId(SUSPENSE.0 + 1);
+    let early = net.sign(B, next, 0, Action::Send(vec![transfer(C, BOB, 1)]));
+    let error = net.of(B).check_transaction(&early).unwrap_err();
+    assert!(net.of(B).may_become_valid(&early, error), "the account may be opened in a moment");
+    assert!(net.of(B).account(AccountId(LATER.0 + 1)).is_none());
 }
 
 #[test]
