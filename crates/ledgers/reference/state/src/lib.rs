@@ -26,6 +26,7 @@ mod snapshot;
 mod snapshot_schedule;
 mod sponsors;
 mod state;
+mod successor;
 mod transaction;
 mod verifier;
 
