@@ -51,7 +51,21 @@ def back_up(net, streams):
     copy = Server(copy_of=net.database(FRANKFURT))
     net.start("ledger/1/0")
     net.await_ready("ledger/1/0")
+    leave_traces_of_a_restore(net, copy)
     return copy.url()
+
+
+def leave_traces_of_a_restore(net, copy):
+    """After a restore that lost steps, the views' steps are ahead of the agent's, and the newest
+    may be hidden. A lost payment that has yet to be debited stops a succession."""
+    copy.sql("update ledger_private.credits set step = step + 1000000 where step is not null")
+    lost = "tidewater_private.lost_payments"
+    columns = "destination, sequence, sender, asset, amount"
+    copy.sql(f"insert into {lost} ({columns}) values ('london', 0, '1', 'EUR', 1)")
+    words = "ledger", "succeed", "frankfurt", "--as", "madrid", "--copy", copy.url()
+    done = net.run(*words, check=False)
+    expect(done.code == 1 and "lost payments" in done.stderr, f"a debt was ignored: {done.text}")
+    copy.sql(f"delete from {lost}")
 
 
 def lose_frankfurt(net, streams):

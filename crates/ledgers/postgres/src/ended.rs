@@ -17,7 +17,11 @@ pub const EXAMPLE_BALANCES: &str = "select address, asset, balance from ledger_p
 /// The transaction is never committed.
 const BEGIN: &str = "
     begin isolation level repeatable read;
-    insert into tidewater_private.watermark select step from tidewater_private.last_step on conflict do nothing";
+    insert into tidewater_private.watermark values (9223372036854775807)";
+
+/// Whether a restore that lost steps has left balances undecided.
+const HAS_OPEN_RESTORE: &str = "select exists (select from tidewater_private.open_doubts)
+    or exists (select from tidewater_private.lost_payments)";
 
 const LAST_STEP: &str =
     "select r.* from tidewater_private.last_step s, tidewater_private.result(s) r";
@@ -82,6 +86,11 @@ impl EndedDatabase {
         begun.map_err(|it| {
             it.context(format_args!("cannot read {database} as its ledger's owner"))
         })?;
+        if client.query_one(HAS_OPEN_RESTORE, &[]).await?.try_get(0)? {
+            return Err(Error::Misconfigured(format!(
+                "{database} has sends in doubt or lost payments from a restore, so its balances are not final. Resolve and debit them there first"
+            )));
+        }
         let ledger = client.query_one("select ledger from tidewater_private.lease", &[]).await?;
         let last_step = step_result(&client.query_one(LAST_STEP, &[]).await?)?;
         Ok(Self { client, ledger: ledger.try_get(0)?, last_step })
