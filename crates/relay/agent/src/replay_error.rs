@@ -19,8 +19,8 @@ pub enum ReplayError {
     )]
     AgentIsActive,
     #[error(
-        "the replay was interrupted: {0}. Stop this ledger's agents on other machines, and run the \
-         command again"
+        "the replay was interrupted: {0}. Run the command again. If that recurs, stop this ledger's \
+         agents first"
     )]
     Interrupted(String),
     #[error(

@@ -143,10 +143,12 @@ async fn fill(
         let Some(newest) = *followed.borrow_and_update() else { continue };
         match copy_from_store(journal, &node.agent.records, newest, None).await {
             Ok(()) | Err(AgentError::JournalInUse(_)) => last_error.clear(),
-            Err(error) if error.to_string() == last_error => {}
             Err(error) => {
-                last_error = error.to_string();
-                tracing::warn!("this standby cannot fill its journal: {error}");
+                // The next call may reach another server of the store.
+                node.agent.records.connector.release();
+                if std::mem::replace(&mut last_error, error.to_string()) != last_error {
+                    tracing::warn!("this standby cannot fill its journal: {error}");
+                }
             }
         }
     }

@@ -1,7 +1,9 @@
 //! The journals of an agent and its standby, and the operator's word where they cannot vouch for a store.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
+use tidewater_connector::api::socket;
 use tidewater_connector::pb::{BlockRequest, history_client::HistoryClient};
 use tidewater_deploy::{Shape, Topology};
 use tidewater_host::Event;
@@ -10,6 +12,7 @@ use tidewater_protocol::{Decode, Encode, Height, LedgerId, SignedHeader};
 
 use crate::crashes::{await_progress, under_load};
 use crate::driver::eventually;
+use crate::memory_connector::MemoryConnector;
 use crate::memory_connector::Stage::Delivered;
 use crate::network::{BINARY, Network, agent, transfer};
 use crate::replay::{command, health, replay, restore, start};
@@ -92,6 +95,20 @@ fn a_standby_asks_for_the_word_only_if_a_store_without_a_second_copy_has_restart
     assert!(network.store(0).last.step <= step + 1);
     std::fs::write(file(&network, "standby.last-signed.store-is-current"), "").unwrap();
     assert_eq!(network.outcome(0, transfer(1, 1)), Delivered);
+}
+
+#[test]
+fn a_standby_whose_connection_leads_to_an_old_store_says_that_it_cannot_fill_its_journal() {
+    let network = start();
+    let old = Arc::<MemoryConnector>::default();
+    *old.store() = network.store(0).clone();
+    start_standby(&network);
+    network.supervisor.kill(STANDBY);
+    let (host, path) = (network.workspace.host(), file(&network, "old.sock"));
+    network.configure(&host.config(STANDBY), "connector", "old.sock");
+    network.runtime.spawn(async move { socket::serve(old, &path).await.unwrap() });
+    network.supervisor.start(STANDBY, host.launch(STANDBY, Path::new(BINARY))).unwrap();
+    eventually(|| network.log(STANDBY).contains("is missing, though its step was signed"));
 }
 
 #[test]

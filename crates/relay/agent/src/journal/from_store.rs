@@ -43,7 +43,11 @@ pub async fn copy_from_store(
     let mut open: Option<(u64, StepInput)> = None;
     while start <= newest.step + u64::from(result.is_none()) {
         let page = read_page(records, start).await?;
-        let Some(last) = page.last() else { break };
+        let Some(last) = page.last() else {
+            // A standby's connection may lead to an old primary.
+            let missing = Log::Steps.error(newest.step, "is missing, though its step was signed");
+            return if start <= newest.step { Err(missing) } else { Ok(()) };
+        };
         let follows_another = |tip: Tip| {
             let parent = page[0].input.as_ref().map(|it| it.parent);
             page[0].step == tip.step + 1 && parent.is_some_and(|it| it != tip.digest)

@@ -158,7 +158,8 @@ async fn replay_locked(
         let (sends, CommitRequest { ledgers, assets, .. }) =
             (request.recorded_sends.clone(), register);
         let request = CommitRequest { lease, run, cancels_conflicts, ledgers, assets, ..request };
-        let reply = match with_timeout(connector.replay(request)).await {
+        // A recorded step cannot be made smaller, so it may take any time.
+        let reply = match connector.replay(request).await {
             Err(ConnectorError::Conflict(cause)) => Err(ReplayError::Conflict { step, cause })?,
             reply => reply?,
         };
