@@ -193,7 +193,7 @@ impl<'a> Process<'a> {
         let (agent, lease) = (self.agent.clone(), new_lease());
         let Agent { host_config, records, certificates, .. } = &*agent;
         // Nor must one whose file is damaged, or whose owner is replaying its journal.
-        let in_journal = self.journal.lock()?.tip();
+        let in_journal = self.journal.read_tip()?;
         let is_missing = self.last_signed.read(&host_config.genesis, host_config.ledger)?.is_none();
         if is_missing && self.had_damaged_file {
             // The operator was told to remove it only if the store is current.

@@ -74,6 +74,12 @@ impl Journal {
         Self { folder, ledger, segment_bytes, keep_bytes: None, next_number: 0, newest: None }
     }
 
+    /// Returns the newest step, and fails while another holds the lock. It creates no folder, since an
+    /// agent that refuses its store must leave its files as they were.
+    pub fn read_tip(&mut self) -> Result<Option<Tip>, AgentError> {
+        if self.folder.exists() { Ok(self.lock()?.tip()) } else { Ok(None) }
+    }
+
     /// Takes the lock, and finds the journal's end.
     pub fn lock(&mut self) -> Result<Writer<'_>, AgentError> {
         let lock = lock(&self.folder)?;
