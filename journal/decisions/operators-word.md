@@ -21,7 +21,7 @@ An operator's word makes one store count as current. It needs a stricter first p
 | How many replicas need the word? | One, which tells its peers. All. f + 1. | f + 1. With one, a Byzantine replica could speak for the operator. With all, four operators must act. Counting it as a current store adds no new rule, and one command reaches all replicas of a host. |
 | How is it given? | A setting or a file. A command to the running replica. | The command, which holds a lock while the replica takes the word. A setting stays, and a file comes back with the next backup. The word names the height, and lapses when a later block turns up. |
 | How is it recorded? | A reserved recovery nonce. A flag of the block. | The flag, which gives the event `Vouched`. Any peer can have a nonce of its choice put into a block. A replica votes for the flag only if it or f + 1 peers hold a word. |
-| Must the first block have the flag? | Refuse any other. Propose it until one has. | Propose it. Refusing deadlocks if one replica went on by a word and the others by a proof that arrived a moment later. A faulty leader delays the record by one block. No store is sealed as current before it. |
+| Must the first block have the flag? | Refuse any other. Propose it until one has. | Propose it. Refusing deadlocks if one replica went on by a word and the others by a proof that arrived a moment later. A faulty leader delays the record by one block. No store is sealed as current before it, so a restart before the record asks for the word again. A replica gives up after 64 blocks, which happens only if its peers went on by a proof. |
 | What is left of `skip_validator_checks`? | Nothing. All. Only the wait. | Only the wait. A ledger that missed a handover needs it. It now asks all the same, and waives silence, unproved claims and certificates, which a guilty committee can forge. |
 
 ## Why no block is lost in silence
@@ -58,6 +58,8 @@ The check is only as good as the last checkpoint, and an opened account or a dep
 Changing that would change the replay of stored blocks. So the leader adds the nonce 0 to a block with a transaction, or after an executed event that no checkpoint covers. That costs 8 bytes a block.
 
 Acknowledgements and outcomes are left out. They repeat what a peer has signed, and relayers bring them again. By counting, they would give a lone payment three checkpoints in place of two.
+
+Followers do not check for the nonce, so a faulty leader delays the checkpoint until the next leader's block.
 
 ## Marks that cannot be trusted
 

@@ -58,15 +58,28 @@ fn vouch(replicas: &[(u16, Config)]) -> Result<(Height, Vec<u16>, usize)> {
     let Some(height) = waiting.iter().map(|(.., it)| Height(it.height)).max() else {
         bail!(why_not(&Vec::from_iter(own.iter().map(|(.., it)| *it))));
     };
+    // A word counts only beside stores of its own height, which the others reach by themselves.
+    ensure!(
+        running.iter().all(|(_, it)| !it.unproven || it.height == height.0),
+        "its replicas are still catching up with each other, so try again in a moment"
+    );
     let counts = |it: &ConditionReply| it.has_current_store || it.is_vouched_for;
     let needed = faults(copies.network().replica_contacts(first.ledger).len()) + 1;
-    let missing = needed.saturating_sub(running.iter().filter(|(_, it)| counts(it)).count());
+    let mut counted = running.iter().filter(|(_, it)| counts(it)).count();
     let mut told = Vec::new();
-    for (index, config, _) in waiting.into_iter().filter(|(.., it)| !counts(it)).take(missing) {
-        ensure!(config.vouch(height)?, "replica {index} no longer waits at height {height}");
-        told.push(*index);
+    for (index, config, _) in waiting.into_iter().filter(|(.., it)| !counts(it)) {
+        // The ledger starts with the last word that it needs, and then takes no other.
+        if counted < needed && config.vouch(height)? {
+            told.push(*index);
+            counted += 1;
+        }
     }
-    let missing = missing - told.len();
+    let missing = needed.saturating_sub(counted);
+    ensure!(
+        !told.is_empty() || own.iter().any(|(.., it)| it.is_vouched_for),
+        "no replica of this host took the word. One whose store is current needs none, so run this \
+         on another host of the ledger"
+    );
     Ok((height, told, missing))
 }
 

@@ -74,6 +74,7 @@ impl PollListener for ReportListener {
             }
         };
         let is_word_permitted = polls.permit_word(era, has);
+        let has_stored = has;
         // The validators may hold the other branch of a proven fork. Its lanes are frozen, so the ledger
         // may go on with its own data, which it must do to be recovered.
         let is_forked = has_forked(&replica.ledger.state.read());
@@ -82,7 +83,7 @@ impl PollListener for ReportListener {
         let later = era_after_waiting_submissions(replica).filter(|it| *it > era);
         let later = later.filter(|_| replica.mempool.lock().submissions.consents_to(&check));
         let recovery = later.filter(|it| polls.permit_recovery(*it, has));
-        let may_testify = polls.may_testify(era, later, has);
+        let may_testify = polls.may_testify(era, later, has_stored);
         *findings.lock() =
             RestoreFindings { check, recovery, may_testify, is_word_permitted, is_waived: false };
     }
