@@ -32,6 +32,9 @@ def play(mirrored: int) -> None:
         (net.root / f"mirror-{index}").mkdir()
         config = net.config(f"ledger/{mirrored}/{index}")
         config.write_text(f'mirror = "{net.root}/mirror-{index}"\n' + config.read_text())
+    for ledger in (0, 1):
+        config = net.config(f"ledger/{ledger}/0")
+        config.write_text(f'timings = "{net.root}/timings-{ledger}"\n' + config.read_text())
     net.up("--load", sys.argv[1])
     net.await_ready()
     pids = [[net.pid(f"ledger/{it}/{index}") or 0 for index in range(4)] for it in (0, 1)]
@@ -48,10 +51,13 @@ def play(mirrored: int) -> None:
     for ledger, name in ((1 - mirrored, "plain"), (mirrored, "mirrored")):
         cpu, written = (b - a for a, b in zip(before[ledger], usage(pids[ledger]), strict=True))
         deciles = statistics.quantiles(latencies[ledger], n=10)
+        blocks = map(str.split, (net.root / f"timings-{ledger}").read_text().splitlines())
+        stored_ms = statistics.median(int(it[2]) - int(it[1]) for it in blocks) / 1000
         print(
             f"{name:8} {100 * cpu / replica_seconds:5.1f}% of a core, "
             f"{written / replica_seconds / 1e6:5.2f} MB/s, final after {deciles[4]:.0f} ms, "
-            f"p90 {deciles[8]:.0f} ms, of {len(latencies[ledger])}"
+            f"p90 {deciles[8]:.0f} ms, of {len(latencies[ledger])}; "
+            f"a decided block is durable after {stored_ms:.2f} ms"
         )
     net.down()
 

@@ -33,4 +33,13 @@ A source is a set of files under a prefix that no other copy has. Real subfolder
 
 ## What a mirror costs
 
-At 1,000 messages a second on one core, a mirrored replica used 4% more processor time and wrote 1.9 times the bytes, in one run. [`measure.py`](../../experiments/mirror-cost/measure.py) repeats that, with the latency.
+[`measure.py 2000`](../../experiments/mirror-cost/measure.py) ran two ledgers of four replicas side by side, one with mirrors, each sending 1,000 messages a second. These are the ranges of four rounds of 12 s, with a debug build on four cores of a busy virtual machine. Store and mirror shared one ext4 disk.
+
+| for each replica | no mirror | mirror |
+| --- | --- | --- |
+| Processor time, of one core | 20.4 to 21.6% | 21.6 to 22.7% |
+| Bytes written | 0.72 MB/s | 1.38 to 1.43 MB/s |
+| From a block's decision until it is durable, median | 6.0 to 7.5 ms | 8.0 to 10.2 ms |
+| A send through the gateway and the Python client, median | 166 to 187 ms | 160 to 194 ms |
+
+So a mirror costs 4 to 8% more processor time, twice the bytes, and 2 to 3 ms for a commit, since the two syncs follow each other. The client's figure, from about 30 sends in a round, is too noisy to show that. Syncing both at once was not tried, nor was the full load.
