@@ -97,7 +97,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     lines.push("\nStart every replica, on all hosts, and see that the ledgers run:".into());
     lines.extend(next.iter().map(|command| format!("  {command}")));
     let doubtful = outcomes.iter().filter(|it| !it.restored.nothing_lost);
-    lines.extend(doubtful.map(|it| recovery_steps(it.ledger, &args.ledgers)));
+    lines.extend(doubtful.map(|it| if_it_waits(it.ledger, &args.ledgers)));
     let result = json!({ "ledgers": outcomes, "not_restored": not_restored, "next": next });
     out.result(&result, lines.join("\n"))?;
     Ok(ExitCode::SUCCESS)
@@ -131,10 +131,7 @@ fn describe(ledger: LedgerId, restored: &Restored) -> Vec<String> {
     let Restored { replicas, current, needed, nothing_lost, .. } = restored;
     let (name, count) = (names::ledger(ledger), current.len());
     let verdict = if *nothing_lost {
-        format!(
-            "Ledger {name} has lost nothing, and needs no order and no new era. Current stores: \
-             {count}, of {needed} needed."
-        )
+        format!("Ledger {name} has lost nothing. Current stores: {count}, of {needed} needed.")
     } else if count >= *needed {
         format!(
             "Cannot tell whether ledger {name} has lost blocks: a copy has final blocks that its \
@@ -143,8 +140,7 @@ fn describe(ledger: LedgerId, restored: &Restored) -> Vec<String> {
     } else {
         format!(
             "Cannot tell whether ledger {name} has lost blocks. Current stores: {count}, of {needed} \
-             needed. If another host's disk survives, start its replica and repeat this. Otherwise \
-             the ledger signs nothing until its governors order a recovery."
+             needed. If another host's disk survives, start its replica and repeat this."
         )
     };
     let line = |RestoredReplica { replica, newest, change }: &RestoredReplica| {
@@ -185,16 +181,13 @@ fn next_commands(host: &Host, outcomes: &[Outcome], arg: &HostLedgersArg) -> Vec
     start.into_iter().chain([arg.dir_arg.suggest("health")]).collect()
 }
 
-fn recovery_steps(ledger: LedgerId, arg: &HostLedgersArg) -> String {
-    let (name, suggest) = (names::ledger(ledger), |it: &str| arg.dir_arg.suggest(it));
+fn if_it_waits(ledger: LedgerId, arg: &HostLedgersArg) -> String {
+    let name = names::ledger(ledger);
     format!(
-        "Only if `health` says that {name} was restored from an old backup, and no newer copy exists \
-         (see \"After a restore\" in docs/operating), its governors run:\n  {}\n  {}\n  {}\n\
-         and then each other ledger's governors:\n  {}",
-        suggest("recovery propose plan.toml"),
-        suggest("recovery order plan.toml --key KEY"),
-        suggest("recovery reconcile plan.toml --key KEY"),
-        suggest(&format!("recovery adopt plan.toml --from {name} --key KEY")),
+        "If `health` asks for your word, and this is surely the newest data of {name}:\n  {}\n\
+         Otherwise find a newer copy, or end the ledger (see docs/operating/damage.md):\n  {}",
+        arg.dir_arg.suggest(&format!("vouch --ledger {name}")),
+        arg.dir_arg.suggest("ledger succeed --help"),
     )
 }
 
