@@ -2,9 +2,10 @@
 
 use futures::executor::block_on;
 use tidewater_ledger_store::state_sync::{Request, Response, backfill_archive, restore, serve};
-use tidewater_ledger_store::{Disk, Lookup, MemoryDisk, Options, Store};
+use tidewater_ledger_store::{Disk, Lookup, MemoryDisk, Options, SourceRole, Store};
 use tidewater_protocol::Sequence;
 
+use crate::acknowledged::recover;
 use crate::chain::*;
 use crate::peers::Behaviour::*;
 use crate::peers::ThreePeers;
@@ -65,6 +66,33 @@ fn the_proofs_survive_the_loss_of_every_disk_in_turn_despite_a_byzantine_peer() 
         block_on(backfill_archive(&store, &peers, &GENESIS, 0, LATER_MS)).unwrap();
         assert_proves_all_without_the_first_message(&store);
         pruned_store = store;
+    }
+}
+
+#[test]
+fn a_lost_segment_that_no_peer_has_comes_back_from_a_backup() {
+    let pruned = || {
+        let (disk, _) = played(HEIGHTS);
+        start(&disk).and_then(|it| it.prune(LATER_MS, &[])).unwrap();
+        disk
+    };
+    let (backup, peer) = (pruned(), played(0).1);
+    let holder = start(&backup.copy()).unwrap();
+    let peers = ThreePeers::new(&holder, [Honest; 3]);
+    block_on(restore(&peer, &peers, &GENESIS, &Default::default(), 0)).unwrap().unwrap();
+    for has_backup in [false, true] {
+        let damaged = pruned();
+        let mut names = damaged.list().unwrap().into_iter();
+        damaged.remove(&names.find(|it| it.starts_with("archive-1-1-0-")).unwrap()).unwrap();
+        assert!(start(&damaged).is_err_and(|it| it.is_corruption()));
+
+        Store::quarantine(&damaged).unwrap();
+        if has_backup {
+            Store::add_source(&backup, &damaged, SourceRole::Repair).unwrap();
+        }
+        let store = start(&damaged).unwrap();
+        recover(&store, &ThreePeers::new(&peer, [Honest; 3]), LATER_MS).unwrap();
+        assert_eq!(proves(&store, 1, HEIGHTS), has_backup);
     }
 }
 
