@@ -51,7 +51,7 @@ pub async fn backfill_messages(
         if is_due && (log.oldest() > required || end == Backfill::Unfinished) {
             outcome = outcome.min(end);
         }
-        if is_awaited && backfill.is_exhausted().await {
+        if is_awaited && backfill.is_exhausted().await? {
             awaited.retain(|it| *it != destination);
             current.backfilled.lock().exhausted.push(destination);
         }
@@ -130,14 +130,12 @@ impl<P: Peers> LaneBackfill<'_, P> {
         Ok(Backfill::Complete)
     }
 
-    /// Whether the lane has its first message, or every peer answers that it lacks the page before the oldest.
-    async fn is_exhausted(&self) -> bool {
-        match self.log.oldest().checked_sub(PAGE_MESSAGES) {
-            Some(first) => {
-                self.sources.count_holders(self.request(first..first + 1)).await == (0, 0)
-            }
-            None => true,
-        }
+    /// Whether the lane has its first message, or every peer answers without the whole page before the
+    /// oldest. A part is of no use, and a store with a gap may offer one for good.
+    async fn is_exhausted(&self) -> Result<bool> {
+        let end = self.log.oldest();
+        let Some(first) = end.checked_sub(PAGE_MESSAGES) else { return Ok(true) };
+        Ok(self.fetch_segment(first..end).await? == Err(Backfill::Gap))
     }
 
     /// Fetches and stores whole pages that end at the lane's oldest. Returns their size.
