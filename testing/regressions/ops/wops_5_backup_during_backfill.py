@@ -2,7 +2,8 @@
 #   bug: wops-5
 """A replica with a new disk has the newest blocks, and not yet all that came before its snapshot.
 
-The backfill's last files are removed, which leaves what a stop before them would have left.
+The backfill's last files are removed, with the list that names them, which leaves what a stop
+before them would have left.
 
 --control: they stay.
 """
@@ -36,7 +37,7 @@ def play(net):
     bugs = ["a store that has fetched everything is refused"] * (back_up("full") != (True, True))
 
     whole = shutil.copytree(new, net.root / "whole")
-    for file in [] if CONTROL else archives(new):
+    for file in [] if CONTROL else [*archives(new), *new.glob("store/files-*")]:
         file.unlink()
     bugs += ["a backup without the history succeeds"] * (back_up("alone") == (True, False))
     whole.rename(others[0])
