@@ -1,5 +1,7 @@
 //! Findings about the validators: how many vote, and how many more the network can lose.
 
+use tidewater_protocol::faults;
+
 use super::{Finding, Names, Severity, line};
 use crate::{Health, LedgerHealth, OutgoingCommittee, abridged};
 
@@ -11,11 +13,15 @@ pub fn least_margin(health: &Health) -> i64 {
 
 pub fn findings(health: &Health, names: Names) -> Vec<Finding> {
     let Health { validators, quorum, source_margins, outgoing, ledgers, .. } = health;
-    let ledgers = &Vec::from_iter(ledgers.iter().filter(|it| !it.gone).cloned());
-    let margin = least_margin(health);
-    let voters = |it: &LedgerHealth| {
-        quorum.saturating_add_signed(source_margins[usize::from(it.ledger)] as isize)
+    let source_margin = |it: &LedgerHealth| source_margins[usize::from(it.ledger)];
+    let voters = |it: &LedgerHealth| quorum.saturating_add_signed(source_margin(it) as isize);
+    // A ledger can show its blocks to at most f validators by itself, so that is not the committee's fault.
+    let is_unwitnessed = |it: &LedgerHealth| {
+        voters(it) <= faults(validators.len()) && source_margin(it) < health.margin
     };
+    let (unwitnessed, ledgers): (Vec<_>, Vec<_>) =
+        ledgers.iter().filter(|it| !it.gone).cloned().partition(is_unwitnessed);
+    let margin = ledgers.iter().map(source_margin).fold(health.margin, i64::min);
     let (voting, all) = (ledgers.iter().map(voters).min().unwrap_or(0), validators.len());
     let stalled =
         Vec::from_iter(ledgers.iter().filter(|it| voters(it) < *quorum).map(|it| &it.name));
@@ -56,5 +62,10 @@ pub fn findings(health: &Health, names: Names) -> Vec<Finding> {
         _ => Severity::Note,
     };
     let absences = lists.into_iter().flatten().chain(outgoing);
-    [severity.of([count]), Severity::Warning.of(absences)].concat()
+    let unwitnessed = line(
+        "Ledgers whose lanes are stalled, since they hide their blocks from the validators or cannot be reached",
+        unwitnessed.iter().map(|it| &it.name),
+    );
+    [severity.of([count]), Severity::Failure.of(unwitnessed), Severity::Warning.of(absences)]
+        .concat()
 }

@@ -54,3 +54,12 @@ fn what_delays_a_message_is_a_failure_and_a_lost_spare_is_a_warning() {
         assert_eq!(verdict.healthy, severity != Failure, "{verdict:?}");
     }
 }
+
+#[test]
+fn a_ledger_that_shows_its_blocks_to_one_validator_is_blamed_and_not_the_committee() {
+    let health = Health { source_margins: vec![-2, 1], ..healthy() };
+    let Verdict { healthy, findings, .. } =
+        Verdict::of(&health, &Register::new(Default::default()));
+    assert!(findings[0].text.starts_with("4 of 4 validators are voting"), "{findings:?}");
+    assert!(findings[1].text.ends_with("cannot be reached: 0.") && !healthy, "{findings:?}");
+}
