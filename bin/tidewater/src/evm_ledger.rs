@@ -30,12 +30,19 @@ pub fn parse_address(text: &str) -> Result<Address> {
     Ok(address)
 }
 
-/// An address on `ledger`, which may be of any kind. On an EVM chain it must be written as one.
+/// The payee of a claim on `ledger`, which may be of any kind. On an EVM chain it must be written as an address.
 pub fn address_on(network: &Network, ledger: LedgerId, text: &str) -> Result<AccountAddress> {
-    match is_evm(network, ledger) {
-        true => Ok(EvmAccount { ledger, address: parse_address(text)? }.in_message()),
-        false => Ok(text.parse()?),
+    if !is_evm(network, ledger) {
+        return Ok(text.parse()?);
     }
+    // The contracts would refuse it only after the governors had signed, and the owner had voted.
+    let address = parse_address(text)?;
+    let is_binary = |c: char| c.is_ascii_control() && !c.is_whitespace();
+    ensure!(
+        !str::from_utf8(address.as_slice()).is_ok_and(|it| !it.contains(is_binary)),
+        "the bytes of {address} look like a text, such as an IBAN, so nobody may have its key: name another account"
+    );
+    Ok(EvmAccount { ledger, address }.in_message())
 }
 
 /// An account of an EVM ledger, written `LEDGER/0x...`, or `LEDGER/NUMBER` for one of genesis.

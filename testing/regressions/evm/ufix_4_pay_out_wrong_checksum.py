@@ -31,6 +31,10 @@ def play(net):
     net.show("limits", "close", LANE, *net.governors(0))
     need(until(lambda: shows("limits", "claims", LANE), 90), "the claim")
     net.change("--gone", "frankfurt")
+    iban = "0x" + b"AT611904300234573201".hex()
+    to_text = net.show("limits", "pay-out", LANE, "--claim", 0, "--to", iban, *net.governors(0))
+    if "look like a text" not in to_text.stderr:
+        yield "a pay-out to the bytes of an IBAN, which can never be executed, was signed"
     done = net.show("limits", "pay-out", LANE, "--claim", 0, "--to", PAYEE, *net.governors(0))
     is_paid = not done.returncode and until(lambda: shows("balance", f"london/{PAYEE.lower()}"), 30)
     net.show("balance", f"london/{PAYEE}")
