@@ -85,8 +85,8 @@ async function routes(ledgers, query) {
 }
 
 export async function search({ ledgers }, query) {
-  const [asked, found] = [location.hash, await routes(ledgers, decodeURIComponent(query))];
-  if (found.length === 1 && location.hash === asked) location.replace(`#/${found[0]}`);
+  const found = await routes(ledgers, decodeURIComponent(query));
+  if (found.length === 1 && location.hash === `#/search/${query}`) location.replace(`#/${found[0]}`);
   const choice = (route) => html("p", {}, link(route, decodeURIComponent(route.replace("/", " "))));
   return found.length ? card("Found", "", found.map(choice)) : nothingFound();
 }
