@@ -2,12 +2,13 @@
 
 use tidewater_connector::api::{
     CommitRequest, Connector, ConnectorError, DescribeRequest, Effect, EffectKind, Numbered,
-    OpenGateRequest, Refused, ReplayReply, Returned, Settled, StepResult, StoreStatus,
+    OpenGateRequest, PollRequest, Refused, ReplayReply, Returned, Settled, StepResult, StoreStatus,
 };
 use tidewater_postgres::Login;
 
 use crate::fixture::{
-    Ledger, applying, assert_fails, pay, references, run, taking, transfer, wait_until,
+    Ledger, applying, assert_fails, pay, pay_many, references, request, run, taking, transfer,
+    wait_until,
 };
 
 const BOOKS: &str = "select account, asset, round(balance, 2) from ledger.balances order by 1, 2;
@@ -250,4 +251,45 @@ async fn no_replay_cancels_a_send_that_has_left_or_goes_on_in_another_run_of_the
     assert!(matches!(agent.connector.replay(request).await, Err(ConnectorError::Fenced(_))));
     let result = agent.connector.open_gate(OpenGateRequest { run }).await;
     assert!(matches!(result, Err(ConnectorError::Fenced(_))));
+}
+
+#[tokio::test]
+async fn the_views_show_no_step_before_the_agent_has_it_in_its_journal() {
+    let mut ledger = Ledger::start().await;
+    let step =
+        CommitRequest { lease: ledger.agent.lease, step: 2, ..applying([transfer(0, "bob", 100)]) };
+    ledger.agent.connector.commit(step).await.unwrap();
+    assert_eq!(ledger.balance("bob").await, "1000.00");
+    ledger.agent.show(2).await.unwrap();
+    assert_eq!(ledger.balance("bob").await, "1001.00");
+}
+
+#[tokio::test]
+async fn an_agent_that_stands_by_again_reads_a_server_that_has_restarted() {
+    let mut ledger = Ledger::start().await;
+    let connector = &ledger.agent.connector;
+    let before = connector.describe(DescribeRequest {}).await.unwrap();
+    connector.release();
+    ledger.process.take().unwrap().stop();
+    ledger.process = Some(ledger.server.start().unwrap());
+    ledger.connect(Login::App).await;
+    let after = connector.describe(DescribeRequest {}).await.unwrap();
+    assert!(after.server == before.server && after.run != before.run, "{before:?} {after:?}");
+}
+
+#[tokio::test]
+async fn a_send_at_a_shut_gate_takes_no_id_or_key_that_a_replay_needs() {
+    let mut twins = Twins::start().await;
+    run(&twins.original.app, &pay("rent", "alice", "1")).await;
+    twins.step(taking(9)).await;
+    let poll = PollRequest { lease: twins.backup.agent.lease, is_restoring: true };
+    twins.backup.agent.connector.poll(poll).await.unwrap();
+    let open = twins.backup.connect(Login::App).await;
+    let set = format!("begin; {}", pay_many([request("rent", "alice", "1")]));
+    assert!(run(&open, &set).await.contains("|55000|"));
+    assert_eq!(twins.replay(false).await.unwrap().inserted, [1]);
+
+    // In the middle of a replayed step, the next id may be one that the step has put back.
+    run(&twins.backup.owner, "select setval('tidewater_private.sends_id_seq', 1, false)").await;
+    assert_fails(&twins.backup.app, &pay("new", "alice", "1"), "takes no send").await;
 }
