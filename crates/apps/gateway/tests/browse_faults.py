@@ -216,9 +216,8 @@ def the_page_says_that_it_is_old_while_the_gateway_hangs(net, page):
 def the_page_says_all_that_health_says(net, page):
     def agrees(words, shot):
         def has_same_findings():
-            lines = net.run("health", check=False).stdout.splitlines()
-            routine = "validators are voting|^Every ledger is|^History"
-            said = [it for it in lines if not re.search(routine, it)]
+            verdict = json.loads(net.run("health --json", check=False).stdout)["verdict"]
+            said = [it["text"] for it in verdict["findings"] if it["severity"] != "note"]
             shown = page.locator(".finding").all_inner_texts()
             return any(words in it for it in said) and set(said) <= set(shown)
 
