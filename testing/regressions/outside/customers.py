@@ -6,6 +6,7 @@ Each has a payer and a payee of its own, and repeats a payment until it has a de
 import contextlib
 import itertools
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from decimal import Decimal
 from http.client import HTTPException
@@ -104,7 +105,9 @@ class HttpCustomer(Customer):
 
     def look_up(self, it, wait_ms=0):
         sequence = it.fact("sequence")
-        code, answer = self.net.get(f"/v1/messages/{self.lane}/{sequence}/receipt?wait_ms={wait_ms}")
+        code, answer = self.net.get(
+            f"/v1/messages/{self.lane}/{sequence}/receipt?wait_ms={wait_ms}"
+        )
         if code == 200:
             is_refused = any(refusal["sequence"] == sequence for refusal in answer["refusals"])
             it.tell(applied_at=answer["height"], outcome="refused" if is_refused else "delivered")
@@ -119,9 +122,10 @@ class HttpCustomer(Customer):
 
     def ask_again(self):
         """Repeats every payment, and returns those of whose receipt there is no answer now."""
-        for it in self.payments:
-            self.submit(it)
-        return [it for it in self.payments if "sequence" in it.told and self.look_up(it) != 200]
+        with ThreadPoolExecutor(32) as pool:
+            list(pool.map(self.submit, self.payments))
+            codes = list(pool.map(self.look_up, self.payments))
+        return [it for it, code in zip(self.payments, codes, strict=True) if code != 200]
 
 
 class SqlCustomer(Customer):

@@ -97,7 +97,7 @@ def domain(net, customers):
 
 
 def vouch(net, customers):
-    """damage.md: first with a backup from while the ledger ran, then with one from after it stopped."""
+    """damage.md: first with a backup of the running ledger, then with one of the stopped one."""
 
     def restore(folder):
         net.stop(*REPLICAS)
@@ -133,7 +133,9 @@ def insist(net, *words):
 
 def change_committee(net, file, *flags):
     insist(net, "committee", "propose", file, *flags)
-    keys = [word for it in range(3) for word in ("--key", f"{net.host}/keys/validator-{it}.vote.key")]
+    keys = [
+        word for it in range(3) for word in ("--key", f"{net.host}/keys/validator-{it}.vote.key")
+    ]
     net.run("committee", "approve", file, *keys)
 
 
@@ -157,7 +159,10 @@ def succeed(net, customers):
     for it in affected:
         it.set_paying(False)
 
-    words, is_gone = ["ledger", "succeed", "new-york", "--as", "madrid", "--copy", "new-york"], False
+    words, is_gone = (
+        ["ledger", "succeed", "new-york", "--as", "madrid", "--copy", "new-york"],
+        False,
+    )
     for _ in range(60):
         done = net.run(*words, "--key", net.key(NEW_YORK), check=False)
         say(done.text[-1500:])

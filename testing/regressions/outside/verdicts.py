@@ -4,7 +4,7 @@ from collections import Counter
 from decimal import Decimal
 
 from customers import NAMES, NOBODY
-from fixture import expect, need, say, until, within
+from fixture import Bug, expect, need, say, until, within
 
 DATABASE = 1
 
@@ -51,8 +51,8 @@ def check_all(net, customers, scene):
     waiting = [(it.lane, it.open_payments()[:1]) for it in customers]
     expect(has_ended, f"P343: after {scene}, payments get no outcome: {waiting}")
     for it in customers:
-        is_known = within(60, lambda it=it: not it.ask_again())
-        expect(is_known, f"P343: after {scene}, {it.lane} has lost {it.ask_again()[:3]}")
+        if not within(60, lambda it=it: not it.ask_again()):
+            raise Bug(f"P343: after {scene}, {it.lane} has lost {it.ask_again()[:3]}")
         for payment in it.payments:
             is_plain = payment.fact("outcome") in ("delivered", "refused")
             expect(is_plain and not payment.fact("denial"), f"P344: after {scene}, {payment}")
