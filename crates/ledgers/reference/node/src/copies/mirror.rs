@@ -118,16 +118,9 @@ fn facts(own: &Inventory, other: &Inventory, is_incomplete: bool) -> Facts {
         (None, None, Some(_)) => Condition::Unreadable,
         (None, None, None) => Condition::Absent,
     };
-    let stores = own.copy.iter().map(|it| &it.store).chain(&own.sources);
     let has_own_past = own.copy.as_ref().zip(other.copy.as_ref()).is_some_and(|(ours, theirs)| {
         (ours.newest.height.0 > 0 && !ours.store.has_logs_of(&theirs.store))
             || ours.files.has_generation_unlike(&theirs.files)
     });
-    Facts {
-        condition,
-        reach: own.reach(),
-        newest_final: stores.map(Position::newest_final).max().unwrap_or_default(),
-        is_incomplete,
-        has_own_past,
-    }
+    Facts { condition, reach: own.reach(), is_incomplete, has_own_past }
 }

@@ -37,8 +37,6 @@ pub(super) struct Facts {
     pub condition: Condition,
     /// The newest block that can be read from it or its sources.
     pub reach: Position,
-    /// The newest of those that has a finality proof.
-    pub newest_final: Position,
     /// Whether an earlier start was interrupted while it overwrote this copy.
     pub is_incomplete: bool,
     /// Whether it may have older data that the other copy has neither kept nor pruned.
@@ -76,8 +74,9 @@ pub(super) fn plan(copies: [Facts; 2]) -> Result<Plan, MaybeNewer> {
     }
     let rebuilds = best.condition == Condition::Damaged;
     let is_current = matches!(best.condition, Condition::Intact(Rank { is_current: true, .. }));
-    // A final block beyond the winner's must be repaired, whatever the seals say.
-    let is_ahead = other.newest_final > best.reach;
+    // A block beyond the winner's must be repaired, whatever the seals say. It may have been signed
+    // although it has no finality proof yet, and damage to the winner's last frame looks like a crash.
+    let is_ahead = other.reach > best.reach;
     // The winner got all that the other had before the overwriting began.
     if other.is_incomplete && !is_ahead {
         return Ok(Plan { winner, rebuilds, store: None, sources: None });
@@ -113,7 +112,7 @@ mod tests {
             Condition::Intact(rank) => Condition::Intact(Rank { newest: reach, ..rank }),
             other => other,
         };
-        Facts { condition, reach, newest_final: reach, ..Facts::default() }
+        Facts { condition, reach, ..Facts::default() }
     }
 
     fn intact(is_current: bool) -> Condition {
