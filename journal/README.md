@@ -36,6 +36,7 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 
 | entry | status |
 | --- | --- |
+| [The agent's journal, and the replay](decisions/agent-journal.md) | current |
 | [Two failure domains, and copies that are never mixed](decisions/failure-domains.md) | current |
 | [One history for each ledger](decisions/one-history.md) | current |
 | [A ledger proves that it is whole, or its operator vouches for it](decisions/operators-word.md) | current |

@@ -470,3 +470,4 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [Room was shown that the asset's home refused](room-that-the-home-refused.md)
 - [A signed pay-out never expired](signed-order-never-expires.md)
 - [A slow chain's node made the gateway give 503](slow-chain-node-gave-503.md)
+- [A send stayed without an outcome, or kept a wrong one](bug-send-without-an-outcome.md)
