@@ -50,6 +50,10 @@ These have none:
 - A backup that an earlier restore abandoned, and the inbox archive that only one peer has.
 - The incomplete records of earlier releases' restores.
 
+### A replay, a succession or a second copy can be wrong
+
+A second reading found these, and none has a test yet.
+
 ### Wrong answers
 
 | issue | test |
