@@ -8,6 +8,7 @@ from dataclasses import replace
 from decimal import Decimal
 from itertools import islice
 from pathlib import Path
+from typing import Any
 
 import pytest
 from conftest import Network
@@ -182,22 +183,55 @@ def test_not_yet_is_an_answer_of_its_own(network: Network, client: Client) -> No
         hasty.read(MessageId(0, 1, 10**9))
 
 
-def test_clients_that_share_an_account_each_pay_and_leave_no_gap(
-    network: Network, client: Client
+def test_a_signer_that_loses_three_races_skips_ahead_and_pays_once(
+    network: Network, client: Client, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     shared = client.faucet(0, Key.generate())
+    opening = client.reported_balances(0, shared.number)
+    nonces: list[int] = []
+    with Client(network.url, client.genesis) as slow:
+        sign = slow.sign
+
+        def sign_and_be_overtaken(*arguments: Any) -> Any:
+            signed = sign(*arguments)
+            nonces.append(signed.nonce)
+            for _ in range(2 if len(nonces) <= 3 else 0):
+                client.send(shared, 1, 2, Transfer(0, 1))
+            return signed
+
+        monkeypatch.setattr(slow, "sign", sign_and_be_overtaken)
+        slow.send(shared, 1, 2, Transfer(0, 1))
+    assert nonces == [0, 2, 4, 7]
+    paid = sum(opening.values()) - sum(client.reported_balances(0, shared.number).values())
+    assert paid == Decimal("0.07")
+
+
+@pytest.mark.parametrize("may_skip", [False, True])
+def test_clients_that_share_an_account_each_pay_once_and_leave_no_gap_but_a_skip(
+    network: Network, client: Client, monkeypatch: pytest.MonkeyPatch, may_skip: bool
+) -> None:
+    if not may_skip:
+        # A payment can lose only to the six of the other two clients.
+        monkeypatch.setattr("tidewater.client.RACES_BEFORE_SKIPPING", 7)
+    shared = client.faucet(0, Key.generate())
+
+    def money() -> Decimal:
+        return sum(client.reported_balances(0, shared.number).values(), Decimal())
 
     def pay_thrice(_: int) -> list[MessageId]:
         with Client(network.url, client.genesis) as own:
             return [own.send(shared, 1, 2, Transfer(0, 1)).id for _ in range(3)]
 
+    opening = money()
     with ThreadPoolExecutor() as pool:
         assert len({name for names in pool.map(pay_thrice, range(3)) for name in names}) == 9
     with pytest.raises(Invalid) as raised:
         client.send(Account(0, shared.number, Key.generate()), 1, 2, Transfer(0, 1))
     client.send(shared, 1, 2, Transfer(0, 1), replaces=raised.value.transaction)
-    assert raised.value.transaction.nonce == 9
-    assert client.sign(shared, Open(shared.key.public)).nonce == 10
+    nonce = raised.value.transaction.nonce
+    assert nonce >= 9 if may_skip else nonce == 9
+    assert client.sign(shared, Open(shared.key.public)).nonce == nonce + 1
+    assert opening - money() == Decimal("0.10")
 
 
 def test_both_verifiers_name_the_same_outcome_and_exit_alike(
