@@ -36,6 +36,8 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 
 | entry | status |
 | --- | --- |
+| [A second reading of replays, successions and copies](reviews/review-replays-and-successions.md) | current |
+| [A second reading of upgrades, repairs, an operator's word, and the two Python programs](reviews/review-upgrades-and-repairs.md) | current |
 | [The agent's journal, and the replay](decisions/agent-journal.md) | current |
 | [Two failure domains, and copies that are never mixed](decisions/failure-domains.md) | current |
 | [One history for each ledger](decisions/one-history.md) | current |

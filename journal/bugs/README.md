@@ -471,3 +471,4 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [A signed pay-out never expired](signed-order-never-expires.md)
 - [A slow chain's node made the gateway give 503](slow-chain-node-gave-503.md)
 - [A send stayed without an outcome, or kept a wrong one](bug-send-without-an-outcome.md)
+- [A skipped nonce failed the test of clients that share an account](a-skipped-nonce-failed-a-test.md)

@@ -52,7 +52,7 @@ These have none:
 
 ### A replay, a succession or a second copy can be wrong
 
-A second reading found these, and none has a test yet.
+Two readings, of [replays and successions](../reviews/review-replays-and-successions.md) and of [upgrades and repairs](../reviews/review-upgrades-and-repairs.md), found these and the orders that outlive their deadline. They have each one's sequence and fix. None has a test yet.
 
 ### Wrong answers
 
