@@ -105,6 +105,7 @@ No other issue under this heading has one. Most need the whole machine, and [per
 
 | issue | test |
 | --- | --- |
+| Guilty validators prolong a search for keys | `guilty_validators_cannot_prolong_a_search_for_revised_keys` |
 | Refused messages fill a database | `refused_notices_fill_no_database` |
 
 No other issue under this heading has one.
