@@ -15,7 +15,7 @@ source testing/tools.sh
 # The slots that a stage's Rust tests divide by their weights, which are in .config/nextest.toml.
 # A small network mostly waits, and uses less than a core.
 slots=$cores network_slots=$cores deadline_slots=$cores disk_slots=$((cores < 12 ? cores : 12))
-if has_many_cores; then network_slots=$((cores * 9 / 8)) deadline_slots=$((cores * 3 / 4)); fi
+if has_many_cores; then network_slots=$((cores * 7 / 8)) deadline_slots=$((cores * 3 / 4)); fi
 
 # Every test is a process of its own, in a session and a network namespace of its own.
 rust_tests() {

@@ -472,3 +472,4 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [A slow chain's node made the gateway give 503](slow-chain-node-gave-503.md)
 - [A send stayed without an outcome, or kept a wrong one](bug-send-without-an-outcome.md)
 - [A skipped nonce failed the test of clients that share an account](a-skipped-nonce-failed-a-test.md)
+- [A search for revised keys reads endless changes of committee (open)](a-search-for-keys-reads-endless-changes.md)
