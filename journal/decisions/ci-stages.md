@@ -114,3 +114,5 @@ The longest test, `evidence_at_the_end_of_a_long_chain_can_be_exported`, took 54
 A debug program that was built so ran the commands of the README's first tour, on two ledgers and four validators.
 
 A package has none of the workspace's profiles or `.cargo/config.toml`. So a release build from packages has no overflow checks and does not abort on a panic, and the crates should not be published until that is settled. A build from the repository has both.
+
+The second run at 36 slots met two old races in tests, [of a skipped nonce](../bugs/a-skipped-nonce-failed-a-test.md) and [of a search for keys](../bugs/a-search-for-keys-reads-endless-changes.md). Up to 770 threads were runnable in the first. So there are now 28 slots.
