@@ -44,7 +44,7 @@ disk='binary(disks) | binary(backups) | binary(copied_votes) | (test(/^deadline:
 deadline='test(/^deadline::/) | binary(hostile_backlogs) | binary(leader_ahead)'
 # These have a limit or a timeout that a starved network has missed.
 deadline+=' | test(/^(a_leader_whose_blocks_seem|leaders_that_omit_work|metrics_call_no_healthy_ledger_down)/)'
-deadline+=' | test(/ten_thousand_long_polls|while_a_crowd_floods_the_handshakes|^a_waiting_delivery_does_not_keep/)'
+deadline+=' | test(/ten_thousand_long_polls|while_a_crowd_floods_the_handshakes|^a_waiting_delivery_does_not_keep|a_name_that_gets_no_answer/)'
 deadline="($deadline | test(/^front_running::/) | test(/^public::.*_the_agents_(store|memory)_/)) - ($drain) - ($disk)"
 # Those that start nodes, servers or databases.
 networks='package(tidewater-e2e) - binary(dependency_rules) - binary(module_cycles)'

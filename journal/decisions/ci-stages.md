@@ -116,3 +116,4 @@ A debug program that was built so ran the commands of the README's first tour, o
 A package has none of the workspace's profiles or `.cargo/config.toml`. So a release build from packages has no overflow checks and does not abort on a panic, and the crates should not be published until that is settled. A build from the repository has both.
 
 The second run at 36 slots met two old races in tests, [of a skipped nonce](../bugs/a-skipped-nonce-failed-a-test.md) and [of a search for keys](../bugs/a-search-for-keys-reads-endless-changes.md). Up to 770 threads were runnable in the first. So there are now 28 slots.
+In that run `a_name_that_gets_no_answer_stops_no_lane` also missed the 30 s of its set-up. It runs 24 replicas in one slot and holds them to times, so it now runs with the deadlines and weighs six. That it was starved is inferred, and was not forced.
