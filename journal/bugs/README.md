@@ -473,3 +473,4 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [A send stayed without an outcome, or kept a wrong one](bug-send-without-an-outcome.md)
 - [A skipped nonce failed the test of clients that share an account](a-skipped-nonce-failed-a-test.md)
 - [A search for revised keys reads endless changes of committee (open)](a-search-for-keys-reads-endless-changes.md)
+- [A crash between a step's commit and its showing failed two tests](a-crash-between-commit-and-show-failed-two-tests.md)

@@ -80,9 +80,11 @@ impl Agent {
         self.show(result.step).await.map(|()| result)
     }
 
+    /// A step counts as confirmed only once this succeeds, since its caller gets no result otherwise.
     pub async fn show(&mut self, step: u64) -> Result<(), ConnectorError> {
+        self.connector.show(step).await?;
         self.step = step;
-        self.connector.show(step).await
+        Ok(())
     }
 
     pub async fn step(&mut self, request: CommitRequest) -> StepResult {
