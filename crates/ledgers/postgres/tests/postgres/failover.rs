@@ -69,6 +69,7 @@ async fn survives(mut ledger: Ledger, fail_over: impl AsyncFnOnce(&mut Ledger)) 
     let confirmed_step = ledger.agent.step;
     let StepResult { step: last_step, sends, .. } = ledger.agent.open().await.unwrap();
     assert!([confirmed_step, confirmed_step + 1].contains(&last_step));
+    assert!(last_step >= ledger.agent.committed);
     if last_step > confirmed_step {
         taken.extend(references(&sends));
     }

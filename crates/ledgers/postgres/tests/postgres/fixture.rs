@@ -60,11 +60,13 @@ pub struct Agent {
     pub connector: PostgresConnector,
     pub lease: u64,
     pub step: u64,
+    /// The last step whose commit has returned, which an agent may sign before it is shown.
+    pub committed: u64,
 }
 
 impl Agent {
     pub fn new(database: Database) -> Self {
-        Self { connector: PostgresConnector::new(database), lease: 0, step: 0 }
+        Self { connector: PostgresConnector::new(database), lease: 0, step: 0, committed: 0 }
     }
 
     pub async fn open(&mut self) -> Result<StepResult, ConnectorError> {
@@ -77,6 +79,7 @@ impl Agent {
     pub async fn try_step(&mut self, request: CommitRequest) -> Result<StepResult, ConnectorError> {
         let request = CommitRequest { lease: self.lease, step: self.step + 1, ..request };
         let result = self.connector.commit(request).await?;
+        self.committed = result.step;
         self.show(result.step).await.map(|()| result)
     }
 
