@@ -117,3 +117,5 @@ A package has none of the workspace's profiles or `.cargo/config.toml`. So a rel
 
 The second run at 36 slots met two old races in tests, [of a skipped nonce](../bugs/a-skipped-nonce-failed-a-test.md) and [of a search for keys](../bugs/a-search-for-keys-reads-endless-changes.md). Up to 770 threads were runnable in the first. So there are now 28 slots.
 In that run `a_name_that_gets_no_answer_stops_no_lane` also missed the 30 s of its set-up. It runs 24 replicas in one slot and holds them to times, so it now runs with the deadlines and weighs six. That it was starved is inferred, and was not forced.
+
+The first run at 28 slots never started 127 tests. The group of Rust networks had stopped at its first test of weight 2 that did not fit, and nothing looked at its queue once its last test had ended. We read that from the order of the log, and did not force it. Heavier tests are no longer in the group.
