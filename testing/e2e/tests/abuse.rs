@@ -2,9 +2,11 @@
 
 mod driver;
 
+use std::fs;
 use std::time::{Duration, Instant};
 
-use driver::{SMALL, Workspace};
+use driver::{SMALL, Up, Workspace};
+use serde_json::Value;
 use tidewater_harness::audit::{Archive, replica_names, survey};
 use tidewater_ledger_client::Client;
 use tidewater_ledger_state::{AccountId, Action, Payload, SendRequest, Transaction};
@@ -31,6 +33,30 @@ fn honest_payments_are_all_delivered_while_users_attack_in_every_way() {
         accounts = 20",
     );
     assert_eq!(report["faults"]["hostile_users"].as_object().map(|it| it.len()), Some(12));
+}
+
+/// The strangers open 600 sockets a second, and keep them.
+#[test]
+fn the_connections_that_strangers_hold_take_none_of_the_loads_files() {
+    let workspace = Workspace::new();
+    let scenario = "network = { ledgers = 2, replicas = 1, validators = 4, relayers = 1, gateways = 1 }
+        traffic.accounts = 100
+        phase = [{ seconds = 4, rate = 100 }]
+        fault = [{ at = 0, do = 'abuse', who = ['ledger/0'], behaviour = ['connections'], rate = 300 }]";
+    fs::write(workspace.path("scenario.toml"), scenario).unwrap();
+    let mut bench = workspace.harness_command("bench scenario.toml --under . --json");
+    bench.env("TIDEWATER_BIN", env!("CARGO_BIN_EXE_e2e_tidewater"));
+    bench.stdout(fs::File::create(workspace.path("report.json")).unwrap());
+    let (mut bench, mut most_files) = (Up::of(bench.spawn().unwrap()), 0);
+    while bench.process.try_wait().unwrap().is_none() {
+        let files = fs::read_dir(format!("/proc/{}/fd", bench.process.id()));
+        most_files = most_files.max(files.map_or(0, Iterator::count));
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    let report: Value =
+        serde_json::from_slice(&fs::read(workspace.path("report.json")).unwrap()).unwrap();
+    assert!(report["passed"] == true, "{report:#}");
+    assert!((1..400).contains(&most_files), "the load had {most_files} files open");
 }
 
 /// The notices outlast the half minute for which the audit first waits for rest.

@@ -32,6 +32,27 @@ fn databases_lose_and_repeat_nothing_through_crashes_pauses_and_cuts() {
     assert!(report["latency"]["send_to_applied"]["p99_ms"].is_number());
 }
 
+/// The agent's restart finds the old primary first in its list. The second failover leaves no standby.
+#[test]
+fn pipelined_payments_survive_two_failovers_and_the_return_of_an_old_primary() {
+    let report = driver::play(
+        "network = { ledgers = 3, kinds = ['postgres'], standbys = 2, replicas = 1, mirrors = true, gateways = 1, validators = 4, relayers = 1 }
+         traffic = { accounts = 300, lane_skew = 0, pipelined = true, refused = 0.05, resubmitted = 0.1, invalid = 0.05, polls = 0.1 }
+         phase = [{ seconds = 1, rate = 300, pipelined = false }, { seconds = 9, rate = 300 }]
+         expect.evidence = 0
+         fault = [
+           { at = 2, seconds = 0.5, do = 'failover', who = ['ledger/0'], comes_back = true },
+           { at = 5, seconds = 0.2, do = 'kill', who = ['ledger/0/0'] },
+           { at = 8, seconds = 0.5, do = 'failover', who = ['ledger/0'] }]",
+    );
+    assert!(report["audit"]["messages"].as_u64() > Some(2500), "{report:#}");
+    assert!(report["usage"]["standbys"]["memory_gb"].as_f64() > Some(0.0), "{report:#}");
+    assert_eq!(report["latency"]["recoveries_s"].as_array().unwrap().len(), 3, "{report:#}");
+    for figure in ["sql_p99_ms", "http_p99_ms", "bystander_p99_ms"] {
+        assert!(report[figure].is_number(), "{figure}: {report:#}");
+    }
+}
+
 #[test]
 fn a_mixed_network_keeps_every_promise_through_a_rotation_and_crashes() {
     driver::play(

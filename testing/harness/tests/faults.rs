@@ -104,3 +104,14 @@ fn recovery_is_timed_only_from_an_end_that_leaves_the_network_able_to_deliver() 
     run.injector.heal();
     assert!(SHAPE.nodes(&[]).into_iter().all(|name| run.injector.is_up(name)));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_is_byzantine_from_the_start_has_started_before_the_clock_does() {
+    let run = Run::of(
+        "{ at = 0, do = 'byzantine', who = ['relayer/0'], behaviour = ['replay'] },
+         { at = 1, do = 'byzantine', who = ['validator/0'], behaviour = ['silent'] }",
+    );
+    run.injector.prepare_attackers().await.unwrap();
+    assert_eq!(run.last_start(NodeName::Relayer(0)), "attack replay");
+    assert_eq!(Vec::from_iter(run.injector.report().byzantine.into_keys()), [NodeName::Relayer(0)]);
+}

@@ -3,9 +3,12 @@
 use std::{fs, path::Path, time::Duration};
 
 use tidewater_harness::{
+    load::{Options, Schedule},
     scenario::{Behaviour, Scenario},
     seed::Seed,
 };
+use tidewater_net::NodeName;
+use tidewater_protocol::LedgerId;
 
 const PHASE: &str = "[[phase]]\nseconds = 60\nrate = 100\n";
 
@@ -64,6 +67,10 @@ fn a_mistake_names_its_line() {
         format!("{fault}do = \"kill\"\nwho = [\"ledger/0\"]\nms = 5"),
         format!("{fault}do = \"rotate\"\nwho = [\"ledger/0\"]"),
         format!("{fault}do = \"byzantine\"\nwho = [\"ledger/0\"]\nbehaviour = [\"nibble\"]"),
+        format!("{fault}do = \"failover\"\nwho = [\"ledger/0\"]"),
+        format!("{fault}do = \"kill\"\nwho = [\"ledger/0\"]\nbusiest = true"),
+        format!("{fault}do = \"kill\"\npick = 1\nbusiest = true\nwho = [\"relayer/0\"]"),
+        format!("{fault}do = \"kill\"\nwho = [\"ledger/0\"]\ncomes_back = true"),
         "[[fault]]\ndo = \"pause\"\nwho = [\"ledger/0\"]\nat = 61".into(),
     ];
     for text in cases.iter().map(|case| after_a_phase(case)) {
@@ -98,6 +105,8 @@ fn what_means_nothing_on_a_database_is_a_mistake() {
         (fault("do = 'abuse'\nbehaviour = ['junk']\nrate = 1", "ledger/0"), "hostile"),
         (fault("do = 'throttle'\nsync_ms = 5", "ledger/0"), "sync_ms"),
         (fault("do = 'partition'", "database/0"), "through its agent"),
+        (fault("do = 'failover'", "ledger/0"), "needs `standbys`"),
+        (fault("do = 'failover'", "ledger/0/0"), "only a PostgreSQL database"),
     ];
     for (text, words) in cases {
         let mistake = text.parse::<Scenario>().unwrap_err();
@@ -134,6 +143,24 @@ fn a_repeated_fault_draws_afresh_and_a_seed_repeats_the_draws() {
     assert_ne!(first.who, second.who);
     let dealt: Vec<_> = first.attackers().map(|(_, behaviour)| behaviour).collect();
     assert_eq!(dealt, [Behaviour::Slow, Behaviour::Forge, Behaviour::Slow]);
+}
+
+#[test]
+fn the_busiest_database_is_the_one_that_sends_most_and_its_failover_spares_its_agent() {
+    let scenario: Scenario =
+        "network = { ledgers = 4, kinds = ['postgres', 'postgres', 'postgres'], standbys = 1 }
+         traffic = { accounts = 40, lane_skew = 2 }
+         phase = [{ seconds = 1, rate = 20_000 }]
+         fault = [{ at = 0, do = 'failover', who = ['ledger/0..2'], pick = 1, busiest = true }]"
+            .parse()
+            .unwrap();
+    for seed in (0..8).map(Seed) {
+        let mut sent = [0; 4];
+        Schedule::new(&scenario, &Options::new(seed))
+            .for_each(|it| sent[usize::from(it.source)] += 1);
+        let busiest = LedgerId((0..3).max_by_key(|&it| sent[usize::from(it)]).unwrap());
+        assert_eq!(scenario.episodes(seed)[0].who, [NodeName::Database(busiest)], "{sent:?}");
+    }
 }
 
 #[test]

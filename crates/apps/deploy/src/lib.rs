@@ -38,6 +38,7 @@ pub use layout::role;
 pub use network_dir::NetworkDir;
 pub use node_config::ReplicaSettings;
 pub use node_keys::PublicKeys;
+pub use ports::reserve_any as reserve_ports;
 pub use process_tree::children;
 pub use supervisor::{Exit, Launch, Supervisor};
 pub use topology::{

@@ -21,7 +21,7 @@ use tidewater_net::{Contact, Dialer, MAX_MESSAGE, Network};
 use tidewater_protocol::LedgerId;
 use tokio::time::{Instant, sleep_until};
 
-pub use self::transactions::Accounts;
+pub use self::transactions::{Accounts, Deployment};
 use super::Counters;
 use crate::Behaviour;
 

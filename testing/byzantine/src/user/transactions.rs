@@ -15,6 +15,7 @@ use bytes::Bytes;
 use futures::{StreamExt, future::join_all};
 use parking_lot::Mutex;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+use serde::{Deserialize, Serialize};
 use tidewater_deploy::Faucet;
 use tidewater_ledger_client::Client;
 use tidewater_ledger_rpc::LedgerStub;
@@ -54,6 +55,14 @@ pub struct Accounts {
     /// By ledger.
     senders: Vec<Vec<Sender>>,
     contracts: Mutex<HashMap<(LedgerId, Behaviour), Vec<AccountId>>>,
+}
+
+/// What [`Accounts::deploy`] has done, for another process that takes the same accounts over.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Deployment {
+    /// Each account that has sent, as its ledger's place and its own, with its next nonce.
+    nonces: Vec<(usize, usize, u64)>,
+    contracts: Vec<((LedgerId, Behaviour), Vec<u64>)>,
 }
 
 struct Sender {
@@ -124,6 +133,33 @@ impl Accounts {
             },
         );
         join_all(deployments).await;
+    }
+
+    /// The nonces that have been used so far, and the contracts.
+    pub fn deployment(&self) -> Deployment {
+        let nonces = self.senders.iter().enumerate().flat_map(|(ledger, senders)| {
+            senders
+                .iter()
+                .enumerate()
+                .map(move |(place, it)| (ledger, place, it.nonces.lock().next))
+        });
+        let contracts = self.contracts.lock();
+        let numbers = |accounts: &[AccountId]| accounts.iter().map(|it| it.0).collect();
+        Deployment {
+            nonces: nonces.filter(|&(_, _, next)| next > 0).collect(),
+            contracts: contracts.iter().map(|(&key, accounts)| (key, numbers(accounts))).collect(),
+        }
+    }
+
+    /// Goes on from another process's `deployment` with the same accounts.
+    pub fn after(self, deployment: Deployment) -> Self {
+        for (ledger, place, next) in deployment.nonces {
+            self.senders[ledger][place].nonces.lock().next = next;
+        }
+        for (key, numbers) in deployment.contracts {
+            self.contracts.lock().insert(key, numbers.into_iter().map(AccountId).collect());
+        }
+        self
     }
 
     /// Signs `action` from the account whose turn `number` is, after leaving out `skipped` nonces.

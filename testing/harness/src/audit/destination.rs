@@ -122,8 +122,8 @@ fn check_outcome(
     let is_excused =
         is_excused(case, name.lane) || has_database && is_excused(case, name.lane.reverse());
     if told != held && !(told.is_none() && is_excused) {
-        findings
-            .add(Promise::Receipts, || format!("{name} has {held:?}, and the receipt {told:?}"));
+        let promise = if told.is_none() { Promise::Answered } else { Promise::Receipts };
+        findings.add(promise, || format!("{name} has {held:?}, and the receipt {told:?}"));
     }
     if let Some((_, outcome)) = held
         && outcome != message.intended

@@ -3,12 +3,14 @@
 
 use std::{collections::BTreeMap, fmt};
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 const EXAMPLES: usize = 3;
 
 /// What the audit checks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, thiserror::Error)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error,
+)]
 #[serde(rename_all = "snake_case")]
 #[expect(missing_docs, reason = "each variant's message is its documentation")]
 pub enum Promise {
@@ -22,7 +24,7 @@ pub enum Promise {
     Certified,
     #[error("a valid transaction becomes final")]
     Included,
-    #[error("a final transaction's sender gets an answer")]
+    #[error("every sender gets an answer")]
     Answered,
     #[error("no invalid transaction is accepted")]
     NoInvalid,
@@ -51,7 +53,7 @@ pub enum Promise {
 }
 
 /// One promise that was broken.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Violation {
     /// The promise.
     pub promise: Promise,
@@ -62,7 +64,7 @@ pub struct Violation {
 }
 
 /// Collects violations.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Findings(BTreeMap<Promise, Violation>);
 
 impl Findings {
@@ -97,7 +99,12 @@ impl Findings {
 
 impl fmt::Display for Violation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "\"{}\" is broken: {}", self.promise, self.examples.join("; "))?;
+        // A missing answer fails the run, but nobody was told anything wrong.
+        match self.promise {
+            Promise::Answered => write!(f, "unanswered: ")?,
+            promise => write!(f, "\"{promise}\" is broken: ")?,
+        }
+        write!(f, "{}", self.examples.join("; "))?;
         match self.count - self.examples.len() as u64 {
             0 => Ok(()),
             more => write!(f, "; and {more} more"),

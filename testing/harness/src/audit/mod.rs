@@ -20,6 +20,7 @@ mod findings;
 mod ledger_contents;
 mod limits;
 mod outbox;
+mod parts;
 mod replica;
 mod source;
 mod survey;
@@ -40,7 +41,7 @@ pub use ledger_contents::{
     ReplicaReport,
 };
 pub use replica::replica_names;
-pub use survey::{clocks, standings, survey};
+pub use survey::{clocks, standings, survey, survey_part};
 pub use tables::{ReceivedRow, SendRow, Tables};
 
 use crate::record::Record;

@@ -115,9 +115,8 @@ fn compare(
             Promise::Included
         }
         Intent::BadSignature | Intent::Malformed if held.is_some() => Promise::NoInvalid,
-        _ if intent != Intent::Valid && (accepted || answer == TransactionOutcome::Nothing) => {
-            Promise::NoInvalid
-        }
+        _ if intent != Intent::Valid && accepted => Promise::NoInvalid,
+        _ if answer == TransactionOutcome::Nothing => Promise::Answered,
         _ if told != held => Promise::Receipts,
         _ => return Ok(()),
     };

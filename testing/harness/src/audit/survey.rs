@@ -19,7 +19,7 @@ use tidewater_protocol::{
 use tokio::{task::spawn_blocking, time::sleep};
 
 use super::{
-    Archive, Ledger, LedgerContents, Promise, ReplicaReport, Tables, chain_logs, database, outbox,
+    Archive, Ledger, LedgerContents, Promise, ReplicaReport, Tables, chain_logs, outbox,
     replica::{ATTEMPTS, BETWEEN_ATTEMPTS, Replica, is_not_found},
 };
 use crate::stats::ClockReading;
@@ -69,12 +69,15 @@ pub async fn survey(
     let replicas = Replica::among(&archive.network, &archive.dialer, names);
     if archive.unrecorded.is_empty() {
         let standings = settle(&replicas, 1, partitioned).await;
-        return read(&archive, &replicas, standings, partitioned).await;
+        return Ok(LedgerContents::join(
+            [read(&archive, &replicas, standings, partitioned).await?],
+        ));
     }
     let mut further_readings = 1..READINGS_AFTER_ABUSE;
     loop {
         let before = settle(&replicas, LOOKS_AFTER_ABUSE, partitioned).await;
         let contents = read(&archive, &replicas, before.clone(), partitioned).await?;
+        let contents = LedgerContents::join([contents]);
         let after = ask_standings(&replicas).await;
         let is_still = |id| newest(&before, id).map(lanes) == newest(&after, id).map(lanes);
         if archive.network.ledgers().all(is_still) || further_readings.next().is_none() {
@@ -85,6 +88,16 @@ pub async fn survey(
             *place.lock().await = ledger;
         }
     }
+}
+
+/// Reads only the ledgers that `archive` does not leave out, as a part for [`LedgerContents::join`].
+pub async fn survey_part(archive: Arc<Archive>, names: &[NodeName]) -> Result<LedgerContents> {
+    let mut replicas = Replica::among(&archive.network, &archive.dialer, names);
+    replicas.retain(|replica| !archive.captured.contains(&replica.ledger));
+    let standings = settle(&replicas, 1, false).await;
+    let mut part = read(&archive, &replicas, standings, false).await?;
+    part.ledgers.retain(|ledger| !archive.captured.contains(&ledger.id));
+    Ok(part)
 }
 
 /// Where the replicas stand once `needed` looks in a row have found them at rest, or time is up.
@@ -131,12 +144,8 @@ async fn read(
     let ledgers = archive.network.ledgers().map(|id| tokio::spawn(survey.clone().ledger(id)));
     let ledgers = try_join_all(ledgers).await?;
     let (evidence, flaws) = (take(&mut *survey.evidence.lock()), take(&mut *archive.flaws.lock()));
-    let mut contents =
-        LedgerContents { ledgers, evidence, flaws, unread: take(&mut *survey.unread.lock()) };
-    if contents.unread.is_empty() {
-        database::rebuild(&mut contents);
-    }
-    Ok(contents)
+    let unread = take(&mut *survey.unread.lock());
+    Ok(LedgerContents { ledgers, evidence, flaws, unread })
 }
 
 fn newest(standings: &ReplicaTips, ledger: LedgerId) -> Option<&Header> {

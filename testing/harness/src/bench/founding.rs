@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
 use tidewater_connector::{SubmitResult, connect_all};
 use tidewater_deploy::{Faucet, Kind, NetworkDir, Shape, Topology};
+use tidewater_net::NodeName;
 use tidewater_protocol::{Lane, LimitChange, LimitOrder, Share, SigningKey, Submission};
 use tokio::time::{sleep, timeout};
 
@@ -31,10 +32,15 @@ pub(super) fn found(
     Ok(tidewater_deploy::init(&topology, folder)?)
 }
 
-pub(super) fn shape(scenario: &Scenario) -> Shape {
+fn shape(scenario: &Scenario) -> Shape {
     let Size { ledgers, replicas, validators, relayers, .. } = scenario.network;
     let accounts = scenario.unrecorded_accounts().end * u64::from(ledgers);
     Shape { ledgers, replicas, validators, relayers, accounts }
+}
+
+/// The nodes with which the scenario's network begins.
+pub(super) fn nodes(scenario: &Scenario) -> Vec<NodeName> {
+    shape(scenario).nodes(scenario.network.kinds.first(scenario.network.ledgers))
 }
 
 /// Sets whatever the scenario decides in a topology of its shape.

@@ -38,7 +38,7 @@ use crate::{
     load::{GovernorSettings, Load, Options},
     scenario::{Action, Episode, Scenario},
     seed::Seed,
-    stats::{Latency, LoadTimeline, Skew, Timings},
+    stats::{Latency, LoadTimeline, Skew, Timings, TrafficGroups},
 };
 
 /// Time for the load to connect and to sign its first transactions.
@@ -67,7 +67,7 @@ pub async fn play(
     watch::readiness(&dir, &injector).await?;
     let ready_s = launched.elapsed().as_secs_f64();
     set_shares(&dir, &settings.shares).await?;
-    injector.deploy_hostile_contracts().await;
+    injector.prepare_attackers().await?;
     // From here on, the network includes the ledgers that are to join.
     let dir = dir.latest();
     let network = dir.network();
@@ -123,8 +123,11 @@ pub async fn play(
     let audit = block_in_place(|| audit::judge(network, records, &contents, &run_context));
     let audit_s = audit_began.elapsed().as_secs_f64();
 
-    let load_timeline =
-        LoadTimeline { recoveries_us: faults.recoveries_us.clone(), ..LoadTimeline::of(records) };
+    let load_timeline = LoadTimeline {
+        recoveries_us: faults.recoveries_us.clone(),
+        groups: TrafficGroups::of(scenario, seed),
+        ..LoadTimeline::of(records)
+    };
     // A captured ledger's replicas were honest until then, and nothing later on its lanes is timed.
     let was_captured =
         |name: &_| matches!(name, NodeName::Replica(it, _) if run_context.captured.contains(it));

@@ -55,7 +55,7 @@ pub struct Report {
     pub load_lateness: Option<Distribution>,
     /// How long after their scheduled times they had a definite answer from their source.
     pub answers: Option<Distribution>,
-    /// What the load itself used, with the proxy that plays the network's faults.
+    /// What the load itself used, with the hostile users and the proxy that plays the network's faults.
     pub load_usage: Usage,
     /// The start of the first phase, in Unix microseconds.
     pub start_us: u64,
@@ -159,6 +159,9 @@ impl Report {
             ("worst_lane_p99_ms", worst_lane.as_ref().map(|(_, it)| it.p99_ms)),
             ("answer_p99_ms", self.answers.map(|it| it.p99_ms)),
             ("end_to_end_p99_ms", end_to_end.map(|it| it.p99_ms)),
+            ("sql_p99_ms", self.latency.over_sql.map(|it| it.p99_ms)),
+            ("http_p99_ms", self.latency.over_http.map(|it| it.p99_ms)),
+            ("bystander_p99_ms", self.latency.bystander_p99_ms),
             ("rate", rate),
             ("recovery_s", self.latency.recoveries_s.iter().copied().reduce(f64::max)),
             ("evidence", Some(self.audit.conflicts as f64)),

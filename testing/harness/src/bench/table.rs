@@ -135,6 +135,8 @@ impl Display for crate::stats::Latency {
             (&format!("    worst lane, {}", lane.unwrap_or_default()), worst),
             ("  applied -> receipt", self.applied_to_receipt),
             ("scheduled -> applied", self.send_to_applied),
+            ("end to end, over SQL", self.over_sql),
+            ("end to end, over HTTP", self.over_http),
         ] {
             let Some(it) = spread else { continue };
             let (p50, p99, max, count) = (it.p50_ms, it.p99_ms, it.max_ms, it.count);

@@ -14,10 +14,10 @@ use super::catch_up::CatchUp;
 use super::traffic::{RoleTraffic, TrafficReading};
 use crate::{
     audit::standings,
-    faults::FaultInjector,
+    faults::{FaultInjector, mirror_folder},
     load::{Load, drained},
     scenario::{Phase, Scenario},
-    stats::{DATABASES, DiskMeter, Meter, ResourceSample},
+    stats::{DATABASES, DiskMeter, Meter, ResourceSample, STANDBYS},
 };
 
 const TICK: Duration = Duration::from_millis(250);
@@ -26,7 +26,7 @@ const TO_START: Duration = Duration::from_secs(120);
 /// What was seen while the scenario played.
 pub(super) struct Observations {
     pub(super) network: Meter,
-    /// This process: the load, and the proxy through which faults are played.
+    /// The load, the proxy through which faults are played, and the hostile users.
     pub(super) load: Meter,
     pub(super) disk: DiskMeter,
     pub(super) traffic: BTreeMap<&'static str, RoleTraffic>,
@@ -38,11 +38,17 @@ pub(super) struct Observations {
 
 impl Observations {
     pub(super) fn start(scenario: &Scenario, host: &Host, injector: &FaultInjector) -> Self {
-        let folder = |name| (role(scenario, injector, name), host.data(name));
+        let own_folders = |name| {
+            let journal = host.config(name).with_extension("last-signed.journal");
+            let role = role(scenario, injector, name);
+            [host.data(name), mirror_folder(host, name), journal].map(|folder| (role, folder))
+        };
+        let folders = host.nodes().into_iter().flat_map(own_folders);
+        let folders = folders.chain(injector.standby_folders().map(|folder| (STANDBYS, folder)));
         Self {
             network: Meter::default(),
             load: Meter::default(),
-            disk: DiskMeter::start(host.nodes().into_iter().map(folder).collect()),
+            disk: DiskMeter::start(folders.collect()),
             traffic: BTreeMap::new(),
             resources: Vec::new(),
             drain: Duration::ZERO,
@@ -52,7 +58,7 @@ impl Observations {
     }
 }
 
-/// Waits until every replica of the injector has caught up, and every validator answers.
+/// Waits until every replica and standby of the injector has caught up, and every validator answers.
 pub(super) async fn readiness(dir: &NetworkDir, injector: &FaultInjector) -> Result<()> {
     let supervisor = injector.supervisor();
     let mut replicas = Vec::from_iter(supervisor.pids().into_keys());
@@ -75,7 +81,7 @@ pub(super) async fn readiness(dir: &NetworkDir, injector: &FaultInjector) -> Res
         let missing = Vec::from_iter(missing).join(", ");
         match supervisor.unexpected_exits().first() {
             Some(exit) => bail!("the network did not start: {exit}"),
-            None if missing.is_empty() => return Ok(()),
+            None if missing.is_empty() => return injector.await_standbys().await,
             None if began.elapsed() > TO_START => bail!("not ready after {TO_START:?}: {missing}"),
             None => sleep(TICK).await,
         }
@@ -182,9 +188,10 @@ pub(super) async fn sample(
         let measured_s = (measured && !before.is_zero()).then(|| (now - before).as_secs_f64());
         let role = |name| role(scenario, injector, name);
         let pids = injector.supervisor().pids().into_iter().map(|(name, pid)| (role(name), pid));
-        let pids = pids.chain(injector.gateways().map(|pid| ("gateways", pid)));
+        let pids = pids.chain(injector.other_processes());
         watched.network.sample(&Vec::from_iter(pids), measured_s);
-        watched.load.sample(&[("load", std::process::id())], measured_s);
+        let own = [std::process::id()].into_iter().chain(injector.hostile_pids().iter().copied());
+        watched.load.sample(&Vec::from_iter(own.map(|pid| ("load", pid))), measured_s);
         before = now;
         if now.as_secs() > seconds {
             let Observations { network, load: bench, disk, resources, .. } = watched;

@@ -5,7 +5,6 @@ use std::{fs, path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, Result};
 use tidewater_cli::{Output, shutdown_signal};
-use tidewater_deploy::Topology;
 use tokio::{runtime::Runtime, signal::unix::SignalKind};
 
 use super::NetworkDirArg;
@@ -17,8 +16,11 @@ pub enum Command {
     Prepare {
         /// The scenario
         scenario: PathBuf,
-        /// A topology with the scenario's nodes. Its hosts without nodes play the load
+        /// A topology with the scenario's nodes. Its hosts that run nothing play the load
         topology: PathBuf,
+        /// A file that places the scenario's databases and gateways on the topology's hosts
+        #[arg(long, value_name = "FILE")]
+        servers: Option<PathBuf>,
         /// Repeat the load and the faults of an earlier run [default: a new seed]
         #[arg(long)]
         seed: Option<Seed>,
@@ -35,7 +37,15 @@ pub enum Command {
         #[command(flatten)]
         dir: NetworkDirArg,
     },
-    /// Audit the running network, and report on every host's files in the directory's `results`
+    /// Once every load has finished, read one host's ledgers for the audit, and add them to its results
+    Survey {
+        /// The host's name in the topology
+        host: String,
+        #[command(flatten)]
+        dir: NetworkDirArg,
+    },
+    /// Audit and report on every host's files in the directory's `results`. Ledgers that no host has
+    /// surveyed must still be running
     Judge {
         /// A host that was meant to fail, and whose `play` was then started again
         #[arg(long, value_name = "HOST")]
@@ -47,13 +57,14 @@ pub enum Command {
 
 pub fn run(command: Command, out: Output) -> Result<ExitCode> {
     match command {
-        Command::Prepare { scenario, topology, seed, dir } => {
+        Command::Prepare { scenario, topology, servers, seed, dir } => {
             let text = fs::read_to_string(&scenario)
                 .with_context(|| format!("cannot read {}", scenario.display()))?;
             let seed = seed.unwrap_or_else(Seed::fresh);
-            let plan = hosts::prepare(text, Topology::read(&topology)?, seed, &dir.dir)?;
+            let plan = hosts::prepare(text, &topology, servers.as_deref(), seed, &dir.dir)?;
             let next = format!("Copy {} to each host, and run `hosts play`.", dir.dir.display());
-            out.result(&plan, format!("The seed is {seed}. {next}"))?;
+            let hosts = serde_json::json!({ "seed": plan.seed, "servers": plan.servers, "loads": plan.loads });
+            out.result(&hosts, format!("The seed is {seed}. {next}"))?;
         }
         Command::Play { host, start_at, dir } => {
             let (dir, binaries, runtime) =
@@ -71,6 +82,11 @@ pub fn run(command: Command, out: Output) -> Result<ExitCode> {
             });
             runtime.shutdown_background();
             played?;
+        }
+        Command::Survey { host, dir } => {
+            let ledgers = Runtime::new()?.block_on(hosts::survey(&dir.open()?, &host))?;
+            let text = format!("{host} has read its {} ledgers.", ledgers.len());
+            out.result(&serde_json::json!({ "ledgers": ledgers }), text)?;
         }
         Command::Judge { interrupted, dir } => {
             let report = Runtime::new()?.block_on(hosts::judge(&dir.open()?, &interrupted))?;

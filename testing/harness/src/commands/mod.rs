@@ -14,6 +14,8 @@ use clap::Parser;
 use tidewater_cli::Output;
 use tidewater_deploy::NetworkDir;
 
+use crate::faults::run_hostile_users;
+
 /// Tests a Tidewater network with load, faults and attackers.
 #[derive(Parser)]
 #[command(name = "tidewater-harness", version)]
@@ -38,6 +40,8 @@ enum Command {
     Hosts(hosts::Command),
     /// Run a Byzantine node, as `bench` does
     Attack(attack::Args),
+    /// Run a ledger's hostile users, as `bench` does, with their plan and orders on standard input
+    Abuse,
     /// Run a captured ledger, as `bench` does
     Capture(capture::Args),
 }
@@ -51,6 +55,7 @@ pub fn main() -> ExitCode {
         Command::Audit(args) => audit::run(args, out),
         Command::Hosts(command) => hosts::run(command, out),
         Command::Attack(args) => attack::run(args, out),
+        Command::Abuse => run_hostile_users().map(|()| ExitCode::SUCCESS),
         Command::Capture(args) => capture::run(args, out),
     })
 }

@@ -1,134 +1,110 @@
-//! Plays the `abuse` episodes: hostile users, on threads of the player's own process.
+//! Plays the `abuse` episodes, with one process of hostile users for each ledger that they attack.
 
 use std::{
-    io,
-    sync::Arc,
-    thread,
+    collections::BTreeMap,
+    path::Path,
     time::{Duration, Instant},
 };
 
 use anyhow::Result;
-use futures::future::try_join_all;
+use tidewater_byzantine::user::Accounts;
 use tidewater_deploy::NetworkDir;
 use tidewater_net::NodeName;
-use tokio::{
-    runtime::{Builder, Runtime},
-    sync::oneshot,
-    task::JoinSet,
-    time::{sleep, sleep_until},
-};
+use tidewater_protocol::LedgerId;
+use tokio::task::block_in_place;
 
-use super::cluster::Cluster;
+use super::cluster::{Cluster, turning_points};
+use super::hostile_process::{Attack, HostileProcess, Order, Plan};
 use crate::scenario::{Abuse, Action, Episode};
-use tidewater_byzantine::user::{Accounts, HostileUser};
 
 const CHECK_EVERY: Duration = Duration::from_millis(50);
 
-/// Each such episode's number and abuse.
-fn abuses(episodes: &[Episode]) -> impl Iterator<Item = (usize, &Abuse)> {
+/// The processes, by the ledger that each attacks.
+pub type HostileProcesses = BTreeMap<LedgerId, HostileProcess>;
+
+/// Each such episode, with its number and its abuse.
+fn abuses(episodes: &[Episode]) -> impl Iterator<Item = (usize, &Episode, &Abuse)> {
     episodes.iter().enumerate().filter_map(|(number, episode)| match &episode.action {
-        Action::Abuse(abuse) => Some((number, abuse)),
+        Action::Abuse(abuse) => Some((number, episode, abuse)),
         _ => None,
     })
 }
 
-/// Does the hostile users' slow preparations, and returns the accounts of each such episode.
-/// They are the last ones that are funded.
-pub fn prepare(episodes: &[Episode], dir: &NetworkDir) -> Result<Vec<Arc<Accounts>>> {
-    let network = dir.network();
+/// Deploys the contracts that the episodes call, and starts the processes of `harness`. It returns once
+/// those are ready. The hostile users' accounts are the last ones that are funded.
+pub async fn prepare(
+    cluster: &Cluster,
+    dir: &NetworkDir,
+    harness: &Path,
+) -> Result<HostileProcesses> {
+    let (network, mut attacks) = (dir.network(), BTreeMap::<_, BTreeMap<_, _>>::new());
     let mut end = network.file().ledgers[0].accounts;
-    let prepared = abuses(episodes).map(|(_, abuse)| {
-        abuse.behaviours.iter().copied().for_each(HostileUser::prepare);
-        end -= abuse.accounts;
-        Ok(Arc::new(Accounts::new(network, &dir.faucet()?, end..end + abuse.accounts)))
-    });
-    prepared.collect()
-}
-
-/// Deploys the contracts that every such episode calls.
-pub async fn deploy(episodes: &[Episode], dir: &NetworkDir, accounts: &[Arc<Accounts>]) {
-    for ((_, abuse), accounts) in Vec::from_iter(abuses(episodes)).into_iter().zip(accounts) {
-        accounts.deploy(dir.network(), &abuse.to, &abuse.behaviours).await;
+    for (number, episode, abuse) in Vec::from_iter(abuses(&cluster.episodes)) {
+        let numbers = end - abuse.accounts..end;
+        end = numbers.start;
+        let accounts = Accounts::new(network, &dir.faucet()?, numbers.clone());
+        accounts.deploy(network, &abuse.to, &abuse.behaviours).await;
+        let attack =
+            Attack { abuse: abuse.clone(), accounts: numbers, deployment: accounts.deployment() };
+        for ledger in episode.ledgers() {
+            attacks.entry(ledger).or_default().insert(number, attack.clone());
+        }
     }
+    let start = |(ledger, attacks)| {
+        let (dir, gateways) = (dir.folder().into(), cluster.gateways.addresses.clone());
+        Ok((ledger, HostileProcess::start(harness, &Plan { dir, ledger, gateways, attacks })?))
+    };
+    block_in_place(|| {
+        let mut processes = attacks.into_iter().map(start).collect::<Result<HostileProcesses>>()?;
+        processes.values_mut().try_for_each(HostileProcess::await_ready)?;
+        Ok(processes)
+    })
 }
 
 /// Plays every such episode until it ends, or until the hostile users are told to stop.
-pub fn play(
-    cluster: &Cluster,
-    dir: &NetworkDir,
-    accounts: Vec<Arc<Accounts>>,
-    start: Instant,
-) -> Result<()> {
-    let episodes = Vec::from_iter(
-        abuses(&cluster.episodes)
-            .zip(accounts)
-            .map(|(abuse, accounts)| play_episode(cluster, dir, start, abuse, accounts)),
-    );
-    if !episodes.is_empty() {
-        runtime()?.block_on(try_join_all(episodes))?;
-    }
-    Ok(())
-}
-
-fn runtime() -> io::Result<Runtime> {
-    Builder::new_current_thread().thread_name("hostile-user").enable_all().build()
-}
-
-/// Attacks until this is dropped. On a shared runtime one behaviour's thousands of tasks slow the others.
-async fn attack_on_own_thread(user: HostileUser, accounts: Arc<Accounts>) -> Result<()> {
-    let (mut report, outcome) = oneshot::channel();
-    let runtime = runtime()?;
-    thread::Builder::new().name("hostile-user".into()).spawn(move || {
-        runtime.block_on(async {
-            tokio::select! {
-                ended = user.attack(&accounts) => drop(report.send(ended)),
-                () = report.closed() => {}
-            }
-        });
-    })?;
-    outcome.await?
-}
-
-async fn play_episode(
-    cluster: &Cluster,
-    dir: &NetworkDir,
-    start: Instant,
-    (number, abuse): (usize, &Abuse),
-    accounts: Arc<Accounts>,
-) -> Result<()> {
-    let (episode, network) = (&cluster.episodes[number], dir.network());
-    let attack = async {
-        sleep_until((start + episode.start).into()).await;
-        cluster.began(number);
-        let mut users = JoinSet::new();
-        for (ledger, &behaviour) in
-            episode.ledgers().flat_map(|it| abuse.behaviours.iter().map(move |b| (it, b)))
-        {
-            let user = HostileUser {
-                network: network.clone(),
-                destinations: abuse.to.iter().copied().filter(|&it| it != ledger).collect(),
-                counters: cluster.attackers.user_counters(NodeName::Replica(ledger, 0), behaviour),
-                gateways: cluster.gateways.addresses.clone(),
-                rate: abuse.rate,
-                opened: 0.into(),
-                ledger,
-                behaviour,
-            };
-            users.spawn(attack_on_own_thread(user, accounts.clone()));
+pub fn play(cluster: &Cluster, mut processes: HostileProcesses, start: Instant) -> Result<()> {
+    let episodes = || abuses(&cluster.episodes);
+    for time in turning_points(episodes().map(|(_, episode, _)| episode)) {
+        if !cluster.wait_until(start + time) {
+            break;
         }
-        users.join_next().await.map_or(Ok(()), |ended| ended?)
-    };
-    tokio::select! {
-        failed = attack => failed?,
-        () = ended(cluster, episode, start) => cluster.released(number, episode.who.len()),
+        for (number, episode, abuse) in episodes() {
+            if episode.start == time {
+                order(&mut processes, episode, |ledger| {
+                    let name = NodeName::Replica(ledger, 0);
+                    let file = |&behaviour| cluster.attackers.user_counters(name, behaviour);
+                    Order::Begin {
+                        episode: number,
+                        counters: abuse.behaviours.iter().map(file).collect(),
+                    }
+                })?;
+                cluster.began(number);
+            }
+            if episode.end == Some(time) {
+                order(&mut processes, episode, |_| Order::End { episode: number })?;
+                cluster.released(number, episode.who.len());
+            }
+        }
+    }
+    let endless = Vec::from_iter(episodes().filter(|(_, episode, _)| episode.end.is_none()));
+    while !endless.is_empty()
+        && !cluster.is_load_done()
+        && cluster.wait_until(Instant::now() + CHECK_EVERY)
+    {}
+    processes.into_values().try_for_each(HostileProcess::finish)?;
+    for (number, episode, _) in endless {
+        cluster.released(number, episode.who.len());
     }
     Ok(())
 }
 
-async fn ended(cluster: &Cluster, episode: &Episode, start: Instant) {
-    while !cluster.is_closed()
-        && episode.end.map_or(!cluster.is_load_done(), |end| start.elapsed() < end)
-    {
-        sleep(CHECK_EVERY).await;
-    }
+/// Gives an order to the process of each ledger that `episode` attacks.
+fn order(
+    processes: &mut HostileProcesses,
+    episode: &Episode,
+    order: impl Fn(LedgerId) -> Order,
+) -> Result<()> {
+    let mut own =
+        processes.iter_mut().filter(|(ledger, _)| episode.ledgers().any(|it| it == **ledger));
+    own.try_for_each(|(&ledger, process)| process.send(&order(ledger)))
 }

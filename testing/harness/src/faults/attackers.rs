@@ -129,15 +129,19 @@ impl Attackers {
         Ok(Launch { program: self.binary.clone(), args, log: self.host.log(name) })
     }
 
-    /// Counters for hostile users, which goes by the name of the first replica of the ledger that they attack.
-    pub fn user_counters(
-        &self,
-        name: NodeName,
-        behaviour: Behaviour,
-    ) -> tidewater_byzantine::Counters {
+    /// A file for the counters of hostile users, who go by the name of the first replica of the ledger that they attack.
+    pub fn user_counters(&self, name: NodeName, behaviour: Behaviour) -> PathBuf {
         let mut launched = self.launched.lock();
         launched.push((name, behaviour));
-        tidewater_byzantine::Counters::start(&self.counters_file(launched.len() - 1))
+        self.counters_file(launched.len() - 1)
+    }
+
+    /// The attackers that were launched, and have yet to write their first counters.
+    pub fn unstarted(&self) -> Vec<NodeName> {
+        let launched = self.launched.lock();
+        let missing =
+            launched.iter().enumerate().filter(|(launch, _)| !self.counters_file(*launch).exists());
+        missing.map(|(_, &(name, _))| name).collect()
     }
 
     /// What each node has done under each behaviour.

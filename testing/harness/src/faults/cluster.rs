@@ -3,21 +3,23 @@
 
 use std::collections::BTreeSet;
 use std::net::TcpStream;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use parking_lot::{Condvar, Mutex};
-use tidewater_deploy::{Host, Launch, Supervisor};
+use tidewater_deploy::{Host, NetworkDir, Supervisor};
 use tidewater_net::NodeName;
 use tidewater_protocol::LedgerId;
+use tokio::{runtime::Builder, time::sleep};
 
 use super::Binaries;
 use super::attackers::Attackers;
+use super::databases::Databases;
 use super::gateways::Gateways;
+use super::servers::Servers;
 use crate::load::unix_us;
-use crate::scenario::Episode;
+use crate::scenario::{Episode, Scenario};
 
 const KNOCK_EVERY: Duration = Duration::from_millis(10);
 
@@ -38,7 +40,7 @@ pub struct Cluster {
     pub founders: Vec<NodeName>,
     pub attackers: Attackers,
     pub gateways: Gateways,
-    binary: Box<Path>,
+    pub databases: Databases,
     record: Mutex<Record>,
     changed: Condvar,
 }
@@ -54,12 +56,12 @@ struct Record {
 
 impl Cluster {
     pub fn new(
-        host: Host,
+        (dir, host): (&NetworkDir, Host),
         binaries: &Binaries,
         episodes: Vec<Episode>,
-        length: Duration,
+        scenario: &Scenario,
         founders: Vec<NodeName>,
-        gateways: Gateways,
+        servers: Servers,
     ) -> Result<Self> {
         let record = Mutex::new(Record {
             times: vec![Times::default(); episodes.len()],
@@ -68,16 +70,23 @@ impl Cluster {
             closed: false,
             load_done: false,
         });
+        let supervisor = Arc::new(Supervisor::of_host(!host.databases().is_empty())?);
+        let (binary, standbys) = (&binaries.tidewater, scenario.network.standbys.into());
         Ok(Self {
-            supervisor: Arc::new(Supervisor::of_host(!host.databases().is_empty())?),
+            gateways: Gateways::start((dir, &host), binary, &servers.gateways)?,
+            databases: Databases::configure(
+                (dir, &host),
+                (binary, supervisor.clone()),
+                servers,
+                standbys,
+            )?,
             attackers: Attackers::new(host.clone(), &binaries.harness, &episodes)?,
-            binary: binaries.tidewater.as_path().into(),
             changed: Condvar::new(),
             host,
             episodes,
-            length,
+            length: scenario.length(),
+            supervisor,
             founders,
-            gateways,
             record,
         })
     }
@@ -86,8 +95,19 @@ impl Cluster {
         self.episodes.iter().flat_map(Episode::captured).collect()
     }
 
-    pub fn honest_launch(&self, name: NodeName) -> Launch {
-        self.host.launch(name, &self.binary)
+    /// Does `work` on this thread, which must have no runtime, unless playing stops first.
+    pub fn block_on<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let closed = async {
+            while !self.is_closed() {
+                sleep(KNOCK_EVERY).await;
+            }
+        };
+        Builder::new_current_thread().enable_all().build()?.block_on(async {
+            tokio::select! {
+                done = work => done,
+                () = closed => bail!("the run ended first"),
+            }
+        })
     }
 
     /// Sleeps until `moment`. False if playing has stopped.

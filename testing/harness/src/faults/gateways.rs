@@ -9,10 +9,10 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use tidewater_deploy::{Launch, NetworkDir, Supervisor};
+use tidewater_deploy::{Host, Launch, NetworkDir, Supervisor};
 use tidewater_net::NodeName;
 
-use crate::load::GATEWAYS_FILE;
+use super::servers::Server;
 
 const TO_LISTEN: Duration = Duration::from_secs(60);
 const LOOK_EVERY: Duration = Duration::from_millis(10);
@@ -24,20 +24,26 @@ pub struct Gateways {
 }
 
 impl Gateways {
-    /// Starts `count` gateways, and lists their addresses in the directory for the load.
-    pub fn start(dir: &NetworkDir, binary: &Path, count: u16) -> Result<Self> {
-        let mut gateways = Self { addresses: Vec::new(), supervisor: Supervisor::new()? };
-        for number in 0..count {
+    /// Starts those of the network's `gateways` that are on `host`.
+    pub fn start(
+        (dir, host): (&NetworkDir, &Host),
+        binary: &Path,
+        gateways: &[Server],
+    ) -> Result<Self> {
+        let (mut addresses, supervisor) = (Vec::new(), Supervisor::new()?);
+        for (number, gateway) in (0..).zip(gateways).filter(|(_, it)| it.is_on(host)) {
+            // A host that was interrupted would find the announcement of its first attempt.
             let log = dir.folder().join(format!("gateway-{number}.log"));
-            let words = ["explorer", "--json", "--http", "127.0.0.1:0", "--dir"].map(Into::into);
+            fs::write(&log, "")?;
+            let address = gateway.address.to_string();
+            let words =
+                ["explorer", "--json", "--http-open", "--http", &address, "--dir"].map(Into::into);
             let args = words.into_iter().chain([dir.folder().into()]).collect();
             let launch = Launch { program: binary.into(), args, log: log.clone() };
-            gateways.supervisor.start(NodeName::Relayer(number), launch)?;
-            gateways.addresses.push(announced_address(&log)?);
-            let lines = Vec::from_iter(gateways.addresses.iter().map(ToString::to_string));
-            fs::write(dir.folder().join(GATEWAYS_FILE), lines.join("\n"))?;
+            supervisor.start(NodeName::Relayer(number), launch)?;
+            addresses.push(announced_address(&log)?);
         }
-        Ok(gateways)
+        Ok(Self { addresses, supervisor })
     }
 
     pub fn pids(&self) -> impl Iterator<Item = u32> {

@@ -9,38 +9,51 @@ mod allowance;
 mod attackers;
 mod chain_owner;
 mod cluster;
+mod databases;
 mod disk;
 mod gateways;
+mod hostile_process;
 mod join;
 mod links;
+mod mirrors;
 mod node;
 mod proxy;
+mod replication;
 mod report;
 mod rotation;
+mod servers;
 mod shaped_link;
 mod throttle;
 mod tolerance;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, bail, ensure};
 use parking_lot::Mutex;
-use tidewater_byzantine::user::Accounts;
 use tidewater_deploy::{Host, NetworkDir, Supervisor};
 use tidewater_net::NodeName;
 use tidewater_protocol::{Committee, LedgerId};
+use tokio::{task::block_in_place, time::sleep};
 
 use self::cluster::Cluster;
+pub use self::hostile_process::run_hostile_users;
+pub use self::mirrors::mirror_folder;
 use self::node::NodeController;
 use self::proxy::Proxy;
 pub use self::report::{HostReport, PlayedEpisode, Report};
 use self::rotation::Rotation;
+pub use self::servers::{Server, Servers};
+use crate::load::list_gateways;
 use crate::scenario::{Action, Episode, Scenario};
 use crate::seed::Seed;
+
+/// How long the attackers that are there from the beginning may take to start.
+const TO_START: Duration = Duration::from_secs(120);
+const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 /// A running network, and the faults that it is to suffer. Dropping it kills every process.
 pub struct FaultInjector {
@@ -49,7 +62,10 @@ pub struct FaultInjector {
     dir: NetworkDir,
     rotations: Vec<Rotation>,
     actors: Vec<Arc<Mutex<NodeController>>>,
-    hostile_accounts: Vec<Arc<Accounts>>,
+    harness: PathBuf,
+    /// Until they are played.
+    hostile_users: Mutex<abuse::HostileProcesses>,
+    hostile_pids: OnceLock<Vec<u32>>,
     threads: Mutex<Vec<JoinHandle<()>>>,
 }
 
@@ -69,35 +85,49 @@ impl FaultInjector {
         scenario: &Scenario,
         seed: Seed,
     ) -> Result<Self> {
-        Self::start(dir, dir.local()?, binaries, (scenario, seed), scenario.episodes(seed))
+        let (host, episodes) = (dir.local()?, scenario.episodes(seed));
+        let injector = Self::start((dir, host), binaries, (scenario, seed), episodes, None)?;
+        list_gateways(dir, &injector.cluster.gateways.addresses)?;
+        Ok(injector)
     }
 
-    /// The same for one host of several, which suffers only the faults of its own nodes.
+    /// The same for one host of several, which suffers only the faults of its own nodes and of its agents' databases.
     pub fn prepare_part(
         dir: &NetworkDir,
         host: &Host,
         binaries: &Binaries,
         scenario: &Scenario,
         seed: Seed,
+        servers: Servers,
     ) -> Result<Self> {
-        let own = host.nodes();
+        let own = with_databases(host.nodes(), &servers);
         let episodes = scenario.episodes(seed).iter().map(|it| it.among(&own)).collect();
-        Self::start(dir, host.clone(), binaries, (scenario, seed), episodes)
+        Self::start((dir, host.clone()), binaries, (scenario, seed), episodes, Some(servers))
     }
 
     fn start(
-        dir: &NetworkDir,
-        host: Host,
+        (dir, host): (&NetworkDir, Host),
         binaries: &Binaries,
         (scenario, seed): (&Scenario, Seed),
         episodes: Vec<Episode>,
+        servers: Option<Servers>,
     ) -> Result<Self> {
         host.create_databases(dir.network())?;
         host.create_chains(dir.network())?;
-        let hostile_accounts = abuse::prepare(&episodes, dir)?;
         let founders = host.nodes();
         let rotations = rotation::plan(dir, &host, (scenario, seed), &episodes)?;
         let everyone = host.nodes();
+        let servers = match servers {
+            Some(servers) => servers,
+            None => {
+                let servers = Servers::local(&host, scenario, &episodes)?;
+                servers.write_urls(dir)?;
+                servers
+            }
+        };
+        if scenario.mirrors {
+            mirrors::add_mirrors(&host)?;
+        }
 
         let proxy = Proxy::start(&links::affected(&episodes, &everyone), seed.0)?;
         for &name in &everyone {
@@ -106,26 +136,20 @@ impl FaultInjector {
             }
         }
 
-        let gateways = gateways::Gateways::start(dir, &binaries.tidewater, scenario.gateways)?;
-        let cluster = Arc::new(Cluster::new(
-            host,
-            binaries,
-            episodes,
-            scenario.length(),
-            founders,
-            gateways,
-        )?);
-        let mut actors = Vec::new();
-        for name in everyone {
-            let joins = rotations.iter().find(|rotation| rotation.brings(name));
-            let actor = NodeController::enter(
-                name,
-                joins.map(|rotation| rotation.start),
-                cluster.clone(),
-                seed,
-            )?;
-            actors.push(Arc::new(Mutex::new(actor)));
-        }
+        let everyone = with_databases(everyone, &servers);
+        let cluster =
+            Arc::new(Cluster::new((dir, host), binaries, episodes, scenario, founders, servers)?);
+        let enter = |name| {
+            let joins = rotations.iter().find(|it| it.brings(name)).map(|it| it.start);
+            Ok(Arc::new(Mutex::new(NodeController::enter(name, joins, cluster.clone(), seed)?)))
+        };
+        // The primaries come first, since two hosts may each have the other's agent.
+        let (primaries, others): (Vec<_>, Vec<_>) =
+            everyone.into_iter().partition(|name| matches!(name, NodeName::Database(_)));
+        let mut actors = primaries.into_iter().map(enter).collect::<Result<Vec<_>>>()?;
+        cluster.databases.await_remote_databases()?;
+        actors.extend(others.into_iter().map(enter).collect::<Result<Vec<_>>>()?);
+        cluster.databases.start_standbys(|it| it.0 < scenario.network.ledgers)?;
         let (proxy, dir) = (Arc::new(proxy), dir.clone());
         Ok(Self {
             cluster,
@@ -133,7 +157,9 @@ impl FaultInjector {
             dir,
             rotations,
             actors,
-            hostile_accounts,
+            harness: binaries.harness.clone(),
+            hostile_users: Mutex::default(),
+            hostile_pids: OnceLock::new(),
             threads: Mutex::default(),
         })
     }
@@ -143,15 +169,52 @@ impl FaultInjector {
         self.cluster.supervisor.clone()
     }
 
-    /// The process ids of the gateways.
-    pub fn gateways(&self) -> impl Iterator<Item = u32> {
-        self.cluster.gateways.pids()
+    /// The process ids of the gateways and the standbys, which are no nodes, each with its role.
+    pub fn other_processes(&self) -> impl Iterator<Item = (&'static str, u32)> {
+        let gateways = self.cluster.gateways.pids().map(|pid| ("gateways", pid));
+        gateways.chain(self.cluster.databases.pids())
     }
 
-    /// Deploys the hostile users' contracts. It comes before [`play`](Self::play), so that a slow
-    /// deployment takes no time from their attack.
-    pub async fn deploy_hostile_contracts(&self) {
-        abuse::deploy(&self.cluster.episodes, &self.dir, &self.hostile_accounts).await;
+    /// The ids of the hostile users' processes.
+    pub fn hostile_pids(&self) -> &[u32] {
+        self.hostile_pids.get().map_or(&[], Vec::as_slice)
+    }
+
+    /// The folders of the standbys.
+    pub fn standby_folders(&self) -> impl Iterator<Item = PathBuf> {
+        self.cluster.databases.folders()
+    }
+
+    /// Waits until every standby of the first agents' databases follows its primary.
+    pub async fn await_standbys(&self) -> Result<()> {
+        for name in &self.cluster.founders {
+            if let NodeName::Replica(ledger, 0) = *name {
+                self.cluster.databases.await_standbys(ledger).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Prepares the hostile users, and starts the nodes that are Byzantine from the beginning. It comes
+    /// before [`play`](Self::play), so that a slow start takes no time from an attack.
+    pub async fn prepare_attackers(&self) -> Result<()> {
+        let cluster = &self.cluster;
+        let hostile_users = abuse::prepare(cluster, &self.dir, &self.harness).await?;
+        self.hostile_pids.get_or_init(|| hostile_users.values().map(|it| it.id()).collect());
+        *self.hostile_users.lock() = hostile_users;
+
+        block_in_place(|| self.actors.iter().try_for_each(|it| it.lock().turn_byzantine_early()))?;
+        let deadline = Instant::now() + TO_START;
+        while let Some(name) = cluster.attackers.unstarted().first() {
+            if let Some(exit) = cluster.supervisor.unexpected_exits().first() {
+                bail!("the attackers did not start: {exit}");
+            }
+            ensure!(Instant::now() < deadline, "{name} did not start as an attacker");
+            sleep(LOOK_EVERY).await;
+        }
+        let started = cluster.attackers.counters().into_keys();
+        block_in_place(|| started.for_each(|(name, _)| cluster.wait_for_listener(name, deadline)));
+        Ok(())
     }
 
     /// Begins to play, counting from `start`, and returns at once.
@@ -164,8 +227,8 @@ impl FaultInjector {
             links::play(cluster, &proxy, start);
             Ok(())
         });
-        let (dir, accounts) = (self.dir.clone(), self.hostile_accounts.clone());
-        self.spawn(move |cluster| abuse::play(cluster, &dir, accounts, start));
+        let hostile_users = std::mem::take(&mut *self.hostile_users.lock());
+        self.spawn(move |cluster| abuse::play(cluster, hostile_users, start));
         let (dir, rotations) = (self.dir.latest(), self.rotations.clone());
         self.spawn(move |cluster| rotation::play(cluster, &dir, &rotations, start));
     }
@@ -240,7 +303,7 @@ impl FaultInjector {
 
     /// Whether the node's process is running now, and not paused.
     pub fn is_up(&self, name: NodeName) -> bool {
-        let supervisor = &self.cluster.supervisor;
+        let supervisor = self.cluster.databases.supervisor(name);
         supervisor.pids().contains_key(&name) && !supervisor.is_paused(name)
     }
 
@@ -274,6 +337,17 @@ impl FaultInjector {
             let _ = thread.join();
         }
     }
+}
+
+/// These `nodes`, and the databases on other hosts whose agents are among them.
+fn with_databases(mut nodes: Vec<NodeName>, servers: &Servers) -> Vec<NodeName> {
+    for ledger in servers.databases.keys().copied().map(LedgerId) {
+        let database = NodeName::Database(ledger);
+        if nodes.contains(&NodeName::Replica(ledger, 0)) && !nodes.contains(&database) {
+            nodes.push(database);
+        }
+    }
+    nodes
 }
 
 impl Drop for FaultInjector {

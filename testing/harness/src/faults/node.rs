@@ -1,4 +1,4 @@
-//! Applies one node's faults in order: kills, pauses and Byzantine periods.
+//! Applies one node's faults in order: kills, failovers, pauses and Byzantine periods.
 //!
 //! Whenever an episode begins or ends, the node's process is brought to the state that the episodes
 //! in force ask for. So a node that two faults hold down stays down until both end, and an attacker
@@ -9,7 +9,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
+use tidewater_deploy::Supervisor;
 use tidewater_net::NodeName;
 
 use super::cluster::{Cluster, turning_points};
@@ -38,6 +39,8 @@ pub struct NodeController {
     state: NodeState,
     /// The share of the time in which it may run.
     cpu: f64,
+    /// Whether it is a primary that another host has replaced.
+    is_replaced: bool,
     seed: Seed,
 }
 
@@ -48,9 +51,28 @@ impl NodeController {
         cluster: Arc<Cluster>,
         seed: Seed,
     ) -> Result<Self> {
-        let mut actor = Self { name, joins, cluster, cpu: 1.0, state: NodeState::default(), seed };
+        let mut actor = Self {
+            name,
+            joins,
+            cluster,
+            cpu: 1.0,
+            is_replaced: false,
+            state: NodeState::default(),
+            seed,
+        };
         actor.take(NodeState { running: joins.is_none(), ..NodeState::default() })?;
         Ok(actor)
+    }
+
+    /// Makes the node Byzantine now, if it is to be so from the start.
+    pub fn turn_byzantine_early(&mut self) -> Result<()> {
+        let episodes = &self.cluster.episodes;
+        let dealt = episodes.iter().filter(|it| it.start.is_zero()).flat_map(Episode::attackers);
+        let Some((_, behaviour)) = dealt.filter(|(node, _)| *node == self.name).last() else {
+            return Ok(());
+        };
+        self.cluster.attackers.write_colluders(episodes, Duration::ZERO)?;
+        self.take(NodeState { behaviour: Some(behaviour), ..self.state })
     }
 
     pub fn play(&mut self, start: Instant) -> Result<()> {
@@ -77,13 +99,17 @@ impl NodeController {
     fn wait_until(&self, moment: Instant) -> bool {
         let (cluster, mut period) = (&self.cluster, Instant::now());
         while self.cpu < 1.0 && !self.state.paused && period < moment && !cluster.is_closed() {
-            cluster.supervisor.pause(self.name);
+            self.supervisor().pause(self.name);
             cluster.wait_until(moment.min(period + throttle::PERIOD.mul_f64(1.0 - self.cpu)));
-            cluster.supervisor.resume(self.name);
+            self.supervisor().resume(self.name);
             period += throttle::PERIOD;
             cluster.wait_until(moment.min(period));
         }
         cluster.wait_until(moment)
+    }
+
+    fn supervisor(&self) -> &Supervisor {
+        self.cluster.databases.supervisor(self.name)
     }
 
     fn has_slow_syncs(&self) -> bool {
@@ -115,12 +141,21 @@ impl NodeController {
             self.take(self.state)?;
         }
 
+        for &(number, episode) in own.iter().filter(|(_, episode)| episode.end == Some(time)) {
+            if let Action::Failover { comes_back } = episode.action {
+                self.fail_over(number, comes_back)?;
+            }
+        }
+
         let state = self.stance_at(time, own);
         if state.behaviour.is_some() && self.state.behaviour.is_none() {
             self.let_the_reformed_return(time);
         }
         cluster.attackers.write_colluders(&cluster.episodes, time)?;
         self.take(state)?;
+        if let (NodeName::Database(ledger), true) = (self.name, self.joins == Some(time)) {
+            cluster.databases.start_standbys(|it| it == ledger)?;
+        }
         self.slow_down(throttle::of(
             self.name,
             cluster.episodes.iter().filter(|it| it.covers(time)),
@@ -141,22 +176,43 @@ impl NodeController {
                     _ => {}
                 }
             }
-            if episode.end == Some(time) {
+            if episode.end == Some(time) && !matches!(episode.action, Action::Failover { .. }) {
                 cluster.released(number, 1);
             }
         }
         Ok(())
     }
 
+    /// Puts a standby in the place of this dead database. The episode ends with the promotion, so what
+    /// the operator does afterwards counts in the recovery.
+    fn fail_over(&mut self, episode: usize, comes_back: bool) -> Result<()> {
+        let NodeName::Database(ledger) = self.name else { bail!("only a database fails over") };
+        let (cluster, databases) = (&self.cluster, &self.cluster.databases);
+        if !databases.is_operator(ledger) {
+            self.is_replaced = true;
+            cluster.released(episode, 1);
+            return Ok(());
+        }
+        // A failover that overlaps this one may have just promoted another.
+        self.supervisor().kill(self.name);
+        let lost = cluster.block_on(databases.promote(ledger))?;
+        self.state = NodeState { running: true, ..NodeState::default() };
+        cluster.released(episode, 1);
+        cluster.block_on(databases.restore_second_copy(ledger))?;
+        if comes_back { databases.start_server(ledger, lost) } else { Ok(()) }
+    }
+
     fn stance_at(&self, time: Duration, own: &[(usize, &Episode)]) -> NodeState {
         let in_force = || own.iter().map(|(_, episode)| *episode).filter(|it| it.covers(time));
-        let killed = in_force().any(|episode| matches!(episode.action, Action::Kill(_)));
+        let killed = in_force()
+            .any(|episode| matches!(episode.action, Action::Kill(_) | Action::Failover { .. }));
         let dealt = in_force().flat_map(Episode::attackers).filter(|(node, _)| *node == self.name);
         let captures = own.iter().filter(|(_, it)| it.covers(time) && it.captures(self.name));
         let capture = captures.map(|&(number, _)| number).next();
         NodeState {
             capture,
             running: !killed
+                && !self.is_replaced
                 && self.has_process(capture)
                 && self.joins.is_none_or(|joins| joins <= time),
             paused: in_force().any(|episode| episode.action == Action::Pause),
@@ -171,28 +227,29 @@ impl NodeController {
     fn take(&mut self, new: NodeState) -> Result<()> {
         let has_slow_syncs = self.has_slow_syncs();
         let Self { name, cluster, .. } = self;
+        let supervisor = cluster.databases.supervisor(*name);
         let old = std::mem::replace(&mut self.state, new);
-        if !new.running {
-            cluster.supervisor.kill(*name);
+        if !new.running || cluster.databases.is_remote(*name) {
+            supervisor.kill(*name);
         } else if !old.running || (old.behaviour, old.capture) != (new.behaviour, new.capture) {
             let launch = match (new.capture, new.behaviour) {
                 (Some(episode), _) => {
                     cluster.attackers.capture(*name, &cluster.episodes[episode], cluster.length)?
                 }
                 (None, Some(behaviour)) => cluster.attackers.launch(*name, behaviour),
-                (None, None) => cluster.honest_launch(*name),
+                (None, None) => cluster.databases.launch(*name)?,
             };
             let launch = if has_slow_syncs {
                 throttle::with_slow_syncs(&cluster.host, *name, launch)?
             } else {
                 launch
             };
-            cluster.supervisor.start(*name, launch)?;
+            supervisor.start(*name, launch)?;
         }
         if new.paused {
-            cluster.supervisor.pause(*name)
+            supervisor.pause(*name)
         } else {
-            cluster.supervisor.resume(*name)
+            supervisor.resume(*name)
         }
         Ok(())
     }
@@ -214,7 +271,7 @@ impl NodeController {
 
     /// Pauses the process, and waits for the writes that its threads are in the middle of.
     fn hold_still(&self) {
-        let (supervisor, deadline) = (&self.cluster.supervisor, Instant::now() + PATIENCE);
+        let (supervisor, deadline) = (self.supervisor(), Instant::now() + PATIENCE);
         supervisor.pause(self.name);
         while self.state.running && !supervisor.is_paused(self.name) && Instant::now() < deadline {
             std::thread::sleep(Duration::from_millis(1));

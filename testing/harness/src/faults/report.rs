@@ -111,7 +111,7 @@ impl Report {
         let (times, needed) = (cluster.times(), |time| needed(cluster, rotations, time));
         let mut report = Self::timed(&cluster.episodes, &times, cluster.length, needed);
         report.violations = cluster.failures();
-        report.violations.extend(cluster.gateways.exits());
+        report.violations.extend(cluster.gateways.exits().chain(cluster.databases.exits()));
         report
             .violations
             .extend(cluster.supervisor.unexpected_exits().iter().map(ToString::to_string));
@@ -194,6 +194,8 @@ fn describe(action: &Action) -> String {
         Action::Kill(Disk::Empty) => "kill, empty disk".into(),
         Action::Kill(Disk::Damaged) => "kill, damaged disk".into(),
         Action::Kill(Disk::Stale(age)) => format!("kill, disk {age:?} stale"),
+        Action::Failover { comes_back: false } => "failover".into(),
+        Action::Failover { comes_back: true } => "failover, and the old primary returns".into(),
         Action::Pause => "pause".into(),
         Action::Partition { one_way: false, .. } => "partition".into(),
         Action::Partition { one_way: true, .. } => "partition, one way".into(),

@@ -13,6 +13,7 @@ use super::{
     http::{HttpClient, Submission},
     wallets::Wallets,
 };
+use crate::scenario::Traffic;
 
 /// The client of the reference ledgers.
 #[derive(Clone)]
@@ -65,23 +66,24 @@ pub(super) struct Clients {
     pub(super) sender: Sender,
     pub(super) applications: BTreeMap<LedgerId, Arc<Application>>,
     pub(super) wallets: BTreeMap<LedgerId, Arc<Wallets>>,
-    /// By phase, the status queries for each message.
-    pub(super) polls: Vec<f64>,
+    /// By phase.
+    pub(super) traffic: Vec<Traffic>,
 }
 
 impl Clients {
     /// Hands a transaction to the client of its source. False if that client is busy.
     pub(super) fn submit(&self, composed: &Composed, tag: u64) -> bool {
-        let (source, draft) = (LedgerId(composed.draft.source), &composed.draft);
+        let (source, traffic) =
+            (LedgerId(composed.draft.source), &self.traffic[composed.draft.phase]);
         match &composed.content {
             Content::Signed(transaction) => self.sender.submit(composed, transaction.bytes(), tag),
             Content::Raw(bytes) => self.sender.submit(composed, bytes, tag),
             Content::Evm(requests) => {
-                self.wallets[&source].submit(composed, requests, tag, self.polls[draft.phase]);
+                self.wallets[&source].submit(composed, requests, tag, traffic.polls);
                 true
             }
             Content::Sql(requests) => {
-                self.applications[&source].submit(composed, requests, tag, self.polls[draft.phase]);
+                self.applications[&source].submit(composed, requests, tag, traffic);
                 true
             }
         }

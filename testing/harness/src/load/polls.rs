@@ -1,9 +1,10 @@
 //! Status queries on top of the load's own tracking, as impatient senders make them.
 //!
 //! They use connections of their own, and go to the destination's replicas, or to the gateways, in turn. Their answers
-//! are counted and not read. A query that finds too many others in flight is counted as unanswered.
+//! are counted and not read. A query that finds too many others in flight, or gets a 503, is counted as unanswered.
 
 use std::{
+    net::SocketAddr,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -11,21 +12,21 @@ use std::{
     time::Duration,
 };
 
-use http_body_util::BodyExt;
+use hyper::Method;
 use tidewater_ledger_rpc::pb::{self, ledger_client::LedgerClient, lookup_request::Subject};
 use tidewater_net::{Channel, Dialer, Network};
 use tidewater_protocol::{LedgerId, LedgerKind, MessageId};
 use tokio::{sync::Semaphore, time::timeout};
 
-use super::http::Gateways;
+use super::http::Pool;
 
-const IN_FLIGHT: usize = 4096;
+pub(super) const IN_FLIGHT: usize = 4096;
 const PATIENCE: Duration = Duration::from_secs(2);
 
 pub(super) struct Polls {
     /// By ledger. A database has none.
     replicas: Vec<Vec<LedgerClient<Channel>>>,
-    gateways: Option<Arc<Gateways>>,
+    gateways: Option<Pool>,
     slots: Arc<Semaphore>,
     /// Queries that are due, short of a whole one.
     owed: f64,
@@ -36,7 +37,7 @@ pub(super) struct Polls {
 }
 
 impl Polls {
-    pub(super) fn new(network: &Network, dialer: &Dialer, gateways: Option<Arc<Gateways>>) -> Self {
+    pub(super) fn new(network: &Network, dialer: &Dialer, gateways: Option<&[SocketAddr]>) -> Self {
         let clients = |ledger| {
             let mut contacts = network.replica_contacts(ledger);
             contacts.retain(|_| {
@@ -46,7 +47,7 @@ impl Polls {
         };
         Self {
             replicas: network.ledgers().map(clients).collect(),
-            gateways,
+            gateways: gateways.map(|it| Pool::new(it, IN_FLIGHT)),
             slots: Arc::new(Semaphore::new(IN_FLIGHT)),
             owed: 0.0,
             turn: 0,
@@ -62,22 +63,19 @@ impl Polls {
             self.owed -= 1.0;
             self.asked += 1;
             self.turn += 1;
-            let Ok(slot) = self.slots.clone().try_acquire_owned() else { continue };
-            if let Some(gateways) = self.gateways.clone() {
-                let (path, answered) = (
-                    format!("/v1/messages/{message}/receipt?any_bytes=true"),
-                    self.answered.clone(),
-                );
+            if let Some(gateways) = &self.gateways {
+                let Some(lease) = gateways.try_lease() else { continue };
+                let path = format!("/v1/messages/{message}/receipt?any_bytes=true");
+                let answered = self.answered.clone();
                 tokio::spawn(async move {
-                    let read = async { anyhow::Ok(gateways.get(&path).await?.collect().await?) };
-                    answered.fetch_add(
-                        matches!(timeout(PATIENCE, read).await, Ok(Ok(_))).into(),
-                        Relaxed,
-                    );
-                    drop(slot);
+                    let read = timeout(PATIENCE, lease.request(Method::GET, &path, Vec::new()));
+                    if matches!(read.await, Ok(Ok(it)) if !it.status().is_server_error()) {
+                        answered.fetch_add(1, Relaxed);
+                    }
                 });
                 continue;
             }
+            let Ok(slot) = self.slots.clone().try_acquire_owned() else { continue };
             // A database has no such query, so the source is asked instead.
             let (lane, sequence) = (message.lane, message.sequence.0);
             let place = |ledger: LedgerId| pb::LanePlace { ledger: ledger.0.into(), sequence };

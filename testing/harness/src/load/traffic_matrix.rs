@@ -1,6 +1,6 @@
 //! Who sends to whom in one phase: Zipf laws over the accounts and over the lanes in use.
 
-use rand::{Rng, seq::SliceRandom};
+use rand::Rng;
 use rand_distr::Zipf;
 
 use super::{Options, Share};
@@ -23,14 +23,10 @@ impl TrafficMatrix {
     /// One for each phase. The same lanes are busy in every phase and in every share.
     pub(super) fn by_phase(scenario: &Scenario, options: &Options) -> Vec<Self> {
         let ledgers = scenario.ledgers();
-        let mut ranked: Vec<_> = Traffic::ordinary(ledgers).lanes().collect();
-        ranked.shuffle(&mut options.seed.stream("lanes", 0));
         let accounts = scenario.accounts_per_ledger();
         let matrix = |traffic: &Traffic| {
             let mut destinations = vec![Weighted::default(); ledgers.into()];
-            let in_use = |(from, to): &&_| traffic.from.contains(from) && traffic.to.contains(to);
-            for (rank, &(source, destination)) in (1..).zip(ranked.iter().filter(in_use)) {
-                let weight = f64::from(rank).powf(-traffic.lane_skew);
+            for ((source, destination), weight) in scenario.lane_weights(traffic, options.seed) {
                 destinations[usize::from(source)].add(destination, weight);
             }
             let mut sources = Weighted::default();

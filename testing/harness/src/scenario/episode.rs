@@ -7,7 +7,7 @@ use rand::seq::index;
 use tidewater_net::NodeName;
 use tidewater_protocol::LedgerId;
 
-use super::{Action, Behaviour, Scenario};
+use super::{Action, Behaviour, Scenario, names::ledger_of};
 use crate::seed::Seed;
 
 /// One occurrence of a fault. Times count from the start of the first phase.
@@ -46,7 +46,11 @@ impl Episode {
     pub fn disables(&self, node: NodeName) -> bool {
         matches!(
             self.action,
-            Action::Kill(_) | Action::Pause | Action::Byzantine(..) | Action::Capture(_)
+            Action::Kill(_)
+                | Action::Failover { .. }
+                | Action::Pause
+                | Action::Byzantine(..)
+                | Action::Capture(_)
         ) && self.who.contains(&node)
     }
 
@@ -73,6 +77,12 @@ impl Episode {
         })
     }
 
+    /// The ledgers of which it kills any process.
+    pub fn killed_ledgers(&self) -> impl Iterator<Item = LedgerId> {
+        let kills = matches!(self.action, Action::Kill(_) | Action::Failover { .. });
+        self.who.iter().filter(move |_| kills).filter_map(|&node| ledger_of(node))
+    }
+
     /// Each attacker with the behaviour dealt to it. Empty unless the action is Byzantine.
     pub fn attackers(&self) -> impl Iterator<Item = (NodeName, Behaviour)> {
         let behaviours = match &self.action {
@@ -90,8 +100,11 @@ impl Scenario {
         for (number, fault) in (0..).zip(&self.faults) {
             let mut draws = seed.stream("fault", number);
             let targets = fault.targets();
+            let busiest = fault.busiest.then(|| self.busiest(&targets, fault.pick, seed));
             for start in fault.starts(self.length()) {
-                let mut drawn = index::sample(&mut draws, targets.len(), fault.pick).into_vec();
+                let mut drawn = busiest.clone().unwrap_or_else(|| {
+                    index::sample(&mut draws, targets.len(), fault.pick).into_vec()
+                });
                 drawn.sort_unstable();
                 episodes.push(Episode {
                     start,
@@ -107,5 +120,16 @@ impl Scenario {
             join.who = (0..self.network.replicas).map(|it| NodeName::Replica(ledger, it)).collect();
         }
         episodes
+    }
+
+    /// The places of the `count` targets whose ledgers send the most.
+    fn busiest(&self, targets: &[&[NodeName]], count: usize, seed: Seed) -> Vec<usize> {
+        let messages = self.messages_by_source(seed);
+        let sent =
+            |place: usize| ledger_of(targets[place][0]).map_or(0.0, |it| messages[it.index()]);
+        let mut places = Vec::from_iter(0..targets.len());
+        places.sort_by(|&one, &other| sent(other).total_cmp(&sent(one)));
+        places.truncate(count);
+        places
     }
 }

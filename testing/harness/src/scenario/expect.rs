@@ -7,12 +7,15 @@ use toml::Spanned;
 
 use super::spanned::{SpannedError, bounded};
 
-const KEYS: [&str; 17] = [
+const KEYS: [&str; 20] = [
     "p50_ms",
     "p99_ms",
     "max_ms",
     "worst_lane_p99_ms",
     "end_to_end_p99_ms",
+    "sql_p99_ms",
+    "http_p99_ms",
+    "bystander_p99_ms",
     "answer_p99_ms",
     "rate",
     "recovery_s",

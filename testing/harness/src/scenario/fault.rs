@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use tidewater_byzantine::Behaviour;
 use tidewater_deploy::Kind;
 use tidewater_net::NodeName;
@@ -11,7 +11,8 @@ use toml::Spanned;
 
 use super::{
     Size, kinds,
-    spanned::{Key, SpannedError, bounded, moment, or, seconds},
+    names::ledger_of,
+    spanned::{Key, SpannedError, bounded, is_set, moment, or, seconds},
 };
 
 /// More repetitions than this are treated as a mistake in the file.
@@ -34,6 +35,8 @@ pub struct Fault {
     pub who: Vec<NodeName>,
     /// How many of the [`targets`](Self::targets) are hit: all, unless the file says `pick`.
     pub pick: usize,
+    /// Whether those are the ledgers that send the most, and not a draw.
+    pub busiest: bool,
 }
 
 /// What a fault does.
@@ -41,6 +44,11 @@ pub struct Fault {
 pub enum Action {
     /// SIGKILL, and a new start when the fault ends.
     Kill(Disk),
+    /// A database's primary is killed, and a standby is promoted when the fault ends.
+    Failover {
+        /// Whether the old primary is then started again, as by an operator's mistake.
+        comes_back: bool,
+    },
     /// SIGSTOP, then SIGCONT.
     Pause,
     /// Traffic is lost silently.
@@ -99,7 +107,7 @@ impl Throttle {
 }
 
 /// How hostile users attack.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Abuse {
     /// What they do, all at once.
     pub behaviours: Vec<Behaviour>,
@@ -128,7 +136,8 @@ impl Fault {
     /// What `pick` draws from: whole ledgers if the action is aimed at ledgers, and otherwise single nodes.
     /// An agent and its database are drawn together.
     pub fn targets(&self) -> Vec<&[NodeName]> {
-        targets(&self.who, matches!(self.action, Action::Capture(_) | Action::Abuse(_)))
+        let is_on_ledgers = matches!(self.action, Action::Capture(_) | Action::Abuse(_));
+        targets(&self.who, is_on_ledgers || self.busiest)
     }
 
     /// When each occurrence begins, in a scenario whose phases last `length`.
@@ -151,6 +160,7 @@ fn targets(who: &[NodeName], whole_ledgers: bool) -> Vec<&[NodeName]> {
 #[serde(rename_all = "lowercase")]
 enum Verb {
     Kill,
+    Failover,
     Pause,
     Partition,
     Delay,
@@ -183,6 +193,8 @@ pub(super) struct FaultKeys {
     who: Key<Vec<Spanned<String>>>,
     kind: Key<Kind>,
     pick: Key<usize>,
+    busiest: Key<bool>,
+    comes_back: Key<bool>,
     disk: Option<Spanned<DiskKey>>,
     stale_s: Key<f64>,
     from: Key<Vec<Spanned<String>>>,
@@ -242,12 +254,17 @@ impl FaultKeys {
     fn check(&self, size: Size, length: Duration) -> Result<Fault, SpannedError> {
         self.refuse_strays()?;
         let who = match (&self.who, self.verb.get_ref()) {
+            (Some(names), Verb::Failover) => self.primaries(size, size.resolve(names)?)?,
             (Some(names), _) => size.resolve(names)?,
             (None, Verb::Join | Verb::Switch) => Vec::new(),
             (None, _) => return Err(SpannedError::at(self.verb.span(), "this fault needs `who`")),
         };
         let whole_ledgers = matches!(self.verb.get_ref(), Verb::Capture | Verb::Abuse);
-        let targets = targets(&who, whole_ledgers);
+        let busiest = is_set(&self.busiest);
+        if busiest && who.iter().any(|&node| ledger_of(node).is_none()) {
+            return Err(SpannedError::at(self.who_span(), "`busiest` chooses among ledgers"));
+        }
+        let targets = targets(&who, whole_ledgers || busiest);
         let pick =
             if who.is_empty() { 0 } else { or(&self.pick, targets.len(), 1..=targets.len())? };
         let action = self.action(size, &who, pick)?;
@@ -267,6 +284,7 @@ impl FaultKeys {
             action,
             who,
             pick,
+            busiest,
         };
         match &self.every {
             Some(every) if fault.starts(length).nth(MAX_REPETITIONS).is_some() => Err(
@@ -274,6 +292,20 @@ impl FaultKeys {
             ),
             _ => Ok(fault),
         }
+    }
+
+    /// The databases among `named`, which may have their agents beside them and nothing else.
+    fn primaries(&self, size: Size, named: Vec<NodeName>) -> Result<Vec<NodeName>, SpannedError> {
+        let has_database =
+            |node| ledger_of(node).is_some_and(|it| named.contains(&NodeName::Database(it)));
+        if let Some(other) = named.iter().find(|&&node| !has_database(node)) {
+            let why = format!("only a PostgreSQL database fails over, and {other} is none");
+            return Err(SpannedError::at(self.who_span(), why));
+        } else if size.standbys == 0 {
+            let why = "a failover needs `standbys` under [network]";
+            return Err(SpannedError::at(self.who_span(), why));
+        }
+        Ok(named.into_iter().filter(|node| matches!(node, NodeName::Database(_))).collect())
     }
 
     fn who_span(&self) -> std::ops::Range<usize> {
@@ -295,6 +327,9 @@ impl FaultKeys {
         let is_aimed = !matches!(verb, Verb::Join | Verb::Switch);
         stray(&self.who, is_aimed, "a fault that is aimed at nodes")?;
         stray(&self.pick, is_aimed, "a fault that is aimed at nodes")?;
+        stray(&self.busiest, self.pick.is_some(), "`pick`")?;
+        let promotes = verb == Verb::Failover && self.seconds.is_some();
+        stray(&self.comes_back, promotes, "a `failover` that has `seconds`")?;
         stray(&self.kind, verb == Verb::Join, "`join`")?;
         stray(&self.disk, verb == Verb::Kill, "`kill`")?;
         stray(&self.stale_s, stale, "`disk = \"stale\"`")?;
@@ -325,15 +360,13 @@ impl FaultKeys {
         let millis = |key| or(key, 0.0, 0.0..=600e3).map(|ms| Duration::from_secs_f64(ms / 1e3));
         Ok(match self.verb.get_ref() {
             Verb::Kill => Action::Kill(self.disk()?),
+            Verb::Failover => Action::Failover { comes_back: is_set(&self.comes_back) },
             Verb::Pause => Action::Pause,
             Verb::Switch => Action::Switch,
             Verb::Join => {
                 Action::Join(self.kind.as_ref().map_or(Ok(Kind::Reference), kinds::playable)?)
             }
-            Verb::Partition => {
-                let one_way = self.one_way.as_ref().is_some_and(|key| *key.get_ref());
-                Action::Partition { from, one_way }
-            }
+            Verb::Partition => Action::Partition { from, one_way: is_set(&self.one_way) },
             Verb::Delay if self.ms.is_none() && self.jitter_ms.is_none() => {
                 return Err(SpannedError::at(self.verb.span(), "`delay` needs `ms`"));
             }

@@ -7,6 +7,7 @@ mod episode;
 mod expect;
 mod fault;
 mod kinds;
+mod lane_weights;
 mod names;
 mod random;
 mod spanned;
@@ -42,6 +43,8 @@ pub struct Scenario {
     pub network: Size,
     /// How many gateways the load uses in place of the Rust client, if any.
     pub gateways: u16,
+    /// Whether each reference ledger has a mirror. Only a ledger of one replica can.
+    pub mirrors: bool,
     /// The time between checkpoints, if not the default.
     pub checkpoint_ms: Option<NonZeroU64>,
     /// How long replicas keep their history, if not for longer than the run.
@@ -168,6 +171,7 @@ impl File {
             drain_timeout: seconds(&self.drain_timeout_s)?.unwrap_or(Duration::from_secs(120)),
             network,
             gateways: spanned::or(&self.network.gateways, 0, 0..=64)?,
+            mirrors: self.network.mirrors && network.replicas == 1,
             checkpoint_ms: self.network.checkpoint_ms.as_ref().map(|it| *it.get_ref()),
             retention_s: self.network.retention_s.as_ref().map(retention).transpose()?,
             proof_retention_s: self

@@ -5,6 +5,7 @@ use std::num::NonZeroU64;
 use serde::Deserialize;
 use tidewater_deploy::{Kind, Names};
 use tidewater_net::NodeName;
+use tidewater_protocol::LedgerId;
 use toml::Spanned;
 
 use super::kinds::{Kinds, MAX_LEDGERS};
@@ -19,6 +20,8 @@ pub struct Size {
     pub kinds: Kinds,
     /// Processes in each reference ledger.
     pub replicas: u16,
+    /// Standbys of each database.
+    pub standbys: u16,
     /// Members of the committee.
     pub validators: u16,
     /// Relayers.
@@ -31,6 +34,9 @@ pub(super) struct SizeKeys {
     ledgers: Key<u16>,
     kinds: Key<Vec<Spanned<Kind>>>,
     replicas: Key<u16>,
+    standbys: Key<u16>,
+    #[serde(default)]
+    pub(super) mirrors: bool,
     validators: Key<u16>,
     relayers: Key<u16>,
     pub(super) gateways: Key<u16>,
@@ -49,9 +55,18 @@ impl SizeKeys {
             ledgers,
             kinds: Kinds::check(&self.kinds, ledgers)?,
             replicas: or(&self.replicas, 4, 1..=64)?,
+            standbys: or(&self.standbys, 0, 0..=8)?,
             validators: or(&self.validators, 40, 1..=1024)?,
             relayers: or(&self.relayers, 3, 1..=256)?,
         })
+    }
+}
+
+/// The ledger to which a node belongs, if any.
+pub(super) fn ledger_of(node: NodeName) -> Option<LedgerId> {
+    match node {
+        NodeName::Replica(id, _) | NodeName::Database(id) | NodeName::Chain(id) => Some(id),
+        NodeName::Validator(_) | NodeName::Relayer(_) => None,
     }
 }
 
@@ -81,11 +96,8 @@ impl Size {
     fn named(self, name: &str) -> Result<Vec<NodeName>, String> {
         let is_ledger = name.strip_prefix("ledger/").is_some_and(|rest| !rest.contains('/'));
         let Names(mut nodes) = format!("{name}{}", if is_ledger { "/0" } else { "" }).parse()?;
-        let of_ledger = |node: NodeName| match node {
-            NodeName::Replica(id, _) | NodeName::Database(id) | NodeName::Chain(id) => {
-                self.kinds.of(id).nodes(id, self.replicas)
-            }
-            _ => Vec::new(),
+        let of_ledger = |node| {
+            ledger_of(node).map_or_else(Vec::new, |id| self.kinds.of(id).nodes(id, self.replicas))
         };
         if is_ledger {
             nodes = nodes.into_iter().flat_map(of_ledger).collect();

@@ -71,6 +71,11 @@ where
     key.as_ref().map_or(Ok(default), |value| bounded(value, range))
 }
 
+/// Whether a key is there, and true.
+pub(super) fn is_set(key: &Key<bool>) -> bool {
+    key.as_ref().is_some_and(|it| *it.get_ref())
+}
+
 /// A moment, in seconds from the start.
 pub(super) fn moment(value: &Spanned<f64>) -> Result<Duration, SpannedError> {
     bounded(value, 0.0..=MAX_SECONDS).map(Duration::from_secs_f64)

@@ -53,6 +53,8 @@ pub struct Traffic {
     pub give_up: bool,
     /// Extra transactions that the source must find invalid, for each valid one.
     pub invalid: f64,
+    /// Whether a database's application pipelines its transactions, and confirms them with a flush.
+    pub pipelined: bool,
     /// Status queries for each message.
     pub polls: f64,
     /// The sources in use.
@@ -104,6 +106,7 @@ impl Traffic {
             resubmitted: 0.005,
             give_up: false,
             invalid: 0.0,
+            pipelined: false,
             polls: 0.0,
             from: (0..ledgers).collect(),
             to: (0..ledgers).collect(),
@@ -143,6 +146,7 @@ macro_rules! with_traffic_keys {
             resubmitted: Key<f64>,
             give_up: Option<bool>,
             invalid: Key<f64>,
+            pipelined: Option<bool>,
             polls: Key<f64>,
             from: Key<Vec<u16>>,
             to: Key<Vec<u16>>,
@@ -160,6 +164,7 @@ macro_rules! with_traffic_keys {
                     resubmitted: or(&self.resubmitted, base.resubmitted, 0.0..=1.0)?,
                     give_up: self.give_up.unwrap_or(base.give_up),
                     invalid: or(&self.invalid, base.invalid, 0.0..=1.0)?,
+                    pipelined: self.pipelined.unwrap_or(base.pipelined),
                     polls: or(&self.polls, base.polls, 0.0..=1000.0)?,
                     from: ledgers(&self.from, &base.from, size)?,
                     to: ledgers(&self.to, &base.to, size)?,

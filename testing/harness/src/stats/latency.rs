@@ -1,11 +1,13 @@
 //! Latencies, rates and recovery, counted as `testing/scenarios/README.md` says, over every message.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
+use tidewater_deploy::Kind;
+use tidewater_protocol::LedgerId;
 
 use super::{Distribution, Times};
-use crate::record::Record;
+use crate::{record::Record, scenario::Scenario, seed::Seed};
 
 const SECOND_US: u64 = 1_000_000;
 
@@ -34,6 +36,38 @@ pub struct LoadTimeline {
     pub measured: Vec<std::ops::Range<u64>>,
     /// For each fault's end, when its recovery clock starts.
     pub recoveries_us: Vec<u64>,
+    /// Which messages count in the figures for a part of the traffic.
+    pub groups: TrafficGroups,
+}
+
+/// The parts of a scenario's traffic that have figures of their own.
+#[derive(Clone, Debug, Default)]
+pub struct TrafficGroups {
+    /// The sources that are databases.
+    pub over_sql: BTreeSet<u16>,
+    /// The sources that are reached through gateways.
+    pub over_http: BTreeSet<u16>,
+    /// The ledgers that no `kill` or `failover` hits.
+    pub bystanders: BTreeSet<u16>,
+    /// The length of the first phase, in which no bystander's message counts.
+    pub first_phase_us: u64,
+}
+
+impl TrafficGroups {
+    /// The groups of `scenario`, when it is played with `seed`.
+    pub fn of(scenario: &Scenario, seed: Seed) -> Self {
+        let (ledgers, episodes) = (0..scenario.ledgers(), scenario.episodes(seed));
+        let of_kind = |kind| {
+            ledgers.clone().filter(move |&it| scenario.network.kinds.of(LedgerId(it)) == kind)
+        };
+        let hit = BTreeSet::from_iter(episodes.iter().flat_map(|it| it.killed_ledgers()));
+        Self {
+            over_sql: of_kind(Kind::Postgres).collect(),
+            over_http: of_kind(Kind::Reference).filter(|_| scenario.gateways > 0).collect(),
+            bystanders: ledgers.clone().filter(|&it| !hit.contains(&LedgerId(it))).collect(),
+            first_phase_us: scenario.phases[0].length.as_micros() as u64,
+        }
+    }
 }
 
 /// The figures of a run that are about time. A figure with nothing to measure is `None`.
@@ -41,6 +75,10 @@ pub struct LoadTimeline {
 pub struct Latency {
     /// From the scheduled time until the sender knows.
     pub end_to_end: Option<Distribution>,
+    /// The same, for the messages that databases send.
+    pub over_sql: Option<Distribution>,
+    /// The same, for those that are sent through gateways.
+    pub over_http: Option<Distribution>,
     /// From the scheduled time until the message is applied on its destination.
     pub send_to_applied: Option<Distribution>,
     /// From the scheduled time until the message is final on its source.
@@ -53,6 +91,8 @@ pub struct Latency {
     pub worst_lane: Option<(String, Distribution)>,
     /// The highest 99th percentile from scheduled to known, among the measured messages of any one second.
     pub worst_second_p99_ms: Option<f64>,
+    /// The same in any phase but the first, on the lanes between ledgers that no `kill` or `failover` hits.
+    pub bystander_p99_ms: Option<f64>,
     /// Messages applied a second, within the measured phases.
     pub rate: Option<f64>,
     /// Each recovery's length, in the order of their starts.
@@ -81,6 +121,7 @@ struct SecondSums {
     relay: Times,
     whole: Times,
     measured: Times,
+    bystanders: Times,
 }
 
 impl LoadTimeline {
@@ -96,7 +137,7 @@ impl LoadTimeline {
             overlaps
         });
         let start_us = records.iter().map(|record| record.start_us).min().unwrap_or(0);
-        Self { start_us, measured, recoveries_us: Vec::new() }
+        Self { start_us, measured, ..Self::default() }
     }
 
     /// How long the measured phases last together.
@@ -107,6 +148,12 @@ impl LoadTimeline {
     /// Whether a moment lies in a measured phase.
     pub fn measures(&self, time_us: u64) -> bool {
         self.measured.iter().any(|phase| phase.contains(&time_us))
+    }
+
+    /// Whether a message that was scheduled on `lane` at `due_us` counts in `bystander_p99_ms`.
+    fn is_bystander(&self, lane: (u16, u16), due_us: u64) -> bool {
+        due_us >= self.start_us + self.groups.first_phase_us
+            && [lane.0, lane.1].iter().all(|end| self.groups.bystanders.contains(end))
     }
 
     fn second<'a>(&self, seconds: &'a mut Vec<SecondSums>, time_us: u64) -> &'a mut SecondSums {
@@ -121,7 +168,7 @@ impl LoadTimeline {
 impl Latency {
     /// Computes the figures from the messages' times.
     pub fn of(journeys: impl Iterator<Item = MessageTimes>, load_timeline: &LoadTimeline) -> Self {
-        let [mut whole, mut one_way, mut first, mut relay, mut last] =
+        let [mut whole, mut one_way, mut first, mut relay, mut last, mut sql, mut http] =
             std::array::from_fn(|_| Times::default());
         let mut lanes = BTreeMap::<_, Times>::new();
         let mut seconds = Vec::new();
@@ -134,9 +181,17 @@ impl Latency {
             let measured = load_timeline.measures(due_us);
             let second = load_timeline.second(&mut seconds, due_us);
             second.whole.add(due_us, told_us);
+            if load_timeline.is_bystander(lane, due_us) {
+                second.bystanders.add(due_us, told_us);
+            }
             if measured {
                 whole.add(due_us, told_us);
                 second.measured.add(due_us, told_us);
+                if load_timeline.groups.over_sql.contains(&lane.0) {
+                    sql.add(due_us, told_us);
+                } else if load_timeline.groups.over_http.contains(&lane.0) {
+                    http.add(due_us, told_us);
+                }
             }
             let Some((final_us, _)) = relay_us else { continue };
             second.relay.add(final_us, applied_us);
@@ -159,12 +214,15 @@ impl Latency {
         };
         Self {
             end_to_end: whole.spread(),
+            over_sql: sql.spread(),
+            over_http: http.spread(),
             send_to_applied: one_way.spread(),
             send_to_final: first.spread(),
             final_to_applied: relay.spread(),
             applied_to_receipt: last.spread(),
             worst_lane: worst(&lanes),
             worst_second_p99_ms: seconds.iter().filter_map(|it| p99(&it.measured)).reduce(f64::max),
+            bystander_p99_ms: seconds.iter().filter_map(|it| p99(&it.bystanders)).reduce(f64::max),
             rate: (measured_s > 0.0).then(|| applied_while_measured as f64 / measured_s),
             recoveries_s: recovery.lengths_s(),
             timeline: seconds.iter().map(second).collect(),

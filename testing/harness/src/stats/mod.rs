@@ -10,6 +10,6 @@ mod usage;
 pub use clocks::{ClockReading, Skew};
 pub use disk::{DiskMeter, DiskUsage};
 pub use distribution::{Distribution, Times};
-pub use latency::{Latency, LoadTimeline, MessageTimes, Second};
+pub use latency::{Latency, LoadTimeline, MessageTimes, Second, TrafficGroups};
 pub use timings::Timings;
-pub use usage::{DATABASES, Meter, ResourceSample, Usage};
+pub use usage::{DATABASES, Meter, ResourceSample, STANDBYS, Usage};

@@ -13,6 +13,8 @@ const TICKS_A_SECOND: f64 = 100.0;
 
 /// The role of a PostgreSQL server, which is measured together with its backends.
 pub const DATABASES: &str = "databases";
+/// The role of a standby, which is measured likewise.
+pub const STANDBYS: &str = "standbys";
 /// A server's memory is read at one in so many samples, because the kernel must walk its pages.
 const SAMPLES_PER_MEMORY_READING: u64 = 20;
 
@@ -97,7 +99,11 @@ impl Meter {
     pub fn sample(&mut self, processes: &[(&'static str, u32)], measured_s: Option<f64>) {
         let mut resident = BTreeMap::<_, u64>::new();
         for &(role, pid) in processes {
-            let usage = if role == DATABASES { self.read_server(pid) } else { read(pid) };
+            let usage = if [DATABASES, STANDBYS].contains(&role) {
+                self.read_server(pid)
+            } else {
+                read(pid)
+            };
             let Some((ticks, bytes)) = usage else { continue };
             let before = self.ticks_by_pid.insert(pid, ticks).unwrap_or(0);
             self.ticks += ticks.saturating_sub(before);

@@ -160,6 +160,16 @@ fn a_final_transaction_without_an_answer_is_called_unanswered_and_not_unsent() {
 }
 
 #[test]
+fn a_missing_receipt_or_refusal_fails_the_run_as_unanswered_and_as_nothing_worse() {
+    let run = InMemoryRun::played();
+    assert_eq!(run.broken(|record, _| record.messages[0].receipt_height = 0), [Answered]);
+    let forget = |record: &mut Record| {
+        first(record, Intent::BadSignature).answer = TransactionOutcome::Nothing
+    };
+    assert_eq!(run.broken(|record, _| forget(record)), [Answered]);
+}
+
+#[test]
 fn a_transaction_that_was_given_up_may_be_final_but_only_with_its_own_messages() {
     let give_up = |record: &mut Record| {
         let sending = first(record, Intent::Valid);

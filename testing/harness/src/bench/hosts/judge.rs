@@ -9,15 +9,15 @@ use tokio::task::block_in_place;
 
 use super::plan::Plan;
 use super::results::{self, HostResults};
-use crate::audit::{self, Archive, RunContext};
+use crate::audit::{self, RunContext};
 use crate::bench::{NetworkActivity, Report, founding};
 use crate::faults;
 use crate::load::{GovernorSettings, Options};
 use crate::record::Record;
 use crate::seed::Seed;
-use crate::stats::{Distribution, Latency, LoadTimeline, Timings, Usage};
+use crate::stats::{Distribution, Latency, LoadTimeline, Timings, TrafficGroups, Usage};
 
-/// Reads every host's results from the directory, and the ledgers from the running network.
+/// Reads every host's results from the directory, and the ledgers from their surveys or else from the running network.
 ///
 /// The `interrupted` hosts were meant to fail. Their restarts count as the ends of faults, and the lanes of
 /// their ledgers are in the timeline and the recoveries, but in no other latency.
@@ -59,9 +59,8 @@ pub async fn judge(dir: &NetworkDir, interrupted: &[String]) -> Result<Report> {
 
     let began = Instant::now();
     let alive = Vec::from_iter(hosts.iter().flat_map(|it| it.alive.iter().copied()));
-    let archive = Archive::new(dir, dir.dialer().clone(), BTreeSet::new(), 0..0);
-    let contents = audit::survey(archive, &alive, false).await?;
-    let everyone = founding::shape(&scenario).nodes(&[]);
+    let contents = super::survey::gather(dir, &plan.servers, &alive).await?;
+    let everyone = founding::nodes(&scenario);
     report.faults =
         faults::Report::of_hosts(hosts.iter().map(|it| &it.faults), &scenario, seed, &everyone);
     let run_context = RunContext {
@@ -83,7 +82,8 @@ pub async fn judge(dir: &NetworkDir, interrupted: &[String]) -> Result<Report> {
     let journeys = || records.iter().zip(&timed).flat_map(|(record, it)| record.journeys(&it.0));
     let restarts_us = hosts.iter().filter_map(|it| it.restarted_us);
     let recoveries_us = restarts_us.chain(report.faults.recoveries_us.clone()).collect();
-    let timeline = LoadTimeline { recoveries_us, ..LoadTimeline::of(&records) };
+    let groups = TrafficGroups::of(&scenario, seed);
+    let timeline = LoadTimeline { recoveries_us, groups, ..LoadTimeline::of(&records) };
     report.latency = block_in_place(|| Latency::of(journeys(), &timeline));
     if !excused.is_empty() {
         let is_spared = |(from, to)| !excused.contains(&from) && !excused.contains(&to);

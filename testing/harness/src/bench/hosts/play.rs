@@ -47,13 +47,14 @@ pub async fn play(
     block_in_place(|| restore_account_keys(dir, &host))?;
 
     let launched = Instant::now();
-    let injector =
-        block_in_place(|| FaultInjector::prepare_part(dir, &host, binaries, &scenario, seed))?;
+    let injector = block_in_place(|| {
+        FaultInjector::prepare_part(dir, &host, binaries, &scenario, seed, plan.places.clone())
+    })?;
     if restarted_us.is_none() {
         watch::readiness(dir, &injector).await?;
     }
     let ready_s = launched.elapsed().as_secs_f64();
-    injector.deploy_hostile_contracts().await;
+    injector.prepare_attackers().await?;
     say(&format!("{name} is ready"));
     injector.play(start);
 

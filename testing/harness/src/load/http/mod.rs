@@ -5,8 +5,12 @@
 
 mod gateways;
 mod pairing;
+#[cfg(test)]
+mod tests;
 
 use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    net::SocketAddr,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -17,6 +21,7 @@ use std::{
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use http_body_util::BodyExt;
+use hyper::{Method, StatusCode};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use tidewater_ledger_client::{Event, Events};
@@ -27,14 +32,20 @@ use tidewater_ledger_state::{
 use tidewater_protocol::{Decode, Lane, LedgerId};
 use tokio::{sync::mpsc, task::JoinSet, time::sleep};
 
-pub use gateways::{GATEWAYS_FILE, Gateways};
+use gateways::{Lease, retry_after};
+pub use gateways::{Pool, addresses, list_gateways};
 use pairing::Pairing;
 
 /// How long a ledger's transactions are gathered for one request, and the most that it takes.
 const GATHERING: Duration = Duration::from_millis(4);
 const MAX_BATCH: usize = 256;
 const MAX_BATCH_BYTES: usize = 256 << 10;
-const RETRY: Duration = Duration::from_millis(100);
+/// The batches that are in flight for each ledger. Full ones are all that a gateway admits for it.
+const BATCHES: usize = 64;
+/// The wait after a connection has failed.
+const RETRY_AFTER_FAILURE: Duration = Duration::from_millis(100);
+/// A batch's results have no headers. Alone, each undecided one would be told to wait at least this long.
+const LEAST_RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// A transaction that has no definite answer yet.
 pub struct Submission {
@@ -45,9 +56,7 @@ pub struct Submission {
 }
 
 pub struct HttpClient {
-    /// By ledger.
-    queues: Vec<mpsc::UnboundedSender<Submission>>,
-    gateways: Arc<Gateways>,
+    queues: BTreeMap<LedgerId, mpsc::UnboundedSender<Submission>>,
     pairing: Mutex<Pairing>,
     events: mpsc::Sender<Events>,
     resent: AtomicU64,
@@ -82,33 +91,39 @@ impl Proved {
 }
 
 impl HttpClient {
-    /// Starts a client of a network with so many `ledgers`, whose work goes on while `tasks` does.
+    /// Starts a client that sends on these `lanes`, and whose work goes on while `tasks` does.
     pub fn start(
-        gateways: Arc<Gateways>,
-        ledgers: u16,
+        gateways: &[SocketAddr],
+        lanes: &BTreeSet<Lane>,
         tasks: &mut JoinSet<()>,
     ) -> (Arc<Self>, mpsc::Receiver<Events>) {
         let (events, reader) = mpsc::channel(4096);
-        let (queues, inboxes): (_, Vec<_>) =
-            (0..ledgers).map(|_| mpsc::unbounded_channel()).unzip();
-        let client = Arc::new(Self {
-            queues,
-            gateways,
-            pairing: Mutex::default(),
-            events,
-            resent: 0.into(),
-        });
-        for (source, inbox) in (0..).map(LedgerId).zip(inboxes) {
-            tasks.spawn(client.clone().gather(source, inbox));
-            for destination in (0..ledgers).map(LedgerId).filter(|&it| it != source) {
-                tasks.spawn(client.clone().follow(Lane { source, destination }));
-            }
+        let (queues, inboxes): (_, Vec<_>) = sources(lanes)
+            .into_iter()
+            .map(|source| {
+                let (queue, inbox) = mpsc::unbounded_channel();
+                ((source, queue), (source, inbox))
+            })
+            .unzip();
+        let client = Arc::new(Self { queues, pairing: Mutex::default(), events, resent: 0.into() });
+        for (source, inbox) in inboxes {
+            tasks.spawn(client.clone().gather(source, Pool::new(gateways, BATCHES), inbox));
+        }
+        // A stream that opens again must not wait for the end of another, so each gateway has room for all.
+        let streams = Arc::new(Pool::new(gateways, lanes.len() * gateways.len()));
+        for &lane in lanes {
+            tasks.spawn(client.clone().follow(lane, streams.clone()));
         }
         (client, reader)
     }
 
+    /// The most connections that such a client has open.
+    pub fn most_connections(gateways: usize, lanes: &BTreeSet<Lane>) -> usize {
+        lanes.len() + sources(lanes).len() * BATCHES.next_multiple_of(gateways)
+    }
+
     pub fn submit(&self, ledger: LedgerId, submission: Submission) {
-        self.queues[ledger.index()].send(submission).ok();
+        self.queues[&ledger].send(submission).ok();
     }
 
     pub fn resent(&self) -> u64 {
@@ -118,34 +133,31 @@ impl HttpClient {
     async fn gather(
         self: Arc<Self>,
         ledger: LedgerId,
+        pool: Pool,
         mut inbox: mpsc::UnboundedReceiver<Submission>,
     ) {
-        let (mut requests, mut due) = (JoinSet::new(), Vec::new());
-        while inbox.recv_many(&mut due, usize::MAX).await > 0 {
-            let mut due = due.drain(..).peekable();
-            while let Some(first) = due.next() {
-                let (mut size, mut batch) = (first.bytes.len(), vec![first]);
-                while let Some(next) = due.next_if(|it| {
-                    batch.len() < MAX_BATCH && size + it.bytes.len() <= MAX_BATCH_BYTES
-                }) {
-                    size += next.bytes.len();
-                    batch.push(next);
-                }
-                requests.spawn(self.clone().post(ledger, batch));
+        let (mut requests, mut due) = (JoinSet::new(), VecDeque::new());
+        while let Some(first) = inbox.recv().await {
+            due.push_back(first);
+            while !due.is_empty() {
+                // While every connection is in use, the batches grow.
+                let lease = pool.lease().await;
+                due.extend(std::iter::from_fn(|| inbox.try_recv().ok()));
+                requests.spawn(self.clone().post(ledger, lease, take_batch(&mut due)));
+                while requests.try_join_next().is_some() {}
             }
-            while requests.try_join_next().is_some() {}
             sleep(GATHERING).await;
         }
     }
 
     /// Posts a batch, reports the definite answers, and queues the other transactions again.
-    async fn post(self: Arc<Self>, ledger: LedgerId, batch: Vec<Submission>) {
-        let transactions = Vec::from_iter(batch.iter().map(|it| const_hex::encode(&it.bytes)));
-        let body = serde_json::json!({ "transactions": transactions });
-        let answer = self.gateways.post::<BatchResults>("/v1/batches", &body).await;
-        let answer = answer.inspect_err(|error| tracing::warn!("a batch failed: {error:#}"));
-        let mut results = answer.map(|it| it.results).unwrap_or_default().into_iter();
-        let (mut answers, mut undecided) = (Vec::new(), Vec::new());
+    async fn post(self: Arc<Self>, ledger: LedgerId, lease: Lease, batch: Vec<Submission>) {
+        let (results, delay) = post_batch(lease, &batch).await.unwrap_or_else(|error| {
+            tracing::warn!("a batch failed: {error:#}");
+            (Vec::new(), RETRY_AFTER_FAILURE)
+        });
+        let (mut results, mut answers, mut undecided) =
+            (results.into_iter(), Vec::new(), Vec::new());
         for submission in batch {
             let (result, Some(tag)) = (results.next(), submission.tag) else { continue };
             match result.and_then(|it| definite(ledger, tag, &submission, it)) {
@@ -158,26 +170,33 @@ impl HttpClient {
         })
         .await;
         if !undecided.is_empty() {
-            sleep(RETRY).await;
+            sleep(delay).await;
             self.resent.fetch_add(undecided.len() as u64, Relaxed);
             undecided.into_iter().for_each(|it| self.submit(ledger, it));
         }
     }
 
-    async fn follow(self: Arc<Self>, lane: Lane) {
+    async fn follow(self: Arc<Self>, lane: Lane, pool: Arc<Pool>) {
         let mut next = 0;
         loop {
-            if let Err(error) = self.read_stream(lane, &mut next).await {
-                tracing::debug!("the receipts of {lane} ended: {error:#}");
-            }
-            sleep(RETRY).await;
+            let ended = self.read_stream(pool.lease().await, lane, &mut next).await;
+            let ended =
+                ended.inspect_err(|it| tracing::debug!("the receipts of {lane} ended: {it:#}"));
+            sleep(ended.ok().flatten().unwrap_or(RETRY_AFTER_FAILURE)).await;
         }
     }
 
-    /// Reads a lane's server-sent events from the number `next`, which it advances.
-    async fn read_stream(&self, lane: Lane, next: &mut u64) -> Result<()> {
-        let path = format!("/v1/lanes/{lane}/receipts?from={next}");
-        let (mut body, mut text) = (self.gateways.get(&path).await?, Vec::new());
+    /// Reads a lane's server-sent events from the number `next`, which it advances. Returns the
+    /// response's `Retry-After`.
+    async fn read_stream(
+        &self,
+        lease: Lease,
+        lane: Lane,
+        next: &mut u64,
+    ) -> Result<Option<Duration>> {
+        let response = lease.stream(&format!("/v1/lanes/{lane}/receipts?from={next}")).await?;
+        let (delay, mut body, mut text) =
+            (retry_after(&response), response.into_body(), Vec::new());
         while let Some(frame) = body.frame().await {
             text.extend_from_slice(&frame?.into_data().unwrap_or_default());
             let whole = text.iter().rposition(|&it| it == b'\n').map_or(0, |last| last + 1);
@@ -193,7 +212,7 @@ impl HttpClient {
                     .await;
             }
         }
-        Ok(())
+        Ok(delay)
     }
 
     /// Events leave under the lock, so that no receipt overtakes its acceptance.
@@ -203,6 +222,36 @@ impl HttpClient {
         update(&mut pairing, &mut events);
         permit.send(Events { at: Instant::now(), events });
     }
+}
+
+fn sources(lanes: &BTreeSet<Lane>) -> BTreeSet<LedgerId> {
+    lanes.iter().map(|lane| lane.source).collect()
+}
+
+/// Takes as many of the oldest submissions as fit in one request, and at least one.
+fn take_batch(due: &mut VecDeque<Submission>) -> Vec<Submission> {
+    let mut size = 0;
+    let fitting = due.iter().take(MAX_BATCH).take_while(|it| {
+        size += it.bytes.len();
+        size <= MAX_BATCH_BYTES
+    });
+    let count = fitting.count().max(1);
+    due.drain(..count).collect()
+}
+
+/// Returns each transaction's result, and how long those that are undecided must wait.
+async fn post_batch(lease: Lease, batch: &[Submission]) -> Result<(Vec<BatchResult>, Duration)> {
+    let transactions = Vec::from_iter(batch.iter().map(|it| const_hex::encode(&it.bytes)));
+    let body = serde_json::to_vec(&serde_json::json!({ "transactions": transactions }))?;
+    let response = lease.request(Method::POST, "/v1/batches", body).await?;
+    let text = || String::from_utf8_lossy(response.body()).into_owned();
+    let results = if response.status() == StatusCode::SERVICE_UNAVAILABLE {
+        let problem = || Some(Problem { status: response.status().as_u16(), detail: text() });
+        batch.iter().map(|_| BatchResult { receipt: None, problem: problem() }).collect()
+    } else {
+        serde_json::from_slice::<BatchResults>(response.body()).with_context(text)?.results
+    };
+    Ok((results, retry_after(&response).unwrap_or(LEAST_RETRY_AFTER)))
 }
 
 /// The event that ends a submission, unless the gateway cannot tell.
