@@ -8,11 +8,8 @@
 
 **Test.** `answers/unconfirmed_by_its_source.py` in `testing/regressions`.
 
-**What remains.** No evidence disputes such a forgery until its source signs a later header of the same era. Two more refutations are possible, and neither is built:
+**The dispute.** The source's governors sign a halt: no block of this era above this height has a time before that one (rule 10.8). Only `TimeFell` holds against it, so it cannot freeze the ledger once that runs again.
+It gives them no new power, since they can already stop every lane by a recovery.
 
-| refutation | the rule that it needs | what stops the lane today |
-| --- | --- | --- |
-| A new era's first header | A certificate of the old era at or above that header's height conflicts with it. That is sound only once no ledger can abandon a signed block, and never after a fork's recovery. | The end of the era, which a relayer submits within seconds. The adoption then reopens every forged number. |
-| The governors' statement of a halt | They sign the last checkpoint with a later time. Only `TimeFell` may hold against it, or it would freeze the ledger once that runs again. | A pause, by each destination's governors. |
-
-Each is a new form of evidence, and so changes the specification, the vectors and all three verifiers.
+**Not built: a new era's first header as a refutation.** A certificate of the old era at or above that header's height would conflict with it. But a recovery's proof does not say whether signed blocks were abandoned.
+So each past restore that lost a block, and each fork's recovery, would yield a dispute against honest validators. The end of the era already stops the lane, and a halt disputes the forgery.

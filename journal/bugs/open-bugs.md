@@ -71,7 +71,6 @@ These have none:
 | --- | --- |
 | Public headers under rules 1 | `under_rules_1_a_public_header_does_not_confirm_a_guess_of_its_only_event` †. `api/api_1_*.py` and `core/core_3_*.py` show it on real nodes, by hand. |
 | Promise 5 under rules 1 | `under_rules_1_a_lane_that_a_recovery_began_takes_no_certificate_for_an_earlier_epochs_height` † |
-| A forgery while its source has lost its keys | `a_ledger_without_keys_disputes_a_forgery_while_its_revision_is_not_endorsed` |
 
 These have none:
 

@@ -18,6 +18,7 @@ Header = namedtuple(
     defaults=[None] * 6,
 )
 Finality = namedtuple("Finality", "header approvals")
+Halt = namedtuple("Halt", "network source era height until_ms approvals")
 
 
 class Checkpoint(
@@ -446,7 +447,7 @@ class Reader:
 
     def evidence(self):
         conflict = self.under(2, self.conflict)
-        rules = max(rows.rules_of(attestation[0]) for attestation in conflict[:2])
+        rules = max(2 if isinstance(it, Halt) else rows.rules_of(it[0]) for it in conflict[:2])
         return Evidence(*conflict, self.under(rules, lambda: self.maybe(lambda: self.any(self.signers))))
 
     def offline_evidence(self):
@@ -455,8 +456,10 @@ class Reader:
 
     def attestation(self):
         is_new, kind = divmod(self.u8(), 4)
-        if is_new >= self.rules or kind == 3:
+        if is_new >= self.rules or (is_new, kind) == (0, 3):
             raise ValueError("an unknown kind of attestation")
+        if kind == 3:
+            return Halt(self.hash(), self.u16(), self.u64(), self.u64(), self.u64(), self.approvals())
         signed = self.part(1 + is_new, (self.vote, self.certificate, self.finality)[kind])
         return self.perhaps_opened(signed) if is_new else signed
 
@@ -684,8 +687,9 @@ def bodies(excerpt):
 
 
 def checkpoint_of(proof):
-    h = proof[0] if not isinstance(proof, Header) else proof
-    if isinstance(h, Checkpoint):
+    """A halt stands for itself, since it too names a network, a source, an era and a height."""
+    h = proof[0] if not isinstance(proof, Header | Halt) else proof
+    if isinstance(h, Checkpoint | Halt):
         return h
     rest = h.outbound, h.applied, h.adopted, h.next, h.rows, h.path
     return Checkpoint(h.network, h.ledger, h.height, h.time_ms, h.digest, h.era, h.epoch, h.committee, *rest)

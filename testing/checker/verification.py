@@ -11,7 +11,7 @@ from nacl.exceptions import CryptoError
 from nacl.signing import VerifyKey
 
 from . import committees
-from .formats import Batch, Certificate, Finality, Vote, bodies, checkpoint_digest, checkpoint_of
+from .formats import Batch, Certificate, Finality, Halt, Vote, bodies, checkpoint_digest, checkpoint_of
 from .hashing import climb, digest, tagged
 from .rows import rules_of
 
@@ -312,9 +312,19 @@ def check_clash(evidence, a, b):
         check_prefix(size, root, checkpoint.outbound[lane], proof)
 
 
+def check_halt(evidence, halt, denied, genesis):
+    """Rule 10.8. It returns the governors who signed."""
+    require(halt is evidence.first and isinstance(evidence.second, Certificate), "a halt against no certificate")
+    require(evidence.clash == "time" and halt.height < denied.height and halt.until_ms > denied.time_ms, "no clash")
+    require(denied.path is None, "a needless row")
+    require(halt.source < len(genesis.ledgers), "an unknown ledger")
+    ledger, signed = genesis.ledgers[halt.source], tagged("halt", halt.network + pack(">HQQQ", *halt[1:5]))
+    return check_approvals(halt.approvals, ledger.governors, max(2, ledger.governor_quorum), signed)
+
+
 def by_validators(evidence):
     """Its votes and certificates, with that of the earlier epoch first."""
-    signed = (proof for proof in (evidence.first, evidence.second) if not isinstance(proof, Finality))
+    signed = (proof for proof in (evidence.first, evidence.second) if not isinstance(proof, Finality | Halt))
     return sorted(signed, key=lambda proof: proof.checkpoint.epoch)
 
 
@@ -337,13 +347,15 @@ def guilty(evidence, genesis, terms):
     both = evidence.first, evidence.second
     a, b = map(checkpoint_of, both)
     require(a.network == b.network == genesis.network and (a.source, a.era) == (b.source, b.era), "no clash")
-    one_lane_each(genesis, a)
-    one_lane_each(genesis, b)
-    check_clash(evidence, a, b)
-    replicas = [check_finality(proof, genesis) for proof in both if isinstance(proof, Finality)]
-    if len(replicas) == 2:
+    by_source = [check_halt(evidence, it, b, genesis) for it in both if isinstance(it, Halt)]
+    if not by_source:
+        one_lane_each(genesis, a)
+        one_lane_each(genesis, b)
+        check_clash(evidence, a, b)
+        by_source = [check_finality(proof, genesis) for proof in both if isinstance(proof, Finality)]
+    if len(by_source) == 2:
         require(evidence.committee is None, "a needless committee")
-        return {genesis.ledgers[a.source].replicas[index] for index in set.intersection(*replicas)}
+        return {genesis.ledgers[a.source].replicas[index] for index in set.intersection(*by_source)}
     require(committee := evidence.committee, "no committee")
     signed, seats = by_validators(evidence), frozenset(range(len(committee)))
     for proof in signed:
@@ -354,7 +366,7 @@ def guilty(evidence, genesis, terms):
         require(terms is None or term in terms, "a committee that did not sit in that epoch")
         one_lane_each(genesis, proof.checkpoint, committee)
         seats &= check_signers(proof, committee)
-    if replicas:
+    if by_source:
         require(isinstance(signed[0], Certificate), "a vote against a finality proof")
         return set()
     require(seats, "no culprit")

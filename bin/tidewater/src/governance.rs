@@ -17,7 +17,7 @@ use tidewater_deploy::NetworkDir;
 use tidewater_gateway::Observer;
 use tidewater_host::Route;
 use tidewater_net::{Dialer, Network};
-use tidewater_protocol::{Epoch, Genesis, LedgerId, LedgerKind, LossProof, Submission};
+use tidewater_protocol::{Certificate, Epoch, Genesis, LedgerId, LedgerKind, LossProof, Submission};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::{NETWORK_DOWN_HINT, POLL_INTERVAL, retry, seconds};
@@ -172,6 +172,12 @@ impl GovernanceClient {
         read.map_err(|error| {
             anyhow!("ledger {}: {error}. {NETWORK_DOWN_HINT}", names::ledger(ledger))
         })
+    }
+
+    /// The certificates of `source` on which `destination` relies now, unverified. None if it is silent.
+    pub async fn relied_on(&self, destination: LedgerId, source: LedgerId) -> Vec<Certificate> {
+        let read = self.destinations[destination.index()].trusted_certificates(source, 0..1);
+        timeout(HISTORY_TIMEOUT, read).await.ok().and_then(Result::ok).unwrap_or_default()
     }
 
     pub async fn submit(&self, ledger: LedgerId, submission: Submission) -> SubmitResult {

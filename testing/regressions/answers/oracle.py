@@ -29,7 +29,7 @@ NEVER = 999_999_999  # No message, account or nonce gets this number.
 NOT_READING = """up, explorer, send transfer, send notice, send call, deploy, undeploy, init, backup, restore, vouch, upgrade, replica, agent, validator, relayer, database,
 bench, load, audit, completions, limits set, limits budget, limits queue, limits window, limits share, limits pause, limits resume, limits open, limits pay-out, limits dismiss,
 limits close, limits skip, limits debit, limits credit, limits approve, keys new, keys show, keys open, keys export, keys host, nodes stop, nodes start,
-committee candidate, committee propose, committee approve, ledger candidate, ledger succeed, ledger check, ledger post, evidence make, evidence verify, recovery propose,
+committee candidate, committee propose, committee approve, ledger candidate, ledger succeed, ledger check, ledger post, evidence make, evidence halt, evidence verify, recovery propose,
 keys list, keys propose, keys review, keys sign, keys accept, keys submit,
 recovery show, recovery order, recovery adopt, recovery reconcile, recovery statement, recovery trust, postgres install, postgres agent, postgres prune,
 postgres replay, postgres open-gate, postgres journal, agent replay, agent open-gate, agent journal,

@@ -63,6 +63,8 @@ enum Subcommand {
         #[arg(long, value_name = "FILE")]
         network: Option<PathBuf>,
     },
+    /// As a ledger's governors, dispute the certificates of blocks that it never made
+    Halt(super::halt::Args),
     /// Verify evidence offline, and name the offenders
     Verify {
         /// Files that `tidewater evidence export` or `make` wrote
@@ -86,6 +88,9 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
             let network = dir_arg.network(trusted.as_deref())?;
             let summary = make([&first, &second], &network, trusted.is_none().then_some(&dir_arg))?;
             write(&summary, file, &network, &dir_arg, out)
+        }
+        Subcommand::Halt(args) => {
+            with_client(&dir_arg, async |dir, client| super::halt::run(&args, dir, client, out).await)
         }
         Subcommand::Verify { files, network } => {
             verify(&files, &dir_arg.network(network.as_deref())?, out)

@@ -11,6 +11,7 @@ mod deploy;
 mod evidence;
 mod evm;
 mod explorer;
+mod halt;
 mod harness;
 mod health;
 mod init;

@@ -134,12 +134,13 @@ fn validator(offender: &Offender) -> Guilty {
 }
 
 fn kind(evidence: &Evidence) -> &'static str {
-    use Attestation::{Certificate, Header, Vote};
+    use Attestation::{Certificate, Halt, Header, Vote};
     match (&evidence.first, &evidence.second) {
         (Vote(_), Vote(_)) => "two votes",
         (Certificate(_), Certificate(_)) => "two certificates",
         (Header(_), Header(_)) => "two finality proofs",
         (Vote(_), Certificate(_)) | (Certificate(_), Vote(_)) => "a vote and a certificate",
+        (Halt(_), _) => "a certificate and its source's governors' statement of a halt",
         _ => "a certificate and a finality proof",
     }
 }

@@ -8,37 +8,51 @@ from dataclasses import dataclass
 from .certificate import Certificate, Vote
 from .checkpoint import Checkpoint
 from .encoding import U8, U16, U64, Digest, Reader, encode
+from .halt import Halt
 from .header import SignedHeader
 from .row import Opening, Row
 from .tree import Consistency, TreeHead, verify_consistency
 from .verify_error import VerifyError, require
 
-_KINDS = Vote, Certificate, SignedHeader
+_KINDS = Vote, Certificate, SignedHeader, Halt
 
 
 @dataclass(frozen=True)
 class Attestation:
-    """Tags 0 to 2 are of rules 1. Tags 4 to 6 are of rules 2, and may come with a row."""
+    """Tags 0 to 2 are of rules 1. Tags 4 to 7 are of rules 2, and all but 7 may have a row."""
 
-    signed: Vote | Certificate | SignedHeader
+    signed: Vote | Certificate | SignedHeader | Halt
     opening: Opening | None = None
 
     @staticmethod
     def read_from(reader: Reader) -> "Attestation":
         tag = reader.read(U8)
         rules, kind = tag // 4 + 1, tag % 4
-        require(rules <= reader.rules and kind < len(_KINDS), "Malformed", f"the tag {tag}")
+        require(rules <= reader.rules and tag != 3, "Malformed", f"the tag {tag}")
         signed = reader.read_under(rules, _KINDS[kind])
-        return Attestation(signed, reader.read(Opening | None) if rules > 1 else None)
+        has_row = rules > 1 and not isinstance(signed, Halt)
+        return Attestation(signed, reader.read(Opening | None) if has_row else None)
 
     def __bytes__(self) -> bytes:
         rules = self.signed.rules
         tag = 4 * (rules - 1) + _KINDS.index(type(self.signed))
-        opening = encode(self.opening, Opening | None) if rules > 1 else b""
+        has_row = rules > 1 and not isinstance(self.signed, Halt)
+        opening = encode(self.opening, Opening | None) if has_row else b""
         return bytes([tag]) + encode(self.signed, rules=rules) + opening
 
     @property
+    def claim(self) -> Checkpoint | Halt:
+        """What names the network, the source and the era."""
+        return self.signed if isinstance(self.signed, Halt) else self.signed.checkpoint
+
+    @property
+    def is_by_source(self) -> bool:
+        return isinstance(self.signed, SignedHeader | Halt)
+
+    @property
     def checkpoint(self) -> Checkpoint:
+        if isinstance(self.signed, Halt):
+            raise VerifyError("NoClash", "a halt where a checkpoint is needed")
         return self.signed.checkpoint
 
     def row(self, peer: int) -> Row:
@@ -99,9 +113,10 @@ Conflict = (
 
 
 def verify_conflict(conflict: Conflict, first: Attestation, second: Attestation) -> None:
-    a, b = first.checkpoint, second.checkpoint
+    a, b = first.claim, second.checkpoint
     require((a.network, a.source) == (b.network, b.source), "NoClash", "two sources")
     require(a.era == b.era, "NoClash", "two eras")
+    require(isinstance(conflict, TimeFell) or not isinstance(a, Halt), "NoClash", "a halt")
     # Rule 10.2: only a conflict that reads a row has one.
     is_of_a_lane = (
         isinstance(conflict, LaneShrank | LanesDiverge) and conflict.destination != a.source
@@ -116,7 +131,9 @@ def verify_conflict(conflict: Conflict, first: Attestation, second: Attestation)
 
 
 def _holds(conflict: Conflict, first: Attestation, second: Attestation) -> bool:
-    a, b = first.checkpoint, second.checkpoint
+    a, b = first.claim, second.checkpoint
+    if isinstance(a, Halt):
+        return a.height < b.number and a.until_ms > b.time_ms
     if isinstance(conflict, SameHeight):
         return a.number == b.number and a != b
     if a.number >= b.number:

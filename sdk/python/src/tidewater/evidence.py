@@ -15,6 +15,7 @@ from .conflict import Attestation, Conflict, verify_conflict
 from .encoding import NEWEST_RULES, AnyForm, Forms, Reader, decode
 from .framing import FileContent, content_of
 from .genesis import Genesis
+from .halt import Halt
 from .handover import Chain, EpochState
 from .header import SignedHeader
 from .members import faulty
@@ -53,7 +54,7 @@ class _Accusation:
     def by_validators(self) -> list[Vote | Certificate]:
         """With that of the earlier epoch first. A fork has none."""
         both = self.first.signed, self.second.signed
-        signed = (it for it in both if not isinstance(it, SignedHeader))
+        signed = (it for it in both if not isinstance(it, SignedHeader | Halt))
         return sorted(signed, key=lambda it: it.checkpoint.epoch)
 
     @property
@@ -62,15 +63,18 @@ class _Accusation:
         return next((it.checkpoint for it in self.by_validators), None)
 
     def _verify_conflict(self, genesis: Genesis) -> None:
-        a, b = self.first.checkpoint, self.second.checkpoint
+        a, b = self.first.claim, self.second.checkpoint
         genesis.verify_network(a.network)
         genesis.ledger(a.source)
         for it in (a, b):
-            genesis.verify_plausible_lane_count(a.source, it.lane_counts)
+            if not isinstance(it, Halt):
+                genesis.verify_plausible_lane_count(a.source, it.lane_counts)
         verify_conflict(self.conflict, self.first, self.second)
         match self.by_validators:
             case [Vote()]:
                 raise VerifyError("NoClash", "a vote against a finality proof")
+            case [] if isinstance(a, Halt):
+                raise VerifyError("NoClash", "a halt against a finality proof")
             case [earlier, later]:
                 a, b = earlier.checkpoint, later.checkpoint
                 may_be_paired = (a.rules, b.rules, a.epoch + 1) == (1, 2, b.epoch)
@@ -91,7 +95,7 @@ class _Accusation:
         return signers
 
     def _find_offenders(self, genesis: Genesis, committee: Signers | None) -> VerifiedEvidence:
-        a, both = self.first.checkpoint, (self.first.signed, self.second.signed)
+        a, both = self.first.claim, (self.first.signed, self.second.signed)
         headers = [it for it in both if isinstance(it, SignedHeader)]
         if len(headers) == 2:
             require(committee is None, "Malformed", "replicas have no committee")
@@ -101,9 +105,10 @@ class _Accusation:
             raise VerifyError("Malformed", "no committee")
 
         signers = tuple(sorted(self._verify_signers(genesis, committee)))
-        if headers:
-            headers[0].verify(genesis)
-            return VerifiedEvidence(a.source, "dispute", era=a.era)
+        for it in both:
+            if isinstance(it, SignedHeader | Halt):
+                it.verify(genesis)
+                return VerifiedEvidence(a.source, "dispute", era=a.era)
 
         require(len(signers) > 0, "NoCulprit", "nobody signed both")
         members = committee.members
@@ -147,7 +152,7 @@ class OfflineEvidence(_Accusation, FileContent):
         return max(super().rules, self.chain.rules, 2 if self.revisions else 1)
 
     def verify(self, genesis: Genesis) -> VerifiedEvidence:
-        admission, source = self.chain.admission, self.first.checkpoint.source
+        admission, source = self.chain.admission, self.first.claim.source
         first = verify_admission(admission, genesis, source)
         genesis = self.chain.with_keys(genesis.at(first), first)
         self._verify_conflict(genesis)
@@ -164,10 +169,10 @@ class OfflineEvidence(_Accusation, FileContent):
         """Rule 10.6: only a dispute may rest on its source's governors alone."""
         if not self.revisions:
             return genesis
-        headers = [it for it in (self.first, self.second) if isinstance(it.signed, SignedHeader)]
-        require(len(headers) == 1, "Malformed", "revisions beside other evidence than a dispute")
+        is_dispute = self.first.is_by_source != self.second.is_by_source
+        require(is_dispute, "Malformed", "revisions beside other evidence than a dispute")
         ledger = last_terms(self.revisions).ledger
-        require(ledger == self.first.checkpoint.source, "WrongLedger", ledger)
+        require(ledger == self.first.claim.source, "WrongLedger", ledger)
         return genesis.revised(self.revisions)
 
 

@@ -135,7 +135,7 @@ class LightClient:
 
     def hear(self, evidence: Evidence) -> None:
         """Judges evidence against validators only if this client has followed them in its era."""
-        source, subject = evidence.first.checkpoint.source, evidence.subject
+        source, subject = evidence.first.claim.source, evidence.subject
         require(source == self.epoch_state.source, "WrongLedger", source)
         if subject and subject.era < self.epoch_state.era:
             return

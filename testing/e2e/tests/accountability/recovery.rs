@@ -30,7 +30,7 @@ fn binds(attestation: &Attestation, seat: u16) -> bool {
     match attestation {
         Attestation::Vote(vote) => vote.signer == ValidatorIndex(seat),
         Attestation::Certificate(certificate) => certificate.signers.contains(ValidatorIndex(seat)),
-        Attestation::Header(_) => false,
+        Attestation::Header(_) | Attestation::Halt(_) => false,
     }
 }
 

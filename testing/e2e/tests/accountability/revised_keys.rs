@@ -1,7 +1,7 @@
 //! Evidence about a ledger whose keys are revised, retired or lost.
 
 use std::path::PathBuf;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use serde_json::json;
 use tidewater_byzantine::forgery;
@@ -125,8 +125,7 @@ fn evidence_has_a_file_after_a_revision_and_a_recovery_even_if_its_own_keys_are_
 }
 
 #[test]
-#[should_panic(expected = "nobody disputes the forgery")]
-fn a_ledger_without_keys_disputes_a_forgery_while_its_revision_is_not_endorsed() {
+fn the_governors_of_a_ledger_without_keys_dispute_a_forgery_while_its_revision_is_not_endorsed() {
     let workspace = &Workspace::new();
     let _up = workspace.up(SMALL);
     pay(workspace, 0, 1, 1, "--wait");
@@ -141,8 +140,16 @@ fn a_ledger_without_keys_disputes_a_forgery_while_its_revision_is_not_endorsed()
     forged.height.0 += 1_000_000;
     forged.time_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
     quorum.show_until_accepted(&quorum.delivery(&forged, message));
-    let deadline = Instant::now() + Duration::from_secs(15);
-    let is_frozen = || workspace.attempt("lanes").1["lanes"][0]["frozen"] == true;
-    eventually(|| Instant::now() > deadline || is_frozen());
-    assert!(is_frozen(), "nobody disputes the forgery");
+
+    let halt = |governor: u16| {
+        let (last, key) = (forged.height.0 - 1, format!("governor-0-{governor}.key"));
+        let statement = format!("--era 0 --height {last} --statement halt");
+        format!("evidence halt london {statement} --key .tidewater/faucet/{key} {LONG_TIMEOUT}")
+    };
+    // The command waits for no clock: it refuses until the forgery is older than the clock skew.
+    eventually(|| workspace.attempt(&halt(0)).0);
+    assert_eq!(workspace.run(&halt(0))["frozen"], json!([]), "one governor is not enough");
+    assert_eq!(workspace.run(&halt(1))["frozen"], json!([1]));
+    workspace.wait_for("lanes", "/lanes/0/frozen", true);
+    assert_eq!(await_offence(workspace, "dispute")["validators"], json!([]));
 }

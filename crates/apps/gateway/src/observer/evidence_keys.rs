@@ -23,6 +23,7 @@ impl EvidenceKeys {
             let then = genesis.at_revision(source, *number);
             [&evidence.first, &evidence.second].into_iter().all(|it| match it {
                 Attestation::Header(signed) => signed.verify_narrowed(&then).is_ok(),
+                Attestation::Halt(halt) => halt.verify(&then).is_ok(),
                 _ => true,
             })
         };

@@ -1,8 +1,9 @@
-//! Attestations: the three kinds of signed statement that evidence can compare (protocol.md,
+//! Attestations: the four kinds of signed statement that evidence can compare (protocol.md,
 //! section 8).
 
 use alloc::vec::Vec;
 
+use super::Halt;
 use crate::{
     Bare, Certificate, Checkpoint, Decode, DecodeError, Encode, Genesis, Handover, LedgerId,
     Narrow, Reader, Rules, SignedHeader, Signers, ValidatorIndex, VerifiedCertificate,
@@ -18,10 +19,14 @@ pub enum Attestation {
     Certificate(Certificate),
     /// A header signed by a quorum of the source's replicas.
     Header(SignedHeader),
+    /// The source's governors' statement that it made no higher block for a time.
+    Halt(Halt),
 }
 
 /// What a tag has added if the attestation has the form of rules 2.
 const SECOND_FORM: u8 = 4;
+/// The tag of a halt, which only rules 2 have.
+const HALT: u8 = 3 + SECOND_FORM;
 
 /// The bytes within evidence. Of the rows under a root, they hold only one that it was narrowed to.
 impl Encode for Attestation {
@@ -36,6 +41,7 @@ impl Encode for Attestation {
             Self::Vote(vote) => write(0, vote, out),
             Self::Certificate(certificate) => write(1, certificate, out),
             Self::Header(signed_header) => write(2, signed_header, out),
+            Self::Halt(halt) => (HALT, halt).encode(out),
         }
     }
 }
@@ -53,6 +59,7 @@ impl Decode for Attestation {
             0 => read(tag, reader).map(Self::Vote),
             1 => read(tag, reader).map(Self::Certificate),
             2 => read(tag, reader).map(Self::Header),
+            _ if tag == HALT => reader.read().map(Self::Halt),
             _ => Err(DecodeError::UnknownTag(tag)),
         }
     }
@@ -65,6 +72,7 @@ impl Attestation {
             Self::Vote(vote) => vote.checkpoint.clone(),
             Self::Certificate(certificate) => certificate.checkpoint.clone(),
             Self::Header(signed_header) => signed_header.header.checkpoint(),
+            Self::Halt(halt) => halt.checkpoint(),
         }
     }
 
@@ -73,12 +81,18 @@ impl Attestation {
         matches!(self, Self::Header(_))
     }
 
+    /// Whether the source's replicas or governors signed it, and not validators.
+    pub fn is_by_source(&self) -> bool {
+        matches!(self, Self::Header(_) | Self::Halt(_))
+    }
+
     /// As [`Narrow::narrowed`].
     pub(super) fn narrowed(&self, peer: LedgerId) -> Self {
         match self {
             Self::Vote(vote) => vote.narrowed(peer).into(),
             Self::Certificate(certificate) => certificate.narrowed(peer).into(),
             Self::Header(signed_header) => signed_header.narrowed(peer).into(),
+            Self::Halt(_) => self.clone(),
         }
     }
 
@@ -88,13 +102,14 @@ impl Attestation {
             Self::Vote(vote) => vote.with_opening(None).into(),
             Self::Certificate(certificate) => certificate.with_opening(None).into(),
             Self::Header(signed_header) => signed_header.with_opening(None).into(),
+            Self::Halt(_) => self,
         }
     }
 
     /// Whether validators signed both, and `later` claims the epoch and the rules that a switch at the
     /// end of this one's epoch would begin (rule 10.4).
     pub(super) fn is_before_switch(&self, later: &Self) -> bool {
-        if self.is_header() || later.is_header() {
+        if self.is_by_source() || later.is_by_source() {
             return false;
         }
         let (a, b) = (self.checkpoint(), later.checkpoint());
@@ -108,6 +123,7 @@ impl Attestation {
         let same_committee = (a.epoch, a.committee) == (b.epoch, b.committee);
         (a.network, a.source, a.era) == (b.network, b.source, b.era)
             && match (self, other) {
+                (Self::Halt(_), it) | (it, Self::Halt(_)) => matches!(it, Self::Certificate(_)),
                 // A forked source may have signed both sides, and one validator must not be able to
                 // freeze it.
                 (Self::Header(_), Self::Vote(_)) | (Self::Vote(_), Self::Header(_)) => false,
@@ -122,7 +138,7 @@ impl Attestation {
         match self {
             Self::Vote(vote) => vote.signer == signer,
             Self::Certificate(certificate) => certificate.signers.contains(signer),
-            Self::Header(_) => false,
+            Self::Header(_) | Self::Halt(_) => false,
         }
     }
 
@@ -131,6 +147,7 @@ impl Attestation {
             Self::Vote(vote) => vote.verify(committee)?,
             Self::Certificate(certificate) => drop(certificate.verify(committee)?),
             Self::Header(signed_header) => return signed_header.verify_narrowed(genesis).map(drop),
+            Self::Halt(halt) => return halt.verify(genesis),
         }
         // Section 8, rule 3: validators sign only lists of their own register's length.
         self.checkpoint().check_lane_count(committee.lane_count(genesis.founding_ledgers()))
@@ -171,5 +188,11 @@ impl From<SignedHeader> for Attestation {
 impl From<&VerifiedHeader> for Attestation {
     fn from(proven: &VerifiedHeader) -> Self {
         proven.proof().clone().into()
+    }
+}
+
+impl From<Halt> for Attestation {
+    fn from(halt: Halt) -> Self {
+        Self::Halt(halt)
     }
 }

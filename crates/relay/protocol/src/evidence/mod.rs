@@ -14,6 +14,7 @@
 mod attestation;
 mod conflict;
 mod file;
+mod halt;
 mod offline;
 mod rival_changes;
 mod search;
@@ -22,6 +23,7 @@ mod verified;
 pub use attestation::Attestation;
 pub use conflict::{ConflictKind, Prefix};
 pub use file::EvidenceFile;
+pub use halt::Halt;
 pub use offline::OfflineEvidence;
 pub use rival_changes::RivalChanges;
 pub use verified::{Offence, Offender, VerifiedEvidence};
@@ -115,15 +117,15 @@ impl Evidence {
         self.first.is_header() && self.second.is_header()
     }
 
-    /// Whether exactly one attestation is a signed header, so that the source contradicts its validators.
+    /// Whether exactly one attestation is the source's own, so that it contradicts its validators.
     pub fn is_dispute(&self) -> bool {
-        self.first.is_header() != self.second.is_header()
+        self.first.is_by_source() != self.second.is_by_source()
     }
 
     /// The first checkpoint that validators signed, which names their era, epoch and committee. For
     /// a fork, the first header's checkpoint. Across a switch, that of the earlier epoch.
     pub fn subject(&self) -> Checkpoint {
-        let only_second = self.first.is_header() && !self.second.is_header();
+        let only_second = self.first.is_by_source() && !self.second.is_by_source();
         let is_second = only_second || self.second.is_before_switch(&self.first);
         if is_second { &self.second } else { &self.first }.checkpoint()
     }
@@ -174,7 +176,14 @@ impl Evidence {
         // length.
         genesis.check_network(first.network)?;
         genesis.ledger(first.source)?;
-        for it in [&first, &second] {
+        // Rule 10.8: a halt has no rows, comes first, and contradicts only the time of a higher block.
+        let is_halt = matches!(self.first, Attestation::Halt(_));
+        if matches!(self.second, Attestation::Halt(_))
+            || (is_halt && self.conflict != ConflictKind::TimeFell)
+        {
+            return Err(VerifyError::NoClash);
+        }
+        for it in [&first, &second].into_iter().skip(is_halt.into()) {
             it.check_lane_count(genesis.plausible_lane_count(first.source, it.ledgers()))?;
             // Rule 10.2: there is no row that the conflict does not compare.
             if it.opening().is_some() && self.conflict.peer(first.source).is_none() {

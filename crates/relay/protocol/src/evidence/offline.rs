@@ -78,7 +78,7 @@ impl OfflineEvidence {
             return Ok(genesis);
         }
         // Rule 10.6: only a dispute may rest on its source's governors alone.
-        if self.first.is_header() == self.second.is_header() {
+        if self.first.is_by_source() == self.second.is_by_source() {
             return Err(
                 DecodeError::Invalid("revisions beside other evidence than a dispute").into()
             );

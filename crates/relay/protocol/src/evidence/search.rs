@@ -40,7 +40,8 @@ impl Evidence {
         let (first, second) =
             a.is_comparable(b).then_some(if in_order { (a, b) } else { (b, a) })?;
         let (old, new) = (first.checkpoint(), second.checkpoint());
-        let conflict = ConflictKind::between(&old, &new).or_else(|| {
+        let past_halt = matches!(first, Attestation::Halt(_)).then_some(ConflictKind::TimeFell);
+        let conflict = past_halt.or_else(|| ConflictKind::between(&old, &new)).or_else(|| {
             batches
                 .iter()
                 .find_map(|e| divergence(&old, &new, e.messages.lane().destination, batches))

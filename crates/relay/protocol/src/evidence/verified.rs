@@ -47,7 +47,7 @@ impl Offender {
 pub enum Offence {
     /// At most f validators each signed two conflicting checkpoints. It freezes nothing.
     Equivocation,
-    /// A certificate conflicts with a signed header. Either the source or the validators lied, so
+    /// A certificate conflicts with a signed header or a halt. Either the source or the validators lied, so
     /// nobody is named.
     Dispute,
     /// The source's replicas finalized two conflicting headers.
@@ -92,7 +92,7 @@ impl VerifiedEvidence {
         let offenders = Offender::among(committee, genesis, signed_both);
         // Section 8: the table of offences.
         let offence = match offenders.len() {
-            _ if first.is_header() || second.is_header() => Offence::Dispute,
+            _ if evidence.is_dispute() => Offence::Dispute,
             0 => return Err(VerifyError::NoCulprit),
             named if named <= committee.faults() => Offence::Equivocation,
             _ => Offence::GuiltyCommittee,

@@ -1,7 +1,7 @@
 //! `evidence.json`.
 
 use serde_json::{Value, json};
-use tidewater_protocol::testing::{TestSource, Testnet, certify_by, finalize, fuzz, vote};
+use tidewater_protocol::testing::{TestSource, Testnet, certify_by, finalize, fuzz, governor_key, vote};
 use tidewater_protocol::*;
 
 use super::{Cases, network, pin_groups};
@@ -204,7 +204,57 @@ fn across_a_switch() -> Value {
     cases.group("across a switch", &net)
 }
 
+fn against_a_halt() -> Value {
+    let net = network();
+    let (mut cases, mut source) = (judged_in(&net), started(&net));
+    let (last, forged) = (source.cut(), source.cut().checkpoint());
+    let unsigned = Halt {
+        network: last.network,
+        source: SOURCE,
+        era: last.era,
+        height: last.height,
+        until_ms: forged.time_ms + 1,
+        approvals: Vec::new(),
+    };
+    let signed_by = |governors: u16, mut halt: Halt| {
+        (0..governors).for_each(|index| halt.approve(index, &governor_key(SOURCE, index)));
+        halt
+    };
+    let halt = signed_by(2, unsigned.clone());
+    let certificate = source.certify(&forged);
+    let (found, _) =
+        OfflineEvidence::find(&net.genesis, certificate.clone(), halt.clone(), &Chain::EMPTY, &[])
+            .expect("a dispute");
+    assert_eq!(cases.valid("a block during the halt", &found)["offence"], "dispute");
+
+    let denied = found.second;
+    let deny = |halt: Halt| accuse(halt, denied.clone(), ConflictKind::TimeFell);
+    for (about, claim) in [
+        ("a block after the halt", Halt { until_ms: forged.time_ms, ..unsigned.clone() }),
+        ("the last block itself", Halt { height: forged.height, ..unsigned.clone() }),
+        ("another era", Halt { era: Era(1), ..unsigned.clone() }),
+    ] {
+        cases.refused(about, "NoClash", &deny(signed_by(2, claim)));
+    }
+    let against = |other: Attestation| accuse(halt.clone(), other, ConflictKind::TimeFell);
+    let cast = vote(&forged, &net.genesis.committee, 3).with_opening(None);
+    let header = finalize(&Header { height: forged.height, ..last }).with_opening(None);
+    for (about, evidence) in [
+        ("another conflict", accuse(halt.clone(), denied.clone(), ConflictKind::EpochsDisagree)),
+        ("a halt that comes second", accuse(denied.clone(), halt.clone(), ConflictKind::TimeFell)),
+        ("a vote", against(cast.into())),
+        ("a header", against(header.into())),
+    ] {
+        cases.refused(about, "NoClash", &evidence);
+    }
+    cases.refused("a needless row", "Malformed", &against(certificate.narrowed(TO).into()));
+    cases.refused("one governor", "TooFewSigners", &deny(signed_by(1, unsigned)));
+    let longer = Halt { until_ms: halt.until_ms + 1, ..halt };
+    cases.refused("a longer halt than was signed", "BadSignature", &deny(longer));
+    cases.group("against a halt", &net)
+}
+
 #[test]
 fn evidence_keeps_its_bytes_and_verdicts() {
-    pin_groups("evidence", [within_rules_2(), across_a_switch()]);
+    pin_groups("evidence", [within_rules_2(), across_a_switch(), against_a_halt()]);
 }
