@@ -51,7 +51,9 @@ fn one_ledger_cannot_make_the_validators_look_behind() {
     stand_far_ahead(&capture, Duration::ZERO);
     capture.honest_payment();
     let health = Gateway::of(&capture.up).get("/v1/health").ok();
-    assert_eq!(health["margin"], 1, "{:#}", health["validators"]);
+    assert_eq!(health["committee_margin"], 1, "{:#}", health["validators"]);
+    let by_source = health["source_margins"].as_array().unwrap().iter().map(|it| it.as_i64());
+    assert_eq!(health["margin"].as_i64(), by_source.min().flatten(), "{health:#}");
 }
 
 #[test]

@@ -34,9 +34,11 @@ pub struct Health {
     /// How many validators must sign.
     pub quorum: usize,
     /// How many more validators the network can lose, in this committee or an `outgoing` one. Below
-    /// zero, lanes stand still. A ledger with which at most f validators keep up is left out, like one
-    /// that is down, since it can cause that with their help.
+    /// zero, some lanes stand still.
     pub margin: i64,
+    /// The same without any ledger with which at most f validators keep up, since that can cause it with
+    /// their help. It is what the committee answers for.
+    pub committee_margin: i64,
     /// By ledger id: how many more validators the lanes from that ledger can lose.
     pub source_margins: Vec<i64>,
     /// The earlier committees that have yet to hand a ledger over, and that have a silent member.
@@ -197,6 +199,7 @@ impl Observer {
             Vec::from_iter(self.network.ledgers().map(|it| voters(it, &validators, &lags)));
         let margin_of = |voters: usize| voters as i64 - quorum as i64;
         let margin = margin_of(fewest_voting(&voters, validators.len()));
+        let committee_margin = outgoing.iter().map(|it| it.margin).fold(margin, i64::min);
         let listed = snapshots.iter().flatten().map(|it| it.tip.outbound.len()).max();
         let mut health = Health {
             verdict: Verdict::default(),
@@ -204,7 +207,8 @@ impl Observer {
             epoch: epoch.0,
             rules: self.committees.get().current().rules().0,
             quorum,
-            margin: outgoing.iter().map(|it| it.margin).fold(margin, i64::min),
+            margin: committee_margin,
+            committee_margin,
             source_margins: voters.into_iter().map(margin_of).collect(),
             outgoing,
             unknown_ledgers: listed.unwrap_or(0).saturating_sub(ledgers.len()),
@@ -222,6 +226,7 @@ impl Observer {
             lane.left_ms = lane.left_ms.filter(|_| margin >= 0);
         }
         health.verdict = Verdict::of(&health, self.network.register());
+        health.margin = health.verdict.spare_validators;
         if is_any_heard {
             self.history.record(&health);
         }

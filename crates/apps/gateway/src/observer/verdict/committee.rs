@@ -8,7 +8,7 @@ use crate::{Health, LedgerHealth, OutgoingCommittee, abridged};
 /// How many more validators can be lost before some lane stands still.
 pub fn least_margin(health: &Health) -> i64 {
     let present = health.source_margins.iter().zip(&health.ledgers).filter(|(_, it)| !it.gone);
-    present.map(|(margin, _)| *margin).fold(health.margin, i64::min)
+    present.map(|(margin, _)| *margin).fold(health.committee_margin, i64::min)
 }
 
 pub fn findings(health: &Health, names: Names) -> Vec<Finding> {
@@ -17,11 +17,11 @@ pub fn findings(health: &Health, names: Names) -> Vec<Finding> {
     let voters = |it: &LedgerHealth| quorum.saturating_add_signed(source_margin(it) as isize);
     // A ledger can show its blocks to at most f validators by itself, so that is not the committee's fault.
     let is_unwitnessed = |it: &LedgerHealth| {
-        voters(it) <= faults(validators.len()) && source_margin(it) < health.margin
+        voters(it) <= faults(validators.len()) && source_margin(it) < health.committee_margin
     };
     let (unwitnessed, ledgers): (Vec<_>, Vec<_>) =
         ledgers.iter().filter(|it| !it.gone).cloned().partition(is_unwitnessed);
-    let margin = ledgers.iter().map(source_margin).fold(health.margin, i64::min);
+    let margin = ledgers.iter().map(source_margin).fold(health.committee_margin, i64::min);
     let (voting, all) = (ledgers.iter().map(voters).min().unwrap_or(0), validators.len());
     let stalled =
         Vec::from_iter(ledgers.iter().filter(|it| voters(it) < *quorum).map(|it| &it.name));

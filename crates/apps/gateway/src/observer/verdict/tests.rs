@@ -16,6 +16,7 @@ fn healthy() -> Health {
     Health {
         quorum: 3,
         margin: 1,
+        committee_margin: 1,
         source_margins: vec![1, 1],
         ledgers: vec![ledger(0), ledger(1)],
         lanes: vec![LaneHealth { destination: 1, backlog: Some(0), ..Default::default() }],
