@@ -7,11 +7,10 @@ a forgery would. --control: the gateway is honest, the backup has the payment, a
 """
 
 import threading
-from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from common import CONTROL, Net, http, json, verdict
-from tidewater import Client, VerifyError, reported_genesis
+from tidewater import Client, Problem, VerifyError, reported_genesis
 
 with Net() as net:
     net.open(2)
@@ -53,8 +52,10 @@ with Net() as net:
     except VerifyError as error:
         told = error.reason
     if not CONTROL:
-        with suppress(VerifyError):
+        try:
             Client(url, genesis, patience_s=30).wait(paid)
             verdict(False, "`wait` gave an id a replaced receipt")
+        except Problem as problem:
+            assert problem.kind == "recovered", problem
     is_old = told == paid
     verdict(is_old == CONTROL, f"`follow` gave {'no kept' if CONTROL else 'a replaced'} receipt")

@@ -323,6 +323,8 @@ class Client:
         """The proved outcome of these very bytes. Raises `Displaced`, `NotYet` or `TooOld`.
 
         Given only a name, the gateway's word is taken for which bytes the source sent under it.
+        A `Problem` of kind `recovered` then says that its receipt is from before a recovery that
+        reopened the number. Ask again with the `Message`.
         `Displaced` needs the source's answer. Without one, other bytes end in `TimeoutError`.
         A message that a restore has lost ends in `TooOld`, or in a `Problem` of kind
         `number-reused`. It may well have taken effect.
@@ -548,8 +550,10 @@ class Client:
         self, header: Header, name: MessageId, adopted: int, since_ms: int
     ) -> None:
         """Requires proof that no adoption has replaced the receipt of `name` under `header`."""
-        is_current = name.sequence < self._first_reopened(header, name.source, adopted, since_ms)
-        require(is_current, "OtherEra", "a receipt of a number that an adoption has reopened")
+        if name.sequence >= self._first_reopened(header, name.source, adopted, since_ms):
+            # An honest gateway has no newer receipt if the lane then passed over the same bytes.
+            detail = f"a recovery has reopened {name}, so only its bytes can tell its outcome"
+            raise Problem({"type": "/problems/recovered", "detail": detail})
 
     def _first_reopened(self, header: Header, source: int, adopted: int, since_ms: int) -> int:
         """The lowest number from `source` that was reopened after its era `adopted`, if any.
