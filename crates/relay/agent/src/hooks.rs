@@ -5,11 +5,16 @@ use std::sync::Arc;
 
 use tidewater_connector::LedgerError;
 use tidewater_connector::api::{self, CommitRequest, Connector, OpenRequest};
-use tidewater_host::{BlockEvents, Host, HostConfig, UncachedVerifier};
-use tidewater_protocol::{Digest, LedgerId, MessageBatch, Sequence, SigningKey, Submission};
+use tidewater_host::{Host, HostConfig, UncachedVerifier};
+use tidewater_protocol::{
+    Digest, Era, Height, LedgerId, MessageBatch, Sequence, SigningKey, Submission,
+};
 
 pub use crate::effects::{NoEvent, check_limit_order};
+use crate::journal::Entry;
+use crate::proof::{self, Basis, Proof, Reading, Store};
 use crate::records::Records;
+use crate::replay::rules;
 use crate::state::{State, StepInput};
 use crate::{AgentError, Config, selection};
 
@@ -33,6 +38,52 @@ pub struct Step {
     pub waiting: Vec<Submission>,
     /// The most messages of each lane, and the most bytes of its sends.
     pub lane_share: (usize, usize),
+}
+
+/// A step, as the journal keeps it.
+#[derive(Clone)]
+pub struct JournalEntry(Entry);
+
+impl JournalEntry {
+    /// The step's number.
+    pub fn step(&self) -> u64 {
+        self.0.step
+    }
+
+    /// The digest of its header.
+    pub fn digest(&self) -> Digest {
+        self.0.digest
+    }
+}
+
+/// What an active agent's files say when it starts again, in era 0.
+#[derive(Clone, Copy, Debug)]
+pub struct OwnFiles {
+    /// The height in `last_signed`, unless that file is missing.
+    pub last_signed: Option<Height>,
+    /// Whether that file is a copy.
+    pub is_copy: bool,
+    /// The high-water mark beside it.
+    pub mark: Height,
+    /// The journal's newest step.
+    pub journal_step: Option<u64>,
+    /// Whether the operator has vouched for the store.
+    pub has_word: bool,
+}
+
+impl OwnFiles {
+    /// Whether a store that has passed the restore check is whole.
+    pub fn show_whole(self, lacks_journal_step: bool, permits_word: bool) -> bool {
+        let Self { last_signed, is_copy, mark, journal_step, has_word } = self;
+        let reading = last_signed.map(|it| Reading {
+            is_copy,
+            basis: Basis::Journal,
+            newest: (Era(0), it),
+            mark: (Era(0), mark),
+        });
+        let doubt = proof::doubt(reading, journal_step, Store { run: None, has_standby: false });
+        Proof::of(doubt, || has_word).shows_whole(lacks_journal_step, permits_word)
+    }
 }
 
 impl Stepper {
@@ -60,11 +111,8 @@ impl Stepper {
         self.state.has_reports()
     }
 
-    /// Commits and executes a step. Returns the submissions that it has chosen, and its events.
-    pub async fn step(
-        &mut self,
-        step: Step,
-    ) -> Result<(Vec<Submission>, BlockEvents<NoEvent>), AgentError> {
+    /// Commits and executes a step. Its header may be signed once the journal has the result.
+    pub async fn step(&mut self, step: Step) -> Result<JournalEntry, AgentError> {
         let (Self { state, records, lease, has_stepped }, verifier) = (self, &mut UncachedVerifier);
         let input = StepInput {
             parent: state.host.header().digest(),
@@ -77,15 +125,32 @@ impl Stepper {
             predates_windows: false,
             flags: Some(state.flags()),
         };
-        // Only the retention is read from it.
-        let config =
-            Config::new("".into(), state.host.config().ledger, "".into(), ([0; 4], 0).into());
+        let config = default_config(state);
         let request = state.request(&input, records, &config, u64::MAX, &[]);
         let mut request = CommitRequest { lease: *lease, ..request };
         let planned = state.plan(&input, &mut request, records, verifier).await?;
         let result = records.connector.commit(request).await?;
-        let events = state.execute(&input, &planned, result, records, verifier)?;
-        Ok((input.submissions, events))
+        state.execute(&input, &planned, result, records, verifier)?;
+        let (step, digest) = (state.step(), state.host.header().digest());
+        Ok(JournalEntry(Entry { step, digest, input, result: state.result() }))
+    }
+
+    /// Replays the next step from the journals' entries for it, and returns whether there is one. After an
+    /// error the session must be opened again.
+    pub async fn replay(
+        &mut self,
+        entries: Vec<JournalEntry>,
+        cancels_conflicts: bool,
+    ) -> Result<bool, AgentError> {
+        let Self { state, records, lease, .. } = self;
+        let entries = entries.into_iter().map(|it| it.0).collect();
+        let Some(entry) = rules::choose(state.host.header().digest(), entries)? else {
+            return Ok(false);
+        };
+        let config = default_config(state);
+        let request = rules::repeat(state, entry, records, &config, &mut UncachedVerifier).await?;
+        records.connector.replay(CommitRequest { lease: *lease, cancels_conflicts, ..request }).await?;
+        Ok(true)
     }
 
     /// The messages to `destination` from number `first` on. It may block, unless they are the last step's.
@@ -98,4 +163,9 @@ impl Stepper {
         let outbox = &self.state.stored.outboxes[destination.index()];
         Ok(outbox.read_messages(first..Sequence(size), size, usize::MAX, &self.records)?.messages)
     }
+}
+
+/// A step reads only the retention from it.
+fn default_config(state: &State) -> Config {
+    Config::new("".into(), state.host.config().ledger, "".into(), ([0; 4], 0).into())
 }

@@ -172,10 +172,8 @@ impl<H: Signed> LastSigned<H> {
     /// What shows that no later header was signed, as of the last reading.
     pub fn proof(&self, journal_step: Option<u64>, store: Store) -> Proof {
         match proof::doubt(self.reading, journal_step, store) {
-            None => Proof::OwnFiles,
             Some(Doubt::Missing) if self.has_first_step_note() => Proof::OwnFiles,
-            Some(_) if self.has_word() => Proof::Word,
-            Some(doubt) => Proof::None(doubt),
+            doubt => Proof::of(doubt, || self.has_word()),
         }
     }
 

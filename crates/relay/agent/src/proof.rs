@@ -18,6 +18,29 @@ pub enum Proof {
     None(Doubt),
 }
 
+impl Proof {
+    /// The proof of an agent whose files leave this `doubt`.
+    pub fn of(doubt: Option<Doubt>, has_word: impl FnOnce() -> bool) -> Self {
+        match doubt {
+            None => Self::OwnFiles,
+            Some(_) if has_word() => Self::Word,
+            Some(doubt) => Self::None(doubt),
+        }
+    }
+
+    /// Whether a store that has passed the restore check is whole. `permits_word` says whether a quorum
+    /// of validators with their own logs know no later header.
+    pub fn shows_whole(self, lacks_journal_step: bool, permits_word: bool) -> bool {
+        match self {
+            // No word overrides a later header.
+            _ if lacks_journal_step => false,
+            Self::OwnFiles => true,
+            Self::Word => permits_word,
+            Self::None(_) => false,
+        }
+    }
+}
+
 /// Why an agent's files may lack a signed header. Its text completes a sentence about `last_signed`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Doubt {

@@ -192,13 +192,7 @@ impl PollListener for RestoreGate {
             in_journal.map(|it| HeaderId { era, height: Height(it.step), digest: it.digest });
         let lacked = in_journal.filter(|it| !has(*it)).map(|it| it.height);
         let word_is_barred = !polls.permit_word(era, has);
-        let is_whole = match self.own.proof {
-            // No word overrides a later header.
-            _ if lacked.is_some() => false,
-            Proof::OwnFiles => true,
-            Proof::Word => !word_is_barred,
-            Proof::None(_) => false,
-        };
+        let is_whole = self.own.proof.shows_whole(lacked.is_some(), !word_is_barred);
         let first_step = match check {
             RestoreCheck::Current if is_whole => Some(Vec::new()),
             // An order that is only scheduled would be signed in the old era.

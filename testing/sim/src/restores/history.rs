@@ -1,39 +1,35 @@
-//! What a ledger's store shows to others: its blocks and its outbound lanes. A backup has a copy.
+//! The blocks that a ledger has signed. No fault touches this record, so it is what every copy is held to.
 
 use std::sync::{Arc, LazyLock, OnceLock};
 
-use tidewater_host::{Applied, BlockEvents, Event};
+use anyhow::{Result, ensure};
+use tidewater_agent::hooks::JournalEntry;
 use tidewater_protocol::testing::{TestSource, Testnet, finalize_by, vote_key};
 use tidewater_protocol::{
-    Bytes, Certificate, Decode, Delivery, Encode, Header, LedgerId, Sequence, SignedHeader,
-    Submission, ValidatorIndex, Vote, VoteKey, quorum,
+    Certificate, Digest, Header, Height, LedgerId, MessageBatch, SignedHeader, ValidatorIndex,
+    Vote, VoteKey, quorum,
 };
 
-/// The validators who sign, of four. Deriving a key takes longer than signing with it.
+/// The keys that sign each certificate. Deriving a key takes longer than signing with it.
 static SIGNERS: LazyLock<[VoteKey; 3]> = LazyLock::new(|| [0, 1, 2].map(vote_key));
 
+/// All that is needed to execute a block again.
+pub enum Input {
+    Block(Box<tidewater_ledger_state::Block>),
+    Step(Box<JournalEntry>),
+}
+
+/// A block that a store has committed. It may never have been signed.
 pub struct Block {
     pub header: Header,
-    /// Its events, without the transactions.
-    pub events: BlockEvents<u8>,
-    pub deliveries: Vec<Delivery>,
-    certificate: OnceLock<Certificate>,
+    pub input: Input,
+    pub sent: Vec<MessageBatch>,
+    /// A digest of the books after it.
+    pub books: Digest,
+    /// It is set once a quorum has voted.
+    pub certificate: OnceLock<Certificate>,
 }
 
-impl Block {
-    /// Each event that applied messages from `source`, with the delivery that carried them.
-    pub fn applied(&self, source: LedgerId) -> impl Iterator<Item = (&Applied, &Delivery)> {
-        self.events.iter().filter_map(move |event| match event {
-            Event::Applied(it) if it.source == source => {
-                let carries = |delivery: &&Delivery| it.is_carried_by(delivery, self.header.ledger);
-                Some((it, self.deliveries.iter().find(carries).expect("a delivery carried it")))
-            }
-            _ => None,
-        })
-    }
-}
-
-#[derive(Clone)]
 pub struct History {
     /// The blocks from height 1 on.
     pub blocks: Vec<Arc<Block>>,
@@ -47,27 +43,31 @@ impl History {
         Self { blocks: Vec::new(), lanes: net.source(ledger), replicas }
     }
 
-    pub fn push<T: Encode>(
-        &mut self,
-        header: Header,
-        all: &[Event<T>],
-        submissions: Vec<Submission>,
-    ) {
-        let mut events = BlockEvents::default();
-        let of_relay = all.iter().filter(|it| !matches!(it, Event::Transaction(_)));
-        events.extend(
-            of_relay.map(|it| Event::from_bytes(it.to_bytes()).expect("it is no transaction")),
-        );
-        let deliveries = Vec::from_iter(submissions.into_iter().filter_map(|it| match it {
-            Submission::Delivery(delivery) => Some(delivery),
-            _ => None,
-        }));
-        self.blocks.push(Arc::new(Block {
-            header,
-            events,
-            deliveries,
-            certificate: OnceLock::new(),
-        }));
+    pub fn height(&self) -> Height {
+        Height(self.blocks.len() as u64)
+    }
+
+    /// The signed blocks that `chain` lacks.
+    pub fn missing_from(&self, chain: &[Arc<Block>]) -> &[Arc<Block>] {
+        let shared = self.blocks.iter().zip(chain).take_while(|(a, b)| a.header == b.header);
+        &self.blocks[shared.count()..]
+    }
+
+    /// Signs the blocks of `chain` that are not signed yet.
+    pub fn extend_to(&mut self, chain: &[Arc<Block>]) -> Result<()> {
+        let (ledger, signed) = (self.lanes.header.ledger, self.blocks.len());
+        // Each header has its parent's digest.
+        let is_extended = self.blocks.last().is_none_or(|last| {
+            chain.get(signed - 1).is_some_and(|it| it.header == last.header)
+        });
+        ensure!(is_extended, "ledger {ledger} signs a second chain");
+        for block in &chain[signed..] {
+            for batch in block.sent.iter().filter(|it| it.lane().destination != ledger) {
+                batch.iter().for_each(|(_, body)| _ = self.lanes.send(batch.lane().destination, body));
+            }
+            self.blocks.push(block.clone());
+        }
+        Ok(())
     }
 
     /// The checkpoints, the newest first.
@@ -75,12 +75,17 @@ impl History {
         self.blocks.iter().rev().map(Arc::as_ref).filter(|it| it.header.is_checkpoint)
     }
 
+    /// The certificates, the newest first.
+    pub fn certificates(&self) -> impl Iterator<Item = &Certificate> {
+        self.checkpoints().filter_map(|it| it.certificate.get())
+    }
+
     pub fn sign(&self, header: &Header) -> SignedHeader {
         finalize_by(header, 0..quorum(self.replicas) as u16)
     }
 
-    pub fn certify(&self, block: &Block) -> Certificate {
-        let certify = || {
+    pub fn certify(&self, block: &Block) {
+        block.certificate.get_or_init(|| {
             let checkpoint = block.header.checkpoint();
             let vote =
                 |(seat, key)| Vote::sign_batch(&[(checkpoint.clone(), ValidatorIndex(seat))], key);
@@ -88,13 +93,6 @@ impl History {
             let votes = votes.iter().map(|it| (it.signer, &it.signature));
             Certificate::from_votes(checkpoint, self.lanes.committee(), votes)
                 .expect("they are members")
-        };
-        block.certificate.get_or_init(certify).clone()
-    }
-
-    /// The body of a message that was sent to `destination`.
-    pub fn body(&self, destination: LedgerId, Sequence(number): Sequence) -> Bytes {
-        let batch = self.lanes.batch(destination, number..number + 1, number + 1);
-        batch.messages.iter().flat_map(|(_, body)| body).copied().collect()
+        });
     }
 }

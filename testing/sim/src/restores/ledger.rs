@@ -1,23 +1,21 @@
-//! One ledger of either kind: its blocks, its backups and its restores.
+//! One ledger of either kind: its store, the blocks that it executes, and those that it executes again.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::executor::block_on;
 use tidewater_agent::hooks::{Step, Stepper, check_limit_order};
 use tidewater_host::limits::{Claim, LimitsConfig};
-use tidewater_host::{
-    AccountId, Body, Content, Event, Host, HostConfig, UncachedVerifier, budget::Cost,
-};
-use tidewater_ledger_state::{Block, Item, LedgerConfig, LedgerState};
+use tidewater_host::{AccountId, Host, HostConfig, UncachedVerifier, budget::Cost};
+use tidewater_ledger_state::{Item, LedgerConfig, LedgerState};
 use tidewater_protocol::testing::{Testnet, replica_key};
-use tidewater_protocol::{
-    Decode, Digest, Encode, LedgerId, MessageBatch, Sequence, SignedHeader, Submission, VerifyError,
-};
+use tidewater_protocol::{Decode, Digest, Encode, LedgerId, Sequence, Submission, VerifyError};
+use tidewater_server::restore_check::HeaderId;
 
+use super::copies::Copies;
 use super::database::{Database, Tables};
-use super::history::History;
+use super::history::{Block, History, Input};
 use super::payments::{ACCOUNTS, CAP, OPENING_BALANCE};
 use crate::rng::SimRng;
 use crate::world::payer;
@@ -27,7 +25,6 @@ pub enum Books {
     Database(Box<Stepper>, Arc<Database>),
 }
 
-/// The contents of a ledger's store.
 #[derive(Clone)]
 enum Stored {
     Reference(Arc<LedgerConfig>, Bytes),
@@ -43,28 +40,32 @@ impl Stored {
             Self::Database(config, tables) => {
                 let (key, database) =
                     (replica_key(config.ledger, 0), Arc::new(Database((*tables).into())));
-                Books::Database(
-                    block_on(Stepper::open(config, &key, database.clone(), 1))?.into(),
-                    database,
-                )
+                let agent = block_on(Stepper::open(config, &key, database.clone(), 1))?;
+                Books::Database(agent.into(), database)
             }
         })
     }
 }
 
+/// A copy of a ledger's store.
+#[derive(Clone)]
+pub struct Store {
+    stored: Stored,
+    pub chain: Vec<Arc<Block>>,
+}
+
 pub struct Ledger {
     pub books: Books,
+    /// The blocks that the present store has committed.
+    pub chain: Vec<Arc<Block>>,
     pub history: History,
-    /// The histories that restores have abandoned.
-    pub lost: Vec<History>,
-    /// The last header of the newest of those, until the governors have ordered a recovery. Meanwhile the
-    /// ledger makes no block and answers nobody.
-    pub lost_header: Option<SignedHeader>,
+    pub copies: Copies,
+    /// Whether it has passed its check since it last started. Until then it makes no block.
+    pub is_up: bool,
     /// What waits for the next block.
     pub pool: Vec<Item>,
     /// The transactions and orders that were ever signed for this ledger.
     pub overheard: Vec<Item>,
-    backups: Vec<(Stored, History)>,
 }
 
 impl Ledger {
@@ -73,9 +74,8 @@ impl Ledger {
             (net.genesis.clone(), LimitsConfig { cap: CAP, ..Default::default() });
         let books = if genesis.register.is_reference(id) {
             let keys = payer().verifying_key().0.repeat(ACCOUNTS).into();
-            let (usual, contracts) = (LedgerConfig::new(genesis, id, keys), Vec::new());
-            let config =
-                LedgerConfig { opening_balance: OPENING_BALANCE, limits, contracts, ..usual };
+            let usual = LedgerConfig::new(genesis, id, keys);
+            let config = LedgerConfig { opening_balance: OPENING_BALANCE, limits, ..usual };
             Books::Reference(LedgerState::new(config).into())
         } else {
             let config = HostConfig {
@@ -88,19 +88,11 @@ impl Ledger {
                 limits,
                 max_local_cost: Cost::LARGEST,
             };
-            let tables = Tables::new(vec![OPENING_BALANCE as i128; ACCOUNTS]);
-            Stored::Database(config.into(), tables.into()).open()?
+            Stored::Database(config.into(), Tables::new().into()).open()?
         };
-        let (lost, lost_header, pool, overheard, backups) = Default::default();
-        Ok(Self {
-            books,
-            history: History::new(net, id),
-            lost,
-            lost_header,
-            pool,
-            overheard,
-            backups,
-        })
+        let (chain, copies, pool, overheard) = Default::default();
+        let history = History::new(net, id);
+        Ok(Self { books, chain, history, copies, is_up: true, pool, overheard })
     }
 
     pub fn id(&self) -> LedgerId {
@@ -114,10 +106,6 @@ impl Ledger {
         }
     }
 
-    pub fn is_up(&self) -> bool {
-        self.lost_header.is_none()
-    }
-
     pub fn is_database(&self) -> bool {
         matches!(self.books, Books::Database(..))
     }
@@ -127,14 +115,16 @@ impl Ledger {
         Some(action(&mut database.0.lock()))
     }
 
-    /// Whether its agent has more to tell the database.
-    pub fn has_reports(&self) -> bool {
-        matches!(&self.books, Books::Database(agent, _) if agent.has_reports())
+    /// Whether the present store has a header.
+    pub fn has(&self, id: HeaderId) -> bool {
+        let block = self.chain.get((id.height.0 as usize).wrapping_sub(1));
+        block.is_some_and(|it| it.header.digest() == id.digest)
     }
 
-    /// Whether another block, or its owner, would change anything.
+    /// Whether another block would change anything.
     pub fn is_busy(&self) -> bool {
-        let has_work = self.has_reports() || self.with_database(|it| it.has_work()) == Some(true);
+        let has_reports = matches!(&self.books, Books::Database(agent, _) if agent.has_reports());
+        let has_work = has_reports || self.with_database(|it| it.has_work()) == Some(true);
         has_work || self.host().is_dirty() || !self.pool.is_empty()
     }
 
@@ -143,40 +133,25 @@ impl Ledger {
         self.host().limits().inbound(source).expect("it is a lane").claims().page(0).claims
     }
 
-    /// What `account` holds, less what it owes.
-    pub fn balance(&self, account: AccountId) -> i128 {
+    /// What the relay has credited to `account`, less what it has debited.
+    pub fn gain(&self, account: AccountId) -> i128 {
         match &self.books {
             Books::Reference(state) => {
-                let found = state.account(account).expect("it is of genesis");
-                found.balances[0] as i128 - found.debts[0] as i128
+                let opening = if account.index() < ACCOUNTS { OPENING_BALANCE } else { 0 };
+                state.account(account).map_or(0, |it| it.balances[0] as i128 - opening as i128)
             }
-            Books::Database(_, database) => database.0.lock().balances[account.index()],
+            Books::Database(_, database) => {
+                database.0.lock().gains().get(&account).copied().unwrap_or(0)
+            }
         }
     }
 
-    /// The sender of each payment whose outcome this ledger shows, and whether it was delivered.
-    pub fn answers(&self) -> Vec<(AccountId, bool)> {
-        if let Some(answers) = self.with_database(|it| it.answers()) {
-            return answers;
+    /// A digest of all that a replay must bring back.
+    fn digest_books(&self) -> Digest {
+        match &self.books {
+            Books::Reference(state) => Digest::of(&state.snapshot()),
+            Books::Database(_, database) => database.0.lock().digest(),
         }
-        let mut outcomes = std::collections::BTreeSet::new();
-        for event in self.history.blocks.iter().flat_map(|it| &it.events) {
-            if let Event::Settled(it) = event
-                && self.history.lanes.tree(it.destination).head_at(it.head.size) == Some(it.head)
-            {
-                let sequences = (it.sequences.start.0..it.sequences.end.0).map(Sequence);
-                outcomes.extend(
-                    sequences.filter_map(|at| Some((it.destination, at, it.outcome(at)?.is_ok()))),
-                );
-            }
-        }
-        let answer = |(destination, sequence, is_delivered)| {
-            let bytes = self.history.body(destination, sequence);
-            let body =
-                Body::parse(&bytes).filter(|it| matches!(it.content, Content::Transfer { .. }))?;
-            Some((AccountId::from_address(body.from)?, is_delivered))
-        };
-        outcomes.into_iter().filter_map(answer).collect()
     }
 
     /// Whether `submission` is new, as the ledger's intake judges it.
@@ -202,56 +177,83 @@ impl Ledger {
             }
             item = submission.into();
         }
-        self.pool.extend(self.is_up().then_some(item));
+        self.pool.extend(self.is_up.then_some(item));
     }
 
-    /// Makes a block of the whole pool, or of as much as the agent chooses.
-    pub fn make_block(&mut self, rng: &SimRng, time_ms: u64) -> Result<()> {
+    /// Commits a block of the whole pool, or of as much as the agent chooses, and does not sign it.
+    pub fn commit(&mut self, rng: &SimRng, time_ms: u64) -> Result<()> {
         let (items, is_checkpoint) = (rng.shuffled(self.pool.drain(..)), rng.percent(85));
-        let waiting = Vec::from_iter(items.iter().filter_map(Item::submission).cloned());
         let (before, seed) =
             (self.host().header().clone(), Digest::of(&rng.within(0..u64::MAX).to_bytes()));
-        let sent: Vec<MessageBatch> = match &mut self.books {
+        let (input, sent) = match &mut self.books {
             Books::Reference(state) => {
-                let block = Block {
+                let block = tidewater_ledger_state::Block {
                     parent: before.block,
                     height: before.height.next(),
                     time_ms,
                     checkpoint_requested: is_checkpoint,
                     seed: Some(seed),
                     items,
-                    ..Block::default()
+                    ..Default::default()
                 };
-                let executed = state.execute(&block, &mut UncachedVerifier);
-                self.history.push(executed.header, &executed.events, waiting);
-                executed.sent
+                let sent = state.execute(&block, &mut UncachedVerifier).sent;
+                (Input::Block(block.into()), sent)
             }
             Books::Database(agent, _) => {
+                let waiting = Vec::from_iter(items.iter().filter_map(Item::submission).cloned());
                 let lane_share = (rng.one_of([1, 3, 64, 64]), 1 << 20);
                 let step = Step { time_ms, seed, is_checkpoint, waiting, lane_share };
-                let (chosen, events) = block_on(agent.step(step))?;
+                let entry = block_on(agent.step(step))?;
                 let header = agent.host().header();
-                self.history.push(header.clone(), &events, chosen);
                 let grown = before.lanes().filter(|(to, head)| header.lane_head(*to) != *head);
-                grown
-                    .map(|(to, head)| agent.sent(to, Sequence(head.size)))
-                    .collect::<Result<_, _>>()?
+                let sent = grown.map(|(to, head)| agent.sent(to, Sequence(head.size)));
+                (Input::Step(entry.into()), sent.collect::<Result<_, _>>()?)
             }
         };
-        for event in self.history.blocks.last().iter().flat_map(|it| &it.events) {
-            tracing::debug!("block {}/{} has {event:?}", before.ledger, before.height.next());
-        }
-        for batch in sent.iter().filter(|it| it.lane().destination != before.ledger) {
-            for (_, body) in batch.iter() {
-                let id = self.history.lanes.send(batch.lane().destination, body);
-                tracing::debug!("message {id} is {:?}", Body::parse(body));
-            }
-        }
+        let (header, books) = (self.host().header().clone(), self.digest_books());
+        self.chain.push(Arc::new(Block { header, input, sent, books, certificate: OnceLock::new() }));
         Ok(())
     }
 
-    fn stored(&self) -> Stored {
-        match &self.books {
+    /// Writes the committed blocks to the journal or the mirror, and signs them.
+    pub fn sign(&mut self) -> Result<()> {
+        self.copies.record(&self.chain);
+        self.history.extend_to(&self.chain)
+    }
+
+    /// Executes the store's next block again, from the journals' `copies` of it. Returns whether there is one.
+    pub fn replay(&mut self, copies: &[Arc<Block>], cancels_conflicts: bool) -> Result<bool> {
+        match &mut self.books {
+            Books::Reference(state) => {
+                let Some(Input::Block(block)) = copies.first().map(|it| &it.input) else {
+                    return Ok(false);
+                };
+                state.execute(block, &mut UncachedVerifier);
+            }
+            Books::Database(agent, _) => {
+                let entries = copies.iter().filter_map(|it| match &it.input {
+                    Input::Step(entry) => Some((**entry).clone()),
+                    Input::Block(_) => None,
+                });
+                if !block_on(agent.replay(entries.collect(), cancels_conflicts))? {
+                    return Ok(false);
+                }
+            }
+        }
+        let (id, header) = (self.id(), self.host().header());
+        let block = copies.iter().find(|it| it.header == *header);
+        let block = block.with_context(|| format!("ledger {id} replays to another header"))?;
+        ensure!(
+            self.digest_books() == block.books,
+            "ledger {id} has other books after the replay of block {}",
+            header.height
+        );
+        self.chain.push(block.clone());
+        Ok(true)
+    }
+
+    pub fn store(&self) -> Store {
+        let stored = match &self.books {
             Books::Reference(state) => {
                 Stored::Reference(state.config().clone().into(), state.snapshot())
             }
@@ -259,31 +261,15 @@ impl Ledger {
                 agent.host().config().clone().into(),
                 database.0.lock().clone().into(),
             ),
-        }
+        };
+        Store { stored, chain: self.chain.clone() }
     }
 
-    /// Drops all that is in memory, and reads the store again.
-    pub fn restart(&mut self) -> Result<()> {
-        let (id, header) = (self.id(), self.host().header().clone());
-        (self.books, self.pool) = (self.stored().open()?, Vec::new());
-        ensure!(*self.host().header() == header, "ledger {id} has another header after a restart");
-        Ok(())
-    }
-
-    pub fn back_up(&mut self) {
-        self.backups.push((self.stored(), self.history.clone()));
-    }
-
-    /// Goes back to a backup, and deletes the later ones, as the runbook says.
-    pub fn restore(&mut self, rng: &SimRng) -> Result<()> {
-        if rng.percent(50) {
-            self.backups.truncate(1 + rng.within(0..self.backups.len() as u64) as usize);
-        }
-        let (stored, history) = self.backups.last().expect("the first backup stays").clone();
-        self.lost_header = Some(history.sign(self.host().header()));
-        self.lost.push(std::mem::replace(&mut self.history, history));
-        (self.books, self.pool) = (stored.open()?, Vec::new());
-        self.with_database(Tables::on_restored);
+    /// Drops all that is in memory, and opens `store`. The ledger must then pass its check.
+    pub fn open(&mut self, Store { stored, chain }: Store) -> Result<()> {
+        (self.books, self.chain, self.pool, self.is_up) = (stored.open()?, chain, Vec::new(), false);
+        let is_same = self.chain.last().is_none_or(|it| it.header == *self.host().header());
+        ensure!(is_same, "ledger {} has another header after a restart", self.id());
         Ok(())
     }
 }

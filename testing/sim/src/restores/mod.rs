@@ -1,19 +1,28 @@
-//! The restore scenario. Three ledgers pay each other, and go back to their backups again and again, also
-//! while another's restore is under way. Their governors and owners follow the runbooks in any order.
+//! The restore scenario. Three ledgers pay and call each other, while their stores, journals and mirrors
+//! are lost or rolled back, also during a replay. Their owners do the steps of the runbooks in any order.
 //!
 //! A ledger is the reference ledger's state machine, or the agent's over a model of a `database`. The
-//! `governors` sign what the product's planners make. A seed picks one action after another, so there are
-//! no tasks. Consensus, validators and the restore check are not played here: every block is final and
-//! certified, and every loss is found.
+//! product's own rules replay a journal and decide whether a ledger may sign. A seed picks one action
+//! after another, so there are no tasks, and consensus is not played.
+//!
+//! | promise | checked in |
+//! | --- | --- |
+//! | All headers that a ledger signs form one chain. | `history` |
+//! | An outcome that was shown stays true, and a key or a nonce pays once. | `payments` |
+//! | A restored ledger signs nothing, or has the state that it had without the fault. | `ledger` |
+//! | Balances, suspense accounts and value in flight add up. | `payments` |
+//! | A signed block vanishes only by a false word or a rollback of a whole disk, and only if no validator that answers has seen it. | `owner` |
 
+mod copies;
 mod database;
 mod governors;
 mod history;
 mod ledger;
 mod network;
+mod owner;
 mod payments;
-mod records;
 mod relayer;
+mod validators;
 
 use anyhow::{Result, bail};
 use tidewater_protocol::{Digest, Encode, Lane, LedgerId};
@@ -35,15 +44,12 @@ pub fn play(rng: SimRng) -> Result<(Counters, Digest)> {
     let (mut net, mut payments) = (Network::new(rng)?, Payments::default());
     for _ in 0..losses {
         act_at_random(&mut net, &mut payments)?;
-        if !may_overlap && payments.has_unchecked_loss() {
+        if !may_overlap {
             settle(&mut net, &mut payments)?;
             act_at_random(&mut net, &mut payments)?;
         }
         let ledger = net.any_lane().source;
-        governors::recover_from_loss(&mut net, ledger)?;
-        net.make_block(ledger)?;
-        payments.on_loss(&net[ledger]);
-        net.restore(ledger)?;
+        copies::lose(&mut net, ledger)?;
     }
     act_at_random(&mut net, &mut payments)?;
     settle(&mut net, &mut payments)?;
@@ -52,59 +58,66 @@ pub fn play(rng: SimRng) -> Result<(Counters, Digest)> {
 }
 
 fn act_at_random(net: &mut Network, payments: &mut Payments) -> Result<()> {
-    // Slow governors leave a runbook half done when the next backup is made, or the next loss comes.
+    // Slow owners leave a runbook half done when the next backup is made, or the next loss comes.
     let diligence = net.rng.one_of([20, 100, 100]);
     for _ in 0..net.rng.one_of([10, 60, 150, 150]) {
-        let lane @ Lane { source, destination } = net.any_lane();
-        match net.rng.within(0..200) {
+        if net.has_forked {
+            break;
+        }
+        let lane @ Lane { source, .. } = net.any_lane();
+        match net.rng.within(0..220) {
             0..30 => payments.pay(net, lane)?,
-            30..80 => net.make_block(source)?,
-            80..115 => relayer::deliver_some(net, lane),
-            115..123 => relayer::acknowledge(net, lane),
-            123..130 => relayer::confirm(net, lane),
-            130..138 => relayer::deliver_lost(net, lane),
-            138..146 => relayer::replay(net, source),
-            146..153 => {
+            30..35 => payments.call(net, lane)?,
+            35..38 => payments.open_account(net, source)?,
+            38..42 => payments.change_books(net, source),
+            42..85 => net.make_block(source)?,
+            85..110 => net.vote(source, false),
+            110..140 => relayer::deliver_some(net, lane),
+            140..148 => relayer::acknowledge(net, lane),
+            148..154 => relayer::confirm(net, lane),
+            154..160 => relayer::replay(net, source),
+            160..167 => {
                 // In a database, these wait in the backup.
                 (0..net.rng.within(0..3)).try_for_each(|_| payments.pay(net, lane))?;
-                net.back_up(source);
+                copies::back_up(net, source);
             }
-            153..156 => net.restart(source)?,
-            156..160 => payments.block_or_unblock(net, source),
+            167..169 => copies::prune_journal(net, source),
+            169..173 => copies::crash(net, source)?,
+            173 => net.validators.lose_logs(&net.rng),
             _ if !net.rng.percent(diligence) => {}
-            160..168 => governors::recover_from_loss(net, source)?,
-            168..178 => governors::reconcile(net, lane)?,
-            178..188 => governors::adopt(net, lane)?,
-            188..192 => payments.resolve_doubts(net, source),
-            192..195 => governors::resolve_claims(net, lane, false)?,
-            195..198 => governors::set_cap(net, lane, net.rng.one_of([0, 500, CAP]))?,
-            198 if governors::defer(net, lane)? => payments.on_deferral(destination),
-            199 => governors::recover(net, source)?,
-            _ => {}
+            174..190 => owner::start(net, source, false)?,
+            190..204 => owner::replay(net, source, net.rng.one_of([1, 3, 20, u64::MAX]))?,
+            204..207 => owner::vouch(net, source),
+            207..212 => owner::open_gate(net, source),
+            212..216 => governors::pay_claims(net, lane)?,
+            _ => governors::set_cap(net, lane, net.rng.one_of([0, 500, CAP]))?,
         }
+        payments.check_outcomes(net, source)?;
     }
     Ok(())
 }
 
 /// Lets everybody finish, and then checks every payment.
 fn settle(net: &mut Network, payments: &mut Payments) -> Result<()> {
+    LEDGERS.into_iter().try_for_each(|it| owner::bring_back(net, it))?;
+    if net.has_forked {
+        return Ok(());
+    }
     for _ in 0..SETTLING_ROUNDS {
         for ledger in LEDGERS {
-            governors::recover_from_loss(net, ledger)?;
-            net[ledger].with_database(|it| it.blocked.clear());
-            payments.resolve_doubts(net, ledger);
+            net[ledger].with_database(database::Tables::mend_books);
             net.make_block(ledger)?;
+            net.vote(ledger, true);
+            payments.check_outcomes(net, ledger)?;
         }
         for lane in net.rng.shuffled(lanes()) {
-            governors::reconcile(net, lane)?;
-            governors::adopt(net, lane)?;
             governors::set_cap(net, lane, CAP)?;
-            governors::resolve_claims(net, lane, true)?;
+            governors::pay_claims(net, lane)?;
             relayer::deliver_all(net, lane);
             relayer::acknowledge(net, lane);
         }
         if LEDGERS.iter().all(|it| unfinished(net, *it).is_none()) {
-            return payments.check(net);
+            return payments.check_balances(net);
         }
     }
     bail!("the ledgers never come to rest: {:?}", LEDGERS.map(|it| unfinished(net, it)))
@@ -112,19 +125,16 @@ fn settle(net: &mut Network, payments: &mut Payments) -> Result<()> {
 
 /// Something that ledger `id` still waits for.
 fn unfinished(net: &Network, id: LedgerId) -> Option<String> {
-    let (ledger, relay) = (&net[id], net[id].host().relay_state());
+    let ledger = &net[id];
     let on_lane = |lane @ Lane { source, .. }: Lane| {
         let (sent, applied) = (net[source].host().header(), ledger.host().header());
         let awaited = match () {
-            () if relay.loss(source).is_some() => "a reconciliation",
-            () if applied.adopted[source.index()] != sent.era => "an adoption",
             () if applied.applied[source.index()] != sent.lane_head(id) => "messages",
             () if !ledger.claims(source).is_empty() => "a claim's resolution",
             () => return None,
         };
         Some(format!("lane {lane} waits for {awaited}"))
     };
-    let is_busy = ledger.is_busy() || relay.scheduled_recovery().is_some();
     let inbound = lanes().filter(|it| it.destination == id).find_map(on_lane);
-    inbound.or_else(|| is_busy.then(|| format!("ledger {id} has work left")))
+    inbound.or_else(|| ledger.is_busy().then(|| format!("ledger {id} has work left")))
 }

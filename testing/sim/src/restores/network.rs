@@ -6,7 +6,9 @@ use anyhow::Result;
 use tidewater_protocol::testing::{Testnet, edit_register};
 use tidewater_protocol::{Lane, LedgerId, LedgerKind};
 
+use super::copies;
 use super::ledger::Ledger;
+use super::validators::Validators;
 use crate::Counters;
 use crate::rng::SimRng;
 use crate::world::rules;
@@ -24,8 +26,9 @@ pub struct Network {
     pub rng: SimRng,
     pub keys: Testnet,
     pub now_ms: u64,
-    /// Whether a ledger may have pruned the blocks that another's governors read.
-    pub prunes: bool,
+    pub validators: Validators,
+    /// Whether a fault beyond the model has made a ledger go on without a block. That ends the run.
+    pub has_forked: bool,
     pub counters: Counters,
     /// The share, in percent, of the actions and losses that are kept to the first two ledgers.
     focus: u64,
@@ -35,7 +38,6 @@ pub struct Network {
 impl Network {
     pub fn new(rng: SimRng) -> Result<Self> {
         let mut keys = Testnet::under(rules().at_genesis(), 4, LEDGERS.len() as u16);
-        keys.genesis.recovery_delay_ms = 300;
         edit_register(&mut keys.genesis, |entries| {
             for entry in entries.ledgers.iter_mut().filter(|_| rng.percent(50)) {
                 entry.kind = LedgerKind::Connector;
@@ -43,14 +45,15 @@ impl Network {
             }
         });
         let ledgers = LEDGERS.iter().map(|it| Ledger::new(&keys, *it)).collect::<Result<_>>()?;
-        let (prunes, counters, focus) = (rng.percent(30), Counters::default(), rng.one_of([0, 70]));
-        let mut net = Self { rng, keys, now_ms: 1000, prunes, counters, focus, ledgers };
+        let ((validators, has_forked, counters), focus) = (Default::default(), rng.one_of([0, 70]));
+        let mut net = Self { rng, keys, now_ms: 1000, validators, has_forked, counters, focus, ledgers };
         for id in LEDGERS {
             // An agent stores a snapshot after 512 steps, which must sometimes fall within a restore.
             let is_old = net[id].is_database() && net.rng.percent(15);
             let blocks = if is_old { net.rng.within(430..510) } else { 1 };
             (0..blocks).try_for_each(|_| net.make_block(id))?;
-            net.back_up(id);
+            net.vote(id, true);
+            copies::back_up(&mut net, id);
         }
         Ok(net)
     }
@@ -68,46 +71,35 @@ impl Network {
         self.rng.any(lanes).expect("there are lanes")
     }
 
-    /// Whether both ends of `lane` answer.
-    pub fn are_up(&self, lane: Lane) -> bool {
-        self[lane.source].is_up() && self[lane.destination].is_up()
+    /// Has ledger `id` make and sign a block, unless it is down.
+    pub fn make_block(&mut self, id: LedgerId) -> Result<()> {
+        if self[id].is_up {
+            self.commit(id)?;
+            self[id].sign()?;
+        }
+        Ok(())
     }
 
-    /// Has ledger `id` make a block, unless it is down.
-    pub fn make_block(&mut self, id: LedgerId) -> Result<()> {
+    /// Has ledger `id` commit a block.
+    pub fn commit(&mut self, id: LedgerId) -> Result<()> {
         self.now_ms += self.rng.within(1..40);
-        if self[id].is_up() {
-            self.ledgers[id.index()].make_block(&self.rng, self.now_ms)?;
+        self.ledgers[id.index()].commit(&self.rng, self.now_ms)?;
+        self.count_reports(id);
+        Ok(())
+    }
+
+    /// Shows the newest checkpoint of ledger `id` to `all` validators, or to some while it runs.
+    pub fn vote(&mut self, id: LedgerId, all: bool) {
+        let ledger = &self.ledgers[id.index()];
+        if all || ledger.is_up {
+            self.validators.vote(&self.rng, id, &ledger.history, all);
         }
+    }
+
+    /// Adds a database's counters to the run's.
+    pub fn count_reports(&mut self, id: LedgerId) {
         let reported = self[id].with_database(|it| std::mem::take(&mut it.counters));
         self.counters.merge(reported.unwrap_or_default());
-        Ok(())
-    }
-
-    pub fn restart(&mut self, id: LedgerId) -> Result<()> {
-        self.note("restarts", id);
-        self[id].restart()?;
-        // An agent's first step has no submission but a recovery.
-        self.make_block(id)
-    }
-
-    pub fn back_up(&mut self, id: LedgerId) {
-        self.note("backups", (id, self[id].host().header().position()));
-        self[id].back_up();
-    }
-
-    pub fn restore(&mut self, id: LedgerId) -> Result<()> {
-        let confirmed =
-            LEDGERS.iter().map(|it| self[*it].host().relay_state().confirmed_from(id)).sum();
-        self.counters.add("messages that were confirmed before a restore", confirmed);
-        self.ledgers[id.index()].restore(&self.rng)?;
-        let event = if self[id].is_database() {
-            "restores of a database"
-        } else {
-            "restores of a reference ledger"
-        };
-        self.note(event, (id, self[id].host().header().position()));
-        Ok(())
     }
 }
 

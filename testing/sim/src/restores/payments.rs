@@ -1,195 +1,170 @@
 //! The users of a restore scenario, and the promises that they can check.
 //!
-//! Account `n` of one ledger pays only account `n` of one other, always the same amount. So two balances
+//! Account `n` of one ledger pays only one account of one other, always the same amount. So balances
 //! show how often it was debited and credited, whatever the relay's own records say.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use tidewater_connector::api::Outgoing;
 use tidewater_ledger_state::{
-    AccountAddress, AccountId, Action, AssetId, Payload, SendRequest, Transaction,
+    AccountAddress, AccountId, Action, AssetId, Payload, SendRequest, Transaction, netting,
 };
-use tidewater_protocol::{Lane, LedgerId};
+use tidewater_protocol::{Encode, Lane, LedgerId};
 
-use super::ledger::{Books, Ledger};
-use super::network::{LEDGERS, Network, lanes};
+use super::ledger::Books;
+use super::network::{Network, lanes};
 use crate::world::payer;
 
 pub const ACCOUNTS: usize = 256;
 pub const OPENING_BALANCE: u128 = 1000;
 /// A cap that no run reaches.
 pub const CAP: u128 = 1_000_000_000;
+/// The last account of genesis only calls and opens accounts.
+const CALLER: AccountId = AccountId(ACCOUNTS as u64 - 1);
+/// A reference ledger's contract comes after the accounts of genesis, and new accounts after that.
+const CONTRACT: AccountId = AccountId(ACCOUNTS as u64);
 
-/// The account that a sender meant by `address`. Some add [`ACCOUNTS`] to it by mistake, and so name nobody.
-pub fn meant_account(address: &AccountAddress) -> AccountId {
-    AccountId(
-        AccountId::from_address(address).expect("every address here is a number").0
-            % ACCOUNTS as u64,
-    )
+/// The account of genesis that belongs to the same user as `address`.
+pub fn first_account(address: &AccountAddress) -> AccountId {
+    let account = AccountId::from_address(address).expect("every address here is a number");
+    AccountId(account.0 % ACCOUNTS as u64)
 }
 
-#[derive(Debug)]
+/// The account that a user may open later.
+fn second_account(first: AccountId) -> AccountId {
+    AccountId(first.0 + ACCOUNTS as u64)
+}
+
+#[derive(Clone, Copy, Debug)]
 struct Payer {
     lane: Lane,
     amount: u64,
     payee: AccountId,
     expires_ms: Option<u64>,
-    /// How many equal payments it has asked for.
-    attempts: usize,
-    /// The outcomes that lost histories have shown it: whether each was a delivery.
-    lost_answers: BTreeSet<bool>,
-    /// Whether one end of its lane was restored before the other's runbook was done. Then no ledger may
-    /// know what it was told.
-    may_be_forgotten: bool,
+    /// How many keys or nonces it has used. Each may pay once.
+    keys: u64,
 }
 
 #[derive(Default)]
 pub struct Payments {
     /// By account.
     payers: Vec<Payer>,
-    /// The ledgers that were restored since the last check.
-    restored: BTreeSet<LedgerId>,
-    /// The ledgers whose governors have accepted that an account may spend its balance twice.
-    deferred: BTreeSet<LedgerId>,
+    /// By sender and key, whether a database has shown a payment as delivered or as failed.
+    shown: BTreeMap<(AccountId, Bytes), bool>,
+}
+
+/// Has a reference ledger's account sign `action`.
+fn submit(net: &mut Network, ledger: LedgerId, from: AccountId, nonce: u64, action: Action) -> Result<()> {
+    let signed = Transaction::sign(net.keys.genesis.network, ledger, from, nonce, action, &payer())?;
+    net[ledger].overheard.push(signed.clone().into());
+    net[ledger].offer(signed);
+    Ok(())
+}
+
+fn act_as_caller(net: &mut Network, ledger: LedgerId, action: Action) -> Result<()> {
+    let Books::Reference(state) = &net[ledger].books else { return Ok(()) };
+    let nonce = state.account(CALLER).map_or(0, |it| it.next_nonce);
+    submit(net, ledger, CALLER, nonce, action)
 }
 
 impl Payments {
-    /// Makes a new payment on `lane`, or one that equals a recent payment.
+    /// Makes a new payment on `lane`, or an equal one, or repeats a recent one under its key.
     pub fn pay(&mut self, net: &mut Network, lane: Lane) -> Result<()> {
         let (rng, count) = (&net.rng, self.payers.len() as u64);
-        let repeats = count == ACCOUNTS as u64 || (count > 0 && rng.percent(25));
-        let from = AccountId(if repeats {
-            rng.within(count.saturating_sub(24)..count) / 3 * 3
-        } else {
-            count
-        });
-        self.payers.extend((!repeats).then(|| Payer {
+        let is_known = count == CALLER.0 || (count > 0 && rng.percent(40));
+        let from = AccountId(if is_known { rng.within(count.saturating_sub(24)..count) } else { count });
+        self.payers.extend((!is_known).then(|| Payer {
             lane,
             amount: rng.within(100..600),
-            payee: if rng.percent(15) { AccountId(from.0 + ACCOUNTS as u64) } else { from },
+            payee: if rng.percent(25) { second_account(from) } else { from },
             expires_ms: rng.percent(25).then(|| net.now_ms + rng.within(50..1000)),
-            attempts: 0,
-            lost_answers: BTreeSet::new(),
-            may_be_forgotten: false,
+            keys: 0,
         }));
-        self.payers[from.index()].attempts += 1;
-        let Payer { lane, amount, payee, expires_ms, .. } = self.payers[from.index()];
-        net.note("payments", (from, lane, amount));
-        let genesis = &net.keys.genesis;
-        match &net[lane.source].books {
-            Books::Database(_, database) => {
-                let send = Outgoing {
-                    destination: genesis.register.ledger_name(lane.destination),
-                    sender: from.to_string().into(),
-                    recipient: payee.to_string().into(),
-                    asset: genesis.register.asset_name(AssetId(0)),
-                    amount: amount.to_string(),
-                    expires_ms: expires_ms.unwrap_or(0),
-                    ..Outgoing::default()
-                };
-                database.0.lock().pay(send, net.now_ms);
-            }
-            Books::Reference(state) => {
-                let payload = Payload::Transfer {
-                    asset: AssetId(0),
-                    amount: amount.into(),
-                    reference: Bytes::new(),
-                };
-                let request = SendRequest {
-                    destination: lane.destination,
-                    to: payee.into(),
-                    expires_ms,
-                    payload,
-                };
-                let (nonce, action) = (
-                    state.account(from).map_or(0, |it| it.next_nonce),
-                    Action::Send(vec![request]),
-                );
-                let signed =
-                    Transaction::sign(genesis.network, lane.source, from, nonce, action, &payer())?;
-                net[lane.source].overheard.push(signed.clone().into());
-                net[lane.source].offer(signed);
-            }
+        let user = &mut self.payers[from.index()];
+        user.keys += u64::from(!is_known || rng.percent(40));
+        let (key, Payer { lane, amount, payee, expires_ms, .. }) = (rng.within(0..user.keys), *user);
+        net.note("payments", (from, key, lane, amount));
+        let register = &net.keys.genesis.register;
+        let send = Outgoing {
+            destination: register.ledger_name(lane.destination),
+            sender: from.to_string().into(),
+            recipient: payee.to_string().into(),
+            asset: register.asset_name(AssetId(0)),
+            amount: amount.to_string(),
+            expires_ms: expires_ms.unwrap_or(0),
+            key: key.to_bytes(),
+            ..Outgoing::default()
+        };
+        if net[lane.source].with_database(|it| it.pay(send)).is_some() {
+            return Ok(());
         }
+        let payload = Payload::Transfer { asset: AssetId(0), amount: amount.into(), reference: Bytes::new() };
+        let request = SendRequest { destination: lane.destination, to: payee.into(), expires_ms, payload };
+        submit(net, lane.source, from, key, Action::Send(vec![request]))
+    }
+
+    /// Calls the contract of the lane's destination, whose storage a replay must bring back.
+    pub fn call(&self, net: &mut Network, Lane { source, destination }: Lane) -> Result<()> {
+        if net[source].is_database() || net[destination].is_database() {
+            return Ok(());
+        }
+        let input = netting::declare(net.rng.within(1..100), b"");
+        let payload = Payload::Call { fuel: netting::FUEL, input };
+        let expires_ms = net.rng.percent(25).then(|| net.now_ms + net.rng.within(50..1000));
+        let request = SendRequest { destination, to: CONTRACT.into(), expires_ms, payload };
+        net.note("calls", (source, destination));
+        act_as_caller(net, source, Action::Send(vec![request]))
+    }
+
+    /// Opens accounts that a backup lacks, and that some users pay.
+    pub fn open_account(&self, net: &mut Network, ledger: LedgerId) -> Result<()> {
+        let newest = self.payers.len() as u64;
+        for first in (newest.saturating_sub(4)..newest + 8).map(AccountId) {
+            net[ledger].with_database(|it| it.deposit(second_account(first), 0));
+        }
+        net.note("new accounts", ledger);
+        act_as_caller(net, ledger, Action::Open { key: payer().verifying_key() })
+    }
+
+    /// Has a database's owner block other accounts, and make deposits that a backup lacks.
+    pub fn change_books(&self, net: &Network, ledger: LedgerId) {
+        let recent = (0..(self.payers.len() as u64 + 8).min(CALLER.0)).rev().take(24).map(AccountId);
+        net[ledger].with_database(|tables| {
+            tables.blocked = recent.clone().filter(|_| net.rng.percent(25)).collect();
+            recent.filter(|_| net.rng.percent(50)).for_each(|it| tables.deposit(it, 1000));
+        });
+    }
+
+    /// Checks that a database which runs still shows every outcome that it has shown.
+    pub fn check_outcomes(&mut self, net: &Network, ledger: LedgerId) -> Result<()> {
+        let Some(outcomes) = net[ledger].with_database(|it| it.outcomes()) else { return Ok(()) };
+        if !net[ledger].is_up {
+            return Ok(());
+        }
+        let outcomes = BTreeMap::from_iter(outcomes);
+        for (payment, shown) in &self.shown {
+            let is_own = self.payers[payment.0.index()].lane.source == ledger;
+            let found = outcomes.get(payment);
+            ensure!(!is_own || found == Some(shown), "the outcome of {payment:?} was {shown}, and is {found:?}");
+        }
+        self.shown.extend(outcomes);
         Ok(())
     }
 
-    /// Has a database refuse credits to some recent accounts, or accept them again.
-    pub fn block_or_unblock(&self, net: &Network, ledger: LedgerId) {
-        let recent = (0..self.payers.len() as u64 + 8).rev().take(24).map(AccountId);
-        net[ledger]
-            .with_database(|it| it.blocked = recent.filter(|_| net.rng.percent(25)).collect());
-    }
-
-    /// Whether `sender` was ever told that a payment had failed.
-    fn has_failed(&self, sender: AccountId, answers: &[(AccountId, bool)]) -> bool {
-        self.payers[sender.index()].lost_answers.contains(&false)
-            || answers.contains(&(sender, false))
-    }
-
-    /// Has a database's owner resolve what is listed, once its agent has compared every waiting send. The owner
-    /// lets no send leave whose application was told that it had failed.
-    pub fn resolve_doubts(&self, net: &Network, id: LedgerId) {
-        let ledger = &net[id];
-        let is_reconciled =
-            LEDGERS.iter().all(|it| ledger.host().relay_state().loss(*it).is_none());
-        if ledger.is_up() && is_reconciled && !ledger.has_reports() {
-            ledger.with_database(|tables| {
-                let answers = tables.answers();
-                tables.resolve(|it| !self.has_failed(it, &answers) && net.rng.percent(70));
-            });
-        }
-    }
-
-    /// Remembers what `ledger` has told its users, before it goes back to a backup.
-    pub fn on_loss(&mut self, ledger: &Ledger) {
-        for (sender, is_delivered) in ledger.answers() {
-            self.payers[sender.index()].lost_answers.insert(is_delivered);
-        }
-        self.restored.insert(ledger.id());
-        for Payer { lane, may_be_forgotten, .. } in &mut self.payers {
-            *may_be_forgotten |= self.restored.is_superset(&[lane.source, lane.destination].into());
-        }
-    }
-
-    pub fn on_deferral(&mut self, ledger: LedgerId) {
-        self.deferred.insert(ledger);
-    }
-
-    pub fn has_unchecked_loss(&self) -> bool {
-        !self.restored.is_empty()
-    }
-
     /// Checks every payment, in a network that is at rest.
-    pub fn check(&mut self, net: &Network) -> Result<()> {
-        self.restored.clear();
-        let answers = LEDGERS.map(|it| net[it].answers()).concat();
+    pub fn check_balances(&self, net: &Network) -> Result<()> {
         for (account, payer) in (0..).map(AccountId).zip(&self.payers) {
-            let gain = |ledger: LedgerId| net[ledger].balance(account) - OPENING_BALANCE as i128;
+            let gain = |it: LedgerId| net[it].gain(account) + net[it].gain(second_account(account));
             let (debited, credited) = (-gain(payer.lane.source), gain(payer.lane.destination));
+            ensure!(debited == credited, "account {account} has paid {debited}, and its payee got {credited}: {payer:?}");
+            let paid = u64::try_from(credited / i128::from(payer.amount))?;
+            let shown = |it| self.shown.iter().filter(|shown| (shown.0.0, *shown.1) == (account, it)).count() as u64;
+            let (delivered, failed) = (shown(true), shown(false));
             ensure!(
-                debited == credited,
-                "account {account} has paid {debited}, and its payee got {credited}: {payer:?}"
-            );
-            let paid = usize::try_from(credited / i128::from(payer.amount))?;
-            let [delivered, failed] = [true, false]
-                .map(|it| answers.iter().filter(|answer| **answer == (account, it)).count());
-            ensure!(
-                delivered <= paid && paid + failed <= payer.attempts,
+                delivered <= paid && paid + failed <= payer.keys,
                 "account {account} has made {paid} payments, and is shown {delivered} as delivered and {failed} as failed: {payer:?}"
-            );
-            // Of several equal payments, nobody can tell which one a lost answer was about.
-            let holds =
-                |is_delivered: &bool| if *is_delivered { paid > 0 } else { paid < payer.attempts };
-            ensure!(
-                payer.may_be_forgotten || payer.lost_answers.iter().all(holds),
-                "account {account} has made {paid} payments, and was told otherwise before a restore: {payer:?}"
-            );
-            ensure!(
-                debited <= OPENING_BALANCE as i128 || self.deferred.contains(&payer.lane.source),
-                "account {account} has spent its balance twice: {payer:?}"
             );
         }
         for lane in lanes() {

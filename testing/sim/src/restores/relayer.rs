@@ -4,31 +4,24 @@ use tidewater_protocol::{
     Confirmation, ConsistencyProof, Delivery, Lane, LedgerId, Narrow, Submission,
 };
 
-use super::history::{Block, History};
+use super::history::History;
 use super::network::Network;
-
-/// At most `most` of the messages under `block` that the lane's destination has not applied.
-fn delivery(
-    net: &Network,
-    lane: Lane,
-    (history, block): (&History, &Block),
-    most: u64,
-) -> Option<Submission> {
-    let cursor = net[lane.destination].host().header().cursor(lane.source);
-    let size = block.header.lane_head(lane.destination).size;
-    let range = Some(cursor..size.min(cursor.saturating_add(most))).filter(|it| !it.is_empty())?;
-    let batch = history.lanes.batch(lane.destination, range, size);
-    Some(Submission::Delivery(Delivery { certificate: history.certify(block), batch }))
-}
 
 fn offer(net: &mut Network, ledger: LedgerId, submission: Option<Submission>) {
     submission.into_iter().for_each(|it| net[ledger].offer(it));
 }
 
+/// Offers at most `most` messages that the destination has not applied, under a certificate of this `age`.
 fn deliver(net: &mut Network, lane: Lane, age: usize, most: u64) {
     let history = &net[lane.source].history;
-    let block = history.checkpoints().nth(age);
-    offer(net, lane.destination, block.and_then(|it| delivery(net, lane, (history, it), most)));
+    let cursor = net[lane.destination].host().header().cursor(lane.source);
+    let delivery = history.certificates().nth(age).and_then(|certificate| {
+        let size = certificate.checkpoint.lane(lane.destination)?.size;
+        let range = Some(cursor..size.min(cursor.saturating_add(most))).filter(|it| !it.is_empty())?;
+        let batch = history.lanes.batch(lane.destination, range, size);
+        Some(Submission::Delivery(Delivery { certificate: certificate.clone(), batch }))
+    });
+    offer(net, lane.destination, delivery);
 }
 
 pub fn deliver_all(net: &mut Network, lane: Lane) {
@@ -39,19 +32,7 @@ pub fn deliver_some(net: &mut Network, lane: Lane) {
     deliver(net, lane, net.rng.one_of([0, 0, 0, 1, 3]), net.rng.one_of([1, 3, u64::MAX, u64::MAX]));
 }
 
-/// Offers messages of a history that the lane's source has lost.
-pub fn deliver_lost(net: &mut Network, lane: Lane) {
-    let Some(history) = net.rng.any(&net[lane.source].lost) else { return };
-    let block = history.checkpoints().next();
-    let found =
-        block.and_then(|it| delivery(net, lane, (history, it), net.rng.one_of([1, u64::MAX])));
-    if found.as_ref().is_some_and(|it| net[lane.destination].check(it) == Ok(true)) {
-        net.note("valid deliveries from a lost history", lane);
-    }
-    offer(net, lane.destination, found);
-}
-
-/// Offers a transaction or an order again, which a lost history may have executed.
+/// Offers a transaction or an order again, which may have been executed.
 pub fn replay(net: &mut Network, ledger: LedgerId) {
     if let Some(item) = net.rng.any(&net[ledger].overheard).cloned() {
         net[ledger].offer(item);
@@ -61,10 +42,8 @@ pub fn replay(net: &mut Network, ledger: LedgerId) {
 /// Shows the lane's source the newest certificate of its destination, if that is news.
 pub fn acknowledge(net: &mut Network, lane: Lane) {
     let history = &net[lane.destination].history;
-    let newest = history
-        .checkpoints()
-        .next()
-        .map(|it| Submission::Acknowledgement(history.certify(it).narrowed(lane.source)));
+    let newest =
+        history.certificates().next().map(|it| Submission::Acknowledgement(it.narrowed(lane.source)));
     offer(net, lane.source, newest.filter(|it| net[lane.source].check(it) == Ok(true)));
 }
 

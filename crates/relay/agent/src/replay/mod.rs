@@ -8,7 +8,7 @@
 //! a balance could then be spent on both servers.
 
 mod cursor;
-mod rules;
+pub(crate) mod rules;
 
 use std::collections::HashSet;
 use std::path::PathBuf;
