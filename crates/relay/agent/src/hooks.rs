@@ -149,7 +149,10 @@ impl Stepper {
         };
         let config = default_config(state);
         let request = rules::repeat(state, entry, records, &config, &mut UncachedVerifier).await?;
-        records.connector.replay(CommitRequest { lease: *lease, cancels_conflicts, ..request }).await?;
+        records
+            .connector
+            .replay(CommitRequest { lease: *lease, cancels_conflicts, ..request })
+            .await?;
         Ok(true)
     }
 

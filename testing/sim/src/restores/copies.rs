@@ -44,7 +44,8 @@ impl Copies {
         let known = self.disk.journal.last_key_value().map_or(chain.len() as u64 - 1, |it| *it.0);
         for block in chain.iter().skip(known as usize) {
             self.disk.journal.insert(block.header.height.0, block.clone());
-            self.standby.extend((!self.is_standby_away).then(|| (block.header.height.0, block.clone())));
+            self.standby
+                .extend((!self.is_standby_away).then(|| (block.header.height.0, block.clone())));
         }
         let (journal, last_signed) = (std::mem::take(&mut self.disk.journal), Some(newest.clone()));
         self.disk = Disk { journal, last_signed, mark: newest.header.height, ..Disk::default() };
@@ -53,7 +54,11 @@ impl Copies {
 
     /// Each journal's copy of a block.
     pub fn of_block(&self, height: u64) -> Vec<Arc<Block>> {
-        [&self.disk.journal, &self.standby].iter().filter_map(|it| it.get(&height)).cloned().collect()
+        [&self.disk.journal, &self.standby]
+            .iter()
+            .filter_map(|it| it.get(&height))
+            .cloned()
+            .collect()
     }
 }
 
@@ -132,7 +137,11 @@ pub fn lose(net: &mut Network, id: LedgerId) -> Result<()> {
     // A snapshot of a server's memory keeps its gate open.
     let is_resumed = net.rng.percent(20);
     net[id].with_database(|it| it.is_checked &= is_resumed);
-    let kind = if net[id].is_database() { "restores of a database" } else { "restores of a reference ledger" };
+    let kind = if net[id].is_database() {
+        "restores of a database"
+    } else {
+        "restores of a reference ledger"
+    };
     net.note(kind, id);
     Ok(())
 }

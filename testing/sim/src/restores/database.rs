@@ -82,15 +82,21 @@ impl Tables {
             && !self.unposted.iter().any(|it| it.0 == sender && it.1 < 0)
             && self.post(sender, -amount(&send.amount)).is_ok()
         {
-            self.sends.insert(self.next_id, (Outgoing { id: self.next_id, ..send }, Status::Waiting));
+            self.sends
+                .insert(self.next_id, (Outgoing { id: self.next_id, ..send }, Status::Waiting));
             self.next_id += 1;
         }
     }
 
     /// The sender and key of each send that has an outcome, and whether it was delivered.
     pub fn outcomes(&self) -> Vec<((AccountId, Bytes), bool)> {
-        let ended = self.sends.values().filter(|it| matches!(it.1, Status::Delivered | Status::Failed));
-        ended.map(|(it, status)| ((account(&it.sender), it.key.clone()), *status == Status::Delivered)).collect()
+        let ended =
+            self.sends.values().filter(|it| matches!(it.1, Status::Delivered | Status::Failed));
+        ended
+            .map(|(it, status)| {
+                ((account(&it.sender), it.key.clone()), *status == Status::Delivered)
+            })
+            .collect()
     }
 
     pub fn has_work(&self) -> bool {
@@ -171,9 +177,11 @@ impl Tables {
 
     /// The part of a step that decides nothing.
     fn store_reports(&mut self, request: &CommitRequest) {
-        self.records.extend(request.records.iter().map(|it| ((it.log, it.position), it.data.clone())));
+        self.records
+            .extend(request.records.iter().map(|it| ((it.log, it.position), it.data.clone())));
         for prefix in &request.deletions {
-            self.records.retain(|&(log, position), _| log != prefix.log || position >= prefix.before);
+            self.records
+                .retain(|&(log, position), _| log != prefix.log || position >= prefix.before);
         }
         for it in &request.numbered {
             self.end_taken(it.send, Status::Numbered(it.sequence));
@@ -198,7 +206,8 @@ impl Tables {
         };
         let refusals = Vec::from_iter((0..).zip(&request.effects).filter_map(refuse));
         let sends = request.takes.iter().flat_map(|it| self.take(it)).collect();
-        (self.is_checked, self.last_step) = (true, StepResult { step: request.step, refusals, sends });
+        (self.is_checked, self.last_step) =
+            (true, StepResult { step: request.step, refusals, sends });
         self.last_step.clone()
     }
 

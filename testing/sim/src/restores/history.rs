@@ -57,13 +57,16 @@ impl History {
     pub fn extend_to(&mut self, chain: &[Arc<Block>]) -> Result<()> {
         let (ledger, signed) = (self.lanes.header.ledger, self.blocks.len());
         // Each header has its parent's digest.
-        let is_extended = self.blocks.last().is_none_or(|last| {
-            chain.get(signed - 1).is_some_and(|it| it.header == last.header)
-        });
+        let is_extended = self
+            .blocks
+            .last()
+            .is_none_or(|last| chain.get(signed - 1).is_some_and(|it| it.header == last.header));
         ensure!(is_extended, "ledger {ledger} signs a second chain");
         for block in &chain[signed..] {
             for batch in block.sent.iter().filter(|it| it.lane().destination != ledger) {
-                batch.iter().for_each(|(_, body)| _ = self.lanes.send(batch.lane().destination, body));
+                batch
+                    .iter()
+                    .for_each(|(_, body)| _ = self.lanes.send(batch.lane().destination, body));
             }
             self.blocks.push(block.clone());
         }

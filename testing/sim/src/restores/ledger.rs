@@ -211,7 +211,13 @@ impl Ledger {
             }
         };
         let (header, books) = (self.host().header().clone(), self.digest_books());
-        self.chain.push(Arc::new(Block { header, input, sent, books, certificate: OnceLock::new() }));
+        self.chain.push(Arc::new(Block {
+            header,
+            input,
+            sent,
+            books,
+            certificate: OnceLock::new(),
+        }));
         Ok(())
     }
 
@@ -267,7 +273,8 @@ impl Ledger {
 
     /// Drops all that is in memory, and opens `store`. The ledger must then pass its check.
     pub fn open(&mut self, Store { stored, chain }: Store) -> Result<()> {
-        (self.books, self.chain, self.pool, self.is_up) = (stored.open()?, chain, Vec::new(), false);
+        (self.books, self.chain, self.pool, self.is_up) =
+            (stored.open()?, chain, Vec::new(), false);
         let is_same = self.chain.last().is_none_or(|it| it.header == *self.host().header());
         ensure!(is_same, "ledger {} has another header after a restart", self.id());
         Ok(())

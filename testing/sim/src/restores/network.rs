@@ -46,7 +46,8 @@ impl Network {
         });
         let ledgers = LEDGERS.iter().map(|it| Ledger::new(&keys, *it)).collect::<Result<_>>()?;
         let ((validators, has_forked, counters), focus) = (Default::default(), rng.one_of([0, 70]));
-        let mut net = Self { rng, keys, now_ms: 1000, validators, has_forked, counters, focus, ledgers };
+        let mut net =
+            Self { rng, keys, now_ms: 1000, validators, has_forked, counters, focus, ledgers };
         for id in LEDGERS {
             // An agent stores a snapshot after 512 steps, which must sometimes fall within a restore.
             let is_old = net[id].is_database() && net.rng.percent(15);

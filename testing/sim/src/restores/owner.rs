@@ -24,7 +24,9 @@ pub fn replay(net: &mut Network, id: LedgerId, steps: u64) -> Result<()> {
             Ok(false) => break,
             Err(error) => match error.downcast_ref() {
                 Some(AgentError::Connector(ConnectorError::Conflict(_))) => "conflicts in a replay",
-                Some(AgentError::Replay(ReplayError::AnotherHistory { .. })) => "unsigned steps in a backup",
+                Some(AgentError::Replay(ReplayError::AnotherHistory { .. })) => {
+                    "unsigned steps in a backup"
+                }
                 _ => return Err(error),
             },
         };
@@ -49,7 +51,8 @@ pub fn open_gate(net: &mut Network, id: LedgerId) {
 
 /// What the other ledgers say that they have accepted from ledger `id`.
 fn testimony(net: &Network, id: LedgerId, all_answer: bool) -> Testimony {
-    let mut testimony = Testimony { is_overdue: all_answer || net.rng.percent(80), ..Testimony::default() };
+    let mut testimony =
+        Testimony { is_overdue: all_answer || net.rng.percent(80), ..Testimony::default() };
     for other in LEDGERS.into_iter().filter(|it| *it != id) {
         // A ledger answers only if it has all that it has accepted.
         let is_whole = net[other].history.missing_from(&net[other].chain).is_empty();
@@ -101,10 +104,16 @@ pub fn start(net: &mut Network, id: LedgerId, all_answer: bool) -> Result<()> {
             files.has_word || disk.is_rolled_back,
             "ledger {id} goes on without its block {first}, with no word and no rollback"
         );
-        ensure!(seen < first, "ledger {id} goes on without its block {first}, and a validator that answers has seen {seen}");
+        ensure!(
+            seen < first,
+            "ledger {id} goes on without its block {first}, and a validator that answers has seen {seen}"
+        );
         // A word needs validators with their own logs, so it never undoes a certificate.
         let is_certified = vanished.iter().any(|it| it.certificate.get().is_some());
-        ensure!(disk.is_rolled_back || !is_certified, "a word undoes a certified block of ledger {id}");
+        ensure!(
+            disk.is_rolled_back || !is_certified,
+            "a word undoes a certified block of ledger {id}"
+        );
         net.note("forks beyond the fault model", (id, first));
         net.has_forked = true;
         return Ok(());
@@ -130,7 +139,10 @@ pub fn bring_back(net: &mut Network, id: LedgerId) -> Result<()> {
         ensure!(net[id].is_up || net.has_forked, "ledger {id} has lost nothing, and cannot start");
     }
     if let Some((store, disk)) = net[id].copies.newest.take().filter(|_| !net.has_forked) {
-        net.note("ledgers that only a newer copy could start", (id, Height(store.chain.len() as u64)));
+        net.note(
+            "ledgers that only a newer copy could start",
+            (id, Height(store.chain.len() as u64)),
+        );
         net[id].copies.disk = disk;
         net[id].open(store)?;
         start(net, id, true)?;

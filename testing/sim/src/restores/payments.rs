@@ -56,8 +56,15 @@ pub struct Payments {
 }
 
 /// Has a reference ledger's account sign `action`.
-fn submit(net: &mut Network, ledger: LedgerId, from: AccountId, nonce: u64, action: Action) -> Result<()> {
-    let signed = Transaction::sign(net.keys.genesis.network, ledger, from, nonce, action, &payer())?;
+fn submit(
+    net: &mut Network,
+    ledger: LedgerId,
+    from: AccountId,
+    nonce: u64,
+    action: Action,
+) -> Result<()> {
+    let signed =
+        Transaction::sign(net.keys.genesis.network, ledger, from, nonce, action, &payer())?;
     net[ledger].overheard.push(signed.clone().into());
     net[ledger].offer(signed);
     Ok(())
@@ -74,7 +81,8 @@ impl Payments {
     pub fn pay(&mut self, net: &mut Network, lane: Lane) -> Result<()> {
         let (rng, count) = (&net.rng, self.payers.len() as u64);
         let is_known = count == CALLER.0 || (count > 0 && rng.percent(40));
-        let from = AccountId(if is_known { rng.within(count.saturating_sub(24)..count) } else { count });
+        let from =
+            AccountId(if is_known { rng.within(count.saturating_sub(24)..count) } else { count });
         self.payers.extend((!is_known).then(|| Payer {
             lane,
             amount: rng.within(100..600),
@@ -84,7 +92,8 @@ impl Payments {
         }));
         let user = &mut self.payers[from.index()];
         user.keys += u64::from(!is_known || rng.percent(40));
-        let (key, Payer { lane, amount, payee, expires_ms, .. }) = (rng.within(0..user.keys), *user);
+        let (key, Payer { lane, amount, payee, expires_ms, .. }) =
+            (rng.within(0..user.keys), *user);
         net.note("payments", (from, key, lane, amount));
         let register = &net.keys.genesis.register;
         let send = Outgoing {
@@ -100,8 +109,10 @@ impl Payments {
         if net[lane.source].with_database(|it| it.pay(send)).is_some() {
             return Ok(());
         }
-        let payload = Payload::Transfer { asset: AssetId(0), amount: amount.into(), reference: Bytes::new() };
-        let request = SendRequest { destination: lane.destination, to: payee.into(), expires_ms, payload };
+        let payload =
+            Payload::Transfer { asset: AssetId(0), amount: amount.into(), reference: Bytes::new() };
+        let request =
+            SendRequest { destination: lane.destination, to: payee.into(), expires_ms, payload };
         submit(net, lane.source, from, key, Action::Send(vec![request]))
     }
 
@@ -130,7 +141,8 @@ impl Payments {
 
     /// Has a database's owner block other accounts, and make deposits that a backup lacks.
     pub fn change_books(&self, net: &Network, ledger: LedgerId) {
-        let recent = (0..(self.payers.len() as u64 + 8).min(CALLER.0)).rev().take(24).map(AccountId);
+        let recent =
+            (0..(self.payers.len() as u64 + 8).min(CALLER.0)).rev().take(24).map(AccountId);
         net[ledger].with_database(|tables| {
             tables.blocked = recent.clone().filter(|_| net.rng.percent(25)).collect();
             recent.filter(|_| net.rng.percent(50)).for_each(|it| tables.deposit(it, 1000));
@@ -147,7 +159,10 @@ impl Payments {
         for (payment, shown) in &self.shown {
             let is_own = self.payers[payment.0.index()].lane.source == ledger;
             let found = outcomes.get(payment);
-            ensure!(!is_own || found == Some(shown), "the outcome of {payment:?} was {shown}, and is {found:?}");
+            ensure!(
+                !is_own || found == Some(shown),
+                "the outcome of {payment:?} was {shown}, and is {found:?}"
+            );
         }
         self.shown.extend(outcomes);
         Ok(())
@@ -158,9 +173,15 @@ impl Payments {
         for (account, payer) in (0..).map(AccountId).zip(&self.payers) {
             let gain = |it: LedgerId| net[it].gain(account) + net[it].gain(second_account(account));
             let (debited, credited) = (-gain(payer.lane.source), gain(payer.lane.destination));
-            ensure!(debited == credited, "account {account} has paid {debited}, and its payee got {credited}: {payer:?}");
+            ensure!(
+                debited == credited,
+                "account {account} has paid {debited}, and its payee got {credited}: {payer:?}"
+            );
             let paid = u64::try_from(credited / i128::from(payer.amount))?;
-            let shown = |it| self.shown.iter().filter(|shown| (shown.0.0, *shown.1) == (account, it)).count() as u64;
+            let shown = |it| {
+                self.shown.iter().filter(|shown| (shown.0.0, *shown.1) == (account, it)).count()
+                    as u64
+            };
             let (delivered, failed) = (shown(true), shown(false));
             ensure!(
                 delivered <= paid && paid + failed <= payer.keys,

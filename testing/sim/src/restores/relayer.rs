@@ -17,7 +17,8 @@ fn deliver(net: &mut Network, lane: Lane, age: usize, most: u64) {
     let cursor = net[lane.destination].host().header().cursor(lane.source);
     let delivery = history.certificates().nth(age).and_then(|certificate| {
         let size = certificate.checkpoint.lane(lane.destination)?.size;
-        let range = Some(cursor..size.min(cursor.saturating_add(most))).filter(|it| !it.is_empty())?;
+        let range =
+            Some(cursor..size.min(cursor.saturating_add(most))).filter(|it| !it.is_empty())?;
         let batch = history.lanes.batch(lane.destination, range, size);
         Some(Submission::Delivery(Delivery { certificate: certificate.clone(), batch }))
     });
@@ -42,8 +43,10 @@ pub fn replay(net: &mut Network, ledger: LedgerId) {
 /// Shows the lane's source the newest certificate of its destination, if that is news.
 pub fn acknowledge(net: &mut Network, lane: Lane) {
     let history = &net[lane.destination].history;
-    let newest =
-        history.certificates().next().map(|it| Submission::Acknowledgement(it.narrowed(lane.source)));
+    let newest = history
+        .certificates()
+        .next()
+        .map(|it| Submission::Acknowledgement(it.narrowed(lane.source)));
     offer(net, lane.source, newest.filter(|it| net[lane.source].check(it) == Ok(true)));
 }
 
