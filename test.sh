@@ -114,7 +114,7 @@ python_tests() {
 }
 network_tests() { together rust_networks python_tests; }
 
-disk_tests() { slots=$disk_slots rust_tests --filterset "$disk"; }
+rust_disks() { slots=$disk_slots rust_tests --filterset "$disk"; }
 checker() { testing/own-session testing/isolate testing/checker/run "${TIDEWATER_BIN:-$target/debug/tidewater}"; }
 gateway() {
   prefer_memory
@@ -126,6 +126,7 @@ rolling_upgrade() {
     testing/regressions/.venv/bin/python testing/next-release/rolling_upgrade.py "$target/ci/next/debug/tidewater-next"
   rm -rf "$target/ci/next"
 }
+disk_and_outside_tests() { together rust_disks checker gateway rolling_upgrade; }
 
 # Nothing else runs beside these two, and their weights never add up to more cores than there are.
 deadline_tests() {
@@ -144,11 +145,9 @@ if [ $# = 0 ]; then background next_release planted_bugs simulation packages; fi
 stage pure_tests
 if [ $# = 0 ]; then
   stage network_tests
-  background checker gateway
-  stage disk_tests
   await next_release
-  stage rolling_upgrade
-  await checker gateway planted_bugs simulation packages
+  stage disk_and_outside_tests
+  await planted_bugs simulation packages
   stage deadline_tests
   stage drain_tests
 fi
