@@ -8,6 +8,6 @@
 
 **Fix.** It keeps a lost payment that an undecided send may be, and refuses that account's sends meanwhile. The command `resolve` ends a doubt, by the rules of `tidewater_private.resolve`.
 
-**Tests.** `uclient_8_sqlite_debits_a_stated_send_twice.py`, and the example's `test_restore.py`.
+**Tests.** `test_a_recorded_send_that_waits_in_the_backup_is_debited_once`, in the example's `test_restore.py`. Statements are gone, and so is the script that used one.
 
 **Cost.** One more statement in each step and each send, on a table that is empty except after a restore.

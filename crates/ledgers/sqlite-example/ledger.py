@@ -34,9 +34,6 @@ CREATE TABLE IF NOT EXISTS sends (
 CREATE INDEX IF NOT EXISTS sends_by_state ON sends (state, destination, sequence);
 CREATE TABLE IF NOT EXISTS records (log INTEGER, position INTEGER, data BLOB, PRIMARY KEY (log, position));
 CREATE TABLE IF NOT EXISTS agent (id INTEGER PRIMARY KEY, lease INTEGER, last_result BLOB);
-CREATE TABLE IF NOT EXISTS restoring (id INTEGER PRIMARY KEY);
-CREATE TABLE IF NOT EXISTS lost (
-    destination TEXT, sequence INTEGER, sender BLOB, asset TEXT, amount TEXT, may_be_in_doubt INTEGER);
 CREATE TABLE IF NOT EXISTS keys (sender BLOB, key BLOB, send INTEGER UNIQUE, PRIMARY KEY (sender, key));
 CREATE TABLE IF NOT EXISTS gate (id INTEGER PRIMARY KEY, run TEXT, checked_run TEXT, replayed_from INTEGER);
 CREATE TABLE IF NOT EXISTS unposted (effect BLOB);
@@ -48,10 +45,6 @@ INSERT OR IGNORE INTO gate VALUES (1, '', '', 0);
 OUTGOING = ["id", "key", "destination", "sender", "recipient", "asset", "amount", "data"]
 SELECT_SENDS = """SELECT id, coalesce(key, x''), destination, sends.sender, recipient, asset, amount, data
     FROM sends LEFT JOIN keys ON send = id"""
-
-# Joins a lost payment to each send that it may be. Such a send has its debit already.
-MAY_BE_THE_SAME = """lost.may_be_in_doubt AND (lost.destination, lost.sender, lost.asset, ltrim(lost.amount, '0'))
-    = (sends.destination, sends.sender, sends.asset, ltrim(sends.amount, '0'))"""
 
 
 def connect():
@@ -113,10 +106,6 @@ def send(sender, destination, recipient, asset, amount, data="", key=""):
             sys.exit("The ledger takes no send until its agent has checked it, and its gate is open after a replay.")
         if repeated := db.execute("SELECT send FROM keys WHERE sender = ? AND key = ?", [sender, key.encode()]).fetchone():
             return repeated[0]
-        if db.execute("SELECT 1 FROM restoring").fetchone():
-            sys.exit("The ledger was restored, and takes no send until its lost payments are debited.")
-        if db.execute("SELECT 1 FROM lost WHERE sender = ?", [sender]).fetchone():
-            sys.exit("The sender has a send in doubt that may be a lost payment. Resolve that first.")
         if not has_account(db, sender) or get_balance(db, sender, asset) < int(amount or 0):
             sys.exit("The sender has no account, or too small a balance.")
         new = pb.Outgoing(destination=destination, sender=sender, recipient=address(recipient), asset=asset)
@@ -153,35 +142,6 @@ def return_send(db: sqlite3.Connection, send_id: int) -> None:
             add_to_balance(db, sender, asset, int(amount))
 
 
-def debit_lost_payments(db: sqlite3.Connection) -> None:
-    """Debits each lost payment that no undecided send may be. That can leave a balance below zero."""
-    undecided = f"SELECT 1 FROM sends WHERE state IN ('waiting', 'taken', 'in_doubt') AND {MAY_BE_THE_SAME}"
-    delete = f"DELETE FROM lost WHERE NOT EXISTS ({undecided}) RETURNING sender, asset, amount"
-    for sender, asset, amount in db.execute(delete).fetchall():
-        add_to_balance(db, sender, asset, -int(amount))
-
-
-def resolve(send_id: str, state: str, sequence: str = "") -> str:
-    """Ends the doubt about a send. `sequence` is the number under which a delivered one was credited."""
-    with transaction() as db:
-        if not db.execute("SELECT 1 FROM sends WHERE id = ? AND state = 'in_doubt'", [send_id]).fetchone():
-            sys.exit("That send is not in doubt.")
-        if state == "delivered":
-            query = f"SELECT lost.sequence, lost.rowid FROM lost JOIN sends ON {MAY_BE_THE_SAME} WHERE id = ?"
-            if equal := dict(db.execute(query, [send_id])):
-                # An equal payment that its destination has pruned has a lower number than any that is listed.
-                if not (sequence.isdecimal() and (int(sequence) in equal or int(sequence) < min(equal))):
-                    sys.exit(f"Add the send's sequence number, which is one of {sorted(equal)} or lower than those.")
-                db.execute("DELETE FROM lost WHERE rowid = ?", [equal.get(int(sequence))])
-        elif state == "returned":
-            return_send(db, int(send_id))
-        elif state != "waiting":
-            sys.exit("A send in doubt becomes delivered, returned or waiting.")
-        db.execute("UPDATE sends SET state = ? WHERE id = ?", [state, send_id])
-        debit_lost_payments(db)
-    return state
-
-
 def up_to_bytes(rows, max_bytes):
     """Yields rows, and stops after the one that brings the total of their last column to `max_bytes`."""
     for row in rows:
@@ -200,14 +160,9 @@ def check_lease(db, lease, context):
         context.abort(grpc.StatusCode.ABORTED, "another agent has the lease")
 
 
-def set_restoring(db: sqlite3.Connection, is_restoring: bool) -> None:
-    """While the table has a row, `send` fails, so that no account spends a lost payment's value again."""
-    db.execute("INSERT OR IGNORE INTO restoring VALUES (1)" if is_restoring else "DELETE FROM restoring")
-
-
 def skip_ids(db: sqlite3.Connection, last: int) -> None:
     """Numbers new sends above `last`."""
-    if last and not db.execute("SELECT 1 FROM sqlite_sequence WHERE name = 'sends' AND seq >= ?", [last]).fetchone():
+    if not db.execute("SELECT 1 FROM sqlite_sequence WHERE name = 'sends' AND seq >= ?", [last]).fetchone():
         db.execute("DELETE FROM sqlite_sequence WHERE name = 'sends'")
         db.execute("INSERT INTO sqlite_sequence VALUES ('sends', ?)", [last])
 
@@ -259,16 +214,6 @@ def begin_step(db: sqlite3.Connection, request: pb.CommitRequest, context: grpc.
     for item in request.corrections:
         for state in ("numbered", "delivered", "unknown"):
             db.execute(sql, ["refused", state, item.destination, item.sequence, item.sequence])
-    # These two follow a recovery that has abandoned steps.
-    for item in request.recalled:
-        state = "delivered" if item.is_delivered else "in_doubt"
-        db.execute("UPDATE sends SET state = ? WHERE id = ?", [state, item.send])
-    for item in request.lost:
-        payment = [item.destination, item.sequence, item.sender, item.asset, item.amount, item.may_be_in_doubt]
-        db.execute("INSERT INTO lost VALUES (?, ?, ?, ?, ?, ?)", payment)
-    debit_lost_payments(db)
-    skip_ids(db, request.numbered_era * 10**12)
-    set_restoring(db, request.is_restoring)
 
 
 def put_back(db: sqlite3.Connection, request: pb.CommitRequest, context: grpc.ServicerContext) -> pb.ReplayReply:
@@ -357,7 +302,7 @@ class Connector(connector_pb2_grpc.ConnectorServicer):
         with transaction(write=request.is_restoring) as db:
             check_lease(db, request.lease, context)
             if request.is_restoring:
-                set_restoring(db, True)
+                db.execute("UPDATE gate SET checked_run = NULL")
             rows = db.execute("SELECT DISTINCT destination FROM sends WHERE state = 'waiting' LIMIT 1024")
             return pb.PollReply(destinations=[name for (name,) in rows])
 
@@ -381,7 +326,7 @@ def serve():
         server.wait_for_termination()
 
 
-COMMANDS = {"serve": serve, "open": open_account, "balance": balance, "send": send, "resolve": resolve}
+COMMANDS = {"serve": serve, "open": open_account, "balance": balance, "send": send}
 COMMANDS |= {"status": partial(show_send, "state"), "sequence": partial(show_send, "sequence")}
 
 if __name__ == "__main__":

@@ -3,14 +3,14 @@
 
 Needs grpcio and grpcio-tools.
 
---control: the account tries only after the recovery."""
+--control: the account tries only after the replay."""
 
 import os
 import shlex
+import socket
 import sqlite3
 import subprocess
 import sys
-import time
 from contextlib import closing
 from pathlib import Path
 
@@ -77,23 +77,22 @@ def play(net):
     copy("backup.db", "ledger.db")
     serve()
     need(until(lambda: "refuses to sign" in net.log("ledger-0-0"), 60), "the agent did not notice")
-    net.order(0, "plan.toml")
 
     def spend():
         return ledger("send", "alice", "frankfurt", 2, "EUR", 10000, "second")
 
     send = CONTROL or spend()
-    need("is reconciled" in net.sign("reconcile", "plan.toml", 0).text, "the reconciliation")
-    net.sign("adopt", "plan.toml", 1, "--from", "london")
-    time.sleep(5)
-    send = spend() if CONTROL else send
-    time.sleep(5)
+    flags = ["--config", net.host / "ledger-0-0.toml", "--server", f"{socket.gethostname()}:{net.root}"]
+    net.run("agent", "replay", *flags)
+    net.run("agent", "open-gate", *flags)
+    need(until(lambda: net.is_ready("ledger-0-0"), 60), "the agent did not go on")
+    send = spend() if CONTROL or not send else send
     balance, credited = (
         int(ledger("balance", "alice", "EUR")) / 100,
         net.money("frankfurt/2") - opening,
     )
     say(f"the second send is {ledger('status', send) if send else 'refused'}")
-    return [f"alice had 100 EUR and now has {balance}. Her payee got {credited}"] * (balance < 0)
+    return [f"alice had 100 EUR and now has {balance}. Her payee got {credited}"] * (balance != 0)
 
 
 main(play)

@@ -1,4 +1,4 @@
-"""A restored ledger takes no send until its lost payments are debited."""
+"""A restored ledger takes no send until it is whole, and gives no id or key twice."""
 
 import os
 import tempfile
@@ -21,64 +21,52 @@ class RestoreTest(unittest.TestCase):
         with self.assertRaisesRegex(SystemExit, reason):
             ledger.send("alice", "frankfurt", "7", "EUR", amount)
 
-    def doubt_a_send_that_may_be_lost(self):
+    def funded(self):
         connector = ledger.Connector()
         connector.Open(pb.OpenRequest(version=1, lease=7), None)
         credit = pb.Effect(recipient=b"alice", asset="EUR", amount="100")
         connector.Commit(pb.CommitRequest(lease=7, step=1, effects=[credit]), None)
-        send = ledger.send("alice", "frankfurt", "7", "EUR", "030")
-        lost = pb.LostPayment(
-            destination="frankfurt", sequence=4, sender=b"alice", asset="EUR", amount="30"
-        )
-        lost.may_be_in_doubt = True
-        connector.Commit(pb.CommitRequest(lease=7, step=2, lost=[lost]), None)
-        connector.Commit(pb.CommitRequest(lease=7, step=3, recalled=[pb.Recalled(send=send)]), None)
-        self.assert_refused("1", "Resolve that first")
-        return send
+        return connector
 
-    def test_a_send_that_is_a_lost_payment_is_debited_once(self):
-        send = self.doubt_a_send_that_may_be_lost()
-        for sequence in ("", "5"):
-            with self.assertRaisesRegex(SystemExit, "sequence number"):
-                ledger.resolve(send, "delivered", sequence)
-        ledger.resolve(send, "delivered", "4")
-        with self.assertRaisesRegex(SystemExit, "not in doubt"):
-            ledger.resolve(send, "returned")
-        ledger.send("alice", "frankfurt", "7", "EUR", "70")
-        self.assertEqual(ledger.balance("alice", "EUR"), 0)
+    def replay(self, connector, **fields):
+        send = pb.Outgoing(destination="frankfurt", sender=b"alice", recipient=b"7", asset="EUR")
+        send.MergeFrom(pb.Outgoing(**fields))
+        return connector.Replay(pb.CommitRequest(lease=7, step=2, recorded_sends=[send]), None)
 
-    def test_a_send_that_only_equals_a_lost_payment_is_debited_beside_it(self):
-        ledger.resolve(self.doubt_a_send_that_may_be_lost(), "delivered", "3")
-        self.assertEqual(ledger.balance("alice", "EUR"), 40)
-
-    def test_a_returned_send_leaves_the_debit_of_an_equal_lost_payment(self):
-        ledger.resolve(self.doubt_a_send_that_may_be_lost(), "returned")
-        ledger.send("alice", "frankfurt", "7", "EUR", "70")
-        self.assertEqual(ledger.balance("alice", "EUR"), 0)
+    def go_on(self, connector):
+        self.assert_refused("1", "takes no send")
+        connector.Commit(pb.CommitRequest(lease=7, step=3), None)
+        self.assert_refused("1", "takes no send")
+        connector.OpenGate(pb.OpenGateRequest(), None)
 
     def test_an_account_cannot_spend_a_lost_payments_value_again(self):
-        connector = ledger.Connector()
-        connector.Open(pb.OpenRequest(version=1, lease=7), None)
-        credit = pb.Effect(recipient=b"alice", asset="EUR", amount="100")
-        connector.Commit(pb.CommitRequest(lease=7, step=1, effects=[credit]), None)
-
+        connector = self.funded()
         for is_restoring in (True, False):
             connector.Poll(pb.PollRequest(lease=7, is_restoring=is_restoring), None)
-            self.assert_refused("100", "was restored")
-        connector.Commit(pb.CommitRequest(lease=7, step=2, is_restoring=True), None)
-        self.assert_refused("100", "was restored")
-
-        lost = pb.LostPayment(sender=b"alice", asset="EUR", amount="60")
-        connector.Commit(pb.CommitRequest(lease=7, step=3, lost=[lost]), None)
+            self.assert_refused("100", "takes no send")
+        self.replay(connector, id=1, amount="60")
+        self.go_on(connector)
         self.assert_refused("100", "too small a balance")
         ledger.send("alice", "frankfurt", "7", "EUR", "40")
         self.assertEqual(ledger.balance("alice", "EUR"), 0)
 
-    def test_a_new_send_never_gets_a_lost_ones_id(self):
-        connector = ledger.Connector()
-        connector.Open(pb.OpenRequest(version=1, lease=7), None)
-        ids = []
-        for step, era in enumerate([1, 1, 2], start=1):
-            connector.Commit(pb.CommitRequest(lease=7, step=step, numbered_era=era), None)
-            ids.append(ledger.send("alice", "frankfurt", "7", "", "", "a notice"))
-        self.assertEqual(ids, [10**12 + 1, 10**12 + 2, 2 * 10**12 + 1])
+    def test_a_recorded_send_that_waits_in_the_backup_is_debited_once(self):
+        connector = self.funded()
+        send = ledger.send("alice", "frankfurt", "7", "EUR", "30")
+        self.assertEqual(self.replay(connector, id=send, amount="30").inserted, [])
+        self.assertEqual(ledger.balance("alice", "EUR"), 70)
+
+    def test_a_send_that_only_equals_a_recorded_one_is_debited_beside_it(self):
+        connector = self.funded()
+        send = ledger.send("alice", "frankfurt", "7", "EUR", "30")
+        self.replay(connector, id=send + 1, amount="30")
+        self.assertEqual(ledger.balance("alice", "EUR"), 40)
+        self.assertEqual(ledger.show_send("state", send), "waiting")
+
+    def test_a_lost_key_pays_nothing_and_a_new_send_never_gets_a_lost_ones_id(self):
+        connector = self.funded()
+        self.replay(connector, id=5, amount="30", key=b"rent")
+        self.go_on(connector)
+        self.assertEqual(ledger.send("alice", "frankfurt", "7", "EUR", "30", "", "rent"), 5)
+        self.assertEqual(ledger.balance("alice", "EUR"), 70)
+        self.assertGreater(ledger.send("alice", "frankfurt", "7", "", "", "a notice"), 10**12)

@@ -21,7 +21,7 @@ pub async fn load(records: &Records, key_file: &Path) -> Result<BTreeSet<Digest>
         ["adopt-records", "adopted-records"].map(|it| key_file.with_added_extension(it));
     if word.exists() {
         let lanes = (0..MAX_LEDGERS as u16).map(LedgerId);
-        let lanes = lanes.flat_map(|it| [Log::Messages(it), Log::Leaves(it), Log::Inbox(it)]);
+        let lanes = lanes.flat_map(|it| [Log::Messages(it), Log::Leaves(it)]);
         let own = [Log::Steps, Log::Snapshots, Log::Headers, Log::Deliveries];
         let mut tags = Vec::new();
         for log in Vec::from_iter(own.into_iter().chain(lanes)) {

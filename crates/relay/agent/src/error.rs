@@ -57,6 +57,12 @@ pub enum AgentError {
          earlier release for ten minutes without sends or relayers, and then `tidewater upgrade`"
     )]
     EarlierStep(u64),
+    #[error(
+        "this ledger was restored under an earlier release, and that restore is not finished. Nothing \
+         was changed. Finish it with that release, and let it run for ten more minutes. If it cannot be \
+         finished, the ledger needs a successor: see `tidewater ledger succeed --help`"
+    )]
+    UnfinishedRestore,
     #[error("another agent or a replay is using the journal in {}", .0.display())]
     JournalInUse(PathBuf),
     #[error("{} belongs to the journal of another ledger or network", .0.display())]

@@ -12,10 +12,9 @@ use std::time::{Duration, Instant, SystemTime};
 use parking_lot::{Mutex, RwLock};
 use tidewater_connector::api::{LogPrefix, Record};
 use tidewater_connector::{BLOCKS_PER_SCAN, InboundLane, LedgerError};
-use tidewater_host::inbox_archive::InboxRecord;
 use tidewater_host::{BlockEvents, Event, Host, HostConfig, Route, ScheduledRecovery};
 use tidewater_protocol::{
-    BatchWithProof, Bytes, Certificate, Decode, Digest, Encode, Genesis, Growth, Header, Height,
+    BatchWithProof, Certificate, Decode, Digest, Genesis, Growth, Header, Height,
     LedgerId, LedgerKind, LimitOrder, Sequence, SignedHeader, SigningKey, Submission,
     VerifiedHeader, VerifyError,
 };
@@ -27,18 +26,16 @@ use tokio::sync::{Notify, broadcast, watch};
 
 use crate::cursor_index::CursorIndex;
 use crate::effects::{self, NoEvent};
-use crate::inbox_archive::{StoredBlock, StoredRecord};
 use crate::metrics::AgentMetrics;
 use crate::outbox::{Outbox, unavailable};
 use crate::recent_records::RecentRecords;
 use crate::records::{Log, Records};
 use crate::seals::Seals;
 use crate::state::StepInput;
+use crate::stored_history::StoredBlock;
 
 /// The newest headers that stay in memory. They include heartbeats, which are not stored.
 const RECENT_HEADERS: usize = 2048;
-/// The most records of the inbox archive that are signed for one call.
-const RECORDS_PER_PAGE: u32 = 256;
 /// How long the governors are told that the connector refused their pay-out, before it is asked again.
 const REFUSAL_MEMORY: Duration = Duration::from_secs(10);
 
@@ -423,7 +420,7 @@ impl FinalChain for AgentLedger {
         self.read_header(height).and_then(|header| self.sign(header))
     }
 
-    async fn sign_again(&self, headers: Vec<&mut SignedHeader>, _: Option<LedgerId>) {
+    async fn sign_again(&self, headers: Vec<&mut SignedHeader>) {
         for signed in headers {
             if let Ok(renewed) = self.agent.seals.gather(signed.header.clone()).await {
                 *signed = renewed.of_revision(self.genesis().ring.number(self.id()));
@@ -456,26 +453,6 @@ impl FinalChain for AgentLedger {
         let submissions = steps.iter().flat_map(|(_, input)| &input.submissions);
         let next = steps.last().map_or(self.signed_height(), |(step, _)| Height(*step)).next();
         Ok((submissions.filter_map(Submission::certificate).cloned().collect(), next))
-    }
-
-    fn inbox_records(
-        &self,
-        source: LedgerId,
-        from: Height,
-        max_bytes: usize,
-    ) -> Result<Vec<Bytes>, LedgerError> {
-        let stored = self.agent.records.load_blocking_within(
-            Log::Inbox(source),
-            from.0,
-            RECORDS_PER_PAGE,
-            max_bytes,
-        );
-        let signed = |(_, (header, before, excerpt)): (u64, StoredRecord)| {
-            Ok(InboxRecord { signed_header: self.sign(header)?, before, excerpt }.to_bytes())
-        };
-        // Other sealers may have archived less, and a record without their signatures proves nothing.
-        let signed = stored.map_err(unavailable)?.into_iter().map(signed);
-        signed.filter(|it| *it != Err(LedgerError::Pruned)).collect()
     }
 
     fn read_messages(

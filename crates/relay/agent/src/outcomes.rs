@@ -122,7 +122,7 @@ impl Unreported {
 
 canonical!(struct Unreported(_));
 
-pub fn snake_case(name: &str) -> String {
+fn snake_case(name: &str) -> String {
     let words = name.chars().flat_map(|it| [it.is_uppercase().then_some('_'), Some(it)]);
     String::from_iter(words.flatten().skip(1)).to_lowercase()
 }

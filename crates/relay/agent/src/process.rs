@@ -244,12 +244,12 @@ impl<'a> Process<'a> {
                 agent.metrics.registry.set_problem(Some(problem));
                 std::future::pending::<Infallible>().await
             };
-            let first = tokio::select! {
-                first = gate.wait() => first,
+            tokio::select! {
+                () = gate.wait() => {}
                 never = explain_loss => match never {},
                 Some(found) = OptionFuture::from(found) => return Err(found),
                 Err(error) = keep_lease(records, lease, &gate) => return Err(error.into()),
-            };
+            }
             agent.metrics.registry.set_problem(None);
             if is_new {
                 self.last_signed.note_first_step()?;
@@ -258,13 +258,12 @@ impl<'a> Process<'a> {
             if self.journal.lock()?.tip() != in_journal {
                 return Err(AgentError::LastSignedFound);
             }
-            // A recovery's store may differ from what was signed, and so replaces no step before its own.
-            if stored > 0 && (first.is_empty() || journal_step < Some(stored)) {
+            if stored > 0 {
                 let newest = Tip { step: stored, digest: state.host.header().digest() };
                 copy_from_store(&mut self.journal, records, newest, Some(state.result())).await?;
             }
             // The word stays until the step that records it.
-            let is_vouched = first.is_empty() && self.last_signed.has_word();
+            let is_vouched = self.last_signed.has_word();
             let (config, default_ms) =
                 (self.config, self.node.network.file().parameters.checkpoint_ms);
             let checkpoint_ms = config.checkpoint_ms.unwrap_or(default_ms).get();
@@ -287,7 +286,7 @@ impl<'a> Process<'a> {
                 held,
                 turns,
             }
-            .run(first)
+            .run()
             .await
         };
         tokio::select! {

@@ -14,15 +14,14 @@ use tidewater_connector::api::{
     Connector, ConnectorError, LoadReply, LoadRequest, LogPrefix, Record,
 };
 use tidewater_net::FairGate;
-use tidewater_protocol::{Decode, Digest, Encode, LedgerId, SigningKey};
+use tidewater_protocol::{Decode, DecodeError, Digest, Encode, LedgerId, Reader, SigningKey};
 use tokio::runtime::Handle;
 
 use crate::AgentError;
 
 /// Up to version 2, a step's input had no seed, up to version 3 no windows, and up to version 4 no flags.
 const VERSION: u8 = 5;
-/// The version of a release whose steps had other effects on the connector.
-const EARLIER_VERSION: u8 = 1;
+const FIRST_VERSION: u8 = 1;
 const TAG_BYTES: usize = 32;
 /// The bytes that one `Load` asks for.
 const LOAD_BYTES: u32 = 4 << 20;
@@ -53,8 +52,8 @@ pub enum Log {
     Messages(LedgerId),
     /// The leaves of the same pages, at the same positions.
     Leaves(LedgerId),
-    /// What the released blocks applied from a source, by height.
-    Inbox(LedgerId),
+    /// An earlier release's archive of what was applied from a source. It is only ever released.
+    EarlierInbox(LedgerId),
 }
 
 impl Log {
@@ -67,7 +66,7 @@ impl Log {
             Self::EarlierHold => 4,
             Self::Messages(destination) => 16 + 2 * u32::from(destination.0),
             Self::Leaves(destination) => 17 + 2 * u32::from(destination.0),
-            Self::Inbox(source) => (1 << 20) + u32::from(source.0),
+            Self::EarlierInbox(source) => (1 << 20) + u32::from(source.0),
         }
     }
 
@@ -78,6 +77,15 @@ impl Log {
 
     pub fn error(self, position: u64, problem: impl Into<String>) -> AgentError {
         AgentError::BadRecord { log: self.number(), position, problem: problem.into() }
+    }
+}
+
+/// A record's encoding, for a caller that decodes it by its version.
+pub struct Encoded(pub Bytes);
+
+impl Decode for Encoded {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        reader.take(reader.remaining()).map(Self)
     }
 }
 
@@ -179,7 +187,7 @@ impl Records {
                 && !tags.any(|it| Digest::of(&it.0) == stored || self.adopted.contains(&it))
         {
             "is damaged, or was written with another key or network file".to_owned()
-        } else if !(EARLIER_VERSION..=VERSION).contains(&data[0]) {
+        } else if !(FIRST_VERSION..=VERSION).contains(&data[0]) {
             format!("has version {}, and this release reads version {VERSION}", data[0])
         } else {
             match T::from_bytes(data.slice(1..)) {
@@ -197,16 +205,16 @@ impl Records {
         start: u64,
         max_records: u32,
     ) -> Result<Vec<(u64, T)>, AgentError> {
-        self.load_with_releases(log, start, max_records).await.map(without_releases)
+        self.load_with_versions(log, start, max_records).await.map(without_versions)
     }
 
-    /// Like [`load`](Self::load), and says of each record whether an earlier release wrote it.
-    pub async fn load_with_releases<T: Decode>(
+    /// Like [`load`](Self::load), with the version of each record.
+    pub async fn load_with_versions<T: Decode>(
         &self,
         log: Log,
         start: u64,
         max_records: u32,
-    ) -> Result<Vec<(u64, bool, T)>, AgentError> {
+    ) -> Result<Vec<(u64, u8, T)>, AgentError> {
         let request = LoadRequest { log: log.number(), start, max_records, max_bytes: LOAD_BYTES };
         let reply = with_timeout(self.connector.load(request)).await?;
         self.decode_all(log, request, reply)
@@ -233,14 +241,14 @@ impl Records {
         log: Log,
         request: LoadRequest,
         reply: LoadReply,
-    ) -> Result<Vec<(u64, bool, T)>, AgentError> {
+    ) -> Result<Vec<(u64, u8, T)>, AgentError> {
         let (mut least, mut values) = (request.start, Vec::new());
         for Record { position, data, .. } in reply.records {
             if position < least || values.len() == request.max_records as usize {
                 return Err(log.error(position, "was returned out of order, or unasked"));
             }
-            let is_earlier = data.first() == Some(&EARLIER_VERSION);
-            values.push((position, is_earlier, self.decode(log, position, data)?));
+            let version = data.first().copied().unwrap_or_default();
+            values.push((position, version, self.decode(log, position, data)?));
             least = position + 1;
         }
         Ok(values)
@@ -279,11 +287,11 @@ impl Records {
             (reply, READ_COST + BYTE_COST * bytes as u32)
         };
         let reply = self.reads.run(deadline, read).ok_or_else(timed_out)??;
-        self.decode_all(log, request, reply).map(without_releases)
+        self.decode_all(log, request, reply).map(without_versions)
     }
 }
 
-fn without_releases<T>(values: Vec<(u64, bool, T)>) -> Vec<(u64, T)> {
+fn without_versions<T>(values: Vec<(u64, u8, T)>) -> Vec<(u64, T)> {
     Vec::from_iter(values.into_iter().map(|(position, _, value)| (position, value)))
 }
 

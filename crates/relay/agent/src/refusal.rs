@@ -15,7 +15,11 @@ pub fn store_is_behind(config: &Config, status: &StoreStatus, stored: u64, lost:
         None => format!("a replay for the server {}", status.server),
     };
     let otherwise = match missing {
-        _ if !status.can_replay => "This connector cannot replay the agent's journal".into(),
+        _ if !status.can_replay => {
+            "This connector cannot replay the agent's journal, so without such a store the ledger has \
+             ended: see `tidewater ledger succeed --help`"
+                .into()
+        }
         _ if lost <= stored => "This one has another history, and cannot be brought forward".into(),
         Ok(None) => format!(
             "If this server is to be the ledger from now on, bring it forward from step {stored}: run \

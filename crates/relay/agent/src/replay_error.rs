@@ -26,7 +26,7 @@ pub enum ReplayError {
     #[error(
         "the store now ends at step {}, and no journal has an intact copy of steps {} to {}. Add \
          another agent's journal with `--journal FOLDER`, or restore a newer backup. If there is \
-         neither, this ledger cannot go on",
+         neither, this ledger has ended: see `tidewater ledger succeed --help`",
         .0.start - 1, .0.start, .0.end - 1
     )]
     MissingSteps(Range<u64>),

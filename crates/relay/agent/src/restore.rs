@@ -14,23 +14,23 @@ use tidewater_connector::LedgerError;
 use tidewater_connector::pb::{self, Memory, diagnostics_server::Diagnostics};
 use tidewater_net::async_trait;
 use tidewater_net::tonic::{Request, Response, Status};
-use tidewater_protocol::{Digest, Encode, Era, Height, LossStatement, Submission, VerifiedHeader};
+use tidewater_protocol::{Digest, Height, VerifiedHeader};
 use tidewater_server::restore_check::{HeaderId, Polls, Report, RestoreCheck};
 use tidewater_server::{
-    FinalChain, LiveState, NeededSizes, PollListener, report_loss, testify, waiting_at,
+    FinalChain, LiveState, NeededSizes, PollListener, report_loss, testify,
 };
 use tokio::sync::watch;
 
 use crate::journal::Tip;
 use crate::ledger::AgentLedger;
 use crate::proof::Proof;
-use crate::{Config, alerts, effects};
+use crate::{Config, alerts};
 
 #[derive(Default)]
 struct Findings {
     check: RestoreCheck,
-    /// The submissions of the first step, once the ledger may go on: none, or a recovery.
-    first_step: Option<Vec<Submission>>,
+    /// Whether the ledger may go on.
+    has_passed: bool,
     /// See [`Polls::may_testify`].
     may_testify: bool,
     /// The height of a signed header that the store lacks.
@@ -55,7 +55,7 @@ impl OwnRecord {
 impl Findings {
     /// Whether nobody knows of a loss, and yet the ledger may not go on.
     fn is_unproven(&self) -> bool {
-        matches!(self.check, RestoreCheck::Current) && self.first_step.is_none()
+        matches!(self.check, RestoreCheck::Current) && !self.has_passed
     }
 }
 
@@ -77,14 +77,12 @@ impl RestoreGate {
         Arc::new(Self { ledger, own, waives_silence, findings, digests })
     }
 
-    /// Waits until the ledger may sign, and returns the submissions that its first step must have.
-    pub async fn wait(&self) -> Vec<Submission> {
-        let mut findings = self.findings.subscribe();
-        let passed = findings.wait_for(|it| it.first_step.is_some()).await;
-        passed.ok().and_then(|it| it.first_step.clone()).expect("the sender lives as long as self")
+    /// Waits until the ledger may sign.
+    pub async fn wait(&self) {
+        _ = self.findings.subscribe().wait_for(|it| it.has_passed).await;
     }
 
-    /// Waits until the check is complete, and only the operator's word or a recovery is missing.
+    /// Waits until the check is complete, and only the operator's word is missing.
     pub async fn wait_until_unproven(&self) {
         _ = self.findings.subscribe().wait_for(|it| it.is_unproven() && it.lost.is_none()).await;
     }
@@ -94,12 +92,6 @@ impl RestoreGate {
         let mut findings = self.findings.subscribe();
         let found = findings.wait_for(|it| it.lost.is_some()).await;
         found.ok().and_then(|it| it.lost).expect("the sender lives as long as self")
-    }
-
-    /// The agent's signed statement that its store may have lost steps.
-    fn loss_statement(&self) -> LossStatement {
-        let kept = self.ledger.with_host(|host| host.header().checkpoint());
-        LossStatement::sign(kept, 0, &self.ledger.agent.key)
     }
 
     /// Whether the store is known to lack a signed header.
@@ -124,19 +116,11 @@ impl RestoreGate {
         digests.insert(id.height, digest);
         Ok(digest.is_none_or(|digest| digest == id.digest))
     }
-
-    /// The era that a step with these submissions would be in.
-    fn era_after(&self, submissions: &[Submission]) -> Era {
-        let mut host = self.ledger.with_host(Clone::clone);
-        let mut block = host.begin_block(self.ledger.next_block_time_ms(), Some(Digest::default()));
-        effects::execute(&mut block, submissions, &[], &[], &mut self.ledger.certificates());
-        block.finish(Digest::default(), false).header.era
-    }
 }
 
 impl PollListener for RestoreGate {
     fn is_starting(&self) -> bool {
-        self.findings.borrow().first_step.is_none()
+        !self.findings.borrow().has_passed
     }
 
     fn waives_silence(&self) -> bool {
@@ -181,15 +165,8 @@ impl PollListener for RestoreGate {
             }
             check => check,
         };
-        let recoveries = self.ledger.with_pool(|pool| {
-            Vec::from_iter(pool.recoveries().filter(|_| pool.consents_to(&check)).cloned())
-        });
-        let later = (!recoveries.is_empty()).then(|| self.era_after(&recoveries));
-        // A store in a later era than the agent's own files has abandoned their steps.
-        let is_own_era = self.own.last_signed.as_ref().is_none_or(|it| it.header().era >= era);
-        let in_journal = self.own.journal.filter(|_| is_own_era);
         let in_journal =
-            in_journal.map(|it| HeaderId { era, height: Height(it.step), digest: it.digest });
+            self.own.journal.map(|it| HeaderId { era, height: Height(it.step), digest: it.digest });
         let lacked = in_journal.filter(|it| !has(*it)).map(|it| it.height);
         let word_is_barred = !polls.permit_word(era, has);
         let is_whole = match self.own.proof {
@@ -199,26 +176,19 @@ impl PollListener for RestoreGate {
             Proof::Word => !word_is_barred,
             Proof::None(_) => false,
         };
-        let first_step = match check {
-            RestoreCheck::Current if is_whole => Some(Vec::new()),
-            // An order that is only scheduled would be signed in the old era.
-            RestoreCheck::Current if later <= Some(era) => None,
-            _ => later.is_some_and(|it| polls.permit_recovery(it, has)).then_some(recoveries),
-        };
-        let may_testify =
-            polls.may_testify(era, later, has) && (lacked.is_none() || later.is_some());
+        let has_passed = is_whole && matches!(check, RestoreCheck::Current);
+        let may_testify = polls.may_testify(era, has) && lacked.is_none();
         if has_failed.get() || !self.is_starting() {
             return;
         }
         let lost = match &check {
-            _ if first_step.is_some() => None,
             RestoreCheck::Lacks(lost) => Some(lost.id().height).max(lacked),
             _ => lacked,
         };
         self.ledger.agent.metrics.blocks_lost.set(lost.is_some().into());
         self.findings.send_replace(Findings {
             check,
-            first_step,
+            has_passed,
             may_testify,
             lost,
             word_is_barred,
@@ -235,7 +205,7 @@ impl Diagnostics for RestoreGate {
         _: Request<pb::ConditionRequest>,
     ) -> Result<Response<pb::ConditionReply>, Status> {
         let findings = self.findings.borrow();
-        let check = Some(&findings.check).filter(|_| findings.first_step.is_none());
+        let check = Some(&findings.check).filter(|_| !findings.has_passed);
         let (lost, silent) = match check {
             Some(RestoreCheck::Lacks(lost)) => (Some(lost), [].as_slice()),
             Some(RestoreCheck::AwaitsLedgers(silent)) => (None, silent.as_slice()),
@@ -248,13 +218,11 @@ impl Diagnostics for RestoreGate {
                 Some(RestoreCheck::Undecided | RestoreCheck::AwaitsLedgers(_))
             ),
             awaits_ledgers: silent.iter().map(|it| it.0.into()).collect(),
-            waiting_at: waiting_at(&self.ledger, silent),
             height: self.ledger.signed_height().0,
             clock_error_ms: self.ledger.clock_error_ms(),
             unproven: findings.is_unproven(),
-            loss_statement: findings.is_unproven().then(|| self.loss_statement().to_bytes()),
             voting: self.ledger.is_ready(),
-            ..report_loss(&self.ledger, lost)
+            ..report_loss(lost)
         };
         Ok(Response::new(alerts::add_to(reply, &self.ledger.agent)))
     }

@@ -14,7 +14,6 @@ use tidewater_host::{Host, StorageUsage};
 use tidewater_protocol::{LedgerId, canonical};
 
 use crate::Config;
-use crate::inbox_archive::InboxArchive;
 use crate::outcomes::Outcomes;
 use crate::records::Log;
 
@@ -58,7 +57,6 @@ impl Retention {
         host: &Host,
         outcomes: &Outcomes,
         usage: &StorageUsage,
-        inbox: &mut InboxArchive,
         config: &Config,
         (keep_bytes, signed_from): (u64, &[u64]),
     ) -> Vec<LogPrefix> {
@@ -87,11 +85,11 @@ impl Retention {
         if let Some(mark) =
             expired(&mut self.messages, config.retention_s.unwrap_or(DEFAULT_RETENTION_S))
         {
-            inbox.due = mark.height.min(usage.first_kept_block(keep_bytes));
+            let blocks = mark.height.min(usage.first_kept_block(keep_bytes));
+            prefixes.extend([Log::Headers, Log::Deliveries].map(|it| it.before(blocks)));
             prefixes
                 .extend(lanes(&mark).into_iter().map(|(to, end)| Log::Messages(to).before(end)));
         }
-        prefixes.extend(inbox.releases(keep_bytes));
         let week_s = 7 * 24 * 60 * 60;
         if let Some(mark) = expired(&mut self.leaves, config.proof_retention_s.unwrap_or(week_s)) {
             // A consistency proof from a size needs the page of the last leaf within that size.
@@ -138,7 +136,7 @@ mod tests {
             let confirmation = testing::confirmation(&header, own);
             let submissions = [Submission::Delivery(delivery), confirmation];
             assert_eq!(
-                effects::plan(&host, 1000, false, &submissions, &mut UncachedVerifier).settled,
+                effects::plan(&host, 1000, &submissions, &mut UncachedVerifier).settled,
                 []
             );
             let mut block = host.begin_block(1000, Some(Default::default()));
@@ -148,7 +146,6 @@ mod tests {
                 &host,
                 &Outcomes::default(),
                 &usage,
-                &mut InboxArchive::default(),
                 &config,
                 (0, &[]),
             );

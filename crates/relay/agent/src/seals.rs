@@ -107,8 +107,7 @@ impl Seals {
     /// Returns `header` with the signatures of a quorum.
     pub async fn gather(&self, header: Header) -> Result<SignedHeader, LedgerError> {
         let (peers, digest) = (&self.0.peers, header.digest());
-        let archived_for = header.opening().map(|it| it.row.peer.0.into());
-        let request = SealRequest { height: header.height.0, archived_for };
+        let request = SealRequest { height: header.height.0 };
         let (needed, mut signed) = (quorum(peers.len() + 1), self.sign(header));
         let mut asked =
             FuturesUnordered::from_iter(peers.iter().map(|it| it.signature(request, digest)));

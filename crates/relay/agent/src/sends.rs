@@ -5,7 +5,7 @@
 
 use std::collections::{HashSet, VecDeque};
 
-use tidewater_connector::api::{CommitRequest, Numbered, Outgoing, Recalled, Returned, Take};
+use tidewater_connector::api::{CommitRequest, Numbered, Outgoing, Returned, Take};
 use tidewater_host::budget::{Cost, Limit, OverLimit};
 use tidewater_host::{
     AccountId, BlockExecution, Host, InvalidSend, Payload, SendError, SendRequest, send_costs,
@@ -14,8 +14,6 @@ use tidewater_protocol::{AccountAddress, LedgerId, Register, canonical};
 
 use crate::asset_names::AssetNames;
 use crate::effects::NoEvent;
-use crate::outcomes::snake_case;
-use crate::recall::{Fate, Recall};
 
 /// The most bytes of a send's data, and of each of its other fields (connector.proto, `Outgoing`).
 const MAX_DATA: usize = 1 << 20;
@@ -42,7 +40,6 @@ impl Takes {
             destination: name.clone(),
             max_sends,
             max_bytes,
-            made_before_ms: 0,
         };
         self.destinations.iter().map(take).collect()
     }
@@ -74,10 +71,6 @@ canonical!(struct Queue { sends, last_taken, retry_ms });
 pub struct SendQueues(Vec<Queue>);
 
 canonical!(struct SendQueues(_));
-
-/// The sends that one step has put in doubt, oldest first.
-#[derive(Default)]
-pub struct Doubted(Vec<Queued>);
 
 impl SendQueues {
     /// The number of sends that wait here for `destination`.
@@ -153,62 +146,16 @@ impl SendQueues {
         }
     }
 
-    /// Takes the report of the `doubted` sends out of the `next` step, and makes them the first to wait.
-    pub fn requeue(&mut self, doubted: Doubted, next: &mut CommitRequest) {
-        next.recalled.retain(|it| it.is_delivered);
-        for send in doubted.0.into_iter().rev() {
-            self.0[send.request.destination.index()].sends.push_front(send);
-        }
-    }
-
     /// Sends what the budgets and the lanes allow, and reports the results in the `next` step.
     pub fn send(
         &mut self,
         block: &mut BlockExecution<NoEvent>,
         register: &Register,
-        recall: &mut Recall,
         next: &mut CommitRequest,
-    ) -> Doubted {
-        let mut doubted = Doubted::default();
-        next.numbered_era = block.restored_era().0;
+    ) {
         let (own, time_ms) = (block.config().ledger, block.time_ms());
         for (queue, ledger) in self.0.iter_mut().zip(register.ledgers()) {
             while let Some(Queued { id, from, request }) = queue.sends.front() {
-                // protocol.md, section 6, "After a restore": no send leaves twice.
-                let fate = match block.loss(request.destination) {
-                    None => recall.fate(request.destination, &request.body(from)),
-                    // The lost history may have sent it, so it is not returned. No reconciliation may ever come.
-                    Some(_) if block.relay_state().is_closed(request.destination) => {
-                        Some(Fate::InDoubt)
-                    }
-                    // The reconciliation causes a step by itself.
-                    Some(_) if !block.relay_state().is_open(request.destination) => {
-                        queue.retry_ms = u64::MAX;
-                        break;
-                    }
-                    Some(_) => None,
-                };
-                if let Some(fate) = fate {
-                    let send = *id;
-                    match fate {
-                        Fate::Refused(why) => {
-                            let detail = format!("it was refused before the restore: {why}");
-                            let reason = snake_case(&format!("{why:?}"));
-                            next.returned.push(returned(send, &reason, detail));
-                        }
-                        Fate::Delivered => {
-                            next.recalled.push(Recalled { send, is_delivered: true })
-                        }
-                        Fate::InDoubt => {
-                            next.recalled.push(Recalled { send, is_delivered: false });
-                            // The ledger's owner may make it wait again.
-                            queue.last_taken.retain(|it| *it != send);
-                            doubted.0.extend(queue.sends.front().cloned());
-                        }
-                    }
-                    queue.sends.pop_front();
-                    continue;
-                }
                 let requests = std::slice::from_ref(request);
                 let permit = match block.admit(SPONSOR, &send_costs(own, Cost::default(), requests))
                 {
@@ -259,7 +206,6 @@ impl SendQueues {
                 queue.sends.pop_front();
             }
         }
-        doubted
     }
 }
 

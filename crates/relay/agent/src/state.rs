@@ -10,22 +10,20 @@ use std::sync::Arc;
 use bytes::Bytes;
 use prost::Message;
 use tidewater_connector::api::{CommitRequest, StepResult};
-use tidewater_host::{BlockEvents, Event, Host, HostConfig, HostSnapshot, StorageUsage, Verifier};
+use tidewater_host::{BlockEvents, Event, Host, HostConfig, UNFINISHED_RESTORE, Verifier};
 use tidewater_protocol::{
     Decode, DecodeError, Delivery, Digest, Encode, Header, MessageId, Reader, Submission, canonical,
 };
 
 use crate::asset_names::AssetNames;
 use crate::effects::{self, NoEvent};
-use crate::inbox_archive::InboxArchive;
-use crate::outbox::Outbox;
 use crate::outcomes::{Outcomes, Unreported};
-use crate::recall::Recall;
-use crate::records::{Log, Records};
+use crate::records::{Encoded, Log, Records};
 use crate::retention::Retention;
 use crate::returns::Returns;
-use crate::sends::{Doubted, SendQueues, Takes};
-use crate::stored_history::StoredHistory;
+use crate::sends::{SendQueues, Takes};
+use crate::snapshot::Snapshot;
+use crate::stored_history::{Parts, StoredHistory};
 use crate::{AgentError, Config};
 
 /// A snapshot is stored after this many steps, or after [`SNAPSHOT_BYTES`] of their records. That
@@ -49,8 +47,6 @@ pub struct StepInput {
     pub takes: Takes,
     /// Random bytes that salt the step's messages. The first releases' steps have none.
     pub seed: Option<Digest>,
-    /// Whether the last release with seeds and without windows made the step.
-    pub predates_windows: bool,
     /// The steps from before the journal have none, which means the same as the default.
     pub flags: Option<StepFlags>,
 }
@@ -65,15 +61,16 @@ pub struct StepFlags {
 
 canonical!(struct StepFlags { owes_checkpoint, is_vouched });
 
-/// The byte that follows the seed of a step that has windows.
-const HAS_WINDOWS: u8 = 1;
+/// The byte that follows a seed, from version 4 of the records on.
+const AFTER_SEED: u8 = 1;
+/// The steps of earlier versions had other limits, or told the connector other things.
+const FIRST_VERSION_OF_THESE_RULES: u8 = 4;
 
 impl Encode for StepInput {
     fn encode(&self, out: &mut Vec<u8>) {
         (self.parent, self.time_ms, self.is_first, self.checkpoint_requested).encode(out);
         (&self.submissions, &self.takes).encode(out);
-        self.seed.inspect(|seed| seed.encode(out));
-        out.extend((!self.is_of_earlier_release()).then_some(HAS_WINDOWS));
+        self.seed.inspect(|seed| (seed, AFTER_SEED).encode(out));
         self.flags.inspect(|flags| flags.encode(out));
     }
 }
@@ -84,7 +81,7 @@ impl Decode for StepInput {
         let (parent, time_ms, is_first, checkpoint_requested, submissions, takes) =
             reader.read()?;
         let seed = (reader.remaining() > 0).then(|| reader.read()).transpose()?;
-        let predates_windows = seed.is_some() && !reader.skip_prefix(&[HAS_WINDOWS]);
+        reader.skip_prefix(&[AFTER_SEED]);
         let flags = (reader.remaining() > 0).then(|| reader.read()).transpose()?;
         Ok(Self {
             parent,
@@ -94,17 +91,12 @@ impl Decode for StepInput {
             submissions,
             takes,
             seed,
-            predates_windows,
             flags,
         })
     }
 }
 
 impl StepInput {
-    fn is_of_earlier_release(&self) -> bool {
-        self.seed.is_none() || self.predates_windows
-    }
-
     /// The number of messages that the step delivers.
     pub fn delivered(&self) -> usize {
         let messages = |submission: &Submission| match submission {
@@ -116,10 +108,7 @@ impl StepInput {
 
     /// The most returns that the step reports. It is as many as it can take, so none pile up.
     fn max_returns(&self) -> usize {
-        match self.seed {
-            Some(_) => self.takes.max_sends as usize * self.takes.destinations.len().max(1),
-            None => usize::MAX,
-        }
+        self.takes.max_sends as usize * self.takes.destinations.len().max(1)
     }
 
     pub fn has_certificate(&self) -> bool {
@@ -130,11 +119,6 @@ impl StepInput {
     fn kept_bytes(&self) -> usize {
         if self.has_certificate() { self.to_bytes().len() } else { 0 }
     }
-}
-
-/// Reads a step's deliveries. There are none if they have been pruned. It may block.
-pub fn read_deliveries(records: &Records, step: u64) -> Result<Vec<Delivery>, AgentError> {
-    Ok(deliveries_of(step, records.load_blocking(Log::Deliveries, step, 1)?.pop()))
 }
 
 /// A step's deliveries, given the first record of [`Log::Deliveries`] from that step on.
@@ -154,28 +138,6 @@ fn digest_of(result: &StepResult) -> Digest {
     Digest::of(&result.encode_to_vec())
 }
 
-type Snapshot = (HostSnapshot, SendQueues, Vec<Outbox>, (Outcomes, Retention, Tail));
-
-/// The end of a snapshot. Earlier releases left out the last fields, or all.
-#[derive(Default)]
-struct Tail(Unreported, Recall, StorageUsage, Returns, Arc<InboxArchive>, AssetNames);
-
-impl Decode for Tail {
-    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        fn read_or_default<T: Decode + Default>(reader: &mut Reader) -> Result<T, DecodeError> {
-            if reader.remaining() == 0 { Ok(T::default()) } else { reader.read() }
-        }
-        Ok(Self(
-            read_or_default(reader)?,
-            read_or_default(reader)?,
-            read_or_default(reader)?,
-            read_or_default(reader)?,
-            read_or_default(reader)?,
-            read_or_default(reader)?,
-        ))
-    }
-}
-
 /// The state after some step. The step's number is the height of the host's header.
 pub struct State {
     pub host: Host,
@@ -184,13 +146,10 @@ pub struct State {
     pub asset_names: AssetNames,
     outcomes: Outcomes,
     unreported: Unreported,
-    recall: Recall,
     returns: Returns,
 
     /// The records and reports that the last step left for the next one.
     next: CommitRequest,
-    /// The sends that those reports put in doubt.
-    doubted: Doubted,
     /// The last step's encoded result.
     result: Bytes,
     /// The number of steps since the snapshot, and the size of their records.
@@ -200,21 +159,54 @@ pub struct State {
 }
 
 /// Everything that [`State::request`] and [`State::plan`] change.
-pub struct Savepoint(
-    Outcomes,
-    Unreported,
-    Returns,
-    Retention,
-    CommitRequest,
-    Bytes,
-    (u64, usize),
-    Arc<InboxArchive>,
-);
+pub struct Savepoint(Outcomes, Unreported, Returns, Retention, CommitRequest, Bytes, (u64, usize));
 
 impl State {
     /// Fails if the store's first step was not written by this ledger. It needs no lease.
     pub async fn check_owner(records: &Records) -> Result<(), AgentError> {
         records.load::<(Bytes, Option<StepInput>)>(Log::Steps, 0, 1).await.map(drop)
+    }
+
+    /// The state in the store's snapshot, or at genesis if it has none.
+    async fn from_snapshot(config: Arc<HostConfig>, records: &Records) -> Result<Self, AgentError> {
+        let Some((step, version, Encoded(bytes))) =
+            records.load_with_versions(Log::Snapshots, 0, 1).await?.pop()
+        else {
+            return Ok(Self::new(Host::new(config), Parts::default()));
+        };
+        let invalid = |error| match error == UNFINISHED_RESTORE {
+            true => AgentError::UnfinishedRestore,
+            false => Log::Snapshots.error(step, format!("has an {error}")),
+        };
+        let snapshot = Snapshot::decode(version, Reader::new(bytes)).map_err(invalid)?;
+        let Snapshot { outboxes, retention, usage, leftovers, .. } = snapshot;
+        let host = Host::restore(config, snapshot.host).map_err(invalid)?;
+        Ok(Self {
+            queues: snapshot.queues,
+            asset_names: snapshot.asset_names,
+            outcomes: snapshot.outcomes,
+            unreported: snapshot.unreported,
+            returns: snapshot.returns,
+            ..Self::new(host, Parts { outboxes, retention, usage, leftovers })
+        })
+    }
+
+    fn new(host: Host, parts: Parts) -> Self {
+        let (queues, asset_names, outcomes, unreported, returns) = Default::default();
+        let (next, result, since_snapshot, owes_checkpoint) = Default::default();
+        Self {
+            stored: StoredHistory::new(&host, parts),
+            host,
+            queues,
+            asset_names,
+            outcomes,
+            unreported,
+            returns,
+            next,
+            result,
+            since_snapshot,
+            owes_checkpoint,
+        }
     }
 
     /// Replays the store, whose `last` step is known. Returns the replayed headers too.
@@ -224,45 +216,17 @@ impl State {
         last: StepResult,
         verifier: &mut impl Verifier,
     ) -> Result<(Self, VecDeque<Header>), AgentError> {
-        let (
-            host,
-            queues,
-            outboxes,
-            (outcomes, retention, Tail(unreported, recall, usage, returns, inbox, asset_names)),
-        ) = match records.load::<Snapshot>(Log::Snapshots, 0, 1).await?.pop() {
-            None => (Host::new(config), SendQueues::default(), Vec::new(), Default::default()),
-            Some((step, (host, queues, outboxes, rest))) => {
-                let invalid = |error| Log::Snapshots.error(step, format!("has an {error}"));
-                (Host::restore(config, host).map_err(invalid)?, queues, outboxes, rest)
-            }
-        };
-        let (next, doubted, result, since_snapshot) = Default::default();
-        let stored = StoredHistory::new(&host, (outboxes, retention, usage, inbox));
-        let mut state = Self {
-            host,
-            queues,
-            stored,
-            asset_names,
-            outcomes,
-            unreported,
-            recall,
-            returns,
-            next,
-            doubted,
-            result,
-            since_snapshot,
-            owes_checkpoint: false,
-        };
+        let mut state = Self::from_snapshot(config, records).await?;
         let mut headers = VecDeque::from([state.host.header().clone()]);
         let (mut step, mut unexecuted) = (state.step() + 1, None);
         loop {
             let steps =
-                records.load_with_releases::<(Bytes, Option<StepInput>)>(Log::Steps, step, 64);
+                records.load_with_versions::<(Bytes, Option<StepInput>)>(Log::Steps, step, 64);
             let steps = steps.await?;
             if steps.is_empty() {
                 break;
             }
-            for (position, is_earlier, (previous, input)) in steps {
+            for (position, version, (previous, input)) in steps {
                 if position != step {
                     return Err(Log::Steps.error(step, "is missing"));
                 }
@@ -279,12 +243,12 @@ impl State {
                     headers.push_back(state.replay(unexecuted, previous, records, verifier).await?);
                 }
                 if input.parent != state.host.header().digest() {
-                    return Err(match input.is_of_earlier_release() {
+                    return Err(match input.flags.is_none() {
                         true => AgentError::EarlierStep(step),
                         false => Log::Steps.error(step, "belongs to another history"),
                     });
                 }
-                (step, unexecuted) = (step + 1, Some((input, is_earlier)));
+                (step, unexecuted) = (step + 1, Some((input, version)));
             }
         }
         match unexecuted {
@@ -303,7 +267,7 @@ impl State {
     /// Executes a stored step, and returns its header.
     async fn replay(
         &mut self,
-        (input, is_earlier): (StepInput, bool),
+        (input, version): (StepInput, u8),
         result: StepResult,
         records: &Records,
         verifier: &mut impl Verifier,
@@ -311,31 +275,15 @@ impl State {
         // agent.md, "Upgrades": what a step told the connector is in no header, so nothing could show
         // that other rules agree with it. An idle step tells it nothing.
         let is_idle = input.submissions.is_empty() && result.sends.is_empty();
-        if is_earlier && !(is_idle && self.queues.is_empty()) {
+        let has_other_rules = version < FIRST_VERSION_OF_THESE_RULES;
+        if (has_other_rules && !(is_idle && self.queues.is_empty()))
+            || input.submissions.iter().any(Submission::is_withdrawn)
+        {
             return Err(AgentError::EarlierStep(self.step() + 1));
         }
-        self.requeue_doubts_if_restored(&input);
         let planned = self.plan(&input, &mut CommitRequest::default(), records, verifier).await?;
         self.execute(&input, &planned, result, records, verifier)?;
         Ok(self.host.header().clone())
-    }
-
-    /// Has the sends that a backup's last step put in doubt compared again, if `input` abandons the steps
-    /// after it. Those may have sent them, and the owner, who lets the backup's other doubts wait again,
-    /// cannot see them there. An earlier release reported them.
-    fn requeue_doubts_if_restored(&mut self, input: &StepInput) {
-        let abandons = |it: &Submission| matches!(it, Submission::Recovery { lost: Some(_), .. });
-        if input.is_first
-            && !input.is_of_earlier_release()
-            && input.submissions.iter().any(abandons)
-        {
-            self.queues.requeue(std::mem::take(&mut self.doubted), &mut self.next);
-        }
-    }
-
-    /// The records and reports that the last step has left for the next one.
-    pub fn pending(&self) -> &CommitRequest {
-        &self.next
     }
 
     /// The number of the last step.
@@ -355,10 +303,7 @@ impl State {
 
     /// Whether the application has yet to be told something that the last step found out.
     pub fn has_reports(&self) -> bool {
-        let CommitRequest { numbered, recalled, lost, .. } = &self.next;
-        numbered.len() + recalled.len() + lost.len() > 0
-            || self.is_settling()
-            || !self.recall.is_empty()
+        !self.next.numbered.is_empty() || self.is_settling()
     }
 
     /// Whether more sends are known to be delivered or returned than the steps so far could report.
@@ -377,7 +322,6 @@ impl State {
             next.clone(),
             result.clone(),
             *since_snapshot,
-            self.stored.inbox.clone(),
         )
     }
 
@@ -391,7 +335,6 @@ impl State {
             self.next,
             self.result,
             self.since_snapshot,
-            self.stored.inbox,
         ) = saved;
     }
 
@@ -425,34 +368,16 @@ impl State {
         keep_bytes: u64,
         signed_from: &[u64],
     ) -> CommitRequest {
-        self.requeue_doubts_if_restored(input);
         let (step, takes) = (self.step() + 1, input.takes.to_request());
         let mut request = CommitRequest { step, takes, ..std::mem::take(&mut self.next) };
-        self.recall.restrict(&self.host, &mut request);
-        // A first step has submissions only if they are a recovery, which is executed after the commit.
-        request.is_restoring = (input.is_first && !input.submissions.is_empty())
-            || self.recall.awaits_lost_payments(&self.host);
         if self.since_snapshot.0 >= SNAPSHOT_STEPS || self.since_snapshot.1 >= SNAPSHOT_BYTES {
-            self.stored.archive_and_release(
-                (&self.host, &self.outcomes),
-                &mut request,
-                records,
-                config,
-                (keep_bytes, signed_from),
-                read_deliveries,
-            );
+            request.releases =
+                self.stored.release(&self.host, &self.outcomes, config, (keep_bytes, signed_from));
+            // This is the layout that [`Snapshot::decode`] reads.
+            let StoredHistory { outboxes, retention, usage, .. } = &self.stored;
             let snapshot = (
-                self.host.snapshot(),
-                &self.queues,
-                &self.stored.outboxes,
-                (
-                    &self.outcomes,
-                    &self.stored.retention,
-                    &self.unreported,
-                    &self.recall,
-                    &self.stored.usage,
-                ),
-                (&self.returns, &self.stored.inbox, &self.asset_names),
+                (self.host.snapshot(), &self.queues, outboxes, &self.outcomes, retention),
+                (&self.unreported, usage, &self.returns, &self.asset_names),
             );
             request.records.push(records.encode(Log::Snapshots, step - 1, &snapshot));
             // The steps since the previous snapshot stay, so that a standby has time to copy them.
@@ -480,7 +405,6 @@ impl State {
         let plan = effects::plan(
             &self.host,
             input.time_ms,
-            input.is_of_earlier_release(),
             &input.submissions,
             verifier,
         );
@@ -516,19 +440,12 @@ impl State {
             None => Digest::tagged("tidewater/agent-block/1", &contents.to_bytes()),
         };
 
-        let (host, names) = (&self.host, &self.asset_names);
-        self.recall.on_taken(host, names, &input.takes.destinations, &result.sends, &mut self.next);
-        self.queues.enqueue(host, names, result.sends, &mut self.next);
+        self.queues.enqueue(&self.host, &self.asset_names, result.sends, &mut self.next);
+        self.next.numbered_era = self.host.relay_state().restored_era().0;
         let register = self.host.register().clone();
-        let mut block =
-            self.host.begin_stored_block(input.time_ms, input.seed, input.predates_windows);
+        let mut block = self.host.begin_block(input.time_ms, input.seed);
         effects::execute(&mut block, &input.submissions, planned, &result.refusals, verifier);
-        for mut lost in block.take_lost_sends() {
-            // Earlier releases matched the waiting sends even with a list that lacks its beginning.
-            lost.incomplete_from.take_if(|_| input.is_of_earlier_release());
-            self.recall.begin(lost);
-        }
-        self.doubted = self.queues.send(&mut block, &register, &mut self.recall, &mut self.next);
+        self.queues.send(&mut block, &register, &mut self.next);
         self.returns.extend(std::mem::take(&mut self.next.returned));
         let flags = input.flags.unwrap_or_default();
         if input.is_first || flags.owes_checkpoint {
@@ -541,10 +458,7 @@ impl State {
         self.owes_checkpoint =
             !output.header.is_checkpoint && output.events.iter().any(Event::needs_checkpoint);
 
-        // A step of an earlier release used the register's names.
-        if !input.is_of_earlier_release() {
-            self.asset_names.on_block(register.assets(), &self.host);
-        }
+        self.asset_names.on_block(register.assets(), &self.host);
         self.next.records.extend(self.stored.add(&self.host, &output, input.kept_bytes(), records));
         self.next
             .deletions

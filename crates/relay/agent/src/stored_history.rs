@@ -1,39 +1,55 @@
 //! A ledger's blocks and outbound lanes as records: those that each block adds, and those that its
 //! store may prune.
 
-use std::{mem::replace, sync::Arc};
+use std::mem::replace;
 
-use tidewater_connector::api::{CommitRequest, Record};
+use tidewater_connector::api::{LogPrefix, Record};
 use tidewater_host::{BlockEvents, BlockOutput, Host, StorageUsage};
-use tidewater_protocol::{Frontier, Header, Lane};
+use tidewater_protocol::{Decode, DecodeError, Frontier, Header, Lane, Reader};
 
 use crate::effects::NoEvent;
-use crate::inbox_archive::{Batch, InboxArchive, ReadDeliveries};
 use crate::outbox::Outbox;
 use crate::outcomes::Outcomes;
 use crate::records::{Log, Records};
 use crate::retention::Retention;
+use crate::snapshot::skip_inbox_archive;
 use crate::{Config, usage};
 
-/// The fields of a [`StoredHistory`] that a snapshot holds.
-pub type Parts = (Vec<Outbox>, Retention, StorageUsage, Arc<InboxArchive>);
+/// A record of [`Log::Headers`].
+pub type StoredBlock = (Header, BlockEvents<NoEvent>);
+
+/// The fields of a [`StoredHistory`] that come from a snapshot.
+#[derive(Default)]
+pub struct Parts {
+    pub outboxes: Vec<Outbox>,
+    pub retention: Retention,
+    pub usage: StorageUsage,
+    pub leftovers: Vec<LogPrefix>,
+}
+
+/// A sealer's snapshot ends with these.
+impl Decode for Parts {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let (outboxes, retention, usage) = reader.read()?;
+        Ok(Self { outboxes, retention, usage, leftovers: skip_inbox_archive(reader)? })
+    }
+}
 
 pub struct StoredHistory {
     /// The outbound lanes, by destination.
     pub outboxes: Vec<Outbox>,
     pub retention: Retention,
     pub usage: StorageUsage,
-    pub inbox: Arc<InboxArchive>,
-    /// The records that are being prepared for the inbox archive.
-    inbox_batch: Option<Batch>,
+    /// The logs that only an earlier release has read.
+    leftovers: Vec<LogPrefix>,
     /// The newest header, unless it is known to be stored.
     unstored: Option<Header>,
 }
 
 impl StoredHistory {
-    pub fn new(host: &Host, (outboxes, retention, usage, inbox): Parts) -> Self {
+    pub fn new(host: &Host, Parts { outboxes, retention, usage, leftovers }: Parts) -> Self {
         let unstored = Some(host.header().clone()).filter(|it| it.entries.size == 0);
-        let mut history = Self { outboxes, retention, usage, inbox, inbox_batch: None, unstored };
+        let mut history = Self { outboxes, retention, usage, leftovers, unstored };
         history.update_outboxes(host);
         history
     }
@@ -59,7 +75,7 @@ impl StoredHistory {
             }
         }
         // The headers of an idle ledger's heartbeats are not stored, except for the two between which
-        // an era begins. Those prove which blocks a restore has kept.
+        // an era begins. Those prove where the earlier era ended.
         let newest_start = host.relay_state().recoveries().last();
         let begins_era = newest_start.is_some_and(|it| it.header.height == header.height);
         let is_stored = begins_era || !events.is_empty() || !sent.is_empty();
@@ -78,33 +94,15 @@ impl StoredHistory {
         added
     }
 
-    /// Adds to a snapshot's `request` the records for the inbox archive, and the releases.
-    pub fn archive_and_release(
+    /// Returns what a snapshot's step releases. `kept` is as for [`Retention::release`].
+    pub fn release(
         &mut self,
-        (host, outcomes): (&Host, &Outcomes),
-        request: &mut CommitRequest,
-        records: &Records,
+        host: &Host,
+        outcomes: &Outcomes,
         config: &Config,
-        (keep_bytes, signed_from): (u64, &[u64]),
-        read_deliveries: ReadDeliveries,
-    ) {
-        let inbox = Arc::make_mut(&mut self.inbox);
-        if let Some(batch) = self.inbox_batch.take_if(|it| it.is_finished()) {
-            request.records.extend(inbox.finish_batch(batch));
-        }
-        request.releases = self.retention.release(
-            host,
-            outcomes,
-            &self.usage,
-            inbox,
-            config,
-            (keep_bytes, signed_from),
-        );
-        if self.inbox_batch.is_none() {
-            let (tip, released) = (host.header(), self.retention.released(Log::Headers));
-            self.inbox_batch =
-                inbox.begin_batch(records, tip, released, keep_bytes, read_deliveries);
-        }
+        kept: (u64, &[u64]),
+    ) -> Vec<LogPrefix> {
+        [self.retention.release(host, outcomes, &self.usage, config, kept), self.leftovers.clone()].concat()
     }
 
     /// Opens the lanes to new ledgers, and tells each lane which of its pages may be missing.

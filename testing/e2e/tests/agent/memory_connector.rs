@@ -15,7 +15,6 @@ pub enum Stage {
     Delivered,
     Refused(String),
     Returned(String),
-    InDoubt,
     Unknown,
 }
 
@@ -28,7 +27,6 @@ pub struct Store {
     pub released: BTreeMap<u32, u64>,
     /// The sends, by id.
     pub sends: Vec<(Outgoing, Stage)>,
-    made_ms: Vec<u64>,
     waiting: BTreeMap<String, VecDeque<u64>>,
     /// The sends that have a number, by destination and sequence number.
     pub numbered: BTreeMap<String, BTreeMap<u64, u64>>,
@@ -51,7 +49,6 @@ impl Store {
         let id = self.sends.len() as u64;
         self.credit(&send.sender, -amount(&send.amount));
         self.waiting.entry(send.destination.clone()).or_default().push_back(id);
-        self.made_ms.push(std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64);
         self.sends.push((Outgoing { id, ..send }, Stage::Waiting));
         id
     }
@@ -73,7 +70,6 @@ impl Store {
         for recorded in &request.recorded_sends {
             let (id, index) = (recorded.id, recorded.id as usize);
             self.sends.resize(self.sends.len().max(index + 1), blank.clone());
-            self.made_ms.resize(self.sends.len(), 0);
             let (found, stage) =
                 std::mem::replace(&mut self.sends[index], (recorded.clone(), Stage::Taken));
             self.waiting.entry(found.destination.clone()).or_default().retain(|it| *it != id);
@@ -90,13 +86,6 @@ impl Store {
             reply.inserted.push(id);
         }
         Ok(reply)
-    }
-
-    /// Lets a send that is in doubt leave, as the ledger's owner does.
-    pub fn resend(&mut self, send: u64) {
-        self.advance(send, Stage::InDoubt, Stage::Waiting);
-        let destination = self.sends[send as usize].0.destination.clone();
-        self.waiting.entry(destination).or_default().push_back(send);
     }
 
     pub fn stage(&self, send: u64) -> Stage {
@@ -211,21 +200,12 @@ impl Store {
                 }
             }
         }
-        for Recalled { send, is_delivered } in &request.recalled {
-            let stage = if *is_delivered { Stage::Delivered } else { Stage::InDoubt };
-            self.advance(*send, Stage::Taken, stage);
-        }
-        for lost in &request.lost {
-            self.credit(&lost.sender, -amount(&lost.amount));
-        }
-        for Take { destination, max_sends, max_bytes, made_before_ms } in &request.takes {
+        for Take { destination, max_sends, max_bytes } in &request.takes {
             let (mut count, mut bytes) = (0, 0);
             while count < *max_sends
                 && bytes < *max_bytes as usize
                 && let Some(waiting) = self.waiting.get_mut(destination)
-                && let Some(id) = waiting.pop_front_if(|it| {
-                    *made_before_ms == 0 || self.made_ms[*it as usize] < *made_before_ms
-                })
+                && let Some(id) = waiting.pop_front()
             {
                 self.advance(id, Stage::Waiting, Stage::Taken);
                 let send = self.sends[id as usize].0.clone();

@@ -156,11 +156,24 @@ impl Network {
         self.store(ledger).balance(account)
     }
 
-    /// Writes a statement of one line to the file `stated`.
-    #[allow(dead_code)]
-    pub fn write_statement(&self, line: &str) {
-        let text = format!("message,sender,amount,asset,payee\n{line}\n");
-        std::fs::write(self.workspace.path("stated"), text).unwrap();
+    /// Replaces a ledger's store by a `backup`, and waits until its agent has refused that.
+    pub fn restore(&self, ledger: usize, backup: &Store) {
+        self.supervisor.kill(agent(ledger));
+        *self.store(ledger) = backup.clone();
+        self.connectors[ledger].run.lock().unwrap().push('+');
+        self.start_node(agent(ledger));
+        eventually(|| self.metric(ledger, "ledger_blocks_lost") == Some(1.0));
+    }
+
+    /// Brings a restored store forward and opens its gate, as its owner does.
+    pub fn replay(&self, ledger: usize) {
+        let config = self.workspace.host().config(agent(ledger));
+        for command in ["replay", "open-gate"] {
+            let line = format!("agent {command} --config {} --server memory", config.display());
+            let output = self.workspace.command(&line).output().unwrap();
+            assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        }
+        eventually(|| self.metric(ledger, "agent_active") == Some(1.0));
     }
 
     /// Makes a send, and returns its id.

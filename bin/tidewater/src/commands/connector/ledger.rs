@@ -220,7 +220,7 @@ pub fn record(log: u32, position: u64, data: impl Into<Vec<u8>>) -> Record {
 
 /// A request for all the sends to `destination`.
 pub fn take(destination: &str) -> Take {
-    Take { destination: destination.into(), max_sends: 1000, max_bytes: 1 << 20, made_before_ms: 0 }
+    Take { destination: destination.into(), max_sends: 1000, max_bytes: 1 << 20 }
 }
 
 pub fn taking(take: Take) -> CommitRequest {

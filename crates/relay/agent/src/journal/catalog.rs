@@ -20,7 +20,6 @@ pub struct Segment {
     pub path: PathBuf,
     pub bytes: u64,
     pub head: Head,
-    /// Its steps, without those that a later segment has replaced.
     pub steps: Range<u64>,
 }
 
@@ -74,12 +73,6 @@ impl Catalog {
             }
             let steps = head.first..u64::MAX;
             catalog.segments.push(Segment { number, path, bytes, head, steps });
-        }
-        // A segment that goes back, after a recovery, replaces every step from its first on.
-        let mut replaced_from = u64::MAX;
-        for Segment { steps, .. } in catalog.segments.iter_mut().rev() {
-            steps.end = steps.end.min(replaced_from).max(steps.start);
-            replaced_from = replaced_from.min(steps.start);
         }
         Ok(catalog)
     }

@@ -35,23 +35,14 @@ pub async fn copy_from_store(
     result: Option<Bytes>,
 ) -> Result<(), AgentError> {
     let mut tip = journal.lock()?.tip();
-    if tip == Some(newest) {
+    let mut start = tip.map_or(0, |it| it.step + 1);
+    if start > newest.step {
         return Ok(());
     }
-    // A journal that is not behind, and yet differs, has steps that a recovery has abandoned.
-    let mut start = tip.filter(|it| it.step < newest.step).map_or(0, |it| it.step + 1);
     let mut open: Option<(u64, StepInput)> = None;
     while start <= newest.step + u64::from(result.is_none()) {
         let page = read_page(records, start).await?;
         let Some(last) = page.last() else { break };
-        let follows_another = |tip: Tip| {
-            let parent = page[0].input.as_ref().map(|it| it.parent);
-            page[0].step == tip.step + 1 && parent.is_some_and(|it| it != tip.digest)
-        };
-        if start > 0 && open.is_none() && tip.is_some_and(follows_another) {
-            start = 0;
-            continue;
-        }
         start = last.step + 1;
         let mut entries = Vec::new();
         for Stored { step, previous_result, input } in page {

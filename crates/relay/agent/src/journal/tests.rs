@@ -97,16 +97,6 @@ fn two_agents_that_share_a_journal_write_in_turn_and_another_ledger_not_at_all()
 }
 
 #[test]
-fn steps_after_a_recovery_replace_those_that_it_abandoned() {
-    let folder = tempfile::tempdir().unwrap();
-    append(&mut journal(folder.path()), "a", 1..60);
-    append(&mut journal(folder.path()), "b", 10..12);
-    let kept = (1..10).map(|it| entry("a", it));
-    assert_holds(folder.path(), kept.chain((10..12).map(|it| entry("b", it))));
-    assert_eq!(summary(folder.path(), 0, None).gaps, []);
-}
-
-#[test]
 fn a_gap_is_shown_until_the_owner_names_a_later_backup() {
     let folder = tempfile::tempdir().unwrap();
     let config = Config::new("".into(), LedgerId(0), "".into(), ([0; 4], 0).into());

@@ -1,6 +1,6 @@
 //! Appending to a journal.
 //!
-//! No byte is ever changed. After a torn write or damage, a gap or a recovery, the next step begins a
+//! No byte is ever changed. After a torn write, damage or a gap, the next step begins a
 //! new segment. A lock on the folder excludes a second writer, and the owner's replay.
 
 use std::fs::{self, File, TryLockError};

@@ -128,7 +128,7 @@ async fn replay_locked(
     // A file that is missing or damaged is for the agent's own check to deal with.
     let signed =
         LastSigned::new(last_signed_file(config)).read(&host_config.genesis, config.ledger);
-    let signed = signed.ok().flatten().filter(|it| it.header().era >= state.host.header().era);
+    let signed = signed.ok().flatten();
     let ranges = Vec::from_iter(cursors.iter().flat_map(|it| it.catalog.steps()));
     let newest = ranges.iter().map(|it| it.end - 1).chain(signed.map(|it| it.header().height.0));
     let newest = newest.max().unwrap_or(0);

@@ -15,7 +15,7 @@ use super::store::Store;
 use crate::ledger::{Agent, AgentLedger, Executed};
 use crate::outcomes::Outcomes;
 use crate::records::Log;
-use crate::state::{SNAPSHOT_BYTES, SNAPSHOT_STEPS, StepInput, read_deliveries};
+use crate::state::{SNAPSHOT_BYTES, SNAPSHOT_STEPS, StepInput};
 use crate::stored_history::{self, StoredHistory};
 use crate::{AgentError, Config};
 
@@ -109,15 +109,8 @@ impl<'a> Follower<'a> {
         let (agent, height) = (&self.ledger.agent, host.header().height.0);
         let limits = (self.keep_bytes, &agent.signed_from.lock().clone()[..]);
         let (records, config) = (&agent.records, self.config);
-        stored.archive_and_release(
-            (host, outcomes),
-            request,
-            records,
-            config,
-            limits,
-            read_deliveries,
-        );
-        let parts = (&stored.outboxes, &stored.retention, &stored.usage, &stored.inbox);
+        request.releases = stored.release(host, outcomes, config, limits);
+        let parts = (&stored.outboxes, &stored.retention, &stored.usage);
         let snapshot = (host.snapshot(), &*position, &*agenda, &*outcomes, parts);
         request.records.push(records.encode(Log::Snapshots, height, &snapshot));
         request.deletions.push(Log::Snapshots.before(height));

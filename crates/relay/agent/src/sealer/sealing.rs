@@ -16,7 +16,7 @@ use tidewater_connector::LedgerError;
 use tidewater_connector::pb::{SealReply, SealRequest, sealing_server};
 use tidewater_net::tonic::{Request, Response, Status};
 use tidewater_net::{Caller, async_trait};
-use tidewater_protocol::{Encode, Header, Height, LedgerId, SignedHeader};
+use tidewater_protocol::{Encode, Header, Height, SignedHeader};
 use tidewater_server::rpc::to_status;
 use tidewater_server::{LiveState, Runtime};
 use tokio::sync::{Semaphore, watch};
@@ -24,10 +24,8 @@ use tokio::time::{sleep, timeout};
 
 use super::error::SealerError;
 use crate::AgentError;
-use crate::inbox_archive::StoredRecord;
 use crate::last_signed::{LastSigned, Signed};
 use crate::ledger::{AgentLedger, Executed};
-use crate::records::Log;
 use crate::seals::SEAL_TIMEOUT;
 use crate::sends::SendQueues;
 
@@ -160,19 +158,6 @@ impl Sealing {
     }
 }
 
-/// Reads the header that another sealer asks about. It may block.
-fn read_header(ledger: &AgentLedger, request: SealRequest) -> Result<Header, LedgerError> {
-    let source = request.archived_for.and_then(|it| it.try_into().ok()).map(LedgerId);
-    match (ledger.read_header(Height(request.height)), source) {
-        (Err(LedgerError::Pruned), Some(source)) => {
-            let record = ledger.record_from::<StoredRecord>(Log::Inbox(source), request.height)?;
-            let record = record.filter(|(height, _)| *height == request.height);
-            record.map(|(_, (header, ..))| header).ok_or(LedgerError::Pruned)
-        }
-        (read, _) => read,
-    }
-}
-
 #[async_trait]
 impl sealing_server::Sealing for Sealing {
     async fn seal(&self, request: Request<SealRequest>) -> Result<Response<SealReply>, Status> {
@@ -190,7 +175,7 @@ impl sealing_server::Sealing for Sealing {
         let permit = self.reads.clone().acquire_owned().await;
         let sign = move || {
             let _permit = permit;
-            read_header(&ledger, request).map(|header| header.sign(&ledger.agent.key))
+            ledger.read_header(Height(request.height)).map(|header| header.sign(&ledger.agent.key))
         };
         let signature = self.ledger.runtime().run_blocking(sign).await.map_err(to_status)?;
         Ok(Response::new(SealReply { signature: signature.to_bytes() }))

@@ -98,7 +98,7 @@ impl Sealer {
         self.log(Recorded::LaneStopped(source));
     }
 
-    /// The era of `source` before which `recovery reconcile` takes this ledger's records as final.
+    /// The era of `source` that this ledger knows to have begun.
     fn newest_era(&self, source: LedgerId) -> Era {
         self.replay.host.relay_state().era_log(source).newest
     }

@@ -10,7 +10,7 @@ pub fn alerts(health: &Health, names: Names) -> Vec<String> {
         let behind = agent.lost_height.map(|_| {
             format!(
                 "The owner of ledger {name} can bring its store forward from the agent's journal, which \
-                 loses nothing and needs no governor. `health` on the agent's host prints the command."
+                 loses nothing. `health` on the agent's host prints the command."
             )
         });
         behind.into_iter().chain(agent.agent_alerts.warnings(&name))
