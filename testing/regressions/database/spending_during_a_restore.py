@@ -2,7 +2,7 @@
 """P109: no account spends a lost payment's value again, although its application never stops.
 
 Usage: spending_during_a_restore.py [base|files|dump]. Accounts spend all that they have after the
-backup, and try to spend it again throughout the recovery, while the agent is killed at each step.
+backup, and try to spend it again throughout the replay, before and after which the agent is killed.
 """
 
 import itertools
@@ -29,16 +29,6 @@ def spend_again():
             answers.append(None)
         if stopping.wait(0.005):
             return
-
-
-def govern(ledger, *words):
-    def signs(key):
-        done = net.run("recovery", *words, "--key", key, check=False)
-        return done.returncode == 0 and "Nothing was signed" not in done.stdout
-
-    for key in net.governors(ledger)[1::2]:
-        need(until(lambda it=key: signs(it), 90), words)
-    net.restart("ledger/0/0")
 
 
 with Bank() as net:
@@ -75,13 +65,11 @@ with Bank() as net:
     else:
         backup.start()
     need(until(lambda: "its data ends at" in net.run("health", check=False).stdout, 90), "health")
-    net.run("recovery", "propose", "plan.toml")
-    govern(0, "order", "plan.toml")
-    govern(0, "reconcile", "plan.toml")
-    govern(1, "adopt", "plan.toml", "--from", "london")
+    net.restart("ledger/0/0")
+    net.replay(london)
+    net.restart("ledger/0/0")
     need(until(lambda: try_pay(london, "new", "frankfurt", "9"), 90), "a new send")
     need(ended(london, 120), "its outcome")
-    sql(london.owner, "select ledger.debit_lost_payments()")
     time.sleep(1)
     stopping.set()
     left, paid = [balance(london, it) for it in ACCOUNTS], balance(frankfurt, "7") - opening

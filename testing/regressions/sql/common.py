@@ -275,24 +275,15 @@ class Bank:
     def log(self, name):
         return (self.host / f"logs/{name}.log").read_text()
 
-    def govern(self, ledger, *words):
-        """Runs one `recovery` command with each of two governors' keys, and returns the last
-        output.
-        """
-        for n in (0, 1):
-
-            def signs(n=n):
-                self.last = self.run(
-                    "recovery",
-                    *words,
-                    "--key",
-                    self.dir / f"faucet/governor-{ledger}-{n}.key",
-                    check=False,
-                )
-                return self.last.returncode == 0 and "Nothing was signed" not in self.last.stdout
-
-            need(until(signs, 90), (words, self.last.stdout, self.last.stderr))
-        return self.last.stdout + self.last.stderr
+    def replay(self, db, check=True):
+        """Follows docs/operating/restore-a-database.md, and returns what the replay has printed."""
+        name = f"ledger-{db.index}-0"
+        files = [f"--config={self.host}/{name}.toml", f"--url-file={self.host}/keys/{name}.url"]
+        flags = [*files, f"--server=127.0.0.1:{db.port}/ledger"]
+        done = self.run("postgres", "replay", *flags, check=check)
+        if done.returncode == 0:
+            self.run("postgres", "open-gate", *flags)
+        return done.stdout + done.stderr
 
     def await_loss(self):
         need(

@@ -12,7 +12,6 @@ The control has a right clock.
 
 import os
 import subprocess
-import time
 
 from common import CONTROL, Bank, Server, balance, ended, need, one, pay, sql, verdict
 
@@ -65,17 +64,12 @@ with Bank() as net:
 
     primary.crash(), start(backup)
     net.await_loss()
-    net.run("recovery", "propose", "plan.toml")
-    net.govern(0, "order", "plan.toml")
-    net.govern(0, "reconcile", "plan.toml")
-    net.govern(1, "adopt", "plan.toml", "--from", "london")
+    net.replay(london)
     need(ended(london), "the sends did not end")
-    time.sleep(1)
-    listed = one(london.owner, "select ledger.debit_lost_payments()")
     arrivals = one(frankfurt.app, "select count(*) from tidewater.received where recipient = '7'")
     print(
-        f"3,000 sends of 1.00: arrivals {arrivals}; listed as lost {listed};",
+        f"3,000 sends of 1.00: arrivals {arrivals};",
         f"debited {opening[0] - balance(london, '0')}; credited "
         f"{balance(frankfurt, '7') - opening[1]}",
     )
-    verdict(arrivals == 3000, "sends from the backup left twice")
+    verdict(arrivals == opening[0] - balance(london, "0") == 3000, "sends from the backup left twice")

@@ -1,17 +1,16 @@
-# test: a_quiet_database_that_lost_its_machine_is_recovered
+# test: a_quiet_database_that_lost_its_agents_machine_is_refused
 #   bug: sql-14
-"""A quiet ledger whose whole machine was lost cannot be recovered by the runbook.
+"""A quiet ledger whose whole machine was lost must not go on from a backup by itself.
 
-Its backup lacks signed headers, but no checkpoint, so the validators know of no loss. `last_signed`
-is gone with the machine. The operator cannot truthfully give the word that the store is current,
-and agent.md says that a recovery needs no such word.
+Its backup lacks signed headers, but no checkpoint, so the validators know of no loss. The journal
+is gone with the machine, so a replay brings nothing back.
 
 The control makes a payment after the backup, so that the validators know of the loss.
 """
 
 import shutil
 
-from common import CONTROL, Bank, Server, ended, need, one, pay, status, until, verdict
+from common import CONTROL, Bank, Server, ended, need, one, pay, try_pay, until, verdict
 
 STEP = "select step from tidewater_private.last_step"
 
@@ -37,15 +36,6 @@ with Bank() as net:
     restored = one(london.root, STEP)
     net.run("nodes", "start", "validator/0..3", "ledger/0/0", check=False)
     need(CONTROL or until(lambda: "store-is-current" in net.log("ledger-0-0"), 90), "the refusal")
-    if not until(lambda: "its data ends at" in net.run("health", check=False).stdout, 60):
-        verdict(False, "the governors cannot order the recovery of a restored ledger")
-    if one(london.root, STEP) != restored:
-        verdict(False, "the restored ledger went on in its old era")
-
-    net.run("recovery", "propose", "plan.toml")
-    net.govern(0, "order", "plan.toml")
-    net.govern(0, "reconcile", "plan.toml")
-    net.govern(1, "adopt", "plan.toml", "--from", "london")
-    pay(london, "new", "frankfurt")
-    is_delivered = until(lambda: status(london, "new") == "delivered", 90)
-    verdict(is_delivered, "the recovered ledger does not go on")
+    net.replay(london, check=False)
+    is_refused = not try_pay(london, "new", "frankfurt") and one(london.root, STEP) == restored
+    verdict(is_refused, "a database that no journal brings forward went on without a word")

@@ -5,13 +5,11 @@ leaves twice.
 
 An application pays with two-phase commit, and the backup falls between PREPARE and COMMIT
 PREPARED. The payment is delivered. After the restore the transaction is prepared again, and its
-coordinator, which was stopped with the applications, commits it as it had decided: after the
-recovery, or as soon as the agent asks for that.
+coordinator, which was stopped with the applications, commits it as it had decided, once
+the replay asks for that.
 
-The control has the coordinator commit it before the recovery is ordered.
+The control has the coordinator commit it before the replay.
 """
-
-from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 from common import (
@@ -53,22 +51,12 @@ with Bank() as net:
     net.run("nodes", "stop", "database/0")
     backup.start()
     net.await_loss()
-    CONTROL and sql(london.app, "commit prepared 'order-17'")
-
-    def recover():
-        net.run("recovery", "propose", "plan.toml")
-        net.govern(0, "order", "plan.toml")
-        net.govern(0, "reconcile", "plan.toml")
-        net.govern(1, "adopt", "plan.toml", "--from", "london")
-        pay(london, "probe", "frankfurt", recipient="9", sender="1")
-        need(ended(london), "london did not go on")
-
-    with ThreadPoolExecutor() as pool:
-        recovery = pool.submit(recover)
-        until(lambda: recovery.done() or "'order-17'" in net.log("ledger-0-0"), 180)
-        CONTROL or sql(london.app, "commit prepared 'order-17'")
-        recovery.result()
-    listed = one(london.owner, "select ledger.debit_lost_payments()")
+    if not CONTROL:
+        said = net.replay(london, check=False)
+        need("'order-17'" in said, f"the replay does not name the transaction: {said}")
+    sql(london.app, "commit prepared 'order-17'")
+    net.replay(london)
+    pay(london, "probe", "frankfurt", recipient="9", sender="1")
     need(ended(london), "the sends did not end")
     arrivals = one(
         frankfurt.app, "select count(*) from tidewater.received where reference = 'Invoice 17'"
@@ -78,7 +66,7 @@ with Bank() as net:
         "select id, status, sequence, era::int from tidewater.sends where key = 'invoice-17'",
     )
     print(
-        f"one send of 100.00: {sends}; arrivals {arrivals}; listed as lost {listed};",
+        f"one send of 100.00: {sends}; arrivals {arrivals};",
         f"debited {opening[0] - balance(london, '0')}; credited "
         f"{balance(frankfurt, '7') - opening[1]}",
     )

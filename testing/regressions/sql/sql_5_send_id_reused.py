@@ -3,7 +3,7 @@
 """After a restore, the id of a lost send gets another payment's outcome.
 
 An application's payment is confirmed with an id, and the database is lost before frankfurt has
-applied it, so step 4 does not list it. After the runbook, the application looks it up by that id,
+applied it. After the replay, the application looks it up by that id,
 as the guide says.
 
 The control has the owner move the ids' sequence on after the restore.
@@ -28,10 +28,7 @@ with Bank() as net:
     CONTROL and sql(
         london.owner, "alter table tidewater_private.sends alter id restart with 1000000"
     )
-    net.run("recovery", "propose", "plan.toml")
-    net.govern(0, "order", "plan.toml")
-    need("salary" not in net.govern(0, "reconcile", "plan.toml"), "a salary was delivered")
-    net.govern(1, "adopt", "plan.toml", "--from", "london")
+    net.replay(london)
     for n in range(50):
         pay(london, f"coffee-{n}", "frankfurt", "9", 3)
     need(ended(london), "the sends did not end")
@@ -47,6 +44,6 @@ with Bank() as net:
         [(ids[n], n, it) for n, it in told[:2]],
     )
     verdict(
-        len(told) == arrived,
+        len(told) == arrived == 50,
         "a confirmed send that never arrived is `delivered` under the id that `pay` returned",
     )

@@ -40,10 +40,7 @@ with Bank() as net:
     net.run("nodes", "start", "relayer/0" if CONTROL else "ledger/0/0")
     if CONTROL:
         net.await_loss()
-        net.run("recovery", "propose", "plan.toml")
-        net.govern(0, "order", "plan.toml")
-        net.govern(0, "reconcile", "plan.toml")
-        net.govern(1, "adopt", "plan.toml", "--from", "london")
+        net.replay(london)
     for n in range(50):
         pay(london, f"coffee-{n}", "frankfurt", "9", 3)
     need(ended(london), "the sends did not end")

@@ -153,7 +153,6 @@ impl Agent {
             destination: format!("l{lane}"),
             max_sends: 16_384,
             max_bytes: 1 << 20,
-            made_before_ms: 0,
         };
         let sends = self
             .step(0, CommitRequest { takes: (0..LANES).map(take).collect(), ..Default::default() })

@@ -90,7 +90,6 @@ fn request(step: u64, sends: &[Outgoing], sizes: &mut [u64; LANES]) -> Result<Co
             destination,
             max_sends: 1000,
             max_bytes: 1 << 20,
-            made_before_ms: 0,
         });
     }
     let starts = *sizes;

@@ -1,4 +1,4 @@
--- The views of the example ledger, and its part in a restore.
+-- The views of the example ledger.
 --
 -- Like Tidewater's own views, they show an application only its own accounts, and a step's credits only
 -- once the watermark has reached that step.
@@ -37,20 +37,3 @@ union all
 select a.address, own.asset, own.balance
 from ledger_private.own_accounts a, lateral (select * from ledger_private.balances where account = a.address offset 0) own
 where tidewater_private.check_isolation() and not (select sees_all from tidewater_private.caller);
-
--- Debits the senders of the payments that a restore has lost, and returns how many there were. A balance
--- may fall below zero. Only the owner may call it.
-create or replace function ledger.debit_lost_payments() returns bigint
-language sql set search_path = pg_catalog, pg_temp as $$
-    with lost as (
-        delete from tidewater_private.lost_payments returning *
-    ), totals as (
-        insert into ledger_private.totals as t (account, asset, debited)
-        select sender, asset, sum(trim_scale(amount)) from lost group by sender, asset
-        on conflict (account, asset) do update set debited = t.debited + excluded.debited
-    ), entries as (
-        insert into ledger_private.entries (debit, credit, asset, amount)
-        select sender, 'clearing:' || destination, asset, trim_scale(amount) from lost where amount > 0
-    )
-    select count(*) from lost;
-$$;

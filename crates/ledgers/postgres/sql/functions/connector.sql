@@ -82,7 +82,6 @@ begin
         return null;
     end if;
     update tidewater_private.lease set lease = new_lease, ledger = name, written_by = server || '/' || pg_current_xact_id()::xid;
-    perform set_config('tidewater.opened_at', step::text, false) from tidewater_private.last_step;
     perform set_config('tidewater.column_types', tidewater_private.column_types(), false);
     perform tidewater_private.restore_durability();
     return (select tidewater_private.result(s) from tidewater_private.last_step s);
@@ -152,13 +151,7 @@ language plpgsql security definer set search_path = pg_catalog, pg_temp set jit 
 declare
     last tidewater_private.last_step;
     received record;
-    -- A recovery is its session's first step, and only the next has the new era's offset. Listeners may be past
-    -- this one, so it leaves the owner's outcomes and the pending returns to the next.
-    may_be_recovery constant boolean := request @> '{"is_restoring": true}'
-        and current_setting('tidewater.opened_at', true) is not distinct from (this_step - 1)::text;
-    -- The step that `resolve` and `return_doubt` have given their outcomes.
-    expected_step bigint;
-    shown_step bigint;
+    shown_step constant bigint := this_step + tidewater_private.era_offset();
     is_replay constant boolean := request ? 'recorded_sends';
     skipped_ids bigint;
     due tidewater_private.unposted[];
@@ -178,14 +171,7 @@ begin
     last := tidewater_private.begin_step(held_lease, this_step, request, logs, positions, blobs);
     last.step := this_step;
     if not is_replay then
-        skipped_ids := tidewater_private.set_gate(this_step, request @> '{"is_restoring": true}');
-    end if;
-    expected_step := this_step + tidewater_private.era_offset();
-    perform tidewater_private.mark_restored_sends(coalesce((request ->> 'numbered_era')::numeric, 0));
-    shown_step := this_step + tidewater_private.era_offset();
-    if may_be_recovery or shown_step <> expected_step then
-        update tidewater_private.outcomes set step = shown_step + may_be_recovery::integer where step = expected_step;
-        request := request || jsonb_build_object('defers_returns', may_be_recovery);
+        skipped_ids := tidewater_private.set_gate(this_step);
     end if;
     if shown_step <> this_step then
         effects := array(select (shown_step, index, kind, source, sequence, sender, recipient, asset, amount,
@@ -194,9 +180,6 @@ begin
     -- The owner's tables can record this, so that its own views can follow the watermark too.
     perform set_config('tidewater.step', shown_step::text, true);
     perform tidewater_private.record_outcomes(shown_step, request);
-    if request -> 'recalled' <> '[]' or request -> 'lost' <> '[]' then
-        perform tidewater_private.record_restore(shown_step, request);
-    end if;
     last.refused := '{}';
     last.reasons := '{}';
     if (select min(retry_at) from tidewater_private.unposted) <= now() then

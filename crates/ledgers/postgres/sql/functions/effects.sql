@@ -33,7 +33,7 @@ language plpgsql set enable_seqscan = off set plan_cache_mode = force_generic_pl
 declare
     returned bigint[] := array(select send from jsonb_to_recordset(request -> 'returned') r (send bigint))
         || array(select send from tidewater_private.pending_returns
-                 where retry_at <= now() and not request @> '{"defers_returns": true}' order by retry_at limit 64);
+                 where retry_at <= now() order by retry_at limit 64);
     max_returns integer := request ->> 'max_returns';
 begin
     if returned = '{}' then

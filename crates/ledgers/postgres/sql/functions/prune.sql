@@ -23,7 +23,6 @@ begin
                        order by step limit max_rows) oldest
                  where at < cutoff and step <= shown and place <= max_rows);
     delete from tidewater_private.outcomes where send = any (ids);
-    delete from tidewater_private.doubts where send = any (ids);
     delete from tidewater_private.corrections where send = any (ids);
     delete from tidewater_private.put_back where send = any (ids);
     with pruned as (delete from tidewater_private.sends where id = any (ids) returning *)

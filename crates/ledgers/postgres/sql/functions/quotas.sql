@@ -1,8 +1,7 @@
 -- A quota for each source on the storage that the rows of its refused transfers and notices keep.
 --
 -- Beyond it, a step deletes the oldest of them, once the agent has released their records. It does not stop
--- the lane, since any user of the source could then do that. The records stay, since a restore of the source
--- compares every block that has not been pruned with its deliveries.
+-- the lane, since any user of the source could then do that. The records stay until the owner prunes.
 
 -- Counts a step's refused messages, and deletes up to eight earlier steps' for each source over its quota.
 create or replace function tidewater_private.limit_refusals(this_step bigint, released jsonb) returns void

@@ -37,6 +37,15 @@ begin
     order by r.place;
 end $$;
 
+-- The quoted names of the prepared transactions that have made a send, or null.
+create or replace function tidewater_private.prepared_sends() returns text
+language sql as $$
+    with locks as materialized (select * from pg_locks where pid is null)
+    select string_agg(distinct quote_literal(p.gid), ', ')
+    from pg_prepared_xacts p join locks own on own.transactionid = p.transaction join locks other using (virtualtransaction)
+    where p.database = current_database() and other.relation = 'tidewater_private.queue'::regclass
+$$;
+
 -- Removes sends from the queue, and returns those that were in it. The queue has no index of ids, and `is true`
 -- makes this one pass over it, with a hash table of the ids.
 create or replace function tidewater_private.dequeue(ids bigint[]) returns bigint[]
@@ -80,7 +89,6 @@ declare
 begin
     if waiting <> '{}' then
         perform tidewater_private.dequeue(waiting);
-        delete from tidewater_private.doubts where send = any (waiting);
         -- An application may have repeated a lost send before the replay, and have got the same id.
         update tidewater_private.sends s set (sent_at, login, recipient, reference) = (r.sent_at, r.login, r.recipient, r.reference)
         from tidewater_private.recorded_sends(request) r where s.id = r.id and s.id = any (waiting) and s.sent_at <> r.sent_at;

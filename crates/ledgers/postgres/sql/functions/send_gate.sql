@@ -36,81 +36,29 @@ begin
     return gate.written_as is not distinct from tidewater_private.written_as('tidewater_private.send_gate'::regclass, writer);
 end $$;
 
--- Where the shown steps begin since the latest restore: above any that a lost history has used.
--- The agent's number of a step, which `last_step` has, lacks this.
+-- What the views add to the agent's number of a step, which `last_step` has. It is 0 unless the ledger has
+-- abandoned steps under an earlier release.
 create or replace function tidewater_private.era_offset() returns bigint
 language plpgsql stable as $$
 begin
     return (select step_offset from tidewater_private.send_gate);
 end $$;
 
--- More steps than a lost history can have shown, if the ledger is `eras` ahead of its backup. It is no greater,
--- since an owner may store steps as `integer`. A busy ledger makes up to about 200 in a second.
-create or replace function tidewater_private.lost_steps_bound(eras numeric) returns bigint
-language sql stable as $$
-    -- Logs 0 and 2 have the recent steps and the blocks, by height. The last three may be from after the restore.
-    select least(eras, 1e6) * 1e8 + 200 * greatest(extract(epoch from now() - max(stored_at)), 0)
-    from unnest('{0, 2}'::integer[]) wanted, lateral (
-        select stored_at from tidewater_private.records
-        where log = wanted and position <= (select max(position) - 3 from tidewater_private.records where log = 0)
-        order by position desc limit 1) newest
-$$;
-
--- The quoted names of the prepared transactions that have made a send, or null.
-create or replace function tidewater_private.prepared_sends() returns text
-language sql as $$
-    with locks as materialized (select * from pg_locks where pid is null)
-    select string_agg(distinct quote_literal(p.gid), ', ')
-    from pg_prepared_xacts p join locks own on own.transactionid = p.transaction join locks other using (virtualtransaction)
-    where p.database = current_database() and other.relation = 'tidewater_private.queue'::regclass
-$$;
-
--- Records which sends are from before a restore, in the first step that reports the `era` which that restore began.
--- The recovery's step has closed the gate by then. A deferred lane's reconciliation closes it again, and marks nothing.
--- It fails while a prepared transaction has a send, since no step could compare that with the lost history.
-create or replace function tidewater_private.mark_restored_sends(era numeric) returns void
-language plpgsql as $$
-declare
-    gate tidewater_private.send_gate;
-    undecided text;
-    id_offset constant bigint := least(era, 1e6) * 1e12;
-begin
-    select * into gate from tidewater_private.send_gate;
-    if era <= gate.restored_era then
-        return;
-    -- The first step after an installation or an upgrade cannot tell when its era began.
-    elsif gate.restored_era is not null then
-        undecided := tidewater_private.prepared_sends();
-        if undecided is not null then
-            raise object_not_in_prerequisite_state using message =
-                'the recovery waits for prepared transactions that have sends: commit or roll back ' || undecided;
-        end if;
-        gate.last_restored_send := (select case when is_called then last_value else 0 end from tidewater_private.sends_id_seq);
-        gate.step_offset := gate.step_offset + tidewater_private.lost_steps_bound(era - gate.restored_era);
-    end if;
-    update tidewater_private.send_gate g
-    set restored_era = era, last_restored_send = gate.last_restored_send, step_offset = gate.step_offset,
-        written_as = tidewater_private.written_as(g.tableoid, pg_current_xact_id()::xid);
-    if gate.last_restored_send < id_offset then
-        perform setval('tidewater_private.sends_id_seq', id_offset);
-    end if;
-end $$;
-
--- Records that a step is being made in this run, and whether a restore is still under way. It returns how many
--- send ids to skip: a database that lacks no step may still lack waiting sends, whose ids must not be used again.
--- A replay skips more, since the lost copy skipped some at each of its own restarts.
-create or replace function tidewater_private.set_gate(this_step bigint, restoring boolean) returns bigint
+-- Records that a step is being made in this run. It returns how many send ids to skip: a database that lacks no step
+-- may still lack waiting sends, whose ids must not be used again. A replay skips more, since the lost copy skipped
+-- some at each of its own restarts.
+create or replace function tidewater_private.set_gate(this_step bigint) returns bigint
 language plpgsql as $$
 declare
     gate record;
 begin
-    select g.is_restoring, g.written_as, tidewater_private.is_checked(g, g.xmin) into gate from tidewater_private.send_gate g;
-    if gate.is_restoring <> restoring or not gate.is_checked then
-        update tidewater_private.send_gate g
-        set is_restoring = restoring, written_as = tidewater_private.written_as(g.tableoid, pg_current_xact_id()::xid);
+    select g.written_as, tidewater_private.is_checked(g, g.xmin) into gate from tidewater_private.send_gate g;
+    if gate.is_checked then
+        return 0;
     end if;
+    update tidewater_private.send_gate g set written_as = tidewater_private.written_as(g.tableoid, pg_current_xact_id()::xid);
     -- The first step of a new database skips none.
-    return case when gate.is_checked or this_step = 1 then 0 when gate.written_as = 'replayed' then 1e10 else 1e8 end;
+    return case when this_step = 1 then 0 when gate.written_as = 'replayed' then 1e10 else 1e8 end;
 end $$;
 
 -- Shuts the gate for a replayed step, until the agent has made a step of its own and the owner has opened it.
@@ -157,8 +105,9 @@ end $$;
 create or replace function tidewater_private.close_gate(held_lease bigint) returns void
 language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
 begin
-    update tidewater_private.send_gate set is_restoring = true
-    where not is_restoring and exists (select from tidewater_private.lease where lease = held_lease and lease <> 0 for update);
+    update tidewater_private.send_gate set written_as = 'behind'
+    where coalesce(written_as, '') not in ('behind', 'replayed')
+      and exists (select from tidewater_private.lease where lease = held_lease and lease <> 0 for update);
 end $$;
 
 -- Returns true, or fails unless each of these accounts may make a new send.
@@ -168,22 +117,18 @@ declare
     gate record;
     problem text;
 begin
-    select g.is_restoring, g.replayed_from, tidewater_private.is_checked(g, g.xmin),
-           (select sender from tidewater_private.lost_payments where sender = any (accounts collate "C") limit 1) as debtor,
+    select g.written_as, g.replayed_from, tidewater_private.is_checked(g, g.xmin),
            (select sender from tidewater_private.unposted
             where kind = 'debit' and sender collate "C" = any (accounts collate "C") limit 1) as unposted
     into gate from tidewater_private.send_gate g;
     if gate.replayed_from <> 0 then
         problem := 'this database was restored and replayed, and takes no send until its owner has opened the gate';
-    elsif gate.is_restoring then
-        problem := 'this database was restored to an earlier time, and takes no send until it is replayed, '
-                   'or its lanes are reconciled or deferred';
+    elsif gate.written_as = 'behind' then
+        problem := 'this database was restored to an earlier time, and takes no send until it is replayed';
     elsif not gate.is_checked then
         problem := 'this database was restarted, restored or promoted, and takes no send until its agent has passed the restore check';
     elsif gate.unposted is not null then
         problem := format('%L has made a payment whose debit is unposted, and sends nothing until that is posted', gate.unposted);
-    elsif gate.debtor is not null then
-        problem := format('%L made payments that a restore has lost, and sends nothing until the owner has debited them', gate.debtor);
     else
         return true;
     end if;
@@ -196,7 +141,7 @@ end $$;
 create or replace function tidewater_private.is_gate_open() returns boolean
 language plpgsql stable as $$
 begin
-    return (select not is_restoring and replayed_from = 0 and tidewater_private.is_checked(g, g.xmin) from tidewater_private.send_gate g);
+    return (select replayed_from = 0 and tidewater_private.is_checked(g, g.xmin) from tidewater_private.send_gate g);
 end $$;
 
 -- The version of the gate's row, if it lets every account send, and otherwise null.
@@ -206,8 +151,8 @@ end $$;
 create or replace function tidewater_private.open_gate_version() returns xid
 language plpgsql immutable as $$
 declare
-    version xid := (select xmin from tidewater_private.send_gate where not exists (select from tidewater_private.lost_payments)
-                      and not exists (select from tidewater_private.unposted where kind = 'debit'));
+    version xid := (select xmin from tidewater_private.send_gate
+                    where not exists (select from tidewater_private.unposted where kind = 'debit'));
 begin
     return case when tidewater_private.require_open_gate('{}') then version end;
 exception when object_not_in_prerequisite_state then

@@ -52,32 +52,12 @@ begin
         jsonb_build_object(lane, jsonb_build_array(unread::text, next_row[1], next_row[2])))::text, false);
 end $$;
 
--- Like `take`, for the sends from before the latest restore. It needs no cursor, since it is rarely called.
--- `cutoff` is by the agent's clock, and counts only if no step has marked those sends.
-create or replace function tidewater_private.take_older(lane text, max_sends bigint, max_bytes bigint, cutoff timestamptz) returns bigint[]
-language sql as $$
-    with oldest as (
-        select q.ctid, q.xid, q.send, sum(q.bytes) over (order by q.xid, q.send) - q.bytes < max_bytes as fits
-        from tidewater_private.queue q
-        where q.destination = lane
-          and coalesce(q.send <= (select last_restored_send from tidewater_private.send_gate),
-                       (select sent_at from tidewater_private.sends where id = q.send) < cutoff)
-        order by q.xid, q.send limit max_sends
-    ), deleted as (
-        delete from tidewater_private.queue where ctid = any (array(select ctid from oldest where fits))
-    )
-    select array_agg(send order by xid, send) from oldest where fits;
-$$;
-
 create or replace function tidewater_private.take_all(takes jsonb) returns bigint[]
 language plpgsql set enable_seqscan = off set enable_bitmapscan = off set plan_cache_mode = force_generic_plan as $$
 begin
     return array(
-        select unnest(case when r.made_before_ms > 0
-                           then tidewater_private.take_older(r.destination, greatest(r.max_sends, 1), greatest(r.max_bytes, 1),
-                                                             to_timestamp(r.made_before_ms / 1000.0))
-                           else (tidewater_private.take(r.destination, greatest(r.max_sends, 1), greatest(r.max_bytes, 1))).taken end)
-        from jsonb_to_recordset(takes) r (destination text, max_sends bigint, max_bytes bigint, made_before_ms bigint));
+        select unnest((tidewater_private.take(r.destination, greatest(r.max_sends, 1), greatest(r.max_bytes, 1))).taken)
+        from jsonb_to_recordset(takes) r (destination text, max_sends bigint, max_bytes bigint));
 end $$;
 
 -- Fails if one of these sends has no row. Its sender has been debited, so it must not be skipped.

@@ -49,12 +49,11 @@ select b.step, e.index, e.kind, e.source, e.sequence, e.sender, e.recipient, e.a
        null as refusal, null as detail, case when b.eras is not null then coalesce((b.eras ->> e.index::text)::numeric, 0) end as era
 from tidewater_private.received_batches b, unnest(b.effects) e where e.index is not null;
 
--- The outcome of a send that was in doubt is the owner's own word, so its status awaits no step.
 create or replace view tidewater_private.all_sends as
 select s.id, s.key, s.sender, s.destination, s.recipient, s.asset, s.amount, s.reference,
        s.sent_at, s.expires_at, m.sequence,
        case when c.send is not null then 'refused' when o.send is not null then o.status when m.send is not null then 'sent'
-            when d.send is not null then 'in_doubt' else 'waiting' end as status,
+            else 'waiting' end as status,
        coalesce(c.reason, o.reason) as reason, coalesce(c.detail, o.detail) as detail, coalesce(c.at, o.at) as ended_at, m.era
 from tidewater_private.sends s
 left join lateral (
@@ -62,11 +61,10 @@ left join lateral (
     where send between s.id & -64 and s.id and (send = s.id or s.id = any (more)) order by send desc limit 1
 ) m on m.step <= (select max(step) from tidewater_private.watermark)
 left join tidewater_private.corrections c on c.send = s.id and c.step <= (select max(step) from tidewater_private.watermark)
-left join tidewater_private.doubts d on d.send = s.id and d.step <= (select max(step) from tidewater_private.watermark)
 left join lateral (
     select * from tidewater_private.outcomes
     where send between s.id & -64 and s.id and (send = s.id or s.id = any (more)) order by send desc limit 1
-) o on o.step <= (select max(step) from tidewater_private.watermark) or d.send is not null;
+) o on o.step <= (select max(step) from tidewater_private.watermark);
 
 -- Each view has one branch for a caller who sees every row, and one for any other. A caller's condition
 -- must not run on a hidden row, since its error or its count in EXPLAIN ANALYZE would reveal that row.

@@ -1,12 +1,10 @@
 //! The second copy that an agent requires, and the sends that a restored copy refuses.
 
-use tidewater_connector::api::{
-    CommitRequest, Connector, ConnectorError, LostPayment, PollRequest, Record,
-};
+use tidewater_connector::api::{Connector, ConnectorError, PollRequest};
 use tidewater_postgres::{InstallOptions, Login, PostgresConnector, install};
 
 use crate::fixture::{
-    Ledger, applying, assert_fails, pay, pay_many, request, run, taking, transfer, wait_until,
+    Ledger, assert_fails, pay, pay_many, request, run, taking, wait_until,
 };
 use crate::standby;
 
@@ -47,28 +45,12 @@ async fn after_a_restart_only_repeats_pass_until_the_agents_next_step_and_no_id_
 }
 
 #[tokio::test]
-async fn no_account_can_spend_a_lost_payments_value_again() {
-    let mut ledger = Ledger::start().await;
+async fn a_database_that_its_agent_has_found_behind_takes_no_send() {
+    let ledger = Ledger::start().await;
+    run(&ledger.app, &pay("planned", "alice", "1")).await;
     let poll = PollRequest { lease: ledger.agent.lease, is_restoring: true };
     ledger.agent.connector.poll(poll).await.unwrap();
-    assert_fails(&ledger.app, &pay("all", "alice", "1000"), "reconciled or deferred").await;
-    ledger.agent.step(CommitRequest { is_restoring: true, ..Default::default() }).await;
-    assert_fails(&ledger.app, &pay("all", "bob", "1000"), "reconciled or deferred").await;
-
-    let lost = LostPayment {
-        destination: "paris".into(),
-        sequence: 0,
-        sender: "alice".into(),
-        asset: "EUR".into(),
-        amount: "40000".into(),
-        may_be_in_doubt: false,
-    };
-    ledger.agent.step(CommitRequest { lost: vec![lost], ..Default::default() }).await;
-    run(&ledger.app, &pay("all", "bob", "1000")).await;
-    assert_fails(&ledger.app, &pay("all", "alice", "1000"), "the owner has debited them").await;
-    run(&ledger.owner, "select ledger.debit_lost_payments()").await;
-    assert_fails(&ledger.app, &pay("all", "alice", "1000"), "has 600 EUR").await;
-    run(&ledger.app, &pay("rest", "alice", "600")).await;
+    assert_fails(&ledger.app, &pay("all", "bob", "1000"), "until it is replayed").await;
 }
 
 #[tokio::test]
@@ -111,42 +93,4 @@ async fn the_agent_refuses_a_database_in_which_anybody_may_pay_until_it_is_insta
     let direct = pay("direct", "alice", "1").replace("ledger.", "tidewater.");
     assert_fails(&ledger.app, &direct, "permission denied").await;
     run(&ledger.app, &pay("checked", "alice", "1")).await;
-}
-
-// ufix-5
-#[tokio::test]
-async fn the_steps_after_a_restore_pass_those_of_a_busy_month_and_fit_an_integer() {
-    let mut ledger = Ledger::start().await;
-    for position in 2..=6 {
-        if position == 5 {
-            let age = "update tidewater_private.records set stored_at = now() - interval '30 days'";
-            run(&ledger.owner, age).await;
-        }
-        let records = vec![Record { log: 0, position, data: "input".into() }];
-        let step = applying([transfer(position, "bob", 1)]);
-        ledger.agent.step(CommitRequest { records, numbered_era: position / 6, ..step }).await;
-    }
-    let step = run(&ledger.app, "select max(step) from tidewater.received").await;
-    assert!(step.parse::<i32>().unwrap() > 200 * 30 * 86_400, "{step}");
-}
-
-// ufix-2
-#[tokio::test]
-async fn a_send_that_is_returned_before_the_recovery_is_shown_in_the_new_era() {
-    let mut ledger = Ledger::start().await;
-    let id = run(&ledger.app, &pay("rent", "alice", "10")).await;
-    ledger.agent.take(1).await;
-    let give_back = format!(
-        "insert into tidewater_private.doubts values ({id}, 2); select tidewater_private.return_doubt({id})"
-    );
-    assert_eq!(run(&ledger.owner, &give_back).await, "t");
-    ledger.agent.open().await.unwrap();
-    for numbered_era in [0, 1] {
-        let step = CommitRequest { is_restoring: true, numbered_era, ..Default::default() };
-        ledger.agent.step(step).await;
-    }
-    for view in ["outcomes", "received"] {
-        let unseen = format!("select send from tidewater.{view} where step > 1000000");
-        assert_eq!(run(&ledger.app, &unseen).await, id);
-    }
 }

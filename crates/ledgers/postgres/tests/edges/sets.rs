@@ -1,7 +1,6 @@
 //! `pay_many`: each row of a set is paid once, or fails alone.
 
 use rand::seq::SliceRandom;
-use tidewater_connector::api::{CommitRequest, LostPayment};
 use tidewater_postgres::Login;
 
 use crate::fixture::{Ledger, assert_fails, pay, pay_many, references, request, run, try_run};
@@ -111,8 +110,8 @@ async fn a_row_that_the_owners_function_refuses_or_omits_leaves_no_debit() {
 }
 
 #[tokio::test]
-async fn a_set_obeys_logins_rate_limits_and_lost_payments_row_by_row() {
-    let mut ledger = Ledger::start().await;
+async fn a_set_obeys_logins_rate_limits_and_unposted_debits_row_by_row() {
+    let ledger = Ledger::start().await;
     let mallory = mallory(&ledger).await;
     run(&ledger.owner, "select ledger.assign('{bob}', 'mallory', 1)").await;
     let rows = [("a", "alice"), ("b", "bob"), ("c", "bob")].map(|it| request(it.0, it.1, "1"));
@@ -121,20 +120,12 @@ async fn a_set_obeys_logins_rate_limits_and_lost_payments_row_by_row() {
     // That open transaction does not hold her key.
     run(&ledger.app, &pay("a", "alice", "1")).await;
 
-    let (destination, asset, amount) = ("paris".into(), "EUR".into(), "250".into());
-    let lost = LostPayment {
-        destination,
-        sequence: 7,
-        sender: "alice".into(),
-        asset,
-        amount,
-        ..Default::default()
-    };
-    ledger.agent.step(CommitRequest { lost: vec![lost], ..Default::default() }).await;
+    let debit = "select tidewater_private.give_opening_balances('old', 'a', '{alice}', '{EUR}', '{-5000}')";
+    run(&ledger.owner, debit).await;
     run(&ledger.owner, "select ledger.deposit('{dora}', 'EUR', 1)").await;
     let rows = [("a", "alice"), ("b", "alice"), ("c", "dora")].map(|it| request(it.0, it.1, "1"));
     assert_eq!(column(&run(&ledger.app, &pay_many(rows)).await, 2), ["", "55000", ""]);
-    assert_fails(&ledger.app, &pay("b", "alice", "1"), "a restore has lost").await;
+    assert_fails(&ledger.app, &pay("b", "alice", "1"), "debit is unposted").await;
 }
 
 #[tokio::test]

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidewater_connector::api::{
-    CommitRequest, Effect, EffectKind, LostPayment, Numbered, Outgoing, Recalled, Refused,
+    CommitRequest, Effect, EffectKind, Numbered, Outgoing, Refused,
     Returned, Settled, Take,
 };
 use tidewater_postgres::Login;
@@ -93,7 +93,7 @@ async fn a_send_that_commits_late_is_taken_later_and_delays_no_other() {
     run(&ledger.app, &pay("d", "alice", "1")).await;
     assert_eq!(references(&ledger.agent.take(2).await), ["a", "b"]);
     let one_byte =
-        Take { destination: "paris".into(), max_sends: 9, max_bytes: 1, made_before_ms: 0 };
+        Take { destination: "paris".into(), max_sends: 9, max_bytes: 1 };
     let result = ledger.agent.step(CommitRequest { takes: vec![one_byte], ..Default::default() });
     assert_eq!(references(&result.await.sends), ["c"]);
     assert_eq!(references(&ledger.agent.take(9).await), ["d"]);
@@ -192,115 +192,4 @@ async fn an_arguments_collation_changes_nothing() {
         assert_eq!(run(client, &sql).await, run(client, &sql).await);
     }
     assert_eq!(ledger.balance("alice").await, "999.00");
-}
-
-#[tokio::test]
-async fn after_a_restore_the_owner_resolves_each_doubt_and_each_lost_payment_once() {
-    let mut ledger = Ledger::start().await;
-    for key in ["matched", "paid", "unpaid"] {
-        run(&ledger.app, &pay(key, "alice", "10")).await;
-    }
-    let cutoff = "select floor(extract(epoch from max(sent_at)) * 1000) + 1 from tidewater.sends";
-    let mut older = taking(2);
-    older.takes[0].made_before_ms = run(&ledger.app, cutoff).await.parse().unwrap();
-    run(&ledger.app, "select pg_sleep(0.002)").await;
-    run(&ledger.app, &pay("new", "alice", "10")).await;
-    let mut sends = Vec::new();
-    for count in [2, 1, 0] {
-        let taken = ledger.agent.step(older.clone()).await.sends;
-        assert_eq!(taken.len(), count);
-        sends.extend(taken);
-    }
-    let recall =
-        |(index, is_delivered): (usize, _)| Recalled { send: sends[index].id, is_delivered };
-    let (destination, asset, amount) = ("paris".into(), "EUR".into(), "250".into());
-    let lost = LostPayment {
-        destination,
-        sequence: 7,
-        sender: "bob".into(),
-        asset,
-        amount,
-        ..Default::default()
-    };
-    let recalled = [(0, true), (1, false), (2, false)].map(recall).into();
-    ledger.agent.step(CommitRequest { recalled, lost: vec![lost], ..Default::default() }).await;
-    let statuses = "select string_agg(status, ' ' order by id) from tidewater.sends";
-    assert_eq!(run(&ledger.app, statuses).await, "delivered in_doubt in_doubt waiting");
-    assert_eq!(references(&ledger.agent.take(9).await), ["new"]);
-
-    let resolve = |index: usize, was_applied| {
-        format!("select tidewater_private.resolve({}, {was_applied})", sends[index].id)
-    };
-    assert_fails(&ledger.app, &resolve(1, false), "permission denied").await;
-    assert_fails(&ledger.app, "select ledger.debit_lost_payments()", "permission denied").await;
-    run(&ledger.owner, &format!("{}; {}", resolve(1, true), resolve(2, false))).await;
-    assert_fails(&ledger.owner, &resolve(1, false), "is not in doubt").await;
-    assert_eq!(run(&ledger.app, statuses).await, "delivered delivered waiting waiting");
-    assert_eq!(references(&ledger.agent.take(9).await), ["unpaid"]);
-    // database-51: the outcome is in a later step than the one that was shown before it.
-    let steps = "select count(*), count(distinct step) from tidewater.outcomes";
-    assert_eq!(run(&ledger.app, steps).await, "2|2");
-    for count in ["1", "0"] {
-        assert_eq!(run(&ledger.owner, "select ledger.debit_lost_payments()").await, count);
-        assert_eq!(ledger.balance("bob").await, "997.50");
-    }
-    assert_fails(&ledger.app, &pay("all", "bob", "1000"), "cannot pay").await;
-}
-
-#[tokio::test]
-async fn the_guides_statement_returns_a_send_that_is_in_doubt_once() {
-    let mut ledger = Ledger::start().await;
-    run(&ledger.app, &pay("payment", "alice", "10")).await;
-    run(&ledger.app, "select ledger.notify('notice', 'alice', 'paris', 'bob', 'hello')").await;
-    run(&ledger.app, &pay("certain", "alice", "1")).await;
-    let sends = ledger.agent.take(9).await;
-    let recalled = sends[..2].iter().map(|it| Recalled { send: it.id, is_delivered: false });
-    ledger.agent.step(CommitRequest { recalled: recalled.collect(), ..Default::default() }).await;
-    let guide = include_str!("../../../../../docs/building/postgres.md");
-    let statement = guide.split_once("To return one").unwrap().1.split("```").nth(1).unwrap();
-    for _ in 0..2 {
-        for send in &sends {
-            let statement = statement.replacen("sql", "", 1).replace("ID", &send.id.to_string());
-            run(&ledger.owner, &statement).await;
-        }
-        ledger.agent.step(CommitRequest::default()).await;
-        let statuses = "select string_agg(status, ' ' order by id) from tidewater.sends";
-        assert_eq!(run(&ledger.app, statuses).await, "returned returned waiting");
-        assert_eq!(ledger.balance("alice").await, "999.00");
-        let pending = "select count(*) from tidewater_private.pending_returns";
-        assert_eq!(run(&ledger.owner, pending).await, "0");
-    }
-}
-
-#[tokio::test]
-async fn a_lost_payment_that_a_send_in_doubt_may_be_is_debited_only_if_it_is_another() {
-    let mut ledger = Ledger::start().await;
-    for key in ["pruned", "listed", "unsent"] {
-        run(&ledger.app, &pay(key, "alice", "10")).await;
-    }
-    let sends = ledger.agent.take(9).await;
-    let recalled = sends.iter().map(|it| Recalled { send: it.id, is_delivered: false }).collect();
-    let lost = [1, 2].map(|sequence| LostPayment {
-        destination: "paris".into(),
-        sequence,
-        sender: "alice".into(),
-        asset: "EUR".into(),
-        amount: "1000".into(),
-        may_be_in_doubt: true,
-    });
-    ledger.agent.step(CommitRequest { recalled, lost: lost.into(), ..Default::default() }).await;
-
-    let resolve = |index: usize, answer| {
-        format!("select tidewater_private.resolve({}, {answer})", sends[index].id)
-    };
-    let debit = "select ledger.debit_lost_payments()";
-    assert_fails(&ledger.owner, &resolve(1, "true"), "sequence numbers {1,2}").await;
-    assert_fails(&ledger.owner, &resolve(1, "true, 11"), "a number below 1").await;
-    for statement in [resolve(0, "true, 0"), resolve(1, "true, 1"), resolve(2, "false")] {
-        assert_fails(&ledger.owner, debit, "resolve it first").await;
-        run(&ledger.owner, &statement).await;
-    }
-    assert_fails(&ledger.app, &pay("new", "alice", "1"), "the owner has debited them").await;
-    assert_eq!(run(&ledger.owner, debit).await, "1");
-    assert_eq!(ledger.balance("alice").await, "960.00");
 }

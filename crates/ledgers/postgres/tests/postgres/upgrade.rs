@@ -149,7 +149,7 @@ const VERSION_21: &str = concat!(
     include_str!("../../sql/example/021_tables.sql"),
     include_str!("../released/version_21/example_accounts.sql"),
     include_str!("../../sql/example/credits.sql"),
-    include_str!("../../sql/example/views.sql"),
+    include_str!("../released/version_21/example_views.sql"),
     include_str!("../released/version_21/example_pay.sql"),
     include_str!("../released/version_21/roles.sql"),
     r#"
@@ -659,13 +659,38 @@ async fn an_upgrade_keeps_the_steps_of_an_earlier_restore() {
     install(&bank(&ledger, Login::Owner), InstallOptions::default()).await.unwrap();
     let mut agent = Agent::new(bank(&ledger, Login::Agent));
     agent.open().await.unwrap();
-    for (sequence, numbered_era) in [(3, 1), (4, 2)] {
+    for (sequence, numbered_era) in [(3, 1), (4, 1)] {
         agent
             .step(CommitRequest { numbered_era, ..applying([transfer(sequence, "alice", 1)]) })
             .await;
     }
     let steps = run(&owner, "select step from tidewater.received order by sequence").await;
-    assert_eq!(steps, "1000000000002\n1000000000003\n1000100000004");
+    assert_eq!(steps, "1000000000002\n1000000000003\n1000000000004");
+}
+
+#[tokio::test]
+async fn an_upgrade_waits_until_an_earlier_restores_doubts_and_lost_payments_are_resolved() {
+    let ledger = Ledger::start().await;
+    let owner = install_released(&ledger, VERSION_21).await;
+    let app = bank(&ledger, Login::App).connect().await.unwrap();
+    let id = run(&app, &pay("rent", "alice", "5")).await;
+    let restore = format!(
+        "delete from tidewater_private.queue; insert into tidewater_private.doubts values ({id}, 1);
+         insert into tidewater_private.lost_payments (destination, sequence, sender, asset, amount)
+         values ('paris', 0, 'alice', 'EUR', 7)"
+    );
+    run(&owner, &restore).await;
+    for (left, remedy) in [
+        ("1 sends in doubt, and 1 payments", format!("tidewater_private.return_doubt({id})")),
+        ("0 sends in doubt, and 1 payments", "ledger.debit_lost_payments()".into()),
+    ] {
+        let error = try_migrations(&bank(&ledger, Login::Owner)).await.unwrap_err().to_string();
+        assert!(error.contains(left), "{error}");
+        run(&owner, &format!("select {remedy}")).await;
+    }
+    upgrade(&ledger).await;
+    let result = "select status from tidewater.sends; select balance from ledger.balances";
+    assert_eq!(run(&app, result).await, "returned\n93.00");
 }
 
 // aclient-3

@@ -1,3 +1,5 @@
+drop function if exists ledger.debit_lost_payments();
+
 -- A debit that a replay repeats is not charged to the rate limit. The rest of the function stays as the owner has it.
 do $$
 declare
