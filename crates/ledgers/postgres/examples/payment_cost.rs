@@ -149,11 +149,8 @@ impl Agent {
 
     /// Takes every waiting send, numbers it and reports it as delivered.
     async fn settle(&mut self) -> Result<Vec<Outgoing>> {
-        let take = |lane| Take {
-            destination: format!("l{lane}"),
-            max_sends: 16_384,
-            max_bytes: 1 << 20,
-        };
+        let take =
+            |lane| Take { destination: format!("l{lane}"), max_sends: 16_384, max_bytes: 1 << 20 };
         let sends = self
             .step(0, CommitRequest { takes: (0..LANES).map(take).collect(), ..Default::default() })
             .await?;

@@ -86,11 +86,7 @@ fn request(step: u64, sends: &[Outgoing], sizes: &mut [u64; LANES]) -> Result<Co
     let mut request = CommitRequest { lease: 1, step, ..Default::default() };
     for lane in 0..LANES {
         let destination = format!("l{lane}");
-        request.takes.push(Take {
-            destination,
-            max_sends: 1000,
-            max_bytes: 1 << 20,
-        });
+        request.takes.push(Take { destination, max_sends: 1000, max_bytes: 1 << 20 });
     }
     let starts = *sizes;
     for send in sends {

@@ -14,9 +14,9 @@ use tidewater_connector::api::{LogPrefix, Record};
 use tidewater_connector::{BLOCKS_PER_SCAN, InboundLane, LedgerError};
 use tidewater_host::{BlockEvents, Event, Host, HostConfig, Route, ScheduledRecovery};
 use tidewater_protocol::{
-    BatchWithProof, Certificate, Decode, Digest, Genesis, Growth, Header, Height,
-    LedgerId, LedgerKind, LimitOrder, Sequence, SignedHeader, SigningKey, Submission,
-    VerifiedHeader, VerifyError,
+    BatchWithProof, Certificate, Decode, Digest, Genesis, Growth, Header, Height, LedgerId,
+    LedgerKind, LimitOrder, Sequence, SignedHeader, SigningKey, Submission, VerifiedHeader,
+    VerifyError,
 };
 use tidewater_server::rpc::subscription;
 use tidewater_server::{

@@ -16,9 +16,7 @@ use tidewater_net::async_trait;
 use tidewater_net::tonic::{Request, Response, Status};
 use tidewater_protocol::{Digest, Height, VerifiedHeader};
 use tidewater_server::restore_check::{HeaderId, Polls, Report, RestoreCheck};
-use tidewater_server::{
-    FinalChain, LiveState, NeededSizes, PollListener, report_loss, testify,
-};
+use tidewater_server::{FinalChain, LiveState, NeededSizes, PollListener, report_loss, testify};
 use tokio::sync::watch;
 
 use crate::journal::Tip;

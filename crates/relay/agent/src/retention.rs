@@ -135,20 +135,11 @@ mod tests {
             let delivery = captured.delivery(&header.checkpoint(), own, sequence..sequence + 1);
             let confirmation = testing::confirmation(&header, own);
             let submissions = [Submission::Delivery(delivery), confirmation];
-            assert_eq!(
-                effects::plan(&host, 1000, &submissions, &mut UncachedVerifier).settled,
-                []
-            );
+            assert_eq!(effects::plan(&host, 1000, &submissions, &mut UncachedVerifier).settled, []);
             let mut block = host.begin_block(1000, Some(Default::default()));
             effects::execute(&mut block, &submissions, &[], &[], &mut UncachedVerifier);
             block.finish(Digest::default(), true);
-            retention.release(
-                &host,
-                &Outcomes::default(),
-                &usage,
-                &config,
-                (0, &[]),
-            );
+            retention.release(&host, &Outcomes::default(), &usage, &config, (0, &[]));
         }
         let released = retention.released.get(&Log::Messages(other).before(0).log);
         let stored = host.header().lane_head(other).size - released.unwrap_or(&0);

@@ -36,11 +36,7 @@ canonical!(struct Takes { destinations, max_sends, max_bytes });
 impl Takes {
     pub fn to_request(&self) -> Vec<Take> {
         let &Self { max_sends, max_bytes, .. } = self;
-        let take = |name: &String| Take {
-            destination: name.clone(),
-            max_sends,
-            max_bytes,
-        };
+        let take = |name: &String| Take { destination: name.clone(), max_sends, max_bytes };
         self.destinations.iter().map(take).collect()
     }
 }

@@ -38,7 +38,10 @@ impl Snapshot {
         let unreported = read_or_default(&mut reader)?;
         // The lengths of two lists: the lanes whose sends were being compared with a lost history, and
         // the lost payments that were yet to be reported.
-        if is_earlier && reader.remaining() > 0 && (reader.count(0), reader.count(0)) != (Ok(0), Ok(0)) {
+        if is_earlier
+            && reader.remaining() > 0
+            && (reader.count(0), reader.count(0)) != (Ok(0), Ok(0))
+        {
             return Err(UNFINISHED_RESTORE);
         }
         let (usage, returns) = (read_or_default(&mut reader)?, read_or_default(&mut reader)?);
@@ -62,7 +65,8 @@ impl Snapshot {
 
 /// Reads the state of an earlier release's inbox archive, if it follows, and returns its logs.
 pub fn skip_inbox_archive(reader: &mut Reader) -> Result<Vec<LogPrefix>, DecodeError> {
-    let (_, _, _, lanes): (u64, u64, Vec<LanePosition>, Vec<Vec<Extent>>) = read_or_default(reader)?;
+    let (_, _, _, lanes): (u64, u64, Vec<LanePosition>, Vec<Vec<Extent>>) =
+        read_or_default(reader)?;
     let sources = (0..).map(LedgerId).zip(lanes).filter(|(_, records)| !records.is_empty());
     Ok(sources.map(|(source, _)| Log::EarlierInbox(source).before(i64::MAX as u64)).collect())
 }

@@ -402,12 +402,7 @@ impl State {
         records: &Records,
         verifier: &mut impl Verifier,
     ) -> Result<Vec<Option<MessageId>>, AgentError> {
-        let plan = effects::plan(
-            &self.host,
-            input.time_ms,
-            &input.submissions,
-            verifier,
-        );
+        let plan = effects::plan(&self.host, input.time_ms, &input.submissions, verifier);
         request.effects = plan.effects;
         self.asset_names.translate(self.host.register(), &mut request.effects);
         request.returned = self.returns.take(input.max_returns());

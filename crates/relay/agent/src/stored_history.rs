@@ -102,7 +102,8 @@ impl StoredHistory {
         config: &Config,
         kept: (u64, &[u64]),
     ) -> Vec<LogPrefix> {
-        [self.retention.release(host, outcomes, &self.usage, config, kept), self.leftovers.clone()].concat()
+        [self.retention.release(host, outcomes, &self.usage, config, kept), self.leftovers.clone()]
+            .concat()
     }
 
     /// Opens the lanes to new ledgers, and tells each lane which of its pages may be missing.

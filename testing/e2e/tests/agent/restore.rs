@@ -30,7 +30,8 @@ fn start_afresh(network: &Network) {
 }
 
 #[test]
-fn an_agent_without_its_journal_learns_of_a_restore_from_the_validators_and_no_order_lets_it_go_on() {
+fn an_agent_without_its_journal_learns_of_a_restore_from_the_validators_and_no_order_lets_it_go_on()
+{
     let network = Network::start(2, |_| {});
     assert_eq!(network.outcome(0, transfer(1, 1)), Delivered);
     let backup = network.store(0).clone();

@@ -3,9 +3,7 @@
 use tidewater_connector::api::{Connector, ConnectorError, PollRequest};
 use tidewater_postgres::{InstallOptions, Login, PostgresConnector, install};
 
-use crate::fixture::{
-    Ledger, assert_fails, pay, pay_many, request, run, taking, wait_until,
-};
+use crate::fixture::{Ledger, assert_fails, pay, pay_many, request, run, taking, wait_until};
 use crate::standby;
 
 const UNCHECKED: &str = "until its agent has passed the restore check";

@@ -120,7 +120,8 @@ async fn a_set_obeys_logins_rate_limits_and_unposted_debits_row_by_row() {
     // That open transaction does not hold her key.
     run(&ledger.app, &pay("a", "alice", "1")).await;
 
-    let debit = "select tidewater_private.give_opening_balances('old', 'a', '{alice}', '{EUR}', '{-5000}')";
+    let debit =
+        "select tidewater_private.give_opening_balances('old', 'a', '{alice}', '{EUR}', '{-5000}')";
     run(&ledger.owner, debit).await;
     run(&ledger.owner, "select ledger.deposit('{dora}', 'EUR', 1)").await;
     let rows = [("a", "alice"), ("b", "alice"), ("c", "dora")].map(|it| request(it.0, it.1, "1"));

@@ -110,8 +110,7 @@ impl Agent {
 
 /// A step that takes up to `max_sends` of the sends to `paris`.
 pub fn taking(max_sends: u32) -> CommitRequest {
-    let take =
-        Take { destination: "paris".into(), max_sends, max_bytes: 1 << 20 };
+    let take = Take { destination: "paris".into(), max_sends, max_bytes: 1 << 20 };
     CommitRequest { takes: vec![take], ..Default::default() }
 }
 

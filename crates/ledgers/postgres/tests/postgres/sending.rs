@@ -3,8 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidewater_connector::api::{
-    CommitRequest, Effect, EffectKind, Numbered, Outgoing, Refused,
-    Returned, Settled, Take,
+    CommitRequest, Effect, EffectKind, Numbered, Outgoing, Refused, Returned, Settled, Take,
 };
 use tidewater_postgres::Login;
 
@@ -92,8 +91,7 @@ async fn a_send_that_commits_late_is_taken_later_and_delays_no_other() {
     run(&ledger.app, &pay_many(["a", "b", "c"].map(|key| request(key, "alice", "1")))).await;
     run(&ledger.app, &pay("d", "alice", "1")).await;
     assert_eq!(references(&ledger.agent.take(2).await), ["a", "b"]);
-    let one_byte =
-        Take { destination: "paris".into(), max_sends: 9, max_bytes: 1 };
+    let one_byte = Take { destination: "paris".into(), max_sends: 9, max_bytes: 1 };
     let result = ledger.agent.step(CommitRequest { takes: vec![one_byte], ..Default::default() });
     assert_eq!(references(&result.await.sends), ["c"]);
     assert_eq!(references(&ledger.agent.take(9).await), ["d"]);
