@@ -59,7 +59,6 @@ Chain = namedtuple("Chain", "recovery handovers admission", defaults=[()])
 # `receipt` is the source's if there is an `inclusion`, and otherwise the destination's.
 Proof = namedtuple("Proof", "kind admission chain signed excerpt receipt refund inclusion", defaults=[None] * 3)
 Adoption = namedtuple("Adoption", "destination proof resumption approvals")
-Reconciliation = namedtuple("Reconciliation", "peer approvals index refusals sends")
 Evidence = namedtuple("Evidence", "first second clash details committee")
 Report = namedtuple("Report", "epoch committee proposals wanted_attempt prepare precommit commit")
 Order = namedtuple("Order", "destination to expires_ms kind asset amount data")
@@ -92,13 +91,8 @@ MARKER, MAGIC = b"\xffTWRULES\0\2", b"\xffTWPROOF\0\2"
 PAGE = 16384  # the most leaves in one adoption
 
 
-def first_nonce(era):
-    """The first that a ledger takes once a restore has begun this era."""
-    return (1 << 52) + (era << 40) if era else 0
-
-
-def message_id(source, destination, sequence, era):
-    return f"{source}/{destination}/{sequence}" + (f"@{era}" if era else "")
+def message_id(source, destination, sequence):
+    return f"{source}/{destination}/{sequence}"
 
 
 def flip(data, at=-1):
@@ -513,7 +507,7 @@ class Reader:
             limit_order if self.rules == 1 else self.rest,
             self.recovery_proof,
             self.confirmation if self.rules == 1 else self.rest,
-            self.reconciliation,
+            self.rest,  # An earlier release's reconciliation.
             *([self.rest] if self.rules == 2 else []),
         )
 
@@ -522,13 +516,6 @@ class Reader:
         if self.rules == 2:
             proof = proof._replace(finality=self.perhaps_opened(proof.finality))
         return Adoption(destination, proof, self.resumption(), self.approvals())
-
-    def reconciliation(self):
-        """The peer that a restored ledger's order names, and the number and the two lists of one of its pages."""
-        peer, *_ = self.u16(), self.u16(), [self.u64() for _ in range(5)], self.u8(), self.many(self.hash)
-        approvals, index, refusals = self.approvals(), self.number(4), self.many(lambda: (self.u64(), self.u8()))
-        send = lambda: (self.u64(), self.hash(), self.address(), self.maybe(self.value), self.maybe(self.u8))
-        return Reconciliation(peer, approvals, index, refusals, self.many(send))
 
     def confirmation(self):
         return self.u16(), self.u16(), self.finality(), self.head(), self.many(self.hash)

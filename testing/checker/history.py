@@ -45,7 +45,6 @@ class History:
         _, self.timed, self.rate = self.notes["began"][0]
         self.stolen = {key for _, keys in self.notes["stolen"] for key in keys}
         self.forged = {read("checkpoint", data) for _, data in self.notes["forged"]}
-        self.restored = {ledger for _, ledger in self.notes["recovered"]}
         self.impostors = {name for _, names in self.notes["impostors"] for name in names}
         self.accounts = {(ledger, account) for _, ledger, accounts, _ in self.notes["moved in"] for account in accounts}
         self.contracts = {ledger: contract for _, ledger, _, contract in self.notes["moved in"]}
@@ -104,10 +103,6 @@ class History:
             return chain[height - 1].finality.header
         # A play that is cut short may leave a block announced and not yet fetched.
         return next((f.header for *_, f in reversed(self.announced) if f.header[1:3] == (ledger, height)), None)
-
-    def restored_era(self, header):
-        """The era that this block's ids and nonces have. Only a restore changes those."""
-        return header.era if header.ledger in self.restored else 0
 
     def tip(self, ledger):
         return self.chains[ledger][-1].finality.header

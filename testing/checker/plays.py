@@ -291,7 +291,7 @@ class Repairs(Play):
     async def run(self):
         await self.beats(3)
         await asyncio.gather(self.govern(source=1, destination=0), self.damage(), self.restore(ledger=2))
-        await self.recover(ledger=2)
+        await self.vouch(ledger=2)
         await self.beats(12)
 
     async def govern(self, source, destination):
@@ -343,34 +343,22 @@ class Repairs(Play):
         net.kill(current, *restored[1:])
         net.restore(*restored)
         net.start(*restored)
-        # Three old disks are beyond what a ledger tolerates, so they count as out until its recovery.
+        # Three old disks are beyond what a ledger tolerates, so they count as out until its operator's word.
         net.record("fault", "restored", restored)
         await asyncio.sleep(2)
         self.customers.doubt(ledger)
         await asyncio.sleep(3)
         net.start(current)
 
-    async def recover(self, ledger):
-        """One current store cannot show that no block is lost, so the governors follow after-a-restore.md."""
-        net, plan = self.network, self.network.folder / "plan.toml"
-        while not await self.awaits_order(ledger):
+    async def vouch(self, ledger):
+        """One current store cannot show that no block is lost, so the operator follows damage.md."""
+        net = self.network
+        while not await self.awaits_word(ledger):
             await self.beats(1)
-
-        async def sign(step, governed, *details):
-            for governor in range(2):
-                key = net.folder / f"net/faucet/governor-{governed}-{governor}.key"
-                await net.command("recovery", step, plan, *details, "--key", key)
-
-        await net.command("recovery", "propose", plan)
-        net.record("recovered", ledger)
-        await sign("order", ledger)
-        await self.customers.learn_of_restore(ledger)
-        await sign("reconcile", ledger)
-        for other in set(self.customers.ledgers) - {ledger}:
-            await sign("adopt", other, "--from", ledger)
+        await net.command("vouch", "--ledger", ledger)
         net.record("fault", "start", replicas(ledger)[1:])
 
-    async def awaits_order(self, ledger):
+    async def awaits_word(self, ledger):
         """Whether every replica refuses to sign, at one height, and none knows of a block that it lacks."""
         if not all([await self.network.metric(name, "ledger_blocks_lost") for name in replicas(ledger)]):
             return False

@@ -14,10 +14,9 @@ use tidewater_connector::{
     Destination, GrpcLedger, Handovers, LedgerError, Source, SubmitResult, connect_all,
 };
 use tidewater_deploy::NetworkDir;
-use tidewater_gateway::Observer;
 use tidewater_host::Route;
 use tidewater_net::{Dialer, Network};
-use tidewater_protocol::{Epoch, Genesis, LedgerId, LedgerKind, LossProof, Submission};
+use tidewater_protocol::{Epoch, Genesis, LedgerId, LedgerKind, Submission};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::{NETWORK_DOWN_HINT, POLL_INTERVAL, retry, seconds};
@@ -128,24 +127,6 @@ impl GovernanceClient {
             chain.extend_with(&changes);
         }
         chain.epoch() > from
-    }
-
-    /// The newest header that `ledger` is known to have made final, and to have lost.
-    pub async fn lost_header(&self, ledger: LedgerId, observer: &Observer) -> Option<LossProof> {
-        let sitting = async || {
-            // The other ledgers supply the committee changes that lead to the sitting committee.
-            self.histories().await;
-            let members =
-                self.chain().await.map(|it| it.validators(it.epoch())).unwrap_or_default();
-            Vec::from_iter(members.iter().map(|it| self.dialer.channel(&it.contact())))
-        };
-        match observer.lost_header(ledger).await {
-            Some(reported) => Some(reported),
-            None => {
-                let header = observer.header_beyond_waiting(ledger, sitting).await?;
-                Some(LossProof::Header(header.proof().clone()))
-            }
-        }
     }
 
     /// Fails if most ledgers were recovered to a committee that this directory does not know. A node

@@ -31,7 +31,7 @@ from tidewater.committee_change import ApprovedProposal, CommitteeChange, read_a
 from tidewater.delivery import Delivery
 from tidewater.encoding import U8, U16, Reader
 from tidewater.fate import fate
-from tidewater.governance import LimitOrder, Reconciliation
+from tidewater.governance import LimitOrder
 from tidewater.handover import Handover
 from tidewater.light_client import Adoption
 from tidewater.recovery import RecoveryProof
@@ -157,16 +157,6 @@ def test_committee_changes_get_the_references_verdict(case: Any) -> None:
 def test_limit_orders_get_the_references_verdict(case: Any) -> None:
     def verify(data: bytes) -> object:
         order = decode(LimitOrder, data)
-        order.verify(GENESIS)
-        return {"digest": order.digest(GENESIS).hex()}
-
-    agree(case, verify)
-
-
-@each_case_of("reconciliations")
-def test_reconciliations_get_the_references_verdict(case: Any) -> None:
-    def verify(data: bytes) -> object:
-        order = decode(Reconciliation, data)
         order.verify(GENESIS)
         return {"digest": order.digest(GENESIS).hex()}
 

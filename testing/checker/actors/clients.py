@@ -14,7 +14,7 @@ from struct import pack
 from nacl.signing import SigningKey
 
 from .. import genesis
-from ..api import HERE, ROOT, TOO_OLD, Link
+from ..api import HERE, ROOT, Link
 from ..formats import (
     ACCEPTED,
     CALL,
@@ -22,7 +22,6 @@ from ..formats import (
     TRANSFER,
     Order,
     digest,
-    first_nonce,
     flip,
     listed,
     message_id,
@@ -62,23 +61,6 @@ class Clients:
         self.nonces, self.errands, self.receipts = itertools.count(), [], []
         self.signed, self.settled, self.refunded, self.capped = {}, [], [], []
         self.gateway, self.probes = network.start_gateway("live gateway"), []
-        self.restored = {}  # By ledger, the first header of the era that its restore began.
-
-    async def learn_of_restore(self, ledger):
-        while not (proof := (await self.insist(ledger, "Handovers")).recovery):
-            await asyncio.sleep(0.1)
-        self.restored[ledger] = read("recovery_proof", proof).finality.header
-
-    def id_of(self, source, destination, sequence):
-        first = self.restored.get(source)
-        era = first.era if first and sequence >= first.outbound[destination].size else 0
-        return message_id(source, destination, sequence, era)
-
-    def first_nonce(self, ledger):
-        return first_nonce(self.restored[ledger].era) if ledger in self.restored else 0
-
-    def nonce(self, ledger):
-        return self.first_nonce(ledger) + next(self.nonces)
 
     async def insist(self, ledger, method, **fields):
         while (reply := await random.choice(self.links[ledger]).ask(method, **fields)) is None:
@@ -93,7 +75,6 @@ class Clients:
         return signed_transaction(self.network.genesis.network, start, key, action, deadline_ms)
 
     async def receipt(self, ledger, subject, meanwhile):
-        """Its entry, or None for a nonce that a restore has voided."""
         for wait in itertools.chain([0.3, 0.5, 1], itertools.repeat(2)):
             await meanwhile(wait)
             link = random.choice(self.links[ledger])
@@ -102,11 +83,6 @@ class Clients:
                 self.receipts.append((ledger, subject, unsalted(reply)))
                 self.probes.append(asyncio.create_task(self.probe(ledger, subject, unsalted(reply))))
                 return read("entry", unsalted(reply))
-            is_void = "nonce" in subject and subject["nonce"]["nonce"] < self.first_nonce(ledger)
-            # Only replica 0 is sure to have every receipt.
-            if is_void and reply and reply.held == TOO_OLD and link is self.links[ledger][0]:
-                self.record("voided", ledger, subject["nonce"]["account"], subject["nonce"]["nonce"])
-                return None
 
     async def probe(self, ledger, subject, entry):
         """Asks the gateway, once and at once, for the receipt that a replica has just given."""
@@ -115,7 +91,7 @@ class Clients:
             kind, name = "transaction probe", read("entry", entry).id
         else:
             kind, name = "message probe", (subject["inbound"]["ledger"], ledger, subject["inbound"]["sequence"])
-            path = f"messages/{self.id_of(*name)}/receipt?wait_ms=0"
+            path = f"messages/{message_id(*name)}/receipt?wait_ms=0"
         if "nonce" in subject:
             self.probes.append(asyncio.create_task(self.probe_account(ledger, **subject["nonce"])))
         self.record(kind, name, entry, *await self.get(path))
@@ -150,14 +126,13 @@ class Clients:
             await asyncio.gather(asyncio.sleep(wait), *sent)
 
         outcome = await self.receipt(ledger, dict(nonce=dict(account=account, nonce=nonce)), submit)
-        if outcome:
-            self.settled.append((ledger, outcome))
+        self.settled.append((ledger, outcome))
         return ledger, outcome
 
     async def settle(self, *rivals):
         """The same, and awaits its messages."""
         ledger, outcome = await self.finalize(*rivals)
-        for destination, start, end in outcome.detail if outcome and outcome.verdict == ACCEPTED else ():
+        for destination, start, end in outcome.detail if outcome.verdict == ACCEPTED else ():
             subject = dict(inbound=dict(ledger=ledger, sequence=end - 1), with_certificate=True)
             applied = await self.receipt(destination, subject, asyncio.sleep)
             if any(start <= sequence < end and refund is not None for sequence, _, refund in applied.refusals):
@@ -204,7 +179,7 @@ class Clients:
 
     async def errand(self):
         ledger, luck = self.random.choice(self.ledgers), self.random.random()
-        nonce = self.nonce(ledger)
+        nonce = next(self.nonces)
         account, key = self.random.choice(sorted(self.accounts[ledger].items(), key=lambda pair: pair[0]))
 
         def send(key=key, *extra, deadline_ms=None):
@@ -230,7 +205,7 @@ class Clients:
         (account, key), to = min(self.accounts[source].items()), min(self.accounts[destination])
         expiry = expires_in_ms and int(time.time() * 1000) + expires_in_ms
         order = order_bytes(Order(destination, to, expiry, TRANSFER, 0, 777, b""))
-        signed = self.sign(source, account, key, b"\0" + listed([order]), self.nonce(source))
+        signed = self.sign(source, account, key, b"\0" + listed([order]), next(self.nonces))
         self.capped.append(paid := await self.finalize(signed))
         return paid
 
@@ -257,7 +232,7 @@ class Clients:
         for ledger, links in enumerate(self.links):
             for link in links:
                 action = b"\0" + listed([order_bytes(self.order(ledger))])
-                signed = self.sign(ledger, *min(self.accounts[ledger].items()), action, self.nonce(ledger))
+                signed = self.sign(ledger, *min(self.accounts[ledger].items()), action, next(self.nonces))
                 self.record("singled out", link.peer.name, digest(signed))
                 self.errands.append(asyncio.create_task(self.finalize(signed, only=link)))
 
@@ -300,7 +275,7 @@ class Clients:
         lanes = [subject["inbound"] for on, subject, _ in self.receipts if on == ledger and "inbound" in subject]
         for place in lanes[:2] + lanes[-2:]:
             name, file = (place["ledger"], ledger, place["sequence"]), self.network.folder / f"{ledger}.proof"
-            await self.network.command("proof", self.id_of(*name), "--out", file)
+            await self.network.command("proof", message_id(*name), "--out", file)
             self.record("proof", name, file.read_bytes())
             await self.verify_offline(file)
             file.unlink()

@@ -7,7 +7,7 @@ import time
 from contextlib import closing
 from urllib.parse import quote
 
-from ..formats import ACCEPTED, REJECTED
+from ..formats import ACCEPTED, REJECTED, message_id
 
 SAMPLE, RARE_SAMPLE = 60, 5
 STREAMED = [(2, 0), (2, 1)]  # No play forges on these lanes, and one wipes a replica at the end of each.
@@ -49,7 +49,7 @@ async def enquire(network, customers):
                 await asyncio.sleep(0.2)
 
     async def about_message(name):
-        status = json.loads(await ask("message status", name, f"messages/{customers.id_of(*name)}"))
+        status = json.loads(await ask("message status", name, f"messages/{message_id(*name)}"))
         for refusal in (status.get("receipt") or {}).get("refusals", ()):
             if refusal["sequence"] == name[2] and refusal["refund"]:
                 await about_message(tuple(map(int, refusal["refund"].partition("@")[0].split("/"))))
@@ -67,9 +67,9 @@ async def enquire(network, customers):
         span = source, destination, max(0, size - 5000), size
         await ask("stream", span, "lanes/{}/{}/receipts?from={}".format(*span), until=size)
         last = source, destination, size - 1
-        await ask("aggregate", last, f"messages/{customers.id_of(*last)}/proof?aggregate=true")
+        await ask("aggregate", last, f"messages/{message_id(*last)}/proof?aggregate=true")
         for route in ("", "/receipt", "/proof"):
-            await ask("unsent", route, f"messages/{customers.id_of(source, destination, size)}{route}")
+            await ask("unsent", route, f"messages/{message_id(source, destination, size)}{route}")
 
     async def about_evidence():
         after = ""

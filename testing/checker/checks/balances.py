@@ -18,7 +18,6 @@ from ..formats import (
     Settled,
     balances_of,
     body_bytes,
-    first_nonce,
     read,
     refuses,
     unstamped,
@@ -33,7 +32,6 @@ def transactions_count_once_and_only_if_signed(history, tally):
     sent = {id: read("transaction", data) for id, data in history.sent.items()}
     opened = [(ledger, outcome) for ledger, outcome in history.outcomes if outcome.verdict == OPENED]
     keys = {(ledger, outcome.detail): history.sent[outcome.id][-96:-64] for ledger, outcome in opened}
-    voided = {tuple(name) for _, *name in history.notes["voided"]}
     for ledger, chain in history.chains.items():
         used = set()
         entries = ((entry, block.finality.header) for block in chain for entry in block.entries)
@@ -41,8 +39,6 @@ def transactions_count_once_and_only_if_signed(history, tally):
             name = ledger, outcome.account, outcome.nonce
             tally.expect(name not in used, "the nonce of", name, "worked twice")
             used.add(name)
-            is_void = name in voided or outcome.nonce < first_nonce(history.restored_era(header))
-            tally.expect(not is_void, name, "counted, though a restore voided it")
             if name[:2] in history.accounts and tally.expect(outcome.id in sent, name, "was never sent"):
                 ours, data = sent[outcome.id], history.sent[outcome.id]
                 message = b"\0" + tagged("transaction", history.genesis.network + data[:-64], version=2)

@@ -15,7 +15,6 @@ from ..formats import (
     Frozen,
     LimitsChanged,
     Outcome,
-    Reconciliation,
     bodies,
     checkpoint_of,
     digest,
@@ -76,7 +75,7 @@ def lanes_apply_once_and_in_order(history, tally):
 
 def numbers_are_dealt_in_order(history, tally, source):
     """A block's orders, refusals, replies and announcements take exactly the numbers by which its lanes grew."""
-    sizes, reconciled = [0] * len(history.ledgers), set()
+    sizes = [0] * len(history.ledgers)
     for block in history.chains[source]:
         spans, header = [], block.finality.header
         for entry in block.entries:
@@ -88,13 +87,6 @@ def numbers_are_dealt_in_order(history, tally, source):
             elif isinstance(entry, LimitsChanged) and entry.kind in (SET, SET_BUDGET) and entry.source != source:
                 number = max([sizes[entry.source], *(end for to, _, end in spans if to == entry.source)])
                 spans.append((entry.source, number, number + 1))
-        # A reconciliation announces the restore, each cap and the budget, once, and has no entry to say where.
-        for peer in {it.peer for it in block.submissions if isinstance(it, Reconciliation)} - reconciled:
-            own = [span for span in spans if span[0] == peer]
-            gap = min({sizes[peer], *(end for *_, end in own)} - {start for _, start, _ in own})
-            if gap < header.outbound[peer].size:
-                spans.append((peer, gap, gap + history.genesis.assets + 2))
-                reconciled.add(peer)
         for destination, start, end in sorted(spans):
             tally.expect(start == sizes[destination], f"lane {source}/{destination} dealt", start, "out of turn")
             sizes[destination] = end

@@ -78,9 +78,7 @@ def the_full_load_is_carried(history, tally):
                 sent += sum(last.outbound[to].size - first.outbound[to].size for to in history.ledgers if to != ledger)
         carried = sent / (end - start)
         tally.figures = f"{carried:,.0f}/s for {end - start:.0f} s"
-        # A restore voids the nonces with which the load goes on sending to that ledger.
-        voided_s = sum(end - time for time, fault, _ in history.notes["fault"] if fault == "restored")
-        enough = carried >= SHARE_OF_LOAD * history.rate * (1 - voided_s / (end - start) / len(history.ledgers))
+        enough = carried >= SHARE_OF_LOAD * history.rate
         tally.expect(enough or not history.timed, f"only {carried:,.0f} of {history.rate:,} a second")
 
 

@@ -145,7 +145,7 @@ def a_messages_stages_are_its_blocks(history, tally):
         if stage == "suspended" and (decided := resolution(history, holder, sender, held)):
             stage, bound_ms = "resolved", max(status["timeline"][-1]["time_ms"], decided.time_ms - SLACK_MS)
             due.append(dict(stage=stage, ledger=holder, height=None, time_ms=bound_ms, clock="bound"))
-        message = message_id(*answer.subject, history.restored_era(header))
+        message = message_id(*answer.subject)
         true = dict(message=message, transaction=id and f"{source}/{id.hex()}", stage=stage, acknowledged=True)
         for field, value in (true | dict(body=body_as_told(history.genesis, source, destination, body))).items():
             tally.expect(status[field] == value, name, f"has the {field}", status[field], "and not", value)

@@ -58,12 +58,6 @@ def a_nonce_works_twice(history):
     block.entries.append(outcome)
 
 
-@caught_by(balances.transactions_count_once_and_only_if_signed, "repairs")
-def a_nonce_from_before_a_restore_works_after_it(history):
-    _, outcome = an_order(history)
-    history.chains[2][-1].entries.append(outcome._replace(account=0, nonce=1 << 50))
-
-
 @caught_by(balances.transactions_count_once_and_only_if_signed)
 def a_bad_signature_counts(history):
     _, outcome = an_order(history)

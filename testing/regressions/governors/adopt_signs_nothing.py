@@ -5,17 +5,14 @@ from ops import main, need, until
 
 
 def play(net):
-    net.start()
+    net.start("--recovery-delay", 0)
     net.run("recovery", "propose", "early.toml")
     early = net.show("recovery", "adopt", "early.toml", "--from", "london", "--key", net.key(1, 0))
     if early.returncode == 0:
         return ["adopt reported success before the era had begun"]
-    net.backup(0, "backup")
-    need(net.pays("london", "frankfurt", 120), "a payment")
-    net.restore(0, "backup")
-    need(until(lambda: "backup" in net.run("health", check=False).stdout, 120), "the restore")
     net.run("recovery", "propose", "plan.toml")
     net.order("plan.toml", 0)
+    need(until(lambda: any(it["unadopted_era"] for it in net.json("lanes")["lanes"]), 120), "the era")
     net.run("nodes", "stop", "ledger/0/0..3")
     flags = ["--from", "london", "--key", net.key(1, 0), "--timeout", 5]
     done = net.show("recovery", "adopt", "plan.toml", *flags)

@@ -11,7 +11,7 @@ import sys
 import threading
 import time
 
-from load import OPENING, Faults, Load, supply
+from load import Faults, Load
 from ops import main, need, say, until
 
 SURVIVORS, RETENTION = int(sys.argv[1]), 5
@@ -69,25 +69,16 @@ def play(net):
     bugs += ["restore gave the wrong verdict"] * (restored["nothing_lost"] != (SURVIVORS >= 2))
     net.run("nodes", "start", "ledger/0/0..3")
 
-    def needs_order():
+    def is_refused():
         return "backup" in net.run("health", check=False).stdout
 
-    if not until(lambda: needs_order() or net.pays("london", "frankfurt", 3), 90):
+    if not until(lambda: is_refused() or net.pays("london", "frankfurt", 3), 90):
         net.show("health")
-        return ["london neither goes on nor asks for a recovery"]
-    if not needs_order():
+        return ["london neither goes on nor says why"]
+    if not is_refused():
         return bugs + load.check()
-    say("london needs a recovery")
-    bugs += ["restore said that no order was needed"] * restored["nothing_lost"]
-    net.run("recovery", "propose", "plan.toml")
-    net.order("plan.toml", 0)
-    net.reconcile("plan.toml", 0)
-    net.adopt("plan.toml", 1, "london")
     load.stop()
-    bugs += ["the lanes did not drain"] * (not load.drained())
-    excess = sum(supply(net, (0, 1)).values()) - 200 * OPENING
-    say(len(load.sent), "transfers. Differences from the record:", load.differences())
-    return bugs + [f"the ledgers exceed genesis by {excess}"] * (excess != 0)
+    return bugs + ["restore said that nothing was lost"] * restored["nothing_lost"]
 
 
 main(play)

@@ -2,7 +2,7 @@
 #   arguments: stolen
 # test: heavy::lost_keys_of_each_kind_are_replaced_under_load_by_their_runbook
 #   arguments: lost
-# test: heavy::a_ledger_that_is_restored_from_before_a_revision_is_recovered_with_the_new_keys
+# test: heavy::a_revised_ledger_is_recovered_with_its_new_keys_and_refuses_a_backup_from_before
 #   arguments: restored
 """Replaces keys by docs/operating/keys.md: `keys.py stolen|lost|restored`."""
 
@@ -221,7 +221,7 @@ def restored(net: Ops) -> Bugs:
     def insist(*args: object) -> object:
         return until(lambda: net.run(*args, check=False).returncode == 0, 90) or net.run(*args)
 
-    net.start()
+    net.start("--recovery-delay", 0)
     pay(net, "london", "frankfurt")
     net.backup(LONDON, "backup")
     propose(net, "london.toml", LONDON, REPLICAS[:2], [0, 1])
@@ -230,11 +230,8 @@ def restored(net: Ops) -> Bugs:
     need(net.settled(), "the handover")
     seat_governors(net, "london.toml", [0, 1])
 
-    net.restore(LONDON, "backup")
-    need(until(lambda: "backup" in net.run("health", check=False).stdout, 120), "the loss")
     insist("recovery", "propose", "plan.toml")
     net.order("plan.toml", LONDON, run=insist)
-    net.reconcile("plan.toml", LONDON, run=insist)
     net.adopt("plan.toml", FRANKFURT, "london", run=insist)
     pay(net, "london", "frankfurt")
 
@@ -248,6 +245,10 @@ def restored(net: Ops) -> Bugs:
         net.run("proof", pay(net, *ends), "-o", f"{ends[0]}.proof")
         if net.json("verify", f"{ends[0]}.proof")["revisions"]["london"] != 2:
             yield "a new proof does not rest on the newest keys"
+
+    net.restore(LONDON, "backup")
+    if not until(lambda: "old backup" in net.run("health", check=False).stdout, 120):
+        yield "a backup from before the revisions is not refused"
 
 
 if __name__ == "__main__":

@@ -76,12 +76,9 @@ def revise(net, replicas=(), seats=()):
         shutil.move(net.root / f"{seat}.key", net.key(LONDON, seat))
 
 
-def restore_and_recover(net):
-    net.restore(LONDON, "backup")
-    need(until(lambda: "backup" in net.run("health", check=False).stdout, 120), "the loss")
+def recover(net):
     insist(net, "recovery", "propose", "plan.toml")
     net.order("plan.toml", LONDON, run=partial(insist, net))
-    net.reconcile("plan.toml", LONDON, run=partial(insist, net))
     net.adopt("plan.toml", FRANKFURT, "london", run=partial(insist, net))
 
 
@@ -108,11 +105,9 @@ def unheard(net):
 
 def overtaken(net):
     """A recovery comes between the signing of a revision of governors and its endorsement."""
-    net.start()
+    net.start("--recovery-delay", 0)
     sign_revision(net, seats=[0])
-    net.backup(LONDON, "backup")
-    need(net.pays("london", "frankfurt", 120), "a payment")
-    restore_and_recover(net)
+    recover(net)
     need(net.pays("london", "frankfurt", 120), "the recovery")
     proposed = net.show("committee", "propose", "stale.toml", "--revision", REVISION)
     if proposed.returncode != 0:
@@ -129,9 +124,7 @@ def silent(net):
     """London has had a recovery, and does not answer while its governors are revised."""
     net.start("--recovery-delay", 0)
     sign_revision(net, seats=[0])
-    insist(net, "recovery", "propose", "plan.toml")
-    net.order("plan.toml", LONDON, run=partial(insist, net))
-    net.adopt("plan.toml", FRANKFURT, "london", run=partial(insist, net))
+    recover(net)
     need(net.pays("london", "frankfurt", 120), "the recovery")
 
     def proposal(*words):
@@ -166,19 +159,22 @@ def silent(net):
 
 
 def disaster(net):
-    """The disks and the keys are lost together, so the revision comes before the recovery."""
+    """The disks and the keys are lost together, so the revision comes before the restore."""
     net.start()
-    net.backup(LONDON, "backup")
     net.run("send", "transfer", "--from", "0/1", "--to", "1/1", "--amount", 7, "--wait")
     before = net.money("0/1"), net.money("1/1")
     net.run("nodes", "stop", REPLICAS)
+    net.run("backup", "cold", "--ledger", "london", check=False)
     for index in range(4):
         replica_key(net, index).unlink()
+        shutil.rmtree(net.host / f"data/ledger-0-{index}")
     sign_revision(net, replicas=range(4), seats=[0])
     net.change("--revision", REVISION)
     shutil.copy(net.root / "0.key", net.key(LONDON, 0))
-    restore_and_recover(net)
-    yield from check_lanes(net, "after the recovery")
+    net.run("restore", "cold", "--ledger", "london")
+    net.run("nodes", "start", REPLICAS)
+    insist(net, "vouch", "--ledger", "london")
+    yield from check_lanes(net, "after the restore")
     if (net.money("0/1"), net.money("1/1")) != before:
         yield "the balances have changed"
 

@@ -2,9 +2,7 @@
 #   arguments: runbook
 # test: a_ledger_that_stays_behind_a_switch_delays_only_its_own_lanes
 #   arguments: behind
-# test: a_ledger_that_is_restored_from_before_a_switch_switches_by_its_recovery
-#   arguments: restored
-"""Switches a network from rules 1 to rules 2: `switch.py runbook|behind|restored`."""
+"""Switches a network from rules 1 to rules 2: `switch.py runbook|behind`."""
 
 import re
 import sys
@@ -85,38 +83,4 @@ def behind(net):
         yield "`health` does not name the ledger"
 
 
-def restored(net):
-    def insist(*args):
-        return until(lambda: net.run(*args, check=False).returncode == 0, 90) or net.run(*args)
-
-    def both_pay():
-        return net.pays("london", "frankfurt", 30) and net.pays("frankfurt", "london", 30)
-
-    net.start("--rules", 1)
-    net.backup(0, "backup")
-    need(until(both_pay, 120), "london's return from its backup")
-    opening = net.money("london/1")
-    net.change("--rules", 2)
-    need(net.settled(), "the switch")
-    prove(net, "lost.proof")
-    net.restore(0, "backup")
-    need(
-        until(lambda: "backup" in net.run("health", check=False).stdout, 60),
-        "the report of the restore",
-    )
-    insist("recovery", "propose", "plan.toml")
-    net.order("plan.toml", 0, run=insist)
-    net.reconcile("plan.toml", 0, run=insist)
-    net.adopt("plan.toml", 1, "london", run=insist)
-    if not until(both_pay, 120) or rules(net) != [2, 2]:
-        yield "the restored ledger does not run under rules 2"
-    if net.money("london/1") != opening - 1:
-        yield "the payment that was lost under rules 2 was not debited again"
-    prove(net, "new.proof")
-    if net.show("verify", "new.proof").returncode != 0:
-        yield "a proof of the new era does not verify"
-
-
-main(
-    lambda net: list({"runbook": runbook, "behind": behind, "restored": restored}[sys.argv[1]](net))
-)
+main(lambda net: list({"runbook": runbook, "behind": behind}[sys.argv[1]](net)))

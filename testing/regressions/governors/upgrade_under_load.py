@@ -29,9 +29,6 @@ def prove_delivery(net, source, to):
 
 
 def play(net):
-    def insist(*args):
-        return until(lambda: net.run(*args, check=False).returncode == 0, 90) or net.run(*args)
-
     def statuses():
         return dict(
             frankfurt(
@@ -106,16 +103,8 @@ def play(net):
     if net.show("restore", "backup").returncode != 0:
         return [*bugs, "the earlier release's backup is refused"]
     net.run("nodes", "start", "ledger/0/0..3")
-    need(
-        until(lambda: "backup" in net.run("health", check=False).stdout, 60),
-        "the report of the restore",
-    )
-    insist("recovery", "propose", "plan.toml")
-    net.order("plan.toml", 0, run=insist), net.reconcile("plan.toml", 0, run=insist)
-    for ledger in (1, 2):
-        net.adopt("plan.toml", ledger, "london", run=insist)
-    if not until(lambda: net.pays("london", "frankfurt"), 90) or not until(agrees, 90):
-        bugs.append("the restored ledger does not go on with exact books")
+    if not until(lambda: "old backup" in net.run("health", check=False).stdout, 60):
+        bugs.append("the ledger goes on from a backup that lacks blocks")
     return bugs
 
 

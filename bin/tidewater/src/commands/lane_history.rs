@@ -1,5 +1,5 @@
 //! `tidewater health --lane`: which of a lane's messages its source still has, and which its destination
-//! has archived or skipped (docs/operating/limits.md, "Backups").
+//! once skipped.
 
 use anyhow::Result;
 use serde_json::json;
@@ -19,9 +19,7 @@ pub fn show(lane: &str, dir_arg: &NetworkDirArg, out: Output) -> Result<()> {
         let sent = client.newest(source).await?.header().lane_head(destination);
         let oldest = client.pruned_from(lane, Sequence(0), sent).await?.end;
         // What the source has matters most while the destination is down.
-        let (skipped, archived) =
-            futures::join!(client.backups(destination, source), client.oldest_archived(lane));
-        let (skipped, archived) = (skipped.ok(), archived?);
+        let skipped = client.backups(destination, source).await.ok();
         let skipped = skipped.map(|it| Vec::from_iter(it.skipped.into_iter().map(Gone::from)));
         let [source, destination] = [source, destination].map(names::ledger);
         let (confirmed, released, sent) = (summary.confirmed, summary.released, sent.size);
@@ -32,11 +30,6 @@ pub fn show(lane: &str, dir_arg: &NetworkDirArg, out: Output) -> Result<()> {
         lines.extend(
             (released > oldest.0).then(|| format!("Its owner may prune those before {released}.")),
         );
-        lines.extend(
-            archived.map(|it| {
-                format!("Ledger {destination} has archived the pruned ones from {it} on.")
-            }),
-        );
         lines.extend(match &skipped {
             None => Some(format!("Cannot tell what ledger {destination} has skipped.")),
             Some(none) if none.is_empty() => None,
@@ -46,7 +39,7 @@ pub fn show(lane: &str, dir_arg: &NetworkDirArg, out: Output) -> Result<()> {
         });
         let result = json!({
             "lane": lane, "oldest": oldest, "released": released,
-            "confirmed": confirmed, "sent": sent, "skipped": skipped, "archived": archived,
+            "confirmed": confirmed, "sent": sent, "skipped": skipped,
         });
         out.result(&result, lines.join("\n"))
     })

@@ -1,28 +1,21 @@
 //! Decides whether a governor signs a recovery, what has become of it, and whether another ledger's
 //! governor adopts it (protocol.md, section 6, "Recovery").
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use tidewater_aggregator::CommitteeHistory;
 use tidewater_host::ScheduledRecovery;
-use tidewater_protocol::{Committee, Epoch, Era, Header, LossProof, Recovery, RecoveryProof};
+use tidewater_protocol::{Committee, Epoch, Era, Header, Recovery, RecoveryProof};
 
 /// How far the ledger that is to be recovered has come.
 pub struct EraState {
     current: Era,
     scheduled: Option<Era>,
-    /// The proof that it has lost blocks, if it has. With that, a recovery takes effect without the delay.
-    pub lost: Option<LossProof>,
 }
 
 impl EraState {
     /// A ledger that runs in the `current` era.
-    pub fn running(current: Era, scheduled: Option<ScheduledRecovery>) -> Self {
-        Self { current, scheduled: scheduled.map(|it| it.era), lost: None }
-    }
-
-    /// A ledger that has lost blocks, and so serves only the `proof` of that.
-    pub fn after_loss(proof: LossProof) -> Self {
-        Self { current: proof.checkpoint().era, scheduled: None, lost: Some(proof) }
+    pub fn new(current: Era, scheduled: Option<ScheduledRecovery>) -> Self {
+        Self { current, scheduled: scheduled.map(|it| it.era) }
     }
 
     /// The era that a new plan begins.
@@ -30,38 +23,16 @@ impl EraState {
         self.current.max(self.scheduled.unwrap_or_default()).next()
     }
 
-    /// Whether `recovery` is still to be signed, and not pending or in effect already. Fails if it must
-    /// not be. `abandons` is whether its plan gives up lost blocks of this ledger, which has this `name`.
-    pub fn needs_signing(&self, recovery: &Recovery, abandons: bool, name: &str) -> Result<bool> {
-        let (era, next, rules) = (recovery.era, self.next_era(), recovery.committee.rules());
-        ensure!(
-            self.lost.as_ref().is_none_or(|it| it.rules() <= rules),
-            "the plan is under rules {rules}, which ledger {name} had left: propose a new plan"
-        );
+    /// Whether a recovery that begins `era` is still to be signed, and not pending or in effect already.
+    /// Fails if the ledger, which has this `name`, must not begin that era.
+    pub fn needs_signing(&self, era: Era, name: &str) -> Result<bool> {
+        let next = self.next_era();
         // An era only rises, so one that skips could leave none for a later recovery.
         ensure!(
             era <= next,
             "the plan names era {era}, but ledger {name}'s next is {next}: propose a new plan"
         );
-        if era <= self.current || Some(era) <= self.scheduled {
-            ensure!(
-                self.lost.is_none(),
-                "ledger {name} has used this plan's era: propose a new plan"
-            );
-            return Ok(false);
-        }
-        // So no repeat of an ordinary order abandons a block, and no plan is signed ahead of a loss.
-        match (self.lost.is_some(), abandons) {
-            (true, false) => bail!(
-                "ledger {name} has lost final blocks since this plan was written, so nothing was signed. Start a replica that still has them. If none has, propose a new plan, which will abandon them"
-            ),
-            (false, true) => {
-                bail!(
-                    "the plan abandons blocks, but ledger {name} lacks none, so nothing was signed"
-                )
-            }
-            _ => Ok(true),
-        }
+        Ok(era == next)
     }
 }
 

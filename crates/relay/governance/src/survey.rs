@@ -2,21 +2,10 @@
 //!
 //! A folder knows only the chain from its own trust anchor, and anybody can write a plan. So either
 //! may name a committee that a recovery has replaced, whose keys could then forge. Any one ledger may
-//! be captured, restored or silent, so governors can override every objection.
+//! be captured or silent, so governors can override every objection.
 
 use tidewater_aggregator::{CommitteeChain, CommitteeHistory};
 use tidewater_protocol::{Checkpoint, Committee, Digest, Epoch, Era, LedgerId, Register};
-
-/// How a ledger has shown its newest header.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Standing {
-    /// It runs, and has the block of that header.
-    Running,
-    /// It has lost the block of that header.
-    Lost,
-    /// It waits for a lost ledger as its witness, and holds no evidence.
-    AwaitsRecovery,
-}
 
 /// What one ledger's newest header says.
 pub struct Holding {
@@ -24,10 +13,6 @@ pub struct Holding {
     pub ledger: LedgerId,
     /// Its era.
     pub era: Era,
-    /// The time of the header, in Unix milliseconds.
-    pub time_ms: u64,
-    /// How it has shown the header.
-    pub standing: Standing,
     /// The epoch of its next block.
     pub epoch: Epoch,
     /// The digest of that epoch's committee.
@@ -120,18 +105,11 @@ impl Survey {
 
 impl Holding {
     /// The holding that a ledger's `newest` checkpoint shows.
-    pub fn of(newest: &Checkpoint, standing: Standing) -> Self {
+    pub fn of(newest: &Checkpoint) -> Self {
         let (epoch, committee) = match newest.next {
             Some(next) => (newest.epoch.next(), next),
             None => (newest.epoch, newest.committee),
         };
-        Self {
-            ledger: newest.source,
-            era: newest.era,
-            time_ms: newest.time_ms,
-            standing,
-            epoch,
-            committee,
-        }
+        Self { ledger: newest.source, era: newest.era, epoch, committee }
     }
 }

@@ -8,10 +8,9 @@ use futures::FutureExt;
 use tidewater_aggregator::{CommitteeChain, TrustAnchor};
 use tidewater_governance::*;
 use tidewater_host::ScheduledRecovery;
-use tidewater_protocol::testing::{Testnet, finalize};
+use tidewater_protocol::testing::Testnet;
 use tidewater_protocol::{
-    ConsistencyProof, Digest, Epoch, Era, LedgerId, LossProof, MemoryTree, Recovery, Sequence,
-    TreeHead,
+    ConsistencyProof, Digest, Epoch, Era, LedgerId, MemoryTree, Recovery, Sequence, TreeHead,
 };
 
 const LEDGER: LedgerId = LedgerId(0);
@@ -26,25 +25,19 @@ fn scheduled(it: &Recovery) -> Option<ScheduledRecovery> {
 }
 
 #[test]
-fn a_recovery_is_signed_once_for_the_next_era_and_abandons_only_what_its_plan_says() {
+fn a_recovery_is_signed_once_for_the_next_era() {
     let net = Testnet::new(4, 2);
-    let order = |era| net.recovery(LEDGER, Era(era), Epoch(0), &net.genesis.committee);
-    let running = EraState::running(Era(1), None);
-    let pending = EraState::running(Era(1), scheduled(&order(2)));
-    let lost = EraState::after_loss(LossProof::Header(finalize(&net.source(LEDGER).cut())));
-    for (state, era, abandons, expected) in [
-        (&running, 1, false, "false"),
-        (&running, 1, true, "false"),
-        (&running, 2, false, "true"),
-        (&running, 2, true, "lacks none"),
-        (&running, 3, false, "next is 2"),
-        (&pending, 2, false, "false"),
-        (&pending, 3, false, "true"),
-        (&lost, 0, true, "has used this plan's era"),
-        (&lost, 1, false, "has lost final blocks"),
-        (&lost, 1, true, "true"),
+    let order = net.recovery(LEDGER, Era(2), Epoch(0), &net.genesis.committee);
+    let running = EraState::new(Era(1), None);
+    let pending = EraState::new(Era(1), scheduled(&order));
+    for (state, era, expected) in [
+        (&running, 1, "false"),
+        (&running, 2, "true"),
+        (&running, 3, "next is 2"),
+        (&pending, 2, "false"),
+        (&pending, 3, "true"),
     ] {
-        let found = state.needs_signing(&order(era), abandons, "london");
+        let found = state.needs_signing(Era(era), "london");
         let found = found.map_or_else(|it| it.to_string(), |it| it.to_string());
         assert!(found.contains(expected), "{found}, and not {expected}");
     }
@@ -74,7 +67,7 @@ fn an_order_is_in_effect_only_if_its_era_began_with_its_own_committee() {
 
 /// Two ledgers that hold the committee of genesis.
 fn survey(net: &Testnet) -> Survey {
-    let holding = |it| Holding::of(&net.source(it).cut().checkpoint(), Standing::Running);
+    let holding = |it| Holding::of(&net.source(it).cut().checkpoint());
     Survey {
         chain: CommitteeChain::from_genesis(&Arc::new(net.genesis.clone())),
         holdings: net.genesis.ledger_ids().map(holding).collect(),

@@ -1,4 +1,4 @@
-"""The governors' signed orders on a lane's limits, and on a restored ledger's lost history.
+"""The governors' signed orders on a lane's limits.
 
 Checks who signed them. Cannot tell whether a ledger has carried them out.
 """
@@ -8,7 +8,7 @@ from itertools import pairwise
 from typing import Annotated
 
 from .ed25519 import Approvals
-from .encoding import U8, U16, U32, U64, U128, Address, AtMost, Digest, Marked, encode, tagged
+from .encoding import U16, U32, U64, AtMost, Marked, encode, tagged
 from .genesis import Genesis
 from .receipt import Close, LimitChange, Pause, Resume, SetBudget, SetCap
 from .verify_error import require
@@ -75,79 +75,3 @@ class LaneOrder:
         """That a quorum of the destination's governors approved."""
         ledger = genesis.terms(self.destination)
         ledger.verify_governed(self.approvals, self.digest(genesis), self.revision)
-
-
-@dataclass(frozen=True)
-class LostRefusal:
-    sequence: U64
-    reason: U8
-
-
-@dataclass(frozen=True)
-class Value:
-    asset: U32
-    amount: U128
-
-
-@dataclass(frozen=True)
-class LostSend:
-    era: U64
-    sequence: U64
-    body: Digest
-    sender: Address
-    recipient: Address
-    value: Value | None
-    refusal: U8 | None
-
-
-@dataclass(frozen=True)
-class Page:
-    refusals: Annotated[tuple[LostRefusal, ...], AtMost(4096)]
-    sends: Annotated[tuple[LostSend, ...], AtMost(4096)]
-
-
-@dataclass(frozen=True)
-class Records:
-    """What `source` has recorded of the history that `destination` has lost."""
-
-    source: U16
-    destination: U16
-    era: U64
-    source_era: U64
-    known_from: U64
-    decided: U64
-    answers_end: U64
-    flags: U8
-    pages: Annotated[tuple[Digest, ...], AtMost(16384)]
-
-    def __post_init__(self) -> None:
-        require(self.flags < 4, "Malformed", f"the flags {self.flags}")
-
-    @property
-    def has_all_sends(self) -> bool:
-        return bool(self.flags & 1)
-
-    @property
-    def lists_replies(self) -> bool:
-        return bool(self.flags & 2)
-
-
-@dataclass(frozen=True)
-class Reconciliation:
-    """A restored ledger's order, with one of its pages."""
-
-    records: Records
-    approvals: Approvals
-    index: U32
-    page: Page
-
-    def digest(self, genesis: Genesis) -> bytes:
-        return tagged("tidewater/reconciliation/1", genesis.network, encode(self.records))
-
-    def verify(self, genesis: Genesis) -> None:
-        """That a quorum of the restored ledger's governors approved this page at this index."""
-        ledger = genesis.terms(self.records.destination)
-        ledger.verify_governed(self.approvals, self.digest(genesis))
-        named = self.records.pages[self.index : self.index + 1]
-        page = tagged("tidewater/reconciliation-page/2", encode(self.page))
-        require(named == (page,), "WrongRoot", "the order names another page")

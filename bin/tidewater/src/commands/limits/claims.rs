@@ -1,6 +1,6 @@
 //! `tidewater limits claims`: who is owed the value in a lane's suspense accounts.
 
-use std::{collections::BTreeSet, ops::Range, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
@@ -9,11 +9,8 @@ use tidewater_ledger_client::{Client, Error};
 use tidewater_ledger_state::AccountId;
 use tidewater_ledger_state::limits::{Cause, Claim, ClaimsPage};
 use tidewater_net::Network;
-use tidewater_protocol::{
-    AssetId, Era, Lane, LedgerId, LostTransfer, MessageId, Sequence, TreeHead,
-};
+use tidewater_protocol::{AssetId, Era, Lane, LedgerId, MessageId, Sequence, TreeHead};
 
-use crate::commands::recovery::owed::debited_from;
 use crate::connection::{retry, with_client};
 use crate::names;
 use crate::network_dir::NetworkDirArg;
@@ -54,9 +51,9 @@ pub fn list(lane: &str, dir_arg: &NetworkDirArg, out: Output) -> Result<()> {
                 let cached = if id.lane == lane { &mut inbound } else { &mut outbound };
                 let eras = match cached {
                     Some(eras) => eras,
-                    None => cached.insert(LaneEras::read(client, id.lane, lane.destination).await),
+                    None => cached.insert(era_starts(client, id.lane, lane.destination).await),
                 };
-                let era = eras.as_ref().ok().and_then(|it| it.era_of(id.sequence, &claim));
+                let era = eras.as_ref().ok().and_then(|it| era_of(it, id.sequence, claim.cause));
                 (transfer, is_era_known) =
                     (Some(id.in_era(era.unwrap_or_default())), era.is_some());
             }
@@ -82,61 +79,31 @@ pub fn list(lane: &str, dir_arg: &NetworkDirArg, out: Output) -> Result<()> {
     })
 }
 
-/// What tells the era of a claim's transfer, of which the ledger records only the number.
-#[derive(Default)]
-struct LaneEras {
-    /// The head of the lane at the start of each era of its source but the first.
-    starts: Vec<(Era, TreeHead)>,
-    /// The transfers of an inbound lane that its source has lost, and debited again.
-    debited: Vec<LostTransfer>,
-    /// The numbers of an inbound lane that have been skipped.
-    skipped: Vec<Range<Sequence>>,
+/// The head of `lane` at the start of each era of its source but the first. The source is asked only if
+/// `own`, one of the lane's ends, knows of such an era.
+async fn era_starts(client: &Client, lane: Lane, own: LedgerId) -> Result<Vec<(Era, TreeHead)>> {
+    let newest = async || match lane.source == own {
+        true => client.newest(own).await.map(|it| it.header().era),
+        false => client.era_log(lane).await.map(|it| it.newest),
+    };
+    if retry(PAGE_TIMEOUT, is_transient, newest).await? == Era(0) {
+        return Ok(Vec::new());
+    }
+    Ok(retry(PAGE_TIMEOUT, is_transient, async || client.era_starts(lane).await).await?)
 }
 
-impl LaneEras {
-    /// The source of `lane` is asked only if `own`, one of its ends, knows of a later era than the first.
-    async fn read(client: &Client, lane: Lane, own: LedgerId) -> Result<Self> {
-        let newest = async || match lane.source == own {
-            true => client.newest(own).await.map(|it| it.header().era),
-            false => client.era_log(lane).await.map(|it| it.newest),
-        };
-        if retry(PAGE_TIMEOUT, is_transient, newest).await? == Era(0) {
-            return Ok(Self::default());
+/// The era of a claim's transfer, if that is certain. The ledger records only its number, which a
+/// restore by an earlier release may have reused.
+fn era_of(starts: &[(Era, TreeHead)], sequence: Sequence, cause: Cause) -> Option<Era> {
+    let begun = starts.iter().take_while(|(_, head)| head.size <= sequence.0).last();
+    match cause {
+        Cause::LostRefund(_) => starts.iter().all(|(era, _)| *era <= Era(1)).then_some(Era(0)),
+        Cause::Delivered(_) | Cause::InDoubt(_) | Cause::LostCredit(_) => {
+            begun.is_none().then_some(Era(0))
         }
-        let read = async || client.lost_transfers(lane.source, lane.destination, u64::MAX).await;
-        let starts = retry(PAGE_TIMEOUT, is_transient, read).await?.era_starts;
-        if lane.source == own {
-            return Ok(Self { starts, ..Self::default() });
+        Cause::Earlier | Cause::Refund(_) | Cause::Closed(_) => {
+            Some(begun.map_or(Era(0), |(era, _)| *era))
         }
-        let mut debited =
-            debited_from(Default::default(), lane, client, PAGE_TIMEOUT).await?.transfers;
-        debited.sort_by_key(|it| it.sequence);
-        let read = async || client.backups(own, lane.source).await;
-        let skipped = retry(PAGE_TIMEOUT, is_transient, read).await?.skipped;
-        Ok(Self { starts, debited, skipped })
-    }
-
-    /// The era of the transfer with this number that `claim` concerns, if that is certain.
-    fn era_of(&self, sequence: Sequence, claim: &Claim) -> Option<Era> {
-        // No list has a refused transfer that its source has lost.
-        if matches!(claim.cause, Cause::LostRefund(_)) {
-            return self.starts.iter().all(|(era, _)| *era <= Era(1)).then_some(Era(0));
-        }
-        let from = self.debited.partition_point(|it| it.sequence < sequence);
-        // A claim that was paid in part has only the rest of its transfer's amount.
-        let mut lost = (self.debited[from..].iter().take_while(|it| it.sequence == sequence))
-            .filter(|it| it.to == claim.account && it.amount >= claim.amount);
-        let Some(&LostTransfer { era, .. }) = lost.next() else {
-            let begun = self.starts.iter().take_while(|(_, head)| head.size <= sequence.0);
-            return Some(begun.last().map_or(Era(0), |(era, _)| *era));
-        };
-        // A transfer that was delivered or skipped may be an equal one that has reused the number.
-        let is_that_one = matches!(claim.cause, Cause::LostCredit(_))
-            && !self.skipped.iter().any(|it| it.contains(&sequence))
-            && lost.next().is_none();
-        // If the era that certified it has been lost too, an earlier one may have sent it.
-        let is_kept = era == Era(0) || self.starts.iter().any(|it| it.0 == era);
-        (is_that_one && is_kept).then_some(era)
     }
 }
 

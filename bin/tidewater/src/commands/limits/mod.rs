@@ -1,11 +1,9 @@
 //! `tidewater limits`: shows each ledger's caps and budgets, and lets its governors change them
 //! (docs/operating/limits.md).
 
-mod backups;
 mod claims;
 mod close;
 mod closed_claim;
-mod lost;
 mod open;
 mod order;
 mod order_file;
@@ -35,7 +33,7 @@ pub struct Args {
 }
 
 const HELP: &str = "A lane is written SOURCE/DESTINATION, and only its destination's governors give \
-orders about it, except for `queue` and `debit`. Give --key once for each governor who is present. If that is too few, add \
+orders about it, except for `queue`. Give --key once for each governor who is present. If that is too few, add \
 --order FILE, and pass the file on to the next, who reads it with `tidewater limits show FILE` \
 and signs it with `tidewater limits approve FILE --key KEY`.";
 
@@ -155,37 +153,6 @@ enum Subcommand {
         #[arg(long, value_name = "NUMBER")]
         through: Option<u64>,
     },
-    /// As a restored ledger's governors, go on without the messages of a lane that are gone. They are
-    /// neither applied nor refunded, and this cannot be undone
-    Skip {
-        #[command(flatten)]
-        target: Target,
-        // Lets a lane go on while a replica of its source is out. The gain was not measured. It is
-        // off because that replica may have the last copy: a skip once gave up 500 EUR that a
-        // distant one had. Turn it on when that replica's disk is gone for good. See
-        // journal/bugs/bug-safety-37.md.
-        /// Do not wait for replicas of the source that are not ready, although they may have a copy
-        #[arg(long)]
-        without_unready_replicas: bool,
-    },
-    /// As the governors of a lane's restored source, debit the senders of lost payments that its
-    /// reconciliation did not list
-    #[command(mut_arg("keys", |it| it.help("The key of one of the source's governors. Repeat it for several")))]
-    Debit {
-        #[command(flatten)]
-        target: Target,
-        /// The destination's list of them, as CSV with the header message,sender,amount,asset,payee
-        #[arg(long, value_name = "FILE")]
-        statement: std::path::PathBuf,
-    },
-    /// As a restored ledger's governors, make claims of skipped payments, whose senders stay debited
-    Credit {
-        #[command(flatten)]
-        target: Target,
-        /// The source's list of those that it has not refunded, as CSV with the header message,sender,amount,asset,payee
-        #[arg(long, value_name = "FILE")]
-        statement: std::path::PathBuf,
-    },
     /// As a governor, add your signature to another governor's order
     #[command(mut_arg("valid_for", |it| it.hide(true).conflicts_with("file")))]
     Approve {
@@ -273,26 +240,6 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
                 ensure!(claim <= last, "--through must not be below --claim");
                 claims::find(client, lane, last, timeout).await?;
                 Ok(LimitChange::Dismiss { claims: claim..last.saturating_add(1) })
-            };
-            order::create(target, change, &dir_arg, out)
-        }
-        Subcommand::Skip { target, without_unready_replicas } => {
-            let change = async |_: &Network, client: &Client, lane| {
-                backups::skip(client, lane, without_unready_replicas).await
-            };
-            order::create(target, change, &dir_arg, out)
-        }
-        Subcommand::Debit { target, statement } => {
-            let timeout = target.signing.wait.timeout;
-            let change = async |network: &Network, client: &Client, lane: Lane| {
-                lost::debit(network, client, lane.reverse(), &statement, timeout).await
-            };
-            order::create(target.reversed(), change, &dir_arg, out)
-        }
-        Subcommand::Credit { target, statement } => {
-            let timeout = target.signing.wait.timeout;
-            let change = async |network: &Network, client: &Client, lane| {
-                lost::credit(network, client, lane, &statement, timeout).await
             };
             order::create(target, change, &dir_arg, out)
         }

@@ -12,16 +12,14 @@ use serde_json::json;
 use tidewater_cli::Output;
 use tidewater_connector::LedgerError;
 use tidewater_deploy::NetworkDir;
-use tidewater_gateway::Gone;
 use tidewater_governance::{Order, valid_approvals};
 use tidewater_ledger_client::Client;
 use tidewater_net::{Network, keyfile};
 use tidewater_protocol::{
-    Deadline, Digest, Genesis, Lane, LedgerId, LimitChange, LimitOrder, Sequence, Share, Signature,
+    Deadline, Digest, Genesis, Lane, LedgerId, LimitChange, LimitOrder, Share, Signature,
 };
 
 use super::{Target, closed_claim, order_file};
-use crate::commands::recovery::owed::describe_transfers;
 use crate::connection::{retry, seconds, with_client};
 use crate::consent::ask_to_sign;
 use crate::governance::{GovernanceClient, TimeoutArg};
@@ -335,28 +333,13 @@ fn describe(lane: Lane, change: &LimitChange) -> String {
             let (first, last) = (claims.start, claims.end.saturating_sub(1));
             format!("dismiss claims {first} through {last}, which can then never be paid")
         }
-        LimitChange::HoldFrom(Some(first)) => {
-            format!("ask the source to hold the messages from {first} on")
-        }
-        LimitChange::HoldFrom(None) => "ask the source to hold no messages".into(),
-        LimitChange::SetHoldLimit { bytes } => {
-            format!("hold at most {} bytes of the reverse lane", HumanCount(bytes))
-        }
-        LimitChange::Skip { from, ref to } => format!(
-            "skip {}, which are then never applied or refunded",
-            Gone::from(from..Sequence(to.head.size))
-        ),
-        LimitChange::DebitLost(ref transfers) => format!(
-            "debit the senders of these lost payments, unless that has been done:\n{}",
-            describe_transfers(lane.reverse(), transfers)
-        ),
-        LimitChange::ClaimLost(ref transfers) => format!(
-            "make claims of these lost payments, unless that has been done:\n{}",
-            describe_transfers(lane, transfers)
-        ),
-        LimitChange::PayOutWithoutClaim { asset, to, amount } => {
-            let amount = names::register().money(asset, amount);
-            format!("pay {amount} to account {to} for no claim, which no ledger admits any more")
+        LimitChange::HoldFrom(_)
+        | LimitChange::SetHoldLimit { .. }
+        | LimitChange::Skip { .. }
+        | LimitChange::DebitLost(_)
+        | LimitChange::ClaimLost(_)
+        | LimitChange::PayOutWithoutClaim { .. } => {
+            "an earlier release's change, which no ledger admits any more".into()
         }
     }
 }

@@ -12,7 +12,6 @@ use serde_json::json;
 use tidewater_aggregator::CommitteeHistory;
 use tidewater_cli::Output;
 use tidewater_connector::SubmitResult;
-use tidewater_gateway::Gone;
 use tidewater_governance::recovery_to_adopt;
 use tidewater_ledger_client::Client;
 use tidewater_protocol::{
@@ -22,7 +21,7 @@ use tidewater_protocol::{
 use super::plan::Plan;
 use super::report::Report;
 use super::survey::{self, SILENCE_TIMEOUT};
-use super::{REPEAT_ADVICE, SigningArgs, abandoned};
+use super::{REPEAT_ADVICE, SigningArgs};
 use crate::connection::{retry, while_answering};
 use crate::consent::ask_to_sign;
 use crate::governance::GovernanceClient;
@@ -107,22 +106,12 @@ pub async fn run(
         while_answering(client, destination, timeout, retry(timeout, is_transient, diffs)).await?
     };
     for ((mut adoption, _), examination) in open.into_iter().zip(examinations) {
-        match abandoned::check(examination.lane, signing, client).await {
-            Ok(warning) => contents += &warning,
-            Err(error) => {
-                let (lane, source) = (examination.lane, names::ledger(examination.lane.source));
-                let stage = Stage::Unanswered { why: format!("ledger {source}: {error:#}") };
-                outcomes.push(Outcome { lane, stage, report: None, unlisted: 0 });
-                continue;
-            }
-        }
         let began = &adoption.proof.signed_header.header;
         let pages = async || client.resumption(&examination, began).await;
         let pages = retry(timeout, is_transient, pages).await?;
         adoption.resumption = pages[0].clone();
         let unlisted = adoption.resumption.list_from.0 - adoption.resumption.from.size;
-        let report =
-            Report::of(&examination).of_restore(plan.abandons.contains(&examination.lane.source));
+        let report = Report::of(&examination);
         ask_to_sign(
             &(std::mem::take(&mut contents) + &describe(&adoption, &report, unlisted)),
             out,
@@ -144,31 +133,9 @@ pub async fn run(
         outcomes.push(Outcome { lane: examination.lane, stage, report: Some(report), unlisted });
     }
     outcomes.sort_by_key(|outcome| outcome.lane);
-    let mut lines = Vec::from_iter(outcomes.iter().map(Outcome::to_string));
-    // A ledger that was restored needs this one's messages again.
-    let mut gone = Vec::new();
-    for outcome in
-        outcomes.iter().filter(|it| matches!(it.stage, Stage::Signed { .. } | Stage::Adopted))
-    {
-        let lane = outcome.lane.reverse();
-        let name = names::lane(lane.source, lane.destination);
-        match client.gone(lane).await.map(|found| found.map(|(sequences, _)| Gone::from(sequences)))
-        {
-            Ok(None) => {}
-            Ok(Some(messages)) => {
-                lines.push(format!("The {}.", messages.explain(&name)));
-                gone.push(json!({ "lane": lane, "start": messages.start, "end": messages.end }));
-            }
-            Err(error) => {
-                lines.push(format!("Cannot tell whether lane {name} lacks messages: {error}."))
-            }
-        }
-    }
+    let lines = Vec::from_iter(outcomes.iter().map(Outcome::to_string));
     let in_effect = outcomes.iter().all(|outcome| matches!(outcome.stage, Stage::Adopted));
-    out.result(
-        &json!({ "lanes": outcomes, "in_effect": in_effect, "gone": gone }),
-        lines.join("\n"),
-    )?;
+    out.result(&json!({ "lanes": outcomes, "in_effect": in_effect }), lines.join("\n"))?;
     let needs_repeat =
         |it: &Outcome| matches!(it.stage, Stage::Unanswered { .. } | Stage::Unrecovered);
     Ok(ExitCode::from(u8::from(outcomes.iter().any(needs_repeat))))

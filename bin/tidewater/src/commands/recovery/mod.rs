@@ -1,22 +1,16 @@
-//! `tidewater recovery`: governance recovery after a Byzantine quorum, a fork, a restored backup or
-//! a missed handover (protocol.md, section 6).
+//! `tidewater recovery`: governance recovery after a Byzantine quorum, a fork or a missed
+//! handover (protocol.md, section 6).
 //!
 //! A ledger's governors order a new era for their own ledger, and the governors of every other
 //! ledger adopt it. Each governor signs separately, and the signature that completes a quorum
 //! submits the order. No step needs the old committee.
 
-mod abandoned;
 mod adopt;
-mod defer;
 mod entries;
-mod export;
 mod jumped;
 mod order;
-pub(super) mod owed;
 mod plan;
-mod reconcile;
 mod report;
-pub(super) mod statement;
 mod survey;
 mod trust;
 
@@ -29,7 +23,7 @@ use serde_json::json;
 use tidewater_cli::Output;
 use tidewater_deploy::NetworkDir;
 use tidewater_gateway::Observer;
-use tidewater_governance::{Standing, Survey};
+use tidewater_governance::Survey;
 use tidewater_ledger_client::Client;
 use tidewater_net::ValidatorEntry;
 use tidewater_protocol::{Era, Genesis, LedgerId};
@@ -92,32 +86,6 @@ enum Subcommand {
     },
     /// As a governor, sign the order that starts a new era on your ledger with the plan's committee
     Order(SigningArgs),
-    /// As a governor of a ledger that was restored from a backup, sign what the other ledgers have
-    /// recorded of its lost history. Its lanes wait for that
-    Reconcile {
-        #[command(flatten)]
-        signing: SigningArgs,
-        /// Read only these ledgers, so that the others need not be reachable [default: all]
-        #[arg(long, value_name = "LEDGERS", num_args = 1..)]
-        with: Vec<String>,
-        // Lets a restored ledger pay the others while one is silent. The gain was not measured. It
-        // is off because an account can then spend again what it had paid to that one. Turn it on
-        // when the wait costs more than that. See journal/bugs/bug-governors-53.md.
-        /// Instead, let transfers to the other ledgers go on before these are reconciled. An account can
-        /// then spend again what it had paid to them
-        #[arg(long, value_name = "LEDGERS", num_args = 1.., conflicts_with = "with")]
-        without: Vec<String>,
-        // Debits lost payments whose blocks have been pruned. The gain was not measured. It is off
-        // because nothing proves its lines. Turn it on when the command calls its list incomplete,
-        // and the other ledger's operators have named the rest. See journal/bugs/bug-governors-45.md.
-        /// Also debit the payments in this file, which their destinations have credited but can no
-        /// longer prove. It is CSV with the header message,sender,amount,asset,payee
-        #[arg(long, value_name = "FILE", conflicts_with = "without")]
-        statement: Option<PathBuf>,
-    },
-    /// Export the statement of the lost payments that a destination still shows, and that their
-    /// restored source has yet to debit
-    Statement(export::Args),
     /// As a governor, sign your ledger's adoption of other ledgers' recoveries, which unfreezes
     /// their lanes
     Adopt {
@@ -159,9 +127,7 @@ impl SigningArgs {
 
 pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> {
     let governor = match &subcommand {
-        Subcommand::Order(signing)
-        | Subcommand::Reconcile { signing, .. }
-        | Subcommand::Adopt { signing, .. } => Some(&signing.key),
+        Subcommand::Order(signing) | Subcommand::Adopt { signing, .. } => Some(&signing.key),
         _ => None,
     };
     with_client(&dir_arg.for_governor(governor), async |dir, client| {
@@ -182,20 +148,9 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
                 propose(&plan, contents, overriding, governance, client, &dir_arg, out).await
             }
             Subcommand::Show { plan } => show(&plan, governance, client, out).await,
-            Subcommand::Statement(args) => export::run(&args, governance, client, out).await,
             Subcommand::Trust(args) => trust::run(&args, dir, governance, client, out).await,
             Subcommand::Order(signing) => {
                 order::run(&signing, governance, client, &dir_arg, out).await
-            }
-            Subcommand::Reconcile { signing, without, .. } if !without.is_empty() => {
-                defer::run(&signing, &sources(dir, &without)?, governance, client, out).await
-            }
-            Subcommand::Reconcile { signing, with, statement, .. } => {
-                let with = sources(dir, &with)?;
-                return reconcile::run(
-                    &signing, &with, statement, governance, client, &dir_arg, out,
-                )
-                .await;
             }
             Subcommand::Adopt { signing, from } => {
                 return adopt::run(&signing, &sources(dir, &from)?, governance, client, out).await;
@@ -286,11 +241,6 @@ async fn propose(
     let overridden = overriding.allow(&objections)?;
     let eras = survey.holdings.iter().map(|it| (it.ledger, it.era));
     (plan.epoch, plan.earlier_eras) = (epoch, eras.filter(|(_, era)| *era > Era(0)).collect());
-    let lost = survey.holdings.iter().filter(|it| it.standing == Standing::Lost);
-    let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    // A ledger's clock may be ahead of this one.
-    plan.abandons_until_ms = lost.clone().map(|it| it.time_ms.max(now_ms)).max();
-    plan.abandons = lost.map(|it| it.ledger).collect();
     plan.set_jumped(&jumped::newest(&governance.network, chain, &committee));
     plan.save(file)?;
     let change = CommitteeDiff::between(&sitting, &next);
@@ -303,13 +253,11 @@ async fn propose(
         let trust = dir_arg.suggest(&format!("recovery trust {} --key VOTE_KEY", file.display()));
         text += &format!("\nEach member's operator must also make it the trust anchor:\n  {trust}");
     }
-    let result = json!({ "file": file, "epoch": epoch, "abandons": plan.abandons, "change": change, "overridden": objections, "silent": silent });
+    let result = json!({ "file": file, "epoch": epoch, "change": change, "overridden": objections, "silent": silent });
     out.result(&result, text)
 }
 
-/// Fails if evidence names one of `members`. Returns the ledgers whose evidence is incomplete. A
-/// ledger that has lost blocks is left out, because it serves nothing until it is recovered. So is one
-/// that waits for that recovery, and holds no evidence.
+/// Fails if evidence names one of `members`. Returns the ledgers whose evidence is incomplete.
 async fn check_not_convicted(
     members: &[ValidatorEntry],
     survey: &Survey,
@@ -317,18 +265,14 @@ async fn check_not_convicted(
     governance: &GovernanceClient,
 ) -> Result<Vec<LedgerId>> {
     let observer = Observer::new(&governance.network, &governance.dialer);
-    let is_excused = |ledger| {
-        survey.holdings.iter().any(|it| it.ledger == ledger && it.standing != Standing::Running)
-    };
     let read = async || {
         let record = observer.evidence().await.ok();
         let offenders = || record.iter().flat_map(|it| &it.summaries).flat_map(|it| &it.validators);
         let is_named =
             |it: &&ValidatorEntry| offenders().any(|named| named.key == it.member.key.to_string());
         let named = comma_separated(members.iter().filter(is_named).map(|it| &it.name));
-        let is_silent = |it: &LedgerId| {
-            !is_excused(*it) && record.as_ref().is_none_or(|record| record.silent.contains(it))
-        };
+        let is_silent =
+            |it: &LedgerId| record.as_ref().is_none_or(|record| record.silent.contains(it));
         let silent = Vec::from_iter(governance.genesis.ledger_ids().filter(is_silent));
         if silent.is_empty() || !named.is_empty() { Ok(named) } else { Err(silent) }
     };

@@ -14,9 +14,8 @@ use tidewater_net::{
     LedgerEntry, ValidatorEntry, committee_of, durable_file, keyfile, versioned_toml,
 };
 use tidewater_protocol::{
-    Addresses, AssetInfo, Committee, Decode, Digest, Encode, Epoch, Era, Genesis, Jumped, Lane,
-    LedgerId, NetworkId, Reconciliation, ReconciliationPage, Rules, Signature, SigningKey,
-    Standing, Status, VerifyingKey,
+    Addresses, AssetInfo, Committee, Decode, Digest, Encode, Epoch, Era, Genesis, Jumped, LedgerId,
+    NetworkId, Rules, Signature, SigningKey, Standing, Status, VerifyingKey,
 };
 use tidewater_validator::ProposalFile;
 
@@ -47,21 +46,11 @@ pub struct Plan {
     /// The era that each ledger had reached when the plan was written, unless that was era 0.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub earlier_eras: Vec<(LedgerId, Era)>,
-    /// The ledgers that had lost blocks when the plan was written. Only theirs may it abandon.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub abandons: Vec<LedgerId>,
-    /// When the plan was written, if it abandons blocks, in Unix milliseconds. It abandons no later one.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub abandons_until_ms: Option<u64>,
     /// The era that each ledger's governors are signing for.
     #[serde(default)]
     eras: Vec<(LedgerId, Era)>,
     #[serde(default)]
     signatures: Vec<Signed>,
-    /// Each reconciliation that a governor has signed, with its pages, in hexadecimal. The next governor
-    /// needs it if its records have been pruned meanwhile.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    reconciliations: Vec<String>,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -70,15 +59,6 @@ struct Signed {
     ledger: LedgerId,
     governor: u16,
     signature: Signature,
-}
-
-type Draft = (Reconciliation, Vec<ReconciliationPage>);
-
-/// `None` unless the pages, which a governor is shown, are those that the order names.
-fn parse_draft(text: &str) -> Option<Draft> {
-    let (order, pages) = Draft::from_bytes(hex::decode(text).ok()?.into()).ok()?;
-    let is_named = pages.iter().map(ReconciliationPage::digest).eq(order.pages.iter().copied());
-    (is_named && !pages.is_empty()).then_some((order, pages))
 }
 
 /// One of a ledger's governors, with the secret key.
@@ -117,7 +97,7 @@ impl Plan {
             chain.ring().lists().for_each(|(_, revisions)| sitting.endorse(revisions.into()));
         }
         let ProposalFile { network, epoch, rules, ledgers, assets, standings, .. } = sitting;
-        let (earlier_eras, abandons, eras, signatures, reconciliations) = Default::default();
+        let (earlier_eras, eras, signatures) = Default::default();
         Self {
             network,
             epoch,
@@ -128,11 +108,8 @@ impl Plan {
             standings,
             jumped: None,
             earlier_eras,
-            abandons,
-            abandons_until_ms: None,
             eras,
             signatures,
-            reconciliations,
         }
     }
 
@@ -217,18 +194,6 @@ impl Plan {
         self.earlier_eras.iter().any(|&(of, reached)| of == ledger && era <= reached)
     }
 
-    /// The unsigned reconciliation of `lane` after the restore that began `era`, with its pages.
-    pub fn reconciliation(&self, lane: Lane, era: Era) -> Option<Draft> {
-        let mut drafts = self.reconciliations.iter().filter_map(|it| parse_draft(it));
-        drafts.find(|(order, _)| (order.lane, order.era) == (lane, era))
-    }
-
-    /// Keeps an unsigned reconciliation, in place of any other for its lane.
-    pub fn set_reconciliation(&mut self, order: &Reconciliation, pages: &[ReconciliationPage]) {
-        self.reconciliations.retain(|it| parse_draft(it).is_some_and(|it| it.0.lane != order.lane));
-        self.reconciliations.push(hex::encode((order, pages).to_bytes()));
-    }
-
     /// All that the plan names: each member, compared with the `sitting` ones if those are known, and each entry that
     /// was added to the register since genesis.
     pub fn describe(&self, sitting: Option<&Committee>, genesis: &Genesis) -> Result<String> {
@@ -257,12 +222,8 @@ impl Plan {
 let name = genesis.register.ledger_name(*ledger);
 format!("It has ledger {name} as {status:?}, with the revision {revision:.32} of its keys.\n")
 }));
-        let abandoned = String::from_iter(self.abandons.iter().map(|ledger| {
-            let name = genesis.register.ledger_name(*ledger);
-            format!("It permanently abandons the final blocks that ledger {name} has lost.\n")
-        }));
         Ok(format!(
-            "The plan names committee {:.16}, of epoch {}. Of its {} members, {} must sign.\n{switch}\n{table}\n{}{standings}{abandoned}",
+            "The plan names committee {:.16}, of epoch {}. Of its {} members, {} must sign.\n{switch}\n{table}\n{}{standings}",
             committee.digest(),
             self.epoch,
             committee.len(),
@@ -278,11 +239,6 @@ format!("It has ledger {name} as {status:?}, with the revision {revision:.32} of
         if !self.signatures.contains(&own) {
             self.signatures.push(own);
         }
-        self.approvals(by, order)
-    }
-
-    /// The approvals that the governor's ledger has given `order`.
-    pub fn approvals(&self, by: &Governor, order: Digest) -> Vec<(u16, Signature)> {
         let of_ledger = self.signatures.iter().filter(|it| it.ledger == by.ledger);
         let offered = of_ledger.map(|it| (it.governor, it.signature));
         valid_approvals(&by.governors, order, offered).into_iter().collect()

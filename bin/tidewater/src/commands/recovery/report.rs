@@ -19,8 +19,6 @@ pub struct Report {
     lane: Lane,
     applied: u64,
     compared: u64,
-    /// Whether the source was restored from a backup, so that the differences are its lost messages.
-    is_restored: bool,
     differences: Vec<Row>,
     /// The total value of those messages, by the asset's name.
     worth: BTreeMap<String, Totals>,
@@ -76,19 +74,7 @@ impl Report {
             let [forged, displaced] = sums.map(|sum| register.decimal(asset, sum));
             (register.asset_name(asset), Totals { forged, displaced })
         });
-        Self {
-            lane,
-            applied,
-            compared,
-            is_restored: false,
-            differences: rows,
-            worth: worth.collect(),
-        }
-    }
-
-    /// The same report, for a source that `is_restored` from a backup.
-    pub fn of_restore(self, is_restored: bool) -> Self {
-        Self { is_restored, ..self }
+        Self { lane, applied, compared, differences: rows, worth: worth.collect() }
     }
 }
 
@@ -102,15 +88,8 @@ fn value(body: &Bytes) -> Option<(AssetId, u128)> {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { lane, applied, compared, is_restored, differences, worth } = self;
+        let Self { lane, applied, compared, differences, worth } = self;
         let (lane, forged) = (names::lane(lane.source, lane.destination), differences.len());
-        if *is_restored {
-            return writeln!(
-                f,
-                "Lane {lane}: {applied} applied, of which {forged} are missing from the restored source. They stay applied. \
-                 Its governors list them, and have their senders debited, with `tidewater recovery reconcile`."
-            );
-        }
         writeln!(
             f,
             "Lane {lane}: {applied} applied, {compared} compared with the source's, {forged} forged."

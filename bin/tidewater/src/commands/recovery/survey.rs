@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
-use tidewater_gateway::Observer;
-use tidewater_governance::{Holding, Standing, Survey};
+use tidewater_governance::{Holding, Survey};
 use tidewater_ledger_client::Client;
 
 use crate::connection::retry;
@@ -16,7 +15,7 @@ pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args, Clone, Copy)]
 pub struct OverrideArg {
-    // Keeps one captured, restored or silent ledger from blocking a recovery. The gain was not
+    // Keeps one captured or silent ledger from blocking a recovery. The gain was not
     // measured. It is off because the same objections stop a plan that would bring back a replaced
     // committee, or pay twice. Turn it on when you know the cause of each objection that is shown.
     // See journal/bugs/bug-governors-2.md.
@@ -43,20 +42,11 @@ pub async fn take(
     client: &Client,
     timeout: Duration,
 ) -> Result<Survey> {
-    let observer = Observer::new(&governance.network, &governance.dialer);
     let holding = async |ledger| {
-        let ask = async || {
-            if let Ok(newest) = client.newest(ledger).await {
-                return Ok(Holding::of(&newest.header().checkpoint(), Standing::Running));
-            }
-            if let Some(lost) = governance.lost_header(ledger, &observer).await {
-                return Ok(Holding::of(&lost.checkpoint(), Standing::Lost));
-            }
-            let waiting = observer.awaiting_recovery(ledger).await;
-            waiting.map(|it| Holding::of(&it, Standing::AwaitsRecovery)).ok_or(())
-        };
+        let ask = async || client.newest(ledger).await;
         let timeout = if governance.network.is_gone(ledger) { Duration::ZERO } else { timeout };
-        retry(timeout, |()| true, ask).await.ok()
+        let newest = retry(timeout, |_| true, ask).await.ok()?;
+        Some(Holding::of(&newest.header().checkpoint()))
     };
     // The headers are read first, so that the chain is at least as new as they are.
     let holdings = join_all(governance.genesis.ledger_ids().map(holding)).await;

@@ -1,4 +1,4 @@
-//! The messages that a restored ledger waits for in vain, because their source has pruned them.
+//! The messages that a ledger lost when an earlier release restored it, and that their source has pruned.
 
 use std::fmt;
 use std::ops::Range;
@@ -30,8 +30,8 @@ impl Gone {
     pub fn explain(&self, lane: &str) -> String {
         format!(
             "{self} of lane {lane} are gone: its destination was restored, and its source has pruned them. \
-             Restore a newer backup, or start a replica of the source that has them. If there is none, the \
-             destination's governors can go on without them by `tidewater limits skip {lane}`"
+             Start a replica of the source that has them. If there is none, the lane cannot go on: see \
+             `tidewater limits close --help`"
         )
     }
 }
@@ -48,7 +48,12 @@ impl Observer {
     pub(crate) async fn gone(&self, lane: Lane, to: &Header, acknowledged: u64) -> Option<Gone> {
         // Only a ledger that has lost history can be behind what it has acknowledged.
         (to.era > Era(0) && to.cursor(lane.source) < acknowledged).then_some(())?;
-        Some(self.client.gone(lane).await.ok()??.0.into())
+        let sent = self.tip(lane.source).await.ok()?.lane_head(lane.destination);
+        let first = Sequence(to.cursor(lane.source));
+        let gone = self.client.pruned_from(lane, first, sent).await.ok()?;
+        // A lane that has moved meanwhile lacks nothing.
+        let newest = self.client.newest(lane.destination).await.ok()?;
+        (!gone.is_empty() && newest.header().cursor(lane.source) == first.0).then(|| gone.into())
     }
 
     /// Whether the destination's governors have skipped message `id`.

@@ -91,7 +91,7 @@ pub struct AssetLimits {
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct Paused {
     /// The cause as a code: `governors`, `unacknowledged_refunds`, `over_budget`, `too_many_claims`,
-    /// `unconfirmed`, `restored` or `closed`.
+    /// `unconfirmed` or `closed`.
     pub cause: &'static str,
     /// The cause as a sentence.
     pub reason: String,
@@ -105,7 +105,6 @@ impl From<Pause> for Paused {
             Pause::OverBudget => "over_budget",
             Pause::TooManyClaims => "too_many_claims",
             Pause::Unconfirmed => "unconfirmed",
-            Pause::Restored => "restored",
             Pause::Closed => "closed",
         };
         Self { cause, reason: pause.to_string() }

@@ -1,6 +1,6 @@
-//! How far back each ledger's history reaches, and so how old another ledger's backup may be.
+//! How far back each ledger's history reaches, and so how old the copy of a ledger that ends may be.
 //!
-//! A restored ledger needs the others' blocks, and their messages to it. Those are pruned apart, and
+//! A succession needs the peers' blocks, and their messages to that ledger. Those are pruned apart, and
 //! a small payment takes more room in its lane than in its block, so either can end first.
 
 use std::sync::Arc;

@@ -5,19 +5,14 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::Serialize;
-use tidewater_connector::pb::{LatestRequest, validator_client::ValidatorClient};
 use tidewater_ledger_rpc::pb::{self, diagnostics_client::DiagnosticsClient};
 use tidewater_net::{Channel, Dialer, Network};
-use tidewater_protocol::{
-    Bytes, Checkpoint, Committee, Decode, LedgerId, LossProof, LossStatement, SignedHeader,
-    VerifiedHeader, faults, quorum,
-};
+use tidewater_protocol::{Bytes, Committee, Decode, LedgerId, LossProof, faults};
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
 use super::agent_alerts::AgentAlerts;
 use super::one_host::OneHostLedger;
-use crate::Observer;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -75,77 +70,6 @@ pub struct ReplicaCondition {
     pub agent_alerts: AgentAlerts,
     /// Whether only another ledger's certificate shows the lost height, and no signed header.
     pub lost_by_certificate: bool,
-    /// The proof of the lost height, which has been verified.
-    #[serde(skip)]
-    lost: Option<LossProof>,
-    /// The replica's unverified statement that its ledger may have lost blocks.
-    #[serde(skip)]
-    loss_statement: Option<LossStatement>,
-    /// The newest block of a replica that waits for other ledgers and holds no evidence.
-    #[serde(skip)]
-    waiting_at: Option<Checkpoint>,
-}
-
-impl Observer {
-    /// The newest header that `ledger` made final and that one of its replicas reports as lost, or else
-    /// a quorum's statement of a loss.
-    pub async fn lost_header(&self, ledger: LedgerId) -> Option<LossProof> {
-        let own = self.conditions.read().await.into_iter().filter(|it| it.ledger == ledger.0);
-        let statements = Vec::from_iter(own.clone().filter_map(|it| it.loss_statement));
-        let newest = own.filter_map(|it| it.lost).max_by_key(|it| it.checkpoint().position());
-        let stated = || LossStatement::combine(&statements, &self.network.latest_genesis());
-        newest.or_else(|| stated().map(LossProof::Statement))
-    }
-
-    /// A recent checkpoint of `ledger`, if a quorum of its replicas have its era and committee, hold no
-    /// evidence, and wait only for ledgers that have lost blocks. They serve nothing until those are recovered.
-    pub async fn awaiting_recovery(&self, ledger: LedgerId) -> Option<Checkpoint> {
-        let needed = quorum(self.network.replica_contacts(ledger).len());
-        awaiting_recovery(&self.conditions.read().await, ledger, needed)
-    }
-
-    /// The newest header of `ledger` that one of `validators` holds, if a quorum of its replicas wait for
-    /// the validators at a lower height. The committee of their backup may be gone, so that they never
-    /// learn of the loss themselves.
-    pub async fn header_beyond_waiting(
-        &self,
-        ledger: LedgerId,
-        validators: impl AsyncFnOnce() -> Vec<Channel>,
-    ) -> Option<VerifiedHeader> {
-        let needed = quorum(self.network.replica_contacts(ledger).len());
-        let mut waiting = self.conditions.read().await;
-        waiting.retain(|it| it.ledger == ledger.0 && it.awaits_validators);
-        (waiting.len() >= needed).then_some(())?;
-        let latest = async |channel| {
-            let (mut stub, source) = (ValidatorClient::new(channel), ledger.0.into());
-            let reply = timeout(TIMEOUT, stub.latest(LatestRequest { source })).await.ok()?.ok()?;
-            let header = SignedHeader::from_bytes(reply.into_inner().finality?).ok()?;
-            // protocol-2.md, rule 6.4: no new key can sign a lost block.
-            let header = header.verify_since(&self.network.latest_genesis(), 0);
-            header.ok().filter(|it| it.header().ledger == ledger)
-        };
-        let headers = join_all(validators().await.into_iter().map(latest)).await;
-        let newest = headers.into_iter().flatten().max_by_key(|it| it.header().position())?;
-        let lacking = waiting.iter().filter(|it| it.height < newest.header().height.0);
-        (lacking.count() >= needed).then_some(newest)
-    }
-}
-
-fn awaiting_recovery(
-    conditions: &[ReplicaCondition],
-    ledger: LedgerId,
-    needed: usize,
-) -> Option<Checkpoint> {
-    let is_lost =
-        |other: &u16| conditions.iter().any(|it| it.ledger == *other && it.lost.is_some());
-    let own = conditions.iter().filter(|it| it.ledger == ledger.0);
-    let waiting =
-        own.filter(|it| !it.awaits_ledgers.is_empty() && it.awaits_ledgers.iter().all(is_lost));
-    let shown = Vec::from_iter(waiting.filter_map(|it| it.waiting_at.as_ref()));
-    let held = |it: &Checkpoint| (it.source, it.era, it.epoch, it.committee, it.next);
-    let is_agreed =
-        |one: &Checkpoint| shown.iter().filter(|it| held(it) == held(one)).count() >= needed;
-    shown.iter().copied().find(|it| is_agreed(it)).cloned()
 }
 
 /// Connections to every replica's `Diagnostics` service.
@@ -253,8 +177,6 @@ impl ReplicaDiagnostics {
             is_vouched_for: _,
             unproven,
             word_is_barred,
-            loss_statement,
-            waiting_at,
             single_copy: _,
             has_mirror: _,
             awaits_peer: _,
@@ -297,38 +219,6 @@ impl ReplicaDiagnostics {
             leader,
             skipped_leaders,
             failed_views,
-            lost,
-            loss_statement: loss_statement
-                .and_then(|it| LossStatement::from_bytes(it).ok())
-                .filter(|it| it.kept.source == ledger && it.signatures.len() == 1),
-            waiting_at: waiting_at.and_then(|it| Checkpoint::from_bytes(it).ok()),
         })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tidewater_protocol::Epoch;
-    use tidewater_protocol::testing::{Testnet, finalize};
-
-    use super::*;
-
-    #[test]
-    fn a_waiting_ledger_shows_its_committee_by_a_quorum_and_only_if_it_awaits_a_lost_one() {
-        let network = Testnet::new(4, 2);
-        let [lost, newest] = [0, 1].map(|it| network.source(LedgerId(it)).cut());
-        let restored = ReplicaCondition {
-            lost: Some(LossProof::Header(finalize(&lost))),
-            ..Default::default()
-        };
-        let waiting = |epoch| ReplicaCondition {
-            ledger: 1,
-            awaits_ledgers: vec![0],
-            waiting_at: Some(Checkpoint { epoch: Epoch(epoch), ..newest.checkpoint() }),
-            ..Default::default()
-        };
-        let all = [restored, waiting(9), waiting(1), waiting(1), waiting(1)];
-        let shown = |of| awaiting_recovery(of, LedgerId(1), 3).map(|it| it.epoch);
-        assert_eq!([&all[..], &all[1..], &all[..4]].map(shown), [Some(Epoch(1)), None, None]);
     }
 }

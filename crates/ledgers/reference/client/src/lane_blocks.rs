@@ -16,26 +16,21 @@ use crate::blocks::{FinalBlock, read_block};
 
 /// Checks that consecutive `blocks` lack no event of the lane from `source`. The first may lack its
 /// first events, as if they had been pruned.
-///
-/// No cursor counts a restored ledger's orders. So if the caller `needs_orders`, f + 1 replicas must
-/// agree on each excerpt that may lack one.
 pub fn without_gaps(
     replicas: &Arc<Replicas>,
     source: LedgerId,
-    needs_orders: bool,
     blocks: impl Stream<Item = FinalBlock>,
 ) -> impl Stream<Item = Result<FinalBlock, LedgerError>> {
     let mut last = None;
     blocks.then(move |block| {
         let previous = last.replace(block.finality.header().clone());
-        complete(replicas, source, needs_orders, previous, block)
+        complete(replicas, source, previous, block)
     })
 }
 
 async fn complete(
     replicas: &Replicas,
     source: LedgerId,
-    needs_orders: bool,
     previous: Option<Header>,
     block: FinalBlock,
 ) -> Result<FinalBlock, LedgerError> {
@@ -44,11 +39,10 @@ async fn complete(
     let start = previous.as_ref().map(|it| it.cursor(source));
     let start = start.or((header.height == Height(1)).then_some(0));
     let has_adopted = previous.as_ref().is_some_and(|it| adopted(it) != adopted(header));
-    // Nor does any count the pages and pay-outs of a closed lane, but each changes its log.
+    // No cursor counts the pages and pay-outs of a closed lane, but each changes its log.
     let log = |it: &Header| it.log_opening(source).map(|it| it.row);
     let is_closed = header.lane_state(source) == LaneState::Closed;
-    let may_lack_an_order = needs_orders && header.era > Era(0)
-        || is_closed && previous.as_ref().is_none_or(|it| log(it) != log(header));
+    let may_lack_an_order = is_closed && previous.as_ref().is_none_or(|it| log(it) != log(header));
     if is_whole(&block) || !has_adopted && !may_lack_an_order && covers(&block, source, start) {
         return Ok(block);
     }

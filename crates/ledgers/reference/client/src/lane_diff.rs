@@ -377,8 +377,7 @@ impl RecoveredLane for RemoteLane<'_> {
     }
 
     async fn era_starts(&self) -> Result<Vec<(Era, TreeHead)>, Error> {
-        let Lane { source, destination } = self.lane;
-        Ok(self.client.lost_transfers(source, destination, u64::MAX).await?.era_starts)
+        self.client.era_starts(self.lane).await
     }
 
     async fn consistency(&self, from: TreeHead) -> Result<ConsistencyProof, Error> {

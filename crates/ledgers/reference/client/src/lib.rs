@@ -14,19 +14,15 @@
 //! ```
 
 mod adoption_receipt;
-mod backups;
 mod blocks;
 mod client;
 mod displacement;
 mod error;
 mod fate;
-mod inbox_archive;
 mod lane_blocks;
 mod lane_diff;
 mod limits;
 mod lookup;
-mod lost_history;
-mod lost_transfers;
 mod naming;
 mod non_delivery;
 mod nonces;
@@ -34,6 +30,7 @@ mod origin;
 mod outcome;
 mod peer_records;
 mod proof_file;
+mod pruning;
 mod reading_start;
 mod reads;
 mod resolver;
@@ -55,6 +52,5 @@ pub use reads::{Notice, NoticeCursor, NoticePage};
 pub use resolver::{RecentHeaders, Resolver, SourceCheck};
 pub use salt::Salt;
 pub use session::{Busy, Event, Events, Session, SessionOptions};
-pub use tidewater_governance::LostHistory;
 pub use transaction_id::TransactionId;
 pub use wallet::{Wallet, new_key};

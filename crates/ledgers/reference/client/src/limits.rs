@@ -1,12 +1,12 @@
 //! Reads a ledger's limits, as f + 1 replicas report them.
 
-use tidewater_connector::{AssetRoom, pb, replicas::Stub};
+use tidewater_connector::replicas::{Replicas, Stub};
+use tidewater_connector::{AssetRoom, LedgerError, pb};
 use tidewater_ledger_state::limits::{ClaimsPage, LaneSummary};
-use tidewater_ledger_state::{EraLog, LeafRun, LostTransfersPage, OutcomeLog};
+use tidewater_ledger_state::{EraLog, LeafRun, OutcomeLog};
 use tidewater_net::MAX_FRAME;
-use tidewater_protocol::{Decode, Height, Lane, LedgerId, Sequence};
+use tidewater_protocol::{Decode, Era, Height, Lane, LedgerId, Sequence, TreeHead};
 
-use crate::lost_transfers::lost_transfers;
 use crate::{Client, Error};
 
 impl Client {
@@ -74,14 +74,9 @@ impl Client {
         Ok(self.ledger(lane.destination)?.agree(request_fn).await?)
     }
 
-    /// Returns one page of what `ledger` has recorded of the lost transfers between it and `other`.
-    pub async fn lost_transfers(
-        &self,
-        ledger: LedgerId,
-        other: LedgerId,
-        first_transfer: u64,
-    ) -> Result<LostTransfersPage, Error> {
-        Ok(lost_transfers(self.ledger(ledger)?, other, first_transfer).await?)
+    /// Returns the head of `lane` at the start of each era of its source but the first.
+    pub async fn era_starts(&self, lane: Lane) -> Result<Vec<(Era, TreeHead)>, Error> {
+        Ok(era_starts(self.ledger(lane.source)?, lane.destination).await?)
     }
 
     /// Returns the first open claims on the suspense accounts of `lane`, from number `first_claim` on.
@@ -129,4 +124,18 @@ impl Client {
         };
         Ok(self.ledger(lane.destination)?.agree(request_fn).await?)
     }
+}
+
+/// Like [`Client::era_starts`], for the lane from the ledger of these `replicas`.
+pub async fn era_starts(
+    replicas: &Replicas,
+    destination: LedgerId,
+) -> Result<Vec<(Era, TreeHead)>, LedgerError> {
+    let era_starts_of = Some(destination.0.into());
+    let request_fn = |stub: Stub| async move {
+        let request = pb::LimitsRequest { era_starts_of, ..Default::default() };
+        let reply = stub.relay().limits(request).await?.into_inner();
+        Ok((Height(reply.height), Vec::from_bytes(reply.answer)?))
+    };
+    replicas.agree(request_fn).await
 }

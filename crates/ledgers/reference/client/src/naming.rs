@@ -100,7 +100,7 @@ impl Client {
         if restored <= name.era {
             return Ok(());
         }
-        let starts = self.lost_transfers(lane.source, lane.destination, u64::MAX).await?.era_starts;
+        let starts = self.era_starts(lane).await?;
         Eras { starts, restored }.check(name, stamped)
     }
 

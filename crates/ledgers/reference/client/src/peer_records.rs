@@ -49,16 +49,13 @@ impl Client {
         copy: &LaneEnd,
         committees: &[Committee],
     ) -> Result<Peer, Error> {
-        let (client, ended) = (self.exhaustive(), lane.source);
+        let client = self.exhaustive();
         let (mut end, awaits_page, next_claim, tip) = client.read_end(lane).await?;
         let tip = tip.header();
         let (mut history, mut applied) = (History::default(), AppliedPayments::default());
         let is_used = (end.sent, end.applied) != Default::default();
         if is_used && end.is_closed && !awaits_page && end.claims.is_empty() {
-            let read = |oldest| client.history_from(oldest, tip, lane, copy.sent);
-            history = client.read_kept_blocks(tip, Some(ended), read).await?;
-            applied =
-                client.certified(lane, std::mem::take(&mut history.applied), committees).await?;
+            (history, applied) = client.history(tip, lane, copy.sent, committees).await?;
         }
         end.reopened_end = history.reached;
         if end.is_closed {
@@ -71,6 +68,18 @@ impl Client {
             .then(|| paid_back(&end, &history.listed, &history.paid_claims, next_claim))
             .flatten();
         Ok(Peer::Running { records: PeerRecords { end, applied }, awaits_page, paid_back })
+    }
+
+    /// The payments of `lane` from message `first` on that its destination's kept blocks have applied,
+    /// under a certificate of one of the `committees`.
+    pub async fn applied_payments(
+        &self,
+        lane: Lane,
+        first: Sequence,
+        committees: &[Committee],
+    ) -> Result<AppliedPayments, Error> {
+        let tip = self.newest(lane.destination).await?;
+        Ok(self.exhaustive().history(tip.header(), lane, first, committees).await?.1)
     }
 
     /// The end that `lane.destination` has of its lanes with `lane.source`, without its payments, and
@@ -136,6 +145,19 @@ impl Client {
         Ok(payments)
     }
 
+    async fn history(
+        &self,
+        tip: &Header,
+        lane: Lane,
+        known: Sequence,
+        committees: &[Committee],
+    ) -> Result<(History, AppliedPayments), Error> {
+        let read = |oldest| self.history_from(oldest, tip, lane, known);
+        let mut history = self.read_kept_blocks(tip, Some(lane.source), read).await?;
+        let events = std::mem::take(&mut history.applied);
+        Ok((history, self.certified(lane, events, committees).await?))
+    }
+
     async fn history_from(
         &self,
         oldest: Height,
@@ -152,7 +174,7 @@ impl Client {
         let start = self.reading_start(oldest, tip, Some(ended), is_needless).await?;
         let first = start.map_or(oldest, |it| it.height);
         let blocks = blocks_or_excerpts(replicas.clone(), Some(first), Some(ended));
-        let mut blocks = pin!(without_gaps(replicas, ended, false, until(blocks, tip.height)));
+        let mut blocks = pin!(without_gaps(replicas, ended, until(blocks, tip.height)));
         let (mut history, mut last) = (History::default(), Height(0));
         while let Some(FinalBlock { finality, entries, .. }) = blocks.try_next().await? {
             last = finality.header().height;

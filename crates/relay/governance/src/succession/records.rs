@@ -173,6 +173,11 @@ pub struct AppliedPayments {
 }
 
 impl AppliedPayments {
+    /// The numbers of the payments' messages, in order.
+    pub fn sequences(&self) -> impl Iterator<Item = Sequence> + '_ {
+        self.payments.keys().copied()
+    }
+
     /// Adds what `event` applied of `lane`. An account will be debited for it, so the peer's word is not
     /// enough: returns false and adds nothing unless one of `deliveries`, whose range proofs are valid,
     /// carries it under a certificate of one of the `committees`.

@@ -42,7 +42,7 @@ pub fn conditions(Health { conditions, ledgers, .. }: &Health, names: Names) -> 
             return Some(format!(
                 "Ledger {ledger} refuses to sign: its data ends at {held}, and its agent cannot tell what it last signed. \
                  If its store is current, `health` on the agent's host shows how to say so. If the store was restored, \
-                 its governors must order a recovery: see `tidewater recovery --help`."
+                 bring it forward: see `tidewater agent replay --help`."
             ));
         }
         let advice = match is_barred {

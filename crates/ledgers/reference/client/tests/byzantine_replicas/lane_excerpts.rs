@@ -1,40 +1,39 @@
-//! A reconciliation that reads only its own lane's part of the other ledger's blocks.
+//! A succession that reads only its own lane's part of the other ledger's blocks.
 
 use futures::future::join_all;
 use tidewater_connector::LedgerError;
 use tidewater_ledger_client::{Client, Error};
-use tidewater_ledger_state::{Item, Loss};
+use tidewater_ledger_state::Item;
 use tidewater_net::Dialer;
-use tidewater_protocol::{Era, Lane, LedgerId, Sequence};
+use tidewater_protocol::{Lane, LedgerId, Sequence};
 
 use crate::{network::TestNetwork, replica::Behaviour};
 
-/// How many payments each of several clients finds in a lost history of one, and whether it says
-/// that those are all. Each client chooses the replicas that it asks first at random.
-async fn lost_payments(behaviour: Behaviour) -> Vec<Result<(usize, bool), Error>> {
+/// The payments that each of several clients finds in a history of one. Each client chooses the
+/// replicas that it asks first at random.
+async fn lost_payments(behaviour: Behaviour) -> Vec<Result<Vec<Sequence>, Error>> {
     let network = TestNetwork::start(behaviour);
     network.chains[0].finalize(vec![Item::Transaction(network.transfer(1, 0, 2, 5))]);
     network.deliver_from(&network.chains[0]);
     network.chains[1].finalize(Vec::new());
-    let lane = Lane { source: LedgerId(1), destination: LedgerId(0) };
-    let loss = Loss { backup_era: Era(0), sent: Sequence(0), new_era: Era(1) };
+    let lane = Lane { source: LedgerId(0), destination: LedgerId(1) };
     let committees = [network.file.genesis().committee.clone()];
     let read = async |_| {
         let client = Client::new(&network.file, &Dialer::anonymous());
-        let history = client.lost_history(lane, loss, &committees).await?;
-        Ok((history.bodies.len(), history.order.has_all_sends))
+        let applied = client.applied_payments(lane, Sequence(0), &committees).await?;
+        Ok(Vec::from_iter(applied.sequences()))
     };
     join_all((0..16).map(read)).await
 }
 
 #[tokio::test]
 async fn one_replica_cannot_hide_a_lost_payment_by_leaving_out_its_event() {
-    assert_eq!(lost_payments(Behaviour::HidesEvents(1)).await, vec![Ok((1, true)); 16]);
+    assert_eq!(lost_payments(Behaviour::HidesEvents(1)).await, vec![Ok(vec![Sequence(0)]); 16]);
 }
 
 #[tokio::test]
 async fn one_replica_cannot_hide_a_lost_payment_by_leaving_out_its_delivery() {
-    assert_eq!(lost_payments(Behaviour::HidesDeliveries).await, vec![Ok((1, true)); 16]);
+    assert_eq!(lost_payments(Behaviour::HidesDeliveries).await, vec![Ok(vec![Sequence(0)]); 16]);
 }
 
 #[tokio::test]

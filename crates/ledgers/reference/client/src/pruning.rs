@@ -1,22 +1,19 @@
-//! What is held for a ledger's backups, and what a restored ledger can no longer get (limits.md,
-//! "Backups").
+//! Finds out how much of a lane its source has pruned.
 
 use std::ops::Range;
 
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::{StreamExt, stream::FuturesUnordered};
 use tidewater_connector::replicas::{DEADLINE, ReplicaError, Stub};
 use tidewater_connector::{LedgerError, pb};
 use tidewater_ledger_state::BackupSummary;
-use tidewater_protocol::{
-    BatchWithProof, Confirmation, ConsistencyProof, Decode, Height, Lane, LedgerId, Sequence,
-    TreeHead,
-};
+use tidewater_protocol::{BatchWithProof, Decode, Height, Lane, LedgerId, Sequence, TreeHead};
 use tokio::time::timeout;
 
 use crate::{Client, Error};
 
 impl Client {
-    /// Returns what `ledger` holds for `other`, and which of its messages it has skipped.
+    /// Returns how far `ledger` may prune its lane to `other`, and which of that ledger's messages it once
+    /// skipped.
     pub async fn backups(&self, ledger: LedgerId, other: LedgerId) -> Result<BackupSummary, Error> {
         let request = pb::LimitsRequest { backups_of: Some(other.0.into()), ..Default::default() };
         let request_fn = |stub: Stub| async move {
@@ -36,19 +33,6 @@ impl Client {
     ) -> Result<Range<Sequence>, Error> {
         let next = self.first_kept(lane, first, sent).await?;
         Ok(first..next.map_or(Sequence(sent.size).max(first), |it| it.messages.first()))
-    }
-
-    /// Whether each replica of the source says that it has pruned message `sequence` of `lane`.
-    pub async fn is_pruned_everywhere(
-        &self,
-        lane: Lane,
-        sequence: Sequence,
-    ) -> Result<bool, Error> {
-        let source = self.ledger(lane.source)?;
-        let sent = self.newest(lane.source).await?.header().lane_head(lane.destination);
-        let ask = |replica| timeout(DEADLINE, read_one(source.stub(replica), lane, sequence, sent));
-        let replies = join_all((0..source.len()).map(ask)).await;
-        Ok(replies.iter().all(|it| matches!(it, Ok(Err(ReplicaError::Pruned)))))
     }
 
     /// Returns the oldest message of `lane` from `first` on that any replica shows.
@@ -90,29 +74,6 @@ impl Client {
             probe = Sequence(low.0.midpoint(high.0));
         }
         Ok(kept)
-    }
-
-    /// Returns the messages that the destination of `lane` waits for and its source has pruned, if there
-    /// are any, with the source's word on where they end.
-    pub async fn gone(&self, lane: Lane) -> Result<Option<(Range<Sequence>, Confirmation)>, Error> {
-        let cursor = async || {
-            Ok::<_, Error>(Sequence(
-                self.newest(lane.destination).await?.header().cursor(lane.source),
-            ))
-        };
-        let (first, newest) = (cursor().await?, self.newest(lane.source).await?);
-        let sent = newest.header().lane_head(lane.destination);
-        let next = self.first_kept(lane, first, sent).await?;
-        let gone = first..next.as_ref().map_or(Sequence(sent.size), |it| it.messages.first());
-        // A lane that has moved meanwhile lacks nothing.
-        if gone.is_empty() || cursor().await? != first {
-            return Ok(None);
-        }
-        let (head, proof) = match next {
-            None => (sent, ConsistencyProof::default()),
-            Some(next) => next.prefix(&sent).expect("the batch was verified"),
-        };
-        Ok(Some((gone, Confirmation { lane, signed_header: newest.proof().clone(), head, proof })))
     }
 }
 
