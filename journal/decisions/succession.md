@@ -59,6 +59,8 @@ So the advice is to pay back only what C refused, what has no recipient in C, an
 
 ## What cannot be done
 
+A second reading found three things that exact totals had hidden. Pruned payments in the two directions can cancel out, so each lane now says whether its entries may be incomplete. A payment whose refund may be pruned was listed as made, and is now in doubt. A database's refused return was credited although its owner may have assigned it by hand, which no sum could show, because a database declares no issued total. It is now only listed.
+
 Nobody has the names of pruned messages, or what the owner's books did after the copy. A receipt from X's last moments that no peer saw can be false. What two ended ledgers have both lost is in no total.
 A peer that lies moves only the suspense account, and what it says it owes.
 

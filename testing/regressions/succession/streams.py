@@ -37,7 +37,9 @@ class Stream(threading.Thread):
         ledger, payee = NAMES[self.destination], NOBODY if self.is_refused else self.number
         if self.database:
             key = f"{self.number}-{time.time_ns()}"
-            payment = f"'{key}', '{self.number}', '{ledger}', '{payee}', 'EUR', 1, '{key}'"
+            # A reference need not be text.
+            reference = f"\\x00ff{key.encode().hex()}"
+            payment = f"'{key}', '{self.number}', '{ledger}', '{payee}', 'EUR', 1, '{reference}'"
             self.database.sql(f"select ledger.pay({payment})")
         else:
             client.pay(account, f"{ledger}/{payee}", Decimal(1), "EUR")

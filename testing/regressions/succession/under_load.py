@@ -52,6 +52,7 @@ def back_up(net, streams):
     net.start("ledger/1/0")
     net.await_ready("ledger/1/0")
     leave_traces_of_a_restore(net, copy)
+    leave_entries_outside_the_books(copy)
     return copy.url()
 
 
@@ -66,6 +67,16 @@ def leave_traces_of_a_restore(net, copy):
     done = net.run(*words, check=False)
     expect(done.code == 1 and "lost payments" in done.stderr, f"a debt was ignored: {done.text}")
     copy.sql(f"delete from {lost}")
+
+
+def leave_entries_outside_the_books(copy):
+    """A return that the books refused, whose value the owner has long since assigned, and a credit
+    to an account that the copy lacks."""
+    columns = "step, index, kind, recipient, asset, amount, send"
+    refused = "-1, 0, 'return', '1', 'EUR', 100, 1, 'declined'"
+    copy.sql(f"insert into tidewater_private.received ({columns}, refusal) values ({refused})")
+    credit = "-1, 0, 'transfer', 'opened-later', 'EUR', 5, null, 'london'"
+    copy.sql(f"insert into tidewater_private.unposted ({columns}, ledger) values ({credit})")
 
 
 def lose_frankfurt(net, streams):
@@ -124,6 +135,8 @@ def give_orders(net, text, peer):
 
 def open_madrid(net, copy):
     net.run("ledger", "candidate", "madrid", "--kind", KIND, "--succeeds", "madrid.succession")
+    for path in net.root.rglob("ledger-*.opening"):
+        expect(path.stat().st_mode & 0o077 == 0, f"other users can read {path}")
     if IS_DATABASE:
         post = "ledger", "post", "madrid.succession", "--database", net.database(MADRID).url()
         insist(net, *post)
@@ -140,6 +153,7 @@ def open_madrid(net, copy):
         insist(net, *words, *governors(net, peer))
     if IS_DATABASE:
         unposted = "select count(*) from tidewater_private.unposted"
+        unposted += " where recipient <> 'opened-later'"
         until("the posting", lambda: net.database(MADRID).sql(unposted) == "0")
 
 
@@ -151,6 +165,12 @@ def check_file(net, file):
         # London has credited some of the sends that waited in the copy, and new-york none.
         repeats = {it["destination"] for it in file["returned"] if it["may_have_been_made"]}
         expect(repeats == {"london"}, f"returned sends that may have been made: {repeats}")
+        refused = [it["amount"] for it in file["refused_returns"]]
+        expect(refused == [10000], f"the refused returns are {refused}")
+        later = [it["balances"] for it in file["accounts"] if it["address"] == "opened-later"]
+        expect(later == [{"EUR": 500}], f"an unposted credit became {later}")
+    for path in net.root / "madrid.succession", *net.root.glob("madrid.succession/*"):
+        expect(path.stat().st_mode & 0o077 == 0, f"other users can read {path}")
 
     extract = json.loads((net.root / "madrid.succession/for-london.json").read_text())
     expect(extract["accounts"] is None and len(extract["lanes"]) == 1, "london sees others' data")

@@ -21,6 +21,9 @@ def check():
     old.stop("ledger/0/0")
     old.pay("frankfurt/2", "london/2", 16)
     old.run("backup", "frankfurt", "--ledger", "frankfurt")
+    words = "--as", "leeds", "--copy", "london", "--peer-copy", "frankfurt=frankfurt"
+    early = old.run("ledger", "succeed", "london", *words, check=False)
+    expect(early.code == 3, f"a network that runs was taken for one that has ended: {early.text}")
     old.down()
 
     gains = {}

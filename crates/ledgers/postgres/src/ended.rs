@@ -32,12 +32,17 @@ const NOT_IN_BOOKS: &str = "
     from tidewater_private.unposted where asset is not null
     union all
     select s.sender, s.asset, s.amount from tidewater_private.sends s
-    where s.id in (select send from tidewater_private.pending_returns
-                   union select send from tidewater_private.received where kind = 'return' and refusal is not null)";
+    where s.id in (select send from tidewater_private.pending_returns)";
+
+/// The owner must assign the value of these by hand, and nothing records whether it has.
+const REFUSED_RETURNS: &str = "
+    select r.send, tidewater_private.to_bytes(r.recipient), r.asset, round(r.amount * 10::numeric ^ a.decimals)::text
+    from tidewater_private.received r join tidewater_private.assets a on a.name = r.asset collate \"C\"
+    where r.kind = 'return' and r.refusal is not null order by r.send";
 
 const UNNUMBERED: &str = "
     select s.id, s.key, tidewater_private.to_bytes(s.sender), s.destination, s.recipient, coalesce(s.asset, ''),
-           coalesce(round(s.amount * 10::numeric ^ a.decimals), 0)::text, s.reference
+           coalesce(round(s.amount * 10::numeric ^ a.decimals), 0)::text, tidewater_private.to_bytes(s.reference)
     from tidewater_private.all_sends s left join tidewater_private.assets a on a.name = s.asset
     where s.status = 'waiting' and s.id not in (select send from tidewater_private.pending_returns) order by s.id";
 
@@ -75,7 +80,19 @@ pub struct UnnumberedSend {
     /// Its amount in minor units.
     pub amount: i128,
     /// Its reference.
-    pub reference: String,
+    pub reference: Vec<u8>,
+}
+
+/// A send that never left, and whose return the owner's function has refused.
+pub struct UnassignedReturn {
+    /// The send's id.
+    pub send: u64,
+    /// Its sender's address.
+    pub sender: Vec<u8>,
+    /// Its asset.
+    pub asset: String,
+    /// Its amount in minor units.
+    pub amount: i128,
 }
 
 impl EndedDatabase {
@@ -105,7 +122,8 @@ impl EndedDatabase {
             "select tidewater_private.to_bytes(account), a.name, trim_scale(amount * 10::numeric ^ a.decimals)::text
              from (select account::text, asset::text, amount::numeric from ({query}\n) books (account, asset, amount)
                    union all
-                   select tidewater_private.account(account), asset, amount from ({NOT_IN_BOOKS}) owed (account, asset, amount)) h
+                   select coalesce(tidewater_private.find_account(account), account), asset, amount
+                   from ({NOT_IN_BOOKS}) owed (account, asset, amount)) h
              left join tidewater_private.assets a on a.name = h.asset collate \"C\" and h.amount is not null
              order by 1"
         );
@@ -135,6 +153,19 @@ impl EndedDatabase {
             })
         };
         self.client.query(UNNUMBERED, &[]).await?.iter().map(send).collect()
+    }
+
+    /// The returns that the books have refused. [`Self::holdings`] leaves them out.
+    pub async fn refused_returns(&self) -> Result<Vec<UnassignedReturn>, Error> {
+        let refused = |row: &Row| {
+            Ok(UnassignedReturn {
+                send: row.try_get::<_, i64>(0)?.cast_unsigned(),
+                sender: row.try_get(1)?,
+                asset: row.try_get(2)?,
+                amount: minor_units(row, 3)?,
+            })
+        };
+        self.client.query(REFUSED_RETURNS, &[]).await?.iter().map(refused).collect()
     }
 
     /// Each of `addresses` that is another spelling of an account, with that account's address.

@@ -26,7 +26,7 @@ mod watcher;
 
 pub use connector::PostgresConnector;
 pub use database::Database;
-pub use ended::{EXAMPLE_BALANCES, EndedDatabase, Holding, UnnumberedSend};
+pub use ended::{EXAMPLE_BALANCES, EndedDatabase, Holding, UnassignedReturn, UnnumberedSend};
 pub use error::Error;
 pub use local_server::{LocalServer, Login, RunningServer};
 pub use opening_balances::{OpeningBalance, give_opening_balances};

@@ -95,7 +95,7 @@ fn write_opening(
     };
     let (keys, opening) = opening::genesis(succession, dir, id, suspense_key)?;
     for path in opening_paths(id, dir)? {
-        durable_file::create(&path, &opening.to_bytes())
+        durable_file::create_private(&path, &opening.to_bytes())
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
     let mut file = NamedTempFile::new()?;

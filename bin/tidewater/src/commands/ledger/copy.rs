@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use tidewater_deploy::NetworkDir;
 use tidewater_governance::succession::{
-    Account, AppliedPayments, Books, LaneEnd, Payment, PeerRecords, Unsent,
+    Account, AppliedPayments, Books, LaneEnd, Payment, PeerRecords, RefusedReturn, Unsent,
 };
 use tidewater_host::{Applied, Host};
 use tidewater_ledger_node::copies::EndedStore;
@@ -79,6 +79,7 @@ impl LedgerCopy {
                 None => next = probe.next(),
             }
         }
+        end.kept_from = next;
         while next < end.sent {
             let batch = self.messages(other, next..end.sent).await?;
             let batch = batch.with_context(|| format!("a copy lacks its message {next}"))?;
@@ -148,7 +149,7 @@ impl LedgerCopy {
                 to: send.recipient,
                 asset: send.asset,
                 amount: send.amount,
-                reference: send.reference,
+                reference: String::from_utf8_lossy(&send.reference).into(),
                 may_have_been_made: false,
             });
         }
@@ -160,7 +161,13 @@ impl LedgerCopy {
                 account.names.push(AccountAddress::new(spelling.as_bytes())?);
             }
         }
-        Ok(Books { accounts: accounts.into_values().collect(), issued: None, unsent })
+        let mut refused_returns = Vec::new();
+        for it in database.refused_returns().await? {
+            let (send, from) = (it.send, AccountAddress::new(&it.sender)?);
+            refused_returns.push(RefusedReturn { send, from, asset: it.asset, amount: it.amount });
+        }
+        let accounts = accounts.into_values().collect();
+        Ok(Books { accounts, issued: None, unsent, refused_returns })
     }
 }
 
@@ -203,5 +210,5 @@ fn reference_books(state: &LedgerState, register: &Register) -> Books {
             if asset.index() < known { state.issued(asset) } else { later },
         )
     });
-    Books { accounts, issued: Some(issued.collect()), unsent: Vec::new() }
+    Books { accounts, issued: Some(issued.collect()), ..Books::default() }
 }

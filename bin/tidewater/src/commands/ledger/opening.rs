@@ -139,7 +139,7 @@ pub fn post(args: PostArgs, out: Output) -> Result<ExitCode> {
     })?;
     let text = match is_new {
         true => format!(
-            "Gave {database} {} opening balances. Its agent posts them once {} is admitted. One whose account is not open waits in tidewater.unposted.",
+            "Gave {database} {} opening balances. Its agent posts them once {} is admitted. One whose account is not open waits in tidewater_private.unposted.",
             balances.len(),
             file.successor
         ),

@@ -165,6 +165,8 @@ pub fn summary(file: &Succession) -> Value {
         "ended": file.ended, "successor": file.successor, "totals": Value::from_iter(totals),
         "entries": file.lanes.iter().map(|it| it.entries.len()).sum::<usize>(),
         "returned": file.returned.len(), "made": file.made.len(),
+        "in_doubt": file.in_doubt.len(), "refused_returns": file.refused_returns.len(),
+        "is_complete": file.lanes.iter().all(|it| !it.may_lack_sent && !it.may_lack_received),
     })
 }
 
@@ -212,6 +214,25 @@ pub fn figures(file: &Succession) -> String {
     text += &format!(
         "\nUnder `made`, the file lists {made} payments that the copy has no outcome of, and that must not be repeated.\n"
     );
+    let lacking = file.lanes.iter().filter(|it| it.may_lack_sent).map(|it| &it.peer);
+    if let lacking @ [_, ..] = &Vec::from_iter(lacking)[..] {
+        text += &format!(
+            "That list may be INCOMPLETE for {}, whose records have a gap. The senders of the missing payments are not debited, even if nothing is unexplained. Repeat no payment there before its payee has been asked.\n",
+            comma_separated(lacking)
+        );
+    }
+    let lacking = file.lanes.iter().filter(|it| it.may_lack_received).map(|it| &it.peer);
+    if let lacking @ [_, ..] = &Vec::from_iter(lacking)[..] {
+        text += &format!(
+            "Payments and refunds from {} may be missing from their payees' balances, even if nothing is unexplained.\n",
+            comma_separated(lacking)
+        );
+    }
+    if let refused @ 1.. = file.refused_returns.len() {
+        text += &format!(
+            "Under `refused_returns`, it lists {refused} returned sends that the books had refused. Nobody is credited for them: assign those that you had not.\n"
+        );
+    }
     if returned > 0 {
         text += &format!(
             "Under `returned`, it lists {returned} sends that had no number. {twice} of them may have been made since, and are marked.\n"

@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
+use tidewater_aggregator::Successor;
 use tidewater_cli::Output;
 use tidewater_deploy::NetworkDir;
 use tidewater_governance::succession::{EndedCopy, LaneEnd, Peer, Plan, plan_succession};
@@ -80,11 +81,15 @@ pub async fn run(args: Args, dir: &NetworkDir, client: &Client, out: Output) -> 
         !(*it == ended || stand_ins.contains_key(it) || without.contains(it) || is_past(*it))
     };
     let asked = Vec::from_iter(register.ledger_ids().filter(is_asked));
-    // If no ledger runs, the whole network has ended, and nobody can mark anything.
-    let mut unmarked = Vec::new();
-    if !asked.is_empty() || stand_ins.is_empty() {
-        let governance = GovernanceClient::of(dir);
-        let sitting = governance.chain().await?.current().clone();
+    let (governance, mut unmarked) = (GovernanceClient::of(dir), Vec::new());
+    let (chain, next) = governance.chain_and_successor().await?;
+    let sitting = chain.current();
+    ensure!(
+        chain.genesis().at(sitting).ledger_count() <= register.ledger_ids().count(),
+        "the committee has admitted a ledger that this run has not found: run it again"
+    );
+    // If no ledger runs and the validators are silent, the whole network has ended, and nobody can mark anything.
+    if !asked.is_empty() || stand_ins.is_empty() || matches!(next, Successor::Undecided) {
         let absent = stand_ins.keys().chain(&without).chain([&ended]);
         unmarked.extend(absent.filter(|it| !sitting.is_gone(**it)).copied());
         committees.extend(governance.known_committees().await?);

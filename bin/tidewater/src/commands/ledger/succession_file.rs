@@ -27,10 +27,10 @@ pub fn write(folder: &Path, file: &Succession) -> Result<Digest> {
     );
     let write = |path: PathBuf, file: &Succession| {
         let text = serde_json::to_vec_pretty(file)?;
-        durable_file::create(&path, &text)
+        durable_file::create_private(&path, &text)
             .with_context(|| format!("cannot write {}", path.display()))
     };
-    durable_file::create_folder(folder)
+    durable_file::create_private_folder(folder)
         .with_context(|| format!("cannot make {}", folder.display()))?;
     for lane in &file.lanes {
         write(extract_path(folder, &lane.peer), &file.extract(&lane.peer))?;

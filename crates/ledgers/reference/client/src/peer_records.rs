@@ -64,8 +64,7 @@ impl Client {
         if end.is_closed {
             let listed = history.listed.iter().map(|it| it.start);
             let first = listed.fold(end.first_needed(copy), Ord::min);
-            end.payments =
-                client.kept_payments(tip, lane.reverse(), first).await?.into_iter().collect();
+            (end.kept_from, end.payments) = client.kept_payments(tip, lane.reverse(), first).await?;
         }
         let paid_back = (history.has_closing)
             .then(|| paid_back(&end, &history.listed, &history.paid_claims, next_claim))
@@ -117,23 +116,25 @@ impl Client {
         }
     }
 
-    /// The payments of `lane` from message `first` on, as far as its source keeps them.
+    /// The payments of `lane` from message `first` on, as far as its source keeps them, with the first
+    /// message that it does.
     async fn kept_payments(
         &self,
         tip: &Header,
         lane: Lane,
         first: Sequence,
-    ) -> Result<Vec<(Sequence, Payment)>, Error> {
+    ) -> Result<(Sequence, BTreeMap<Sequence, Payment>), Error> {
         let (source, head) =
             (GrpcLedger::new(self.ledger(lane.source)?.clone()), tip.lane_head(lane.destination));
-        let (mut next, mut payments) = (self.pruned_from(lane, first, head).await?.end, Vec::new());
+        let kept_from = self.pruned_from(lane, first, head).await?.end;
+        let (mut next, mut payments) = (kept_from, BTreeMap::new());
         while next.0 < head.size {
             let range = next..Sequence(head.size);
             let batch = source.read(lane.destination, range, head, READ_BYTES).await?.messages;
             payments.extend(Payment::among(&batch));
             next = batch.end();
         }
-        Ok(payments)
+        Ok((kept_from, payments))
     }
 
     async fn history_from(

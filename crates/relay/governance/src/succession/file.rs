@@ -28,8 +28,11 @@ pub struct Succession {
     pub suspense: Vec<SuspenseLine>,
     /// The sends of the copy that had no number. Their senders have their value back.
     pub returned: Vec<Unsent>,
-    /// The payments that a peer has applied and is not known to have refused, and of which the copy has
-    /// no outcome. None may be repeated.
+    /// The returned sends that a database's books had refused. Its owner may have assigned their value by
+    /// hand, so nobody is credited for them.
+    pub refused_returns: Vec<RefusedReturn>,
+    /// The payments that a peer has credited, and of which the copy has no outcome. None may be repeated.
+    /// There may be more to a peer whose statement [lacks some](LaneStatement::may_lack_sent).
     pub made: Vec<MadePayment>,
     /// The copy's payments of whose fate no record is left. Their senders stay debited.
     pub in_doubt: Vec<MadePayment>,
@@ -99,6 +102,11 @@ pub struct LaneStatement {
     pub peer_sent: Sequence,
     /// How many of the ended ledger's messages the peer has applied.
     pub peer_applied: Sequence,
+    /// Whether the ended ledger may have made payments to the peer that no entry shows. Missing payments
+    /// in the two directions can cancel out, so this may hold although nothing is unexplained.
+    pub may_lack_sent: bool,
+    /// The same for the peer's payments and refunds to the ended ledger.
+    pub may_lack_received: bool,
     /// The positions, by asset.
     pub positions: BTreeMap<String, LanePosition>,
     /// The messages that explain the difference.
@@ -208,6 +216,20 @@ pub struct Unsent {
     pub may_have_been_made: bool,
 }
 
+/// A send that never left a database, and whose return its books refused.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RefusedReturn {
+    /// The send's id.
+    pub send: u64,
+    /// Its sender.
+    pub from: AccountAddress,
+    /// Its asset.
+    pub asset: String,
+    /// Its amount.
+    pub amount: i128,
+}
+
 /// A payment that has left the ended ledger.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -244,6 +266,7 @@ impl Succession {
             lanes: self.lanes.iter().filter(|it| it.peer == peer).cloned().collect(),
             suspense: Vec::new(),
             returned: Vec::new(),
+            refused_returns: Vec::new(),
             made: self.made.iter().filter(|it| it.destination == peer).cloned().collect(),
             in_doubt: self.in_doubt.iter().filter(|it| it.destination == peer).cloned().collect(),
             accounts: None,

@@ -46,6 +46,16 @@ pub(super) fn shows_later_payments(copy: &LaneEnd, peer: &PeerRecords) -> bool {
     shows_outcomes(copy, &peer.end) && peer.applied.covers(copy.eras.0, later)
 }
 
+/// Whether the peer's records tell the fate of every payment and refund of its own that the copy may lack.
+pub(super) fn shows_inbound(copy: &LaneEnd, peer: &LaneEnd, decisions: Decisions) -> bool {
+    let has_forgotten_decisions = matches!(decisions, Decisions::Unknown)
+        && peer.transfers().any(|it| it.0 >= peer.outcomes.decided);
+    are_comparable(copy, peer)
+        && peer.kept_from <= peer.first_needed(copy)
+        && peer.outcomes.known_from.max(copy.reopened_end) <= copy.applied
+        && !has_forgotten_decisions
+}
+
 /// The changes for the ended ledger's own transfers, if the peer [shows their outcomes](shows_outcomes).
 pub(super) fn outbound<'a>(copy: &'a LaneEnd, peer: &'a PeerRecords) -> Vec<Change<'a>> {
     let mut changes = BTreeMap::new();
@@ -112,15 +122,19 @@ pub(super) fn inbound<'a>(
     peer.end.transfers().filter_map(change).collect()
 }
 
-/// The transfers that the peer has credited, and of which the copy has no outcome.
+/// The transfers that the peer may have credited, and of which the copy has no outcome, each with whether
+/// that is certain.
 pub(super) fn delivered<'a>(
     copy: &'a LaneEnd,
     peer: &'a PeerRecords,
     changes: &[Change<'a>],
-) -> Vec<(Sequence, &'a Payment)> {
+) -> Vec<(Sequence, &'a Payment, bool)> {
     let changed = BTreeSet::from_iter(changes.iter().map(|it| it.transfer));
     let applied = copy.outcomes.decided..peer.end.applied.max(peer.end.reopened_end);
     let in_copy = copy.transfers().filter(|it| applied.contains(&it.0) && !changed.contains(&it.0));
+    // A pruned message may have been its refund, and a reopened number may have been a forgery's.
+    let has_refunds = peer.end.kept_from <= copy.applied;
+    let in_copy = in_copy.map(|(at, it)| (at, it, has_refunds && at < peer.end.applied));
     let later = changes.iter().filter(|it| it.kind == EntryKind::Sent);
-    in_copy.chain(later.map(|it| (it.transfer, it.payment))).collect()
+    in_copy.chain(later.map(|it| (it.transfer, it.payment, true))).collect()
 }

@@ -17,8 +17,8 @@ mod stand_in;
 
 pub use advice::{Advice, Reason as AdviceReason};
 pub use file::{
-    Account, Entry, EntryKind, LanePosition, LaneStatement, MadePayment, Succession, SuspenseCause,
-    SuspenseLine, Total, Unsent, Witness,
+    Account, Entry, EntryKind, LanePosition, LaneStatement, MadePayment, RefusedReturn, Succession,
+    SuspenseCause, SuspenseLine, Total, Unsent, Witness,
 };
 pub use plan::{Plan, Waiting, plan_succession};
 pub use records::{

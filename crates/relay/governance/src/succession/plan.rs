@@ -61,7 +61,6 @@ pub fn plan_succession(
         books: OpeningBooks::new(books.accounts),
         made: Vec::new(),
         in_doubt: Vec::new(),
-        with_gaps: BTreeSet::new(),
     };
     let waits = |&(id, own, peer)| Some((id, planner.waits_for(own, peer, now_ms)?));
     let waiting = BTreeMap::from_iter(others.iter().filter_map(waits));
@@ -89,8 +88,8 @@ pub fn plan_succession(
     let statements = others.iter().map(|&(id, own, peer)| planner.settle(id, own, peer));
     let statements = statements.collect::<Result<Vec<_>>>()?;
 
-    let Planner { books, made, in_doubt, with_gaps, .. } = planner;
-    let (accounts, suspense) = books.close();
+    let Planner { books: opening, made, in_doubt, .. } = planner;
+    let (accounts, suspense) = opening.close();
     for (asset, total) in &mut totals {
         let positions = statements.iter().filter_map(|it| it.positions.get(asset));
         total.gained = positions.map(|it| it.at_end).sum();
@@ -100,9 +99,13 @@ pub fn plan_succession(
     let equal =
         made.iter().map(|it| (it.from, &it.destination, &it.asset, it.amount, &it.reference));
     let equal = BTreeSet::from_iter(equal);
-    for it in &mut returned {
-        it.may_have_been_made = with_gaps.contains(&it.destination)
-            || equal.contains(&(it.from, &it.destination, &it.asset, it.amount, &it.reference));
+    for (&(_, own, _), lane) in others.iter().zip(&statements) {
+        for it in returned.iter_mut().filter(|it| it.destination == lane.peer) {
+            // No list has the messages that carry no value, so any later one may have been this.
+            it.may_have_been_made = lane.may_lack_sent
+                || it.amount == 0 && lane.peer_applied > own.sent
+                || equal.contains(&(it.from, &it.destination, &it.asset, it.amount, &it.reference));
+        }
     }
     let file = Succession {
         version: Succession::VERSION,
@@ -114,6 +117,7 @@ pub fn plan_succession(
         lanes: statements,
         suspense,
         returned,
+        refused_returns: books.refused_returns,
         made,
         in_doubt,
         accounts: Some(accounts),
@@ -128,8 +132,6 @@ struct Planner<'a> {
     books: OpeningBooks,
     made: Vec<MadePayment>,
     in_doubt: Vec<MadePayment>,
-    /// The peers that may have got payments of which `made` says nothing.
-    with_gaps: BTreeSet<String>,
 }
 
 impl Planner<'_> {
@@ -182,9 +184,16 @@ impl Planner<'_> {
             Peer::Ended(it) => (Witness::PeersCopy, Some((it, Decisions::Returned))),
             Peer::Unheard | Peer::Silent => (Witness::Nobody, None),
         };
-        if !own.is_closed {
-            self.note_doubts(id, own, found.map(|it| it.0));
+        let is_open = !own.is_closed;
+        if is_open && !found.is_some_and(|it| lanes::shows_outcomes(own, &it.0.end)) {
+            for (sequence, it) in own.transfers().filter(|it| it.0 >= own.outcomes.decided) {
+                self.in_doubt.push(self.describe(id, sequence, it));
+            }
         }
+        let may_lack_sent =
+            is_open && !found.is_some_and(|it| lanes::shows_later_payments(own, it.0));
+        let may_lack_received =
+            is_open && !found.is_some_and(|it| lanes::shows_inbound(own, &it.0.end, it.1));
         let entries = match found.filter(|it| lanes::are_comparable(own, &it.0.end)) {
             Some((records, decisions)) => self.post_entries(id, own, records, decisions),
             None => Vec::new(),
@@ -209,19 +218,16 @@ impl Planner<'_> {
         }
         let (peer_sent, peer_applied) =
             found.map_or((own.applied, own.sent), |it| (it.0.end.sent, it.0.end.applied));
-        Ok(LaneStatement { peer: name, witness, peer_sent, peer_applied, positions, entries })
-    }
-
-    /// Notes what the `records` of `peer` do not say of the payments to it.
-    fn note_doubts(&mut self, peer: LedgerId, own: &LaneEnd, records: Option<&PeerRecords>) {
-        if !records.is_some_and(|it| lanes::shows_later_payments(own, it)) {
-            self.with_gaps.insert(self.register.ledger_name(peer));
-        }
-        if !records.is_some_and(|it| lanes::shows_outcomes(own, &it.end)) {
-            for (sequence, it) in own.transfers().filter(|it| it.0 >= own.outcomes.decided) {
-                self.in_doubt.push(self.describe(peer, sequence, it));
-            }
-        }
+        Ok(LaneStatement {
+            peer: name,
+            witness,
+            peer_sent,
+            peer_applied,
+            may_lack_sent,
+            may_lack_received,
+            positions,
+            entries,
+        })
     }
 
     fn describe(&self, peer: LedgerId, sequence: Sequence, it: &Payment) -> MadePayment {
@@ -247,8 +253,10 @@ impl Planner<'_> {
         let mut outbound = Vec::new();
         if lanes::shows_outcomes(own, &records.end) {
             outbound = lanes::outbound(own, records);
-            for (sequence, it) in lanes::delivered(own, records, &outbound) {
-                self.made.push(self.describe(peer, sequence, it));
+            for (sequence, it, is_certain) in lanes::delivered(own, records, &outbound) {
+                let payment = self.describe(peer, sequence, it);
+                let list = if is_certain { &mut self.made } else { &mut self.in_doubt };
+                list.push(payment);
             }
         }
         let inbound = lanes::inbound(own, records, decisions).into_iter();

@@ -10,7 +10,7 @@ use tidewater_protocol::{
     LedgerId, MAX_AMOUNT, MessageBatch, Sequence,
 };
 
-use super::file::{Account, Unsent};
+use super::file::{Account, RefusedReturn, Unsent};
 
 /// A message that carries value: a transfer, or the refund of one.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -75,6 +75,8 @@ pub struct LaneEnd {
     pub outcomes: OutcomeLog,
     /// The payments that it has sent and still keeps, from [`Self::first_needed`] on.
     pub payments: BTreeMap<Sequence, Payment>,
+    /// The first message that was read for `payments`. It has pruned any that are needed before that.
+    pub kept_from: Sequence,
     /// How many of the other's messages it has applied.
     pub applied: Sequence,
     /// It may have applied any message before this one, before an adoption moved its cursor back.
@@ -107,6 +109,7 @@ impl LaneEnd {
         };
         let claims = host.limits().open_claims().filter(|it| it.0 == other);
         Self {
+            is_closed: end.is_closed || host.has_never_dealt_with(other),
             is_frozen: client.is_frozen(),
             reopened_end: client.reopened_end(),
             acknowledged: Sequence(client.acknowledged()),
@@ -146,6 +149,8 @@ pub struct Books {
     pub issued: Option<BTreeMap<String, i128>>,
     /// The sends that were debited and have no number.
     pub unsent: Vec<Unsent>,
+    /// The returned sends that its owner's books have refused.
+    pub refused_returns: Vec<RefusedReturn>,
 }
 
 /// The ended ledger's newest copy.

@@ -37,6 +37,7 @@ proptest! {
         let file = play.file(ended, &peers);
         prop_assert!(file.suspense.iter().all(|it| it.cause == SuspenseCause::Overdrawn), "{:?}", file.suspense);
         prop_assert_eq!(balances(&file), play.twin(ended, &peers));
+        prop_assert!(file.lanes.iter().all(|it| !it.may_lack_sent && !it.may_lack_received));
         for (&peer, found) in &peers {
             let Peer::Running { paid_back: Some(paid), records, .. } = found else { unreachable!() };
             let lane = Lane { source: peer, destination: ended };
@@ -79,9 +80,13 @@ proptest! {
         let file = play.file(ended, &peers);
         let mut whole = Play::new(&steps);
         let peers = whole.end_ledgers(&[ended], || false, 0).remove(0);
-        for (lane, true_lane) in file.lanes.iter().zip(&whole.file(ended, &peers).lanes) {
+        let truth = whole.file(ended, &peers);
+        for (lane, true_lane) in file.lanes.iter().zip(&truth.lanes) {
             prop_assert!(lane.entries.iter().all(|it| true_lane.entries.contains(it)), "an entry is a guess");
+            let admits_a_gap = lane.may_lack_sent || lane.may_lack_received;
+            prop_assert!(admits_a_gap || lane.entries == true_lane.entries, "an entry is missing unnoticed");
         }
+        prop_assert!(file.made.iter().all(|it| truth.made.contains(it)), "a payment was not made");
         play.assert_conserved(&[ended], &[file]);
     }
 
@@ -176,7 +181,8 @@ fn no_account_is_debited_or_refunded_for_a_message_that_a_forgery_or_an_adoption
     let Some(Peer::Running { records, .. }) = peers.get_mut(&C) else { unreachable!() };
     (records.end.applied, records.end.reopened_end) = (Sequence(0), Sequence(1));
     let file = play.file(B, &peers);
-    assert_eq!((balances(&file)[1], file.suspense.len(), file.made.len()), (700, 0, 1));
+    assert_eq!((balances(&file)[1], file.suspense.len()), (700, 0));
+    assert_eq!((file.made.len(), file.in_doubt.len()), (0, 1));
 }
 
 #[test]
@@ -201,6 +207,7 @@ fn a_returned_send_is_marked_unless_the_records_show_that_it_was_never_made() {
         play.file(B, &peers).returned[0].may_have_been_made
     };
     assert_eq!([is_marked(300, 0), is_marked(7, 0), is_marked(7, 1)], [true, false, true]);
+    assert!(is_marked(0, 0), "no list shows whether a notice was sent");
 }
 
 #[test]
@@ -212,4 +219,25 @@ fn the_payments_in_flight_to_a_peer_that_is_not_heard_are_listed_as_in_doubt() {
     peers.insert(C, Peer::Unheard);
     let file = play.file(B, &peers);
     assert_eq!((balances(&file)[1], file.made.len(), file.in_doubt.len()), (700, 0, 1));
+}
+
+#[test]
+fn pruned_payments_that_cancel_out_are_not_passed_over_in_silence() {
+    let (mut play, lane) = (with_a_lost_payment(), Lane { source: C, destination: B });
+    play.step(&Step::Pay { lane, from: 0, to: 3, amount: 300, expires: false });
+    play.step(&Step::Deliver { lane, most: 1 });
+    let peers = play.end_ledgers(&[B], || false, 1).remove(0);
+    let file = play.file(B, &peers);
+    let gaps = Vec::from_iter(file.lanes.iter().map(|it| (it.may_lack_sent, it.may_lack_received)));
+    assert_eq!(gaps, [(false, false), (true, true)]);
+}
+
+#[test]
+fn a_payment_whose_refund_may_be_pruned_is_in_doubt_and_not_made() {
+    let lane = Lane { source: B, destination: C };
+    let pay = Step::Pay { lane, from: 1, to: 999_999, amount: 300, expires: false };
+    let mut play = Play::new(&[pay, Step::Copy(B), Step::Deliver { lane, most: 1 }]);
+    let peers = play.end_ledgers(&[B], || false, 1).remove(0);
+    let file = play.file(B, &peers);
+    assert_eq!((file.made.len(), file.in_doubt.len()), (0, 1));
 }

@@ -147,7 +147,8 @@ impl Play {
         let [own, others] = [state, other].map(|it| it.config().ledger);
         let mut end = LaneEnd::in_host(state.host(), others);
         let first = end.first_needed(&LaneEnd::in_host(other.host(), own)).0;
-        end.payments = self.payments(state, others, first.max(pruned));
+        end.kept_from = Sequence(first.max(pruned)).min(end.sent);
+        end.payments = self.payments(state, others, end.kept_from.0);
         end
     }
 
@@ -196,7 +197,12 @@ impl Play {
         let copy = EndedCopy {
             ledger: ended,
             height: copy.header().height,
-            books: Books { accounts, issued: Some(issued), unsent: self.unsent.clone() },
+            books: Books {
+                accounts,
+                issued: Some(issued),
+                unsent: self.unsent.clone(),
+                ..Books::default()
+            },
             lanes: peers.iter().map(lane).collect(),
             moved_assets: BTreeMap::new(),
         };
