@@ -70,12 +70,15 @@ pub async fn run(
                 "Ledger {name}'s recovery has {signed} of the {needed} signatures that it needs. Pass {} on to another of its governors.",
                 file.display()
             );
-            let result = json!({ "ledger": source, "signed": signed, "needed": needed, "in_effect": false });
+            let result =
+                json!({ "ledger": source, "signed": signed, "needed": needed, "in_effect": false });
             return out.result(&result, text);
         }
         let revision = governance.genesis.ring.number(source);
-        let order =
-            Submission::Recovery { recovery: Recovery { revision, ..recovery.clone() }, lost: None };
+        let order = Submission::Recovery {
+            recovery: Recovery { revision, ..recovery.clone() },
+            lost: None,
+        };
         let submitted = governance.submit_until_executed(source, order, signing.wait).await;
         submitted.map_err(|error| error.advising(|| REPEAT_ADVICE.into()))?;
     }

@@ -61,7 +61,8 @@ impl Client {
         if end.is_closed {
             let listed = history.listed.iter().map(|it| it.start);
             let first = listed.fold(end.first_needed(copy), Ord::min);
-            (end.kept_from, end.payments) = client.kept_payments(tip, lane.reverse(), first).await?;
+            (end.kept_from, end.payments) =
+                client.kept_payments(tip, lane.reverse(), first).await?;
         }
         let paid_back = (history.has_closing)
             .then(|| paid_back(&end, &history.listed, &history.paid_claims, next_claim))
