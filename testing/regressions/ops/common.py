@@ -9,6 +9,7 @@ import re
 import shutil
 import signal
 import socket
+import struct
 import subprocess
 import sys
 import tempfile
@@ -17,6 +18,7 @@ import time
 import traceback
 import urllib.error
 import urllib.request
+import zlib
 from decimal import Decimal
 from pathlib import Path
 
@@ -33,6 +35,16 @@ FORGETFUL = dict(
 
 def say(*words):
     print(f"[{time.time() - BEGAN:5.1f}]", *words, flush=True)
+
+
+def empty_file_list(store):
+    """Makes a store's list of files name none. The store's frame.rs has the layout."""
+    identity = (store / "identity-0").read_bytes()
+    salt, payload = identity[-16:-8], bytes(4)
+    fields = struct.pack(">IQI", len(payload), 0, zlib.crc32(payload))
+    for file in store.glob("files-*[0-9]"):
+        check = zlib.crc32(salt + file.name.encode() + bytes(8) + fields)
+        file.write_bytes(fields + struct.pack(">I", check) + payload)
 
 
 def need(condition, what):

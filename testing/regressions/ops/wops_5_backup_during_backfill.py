@@ -2,7 +2,7 @@
 #   bug: wops-5
 """A replica with a new disk has the newest blocks, and not yet all that came before its snapshot.
 
-The backfill's last files are removed, with the list that names them, which leaves what a stop
+The backfill's last files are removed, and are no longer listed, which leaves what a stop
 before them would have left.
 
 --control: they stay.
@@ -11,7 +11,7 @@ before them would have left.
 import json
 import shutil
 
-from common import CONTROL, FORGETFUL, main, need, until
+from common import CONTROL, FORGETFUL, empty_file_list, main, need, until
 
 
 def play(net):
@@ -37,8 +37,9 @@ def play(net):
     bugs = ["a store that has fetched everything is refused"] * (back_up("full") != (True, True))
 
     whole = shutil.copytree(new, net.root / "whole")
-    for file in [] if CONTROL else [*archives(new), *new.glob("store/files-*")]:
+    for file in [] if CONTROL else archives(new):
         file.unlink()
+    empty_file_list(new / "store")
     bugs += ["a backup without the history succeeds"] * (back_up("alone") == (True, False))
     whole.rename(others[0])
     bugs += ["the whole store is passed over"] * (back_up("beside") != (True, True))

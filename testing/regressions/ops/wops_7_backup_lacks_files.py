@@ -14,7 +14,7 @@ import os
 import shutil
 import sys
 
-from common import CONTROL, FORGETFUL, main, need
+from common import CONTROL, FORGETFUL, empty_file_list, main, need
 
 
 def flip_last_bit(file):
@@ -48,8 +48,7 @@ def play(net):
     if "--first-version" in sys.argv:
         manifest = net.root / "whole/ledger-1/backup-manifest"
         contents = manifest.read_bytes()
-        for file_list in manifest.parent.glob("store/files-*"):
-            file_list.unlink()
+        empty_file_list(manifest.parent / "store")
         # The list begins with its length, and that of its first name.
         first_name = min(it.name for it in manifest.parent.glob("store/*[0-9]")).encode()
         manifest.write_bytes(b"\0\1" + contents[2 : contents.index(first_name) - 8])

@@ -44,8 +44,10 @@ impl EarlierStore {
         quarantine::salvage(root, self.identity.checked(&options)?, options)
     }
 
-    /// Atomically makes it this release's store, which the earlier release refuses.
+    /// Makes it this release's store, which the earlier release refuses. It can be repeated after a crash.
     pub fn upgrade(self) -> Result<()> {
-        self.identity.save(&Volume::new(self.disk))
+        let root = Volume::new(self.disk);
+        root.with(self.identity.generation, self.identity.salt).begin_file_list()?;
+        self.identity.save(&root)
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! A segment is listed once its name is durable, and is taken off the list, durably, before it is
 //! removed. So a listed segment that is missing is damage. Each list is a new file, `files-0-N`, which
-//! never changes, and the one with the greatest number counts.
+//! never changes, and the one with the greatest number counts. A store gets its first list before its first
+//! segment, or at its upgrade, so segments without a list are damage too.
 
 use std::collections::BTreeSet;
 
@@ -24,15 +25,28 @@ impl Volume {
         let permanent = self.with(PERMANENT, self.salt);
         let mut numbers = permanent.list::<1>(Kind::Files)?;
         let mut list = FileList { salt: self.salt, ..FileList::default() };
-        if let Some([number]) = numbers.pop() {
-            let names: Vec<String> =
-                permanent.open(&permanent.name(Kind::Files, &[number]))?.get(0)?;
-            (list.number, list.names) = (number, names.into_iter().collect());
-        }
+        let Some([number]) = numbers.pop() else {
+            return match self.present_segments(&list)?.is_empty() {
+                true => self.begin_file_list(),
+                false => Err(Error::corrupt("the list of files", "it is missing")),
+            };
+        };
+        let names: Vec<String> = permanent.open(&permanent.name(Kind::Files, &[number]))?.get(0)?;
+        (list.number, list.names) = (number, names.into_iter().collect());
         self.present_segments(&list)?;
         numbers.iter().try_for_each(|it| self.remove_unlisted(&permanent.name(Kind::Files, it)))?;
         *self.file_list() = list;
         Ok(())
+    }
+
+    /// Durably lists the segments that the disk has, whatever an earlier list says.
+    pub fn begin_file_list(&self) -> Result<()> {
+        let earlier = self.with(PERMANENT, self.salt).list::<1>(Kind::Files)?.pop();
+        let number = earlier.map_or(0, |[number]| number);
+        let mut list = self.file_list();
+        *list = FileList { salt: self.salt, number, names: BTreeSet::new() };
+        let present = self.present_segments(&list)?;
+        self.save(&mut list, present)
     }
 
     /// Lists this generation's new segments, and fails if a listed one is missing.

@@ -97,7 +97,7 @@ impl PinnedStore {
             let file = disk.open(name)?;
             Ok((name.clone(), Arc::new(PinnedFile { size: file.size()?, file })))
         };
-        let files = self.0.keys().map(pin).collect::<io::Result<_>>();
+        let files = disk.list().and_then(|names| names.iter().map(pin).collect());
         Ok(Self(Arc::new(files.map_err(|cause| Error::disk("the folder", cause))?)))
     }
 

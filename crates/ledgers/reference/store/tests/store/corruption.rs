@@ -100,6 +100,15 @@ fn a_lost_segment_of_any_log_is_damage_at_a_start_and_while_the_store_runs() {
 }
 
 #[test]
+fn a_lost_list_of_files_is_damage_and_so_hides_no_lost_segment() {
+    for disk in [played(3).0, pruned(34)] {
+        let lists = disk.list().unwrap().into_iter().filter(|it| it.starts_with("files"));
+        lists.for_each(|it| disk.remove(&it).unwrap());
+        assert_eq!(verdict(&disk), None);
+    }
+}
+
+#[test]
 fn a_copy_of_a_live_folder_is_an_older_store_or_is_corrupt() {
     let (disk, store) = played(0);
     let moment = |height| {
