@@ -279,6 +279,12 @@ impl Store {
         self.has_origin_of(other) && self.generation() == other.generation()
     }
 
+    /// Whether it has an intact block above the last commit of `other`, which that store lacks.
+    pub fn has_block_beyond(&self, other: &Self) -> bool {
+        let is_lacked = |it: &Block| !matches!(other.block(&it.digest()), Ok(Some(_)));
+        self.blocks.intact_above(other.committed()).iter().any(is_lacked)
+    }
+
     pub(crate) fn current(&self) -> Arc<Generation> {
         self.current.read().clone()
     }

@@ -122,5 +122,7 @@ fn facts(own: &Inventory, other: &Inventory, is_incomplete: bool) -> Facts {
         (ours.newest.height.0 > 0 && !ours.store.has_logs_of(&theirs.store))
             || ours.files.has_generation_unlike(&theirs.files)
     });
-    Facts { condition, reach: own.reach(), is_incomplete, has_own_past }
+    let both = own.copy.as_ref().zip(other.verified.as_ref());
+    let has_own_vote = both.is_some_and(|(ours, theirs)| ours.store.has_block_beyond(theirs));
+    Facts { condition, reach: own.reach(), has_own_vote, is_incomplete, has_own_past }
 }

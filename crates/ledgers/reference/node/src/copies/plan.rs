@@ -37,6 +37,8 @@ pub(super) struct Facts {
     pub condition: Condition,
     /// The newest block that can be read from it or its sources.
     pub reach: Position,
+    /// Whether it has a block that the other copy lacks, and for which its replica may have voted.
+    pub has_own_vote: bool,
     /// Whether an earlier start was interrupted while it overwrote this copy.
     pub is_incomplete: bool,
     /// Whether it may have older data that the other copy has neither kept nor pruned.
@@ -81,8 +83,10 @@ pub(super) fn plan(copies: [Facts; 2]) -> Result<Plan, MaybeNewer> {
     if other.is_incomplete && !is_ahead {
         return Ok(Plan { winner, rebuilds, store: None, sources: None });
     }
-    // Only a current store is known to have every block. A later era has abandoned the other's last.
-    let may_have_blocks = is_ahead || (!is_current && other.reach.era >= best.reach.era);
+    // Only a current store is known to have every block, unless damage has cut off its last. A later
+    // era has abandoned the other's last.
+    let may_have_blocks =
+        is_ahead || ((!is_current || other.has_own_vote) && other.reach.era >= best.reach.era);
     let is_past = other.reach.height <= best.reach.height || other.reach.era == best.reach.era;
     let role = match (may_have_blocks, is_past) {
         (true, _) => Some(SourceRole::Repair),
@@ -148,6 +152,13 @@ mod tests {
     fn a_current_store_needs_no_repair_from_a_damaged_twin() {
         let plan = plan([at(Condition::Damaged, 0, 9), at(intact(true), 0, 9)]).unwrap();
         assert_eq!((plan.winner, plan.rebuilds, plan.store), (1, false, None));
+    }
+
+    #[test]
+    fn a_damaged_twin_stays_if_only_it_has_a_voted_block() {
+        let twin = Facts { has_own_vote: true, ..at(Condition::Damaged, 0, 9) };
+        let plan = plan([twin, at(intact(true), 0, 9)]).unwrap();
+        assert_eq!((plan.winner, plan.rebuilds, plan.store), (1, false, Some(SourceRole::Repair)));
     }
 
     #[test]

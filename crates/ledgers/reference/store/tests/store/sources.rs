@@ -27,6 +27,24 @@ fn with_damaged_source(height: u64, at: usize) -> MemoryDisk {
     disk
 }
 
+/// Damage to the last frame looks like a crash, so that store opens without the block.
+#[test]
+fn a_damaged_twin_shows_and_supplies_the_voted_block_that_damage_has_cut_off() {
+    let ((cut, store), voted) = (played(3), &step(4).block);
+    store.persist_block(voted).unwrap();
+    drop(store);
+    let twin = cut.copy();
+    let length = cut.contents("blocks-0-1-0").unwrap().iter().rposition(|it| *it != 0).unwrap();
+    cut.damage("blocks-0-1-0", |bytes| bytes[length] ^= 1);
+    let (ours, theirs) = (start(&cut).unwrap(), start(&twin).unwrap());
+    assert!(theirs.has_block_beyond(&ours) && !ours.has_block_beyond(&theirs));
+    drop((ours, theirs));
+
+    twin.damage("blocks-0-1-0", |bytes| bytes[100] ^= 1);
+    Store::add_source(&twin, &cut, SourceRole::Repair).unwrap();
+    assert!(start(&cut).unwrap().block(&voted.digest()).unwrap().is_some());
+}
+
 #[test]
 fn sources_with_one_name_are_both_kept_whole_after_a_crash_at_any_write() {
     let (ours, theirs) = (with_damaged_source(12, 50), with_damaged_source(15, 5000));
