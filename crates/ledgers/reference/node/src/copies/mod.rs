@@ -15,6 +15,7 @@ mod mirror_volume;
 mod mount_point;
 mod plan;
 mod restore;
+mod restore_plan;
 
 pub use backup::Backup;
 pub use ended::EndedStore;

@@ -2,12 +2,8 @@
 //!
 //! A store is replaced only by a newer, verified one, and is then kept as `store.replaced-N`. The new
 //! one gets its name last, so a restore that was killed can simply be repeated.
-//!
-//! A quorum has stored each final block. Any f + 1 replicas include one of that quorum, so if that many
-//! stores are [current](crate::store_seal), no final block is lost. Fewer cannot show it.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -21,6 +17,7 @@ use tidewater_protocol::{Height, quorum};
 use super::error::CopyError;
 use super::ledger_copies::{LedgerCopies, PARTIAL, Position, StoreCopy};
 use super::mount_point::{SUBFOLDER, replace_files};
+use super::restore_plan::{Held, RestorePlan, Survey};
 use crate::config::Config;
 use crate::error::FatalError;
 use crate::store_seal;
@@ -84,17 +81,13 @@ pub struct Restored {
 
 /// A replica on this host.
 struct Local<'a> {
-    index: u16,
+    held: Held,
     config: &'a Config,
     /// The folder of its store, or of its mirror if only that is current.
     folder: PathBuf,
     /// The lock on its store, or `None` while the replica runs.
     lock: Option<Arc<Directory>>,
     copy: Option<StoreCopy>,
-    /// The newest block of its store, and of the sources of an unfinished repair.
-    newest: Position,
-    is_damaged: bool,
-    is_current: bool,
 }
 
 impl LedgerCopies {
@@ -108,8 +101,8 @@ impl LedgerCopies {
         let copies = given.iter().flat_map(|it| &it.copy);
         let locals = self.replicas.iter().map(|(index, it)| self.inspect(*index, it, running));
         let locals = locals.collect::<Result<Vec<_>, _>>()?;
-        let intact = locals.iter().filter(|it| !it.is_damaged);
-        let mut sources = Vec::from_iter(intact.clone().flat_map(|it| &it.copy).chain(copies));
+        let intact = locals.iter().filter(|it| !it.held.is_damaged);
+        let mut sources = Vec::from_iter(intact.flat_map(|it| &it.copy).chain(copies));
         // Of equally new copies, the largest has the most history.
         sources.sort_by_cached_key(|it| Reverse((it.newest, it.store.bytes().unwrap_or(0))));
         let newest = *sources.first().ok_or(CopyError::NoStore)?;
@@ -120,7 +113,7 @@ impl LedgerCopies {
         given.iter().try_for_each(|it| it.check_listed_within(newest))?;
         // A store's quarantined files stay with it, and are copied with it.
         let copied = self.newest_quarantined(&sources[0].folder)?.max(newest);
-        let kept = locals.iter().map(|it| it.newest).fold(copied, Position::max);
+        let kept = locals.iter().map(|it| it.held.newest).fold(copied, Position::max);
         for folder in given.iter().map(|it| it.folder) {
             if self.newest_quarantined(folder)? > kept {
                 return Err(CopyError::NewerDamaged(CopyError::Repairing(folder.into()).into()));
@@ -128,41 +121,30 @@ impl LedgerCopies {
         }
 
         // A replica reports no era, so its height is taken to be of the newest.
-        let is_local = |index| locals.iter().any(|it| it.index == index);
+        let own = Vec::from_iter(locals.iter().map(|it| it.held));
+        let is_local = |index| own.iter().any(|it| it.index == index);
         let answers = running.iter().filter(|it| it.is_current && !is_local(it.index));
-        let answers = answers.map(|it| (it.index, Position { height: it.height, ..newest }));
-        let own = locals.iter().filter(|it| it.is_current).map(|it| (it.index, it.newest));
-        let current = BTreeMap::from_iter(answers.chain(own));
-        let reached = current.values().copied().max().unwrap_or_default();
+        let elsewhere =
+            answers.map(|it| (it.index, Position { height: it.height, ..newest })).collect();
         let needed = self.replica_count() - quorum(self.replica_count()) + 1;
-        // A final block beyond all of them shows that whole disks were rolled back.
-        let nothing_lost = current.len() >= needed && newest_final <= reached;
+        let RestorePlan { replaced, must_stop, current, nothing_lost } =
+            Survey { own, elsewhere, newest, newest_final, needed }.plan();
         for other in given.iter().filter(|it| !nothing_lost && !self.is_own(it.folder)) {
             other.check_hides_nothing_after(kept)?;
         }
-
-        // A current store is worth more than a copy, so it stays if a peer will have the newer blocks.
-        let is_free = |it: &Local| it.lock.is_some() && !it.is_current;
-        let has_peer =
-            reached >= newest || intact.clone().any(|it| is_free(it) || it.newest == newest);
-        let is_behind = |it: &Local| it.newest < newest || (it.is_damaged && it.newest == newest);
-        let replaced = locals.iter().filter(|it| is_behind(it) && (is_free(it) || !has_peer));
-        let unlocked = replaced.clone().filter(|it| it.lock.is_none());
-        let unlocked = Vec::from_iter(unlocked.map(|it| it.index));
-        if !unlocked.is_empty() {
-            return Err(CopyError::Running(unlocked));
+        if !must_stop.is_empty() {
+            return Err(CopyError::Running(must_stop));
         }
 
-        let (replaced, mut replicas) = (BTreeSet::from_iter(replaced.map(|it| it.index)), vec![]);
-        for local in &locals {
-            let (newest, change) = match replaced.contains(&local.index) {
+        let mut replicas = Vec::new();
+        for local @ Local { held, .. } in &locals {
+            let (newest, change) = match replaced.contains(&held.index) {
                 true => (newest, self.replace(local, &mut sources)?),
-                false if local.is_damaged => (local.newest, Change::KeptDamaged),
-                false => (local.newest, Change::Kept),
+                false if held.is_damaged => (held.newest, Change::KeptDamaged),
+                false => (held.newest, Change::Kept),
             };
-            replicas.push(RestoredReplica { replica: local.index, newest, change });
+            replicas.push(RestoredReplica { replica: held.index, newest, change });
         }
-        let current = current.into_keys().collect();
         Ok(Restored { replicas, current, needed, nothing_lost, ledger_count })
     }
 
@@ -174,8 +156,8 @@ impl LedgerCopies {
     ) -> Result<Local<'a>, CopyError> {
         let inspect = |folder| self.inspect_folder(folder, index, config, running);
         let own = inspect(config.store_folder())?;
-        let mirror = config.mirror.clone().filter(|it| !own.is_current && it.exists());
-        Ok(mirror.map(inspect).transpose()?.filter(|it| it.is_current).unwrap_or(own))
+        let mirror = config.mirror.clone().filter(|it| !own.held.is_current && it.exists());
+        Ok(mirror.map(inspect).transpose()?.filter(|it| it.held.is_current).unwrap_or(own))
     }
 
     /// Locks and verifies a stopped replica's store. A running replica checks its own.
@@ -202,9 +184,10 @@ impl LedgerCopies {
         found.damage.iter().for_each(|error| tracing::warn!("{error}"));
         let (is_damaged, is_current, newest) =
             (found.needs_repair(), found.is_current, found.reach());
+        let held = Held { index, newest, is_damaged, is_current, is_running: lock.is_none() };
         // Locking a store may create a file.
         lock.iter().for_each(|_| give_to_owner(config, &folder));
-        Ok(Local { index, config, folder, lock, copy: found.copy, newest, is_damaged, is_current })
+        Ok(Local { held, config, folder, lock, copy: found.copy })
     }
 
     /// Whether `folder` is the store or the mirror of one of this host's replicas.
