@@ -1,33 +1,26 @@
-# test: heavy::a_damaged_last_record_of_the_inbox_archive_is_mended_from_the_mirror
+# test: heavy::a_damaged_last_record_of_the_history_is_mended_from_the_mirror
 #   bug: tops-11
-"""One bit flips in the last record of the store's inbox archive, whose blocks are pruned.
+"""One bit flips in the last record of the store's history.
 
 That looks like a torn write. The start must not put the store's file in place of the mirror's.
 
 --control: the bit flips in the mirror's file instead.
 """
 
-import time
-
-from common import CONTROL, FORGETFUL, main, need, until
+from common import CONTROL, main, need, until
 
 NAME = "ledger/0/0"
 
 
 def play(net):
-    top = "retention_s = 1\nkeep_bytes = 20_000_000"
-    net.init(replicas=(1, 1), top=top, parameters=FORGETFUL["parameters"])
+    net.init(replicas=(1, 1))
     folders, config = [net.data(0, 0) / "store", net.root / "mirror"], net.host / "ledger-0-0.toml"
     folders[1].mkdir()
     config.write_text(f'mirror = "{folders[1]}"\n' + config.read_text())
     need(net.up() and net.all_ready(), "up")
-    (net.root / "text").write_bytes(b"x" * 1_000_000)
-    while not list(folders[0].glob("inbox-*")):
-        for sender, to in [("london/17", "frankfurt/17"), ("frankfurt/17", "london/17")] * 12:
-            net.run("send", "notice", "--from", sender, "--to", to, "--file", "text")
-    time.sleep(6)
+    net.pay("london/17", "frankfurt/17", 5, "--wait")
     net.run("nodes", "stop", NAME)
-    names = (it.name for it in folders[0].glob("inbox-*[0-9]"))
+    names = (it.name for it in folders[0].glob("history-*[0-9]"))
     name = max(names, key=lambda it: int(it.split("-")[-1]))
     whole = (folders[1] / name).read_bytes()
     with open(folders[CONTROL] / name, "r+b") as file:

@@ -1,12 +1,11 @@
-# test: heavy::a_backup_that_lacks_part_of_its_inbox_stops_a_restore
+# test: heavy::a_backup_that_lacks_part_of_its_archive_stops_a_restore
 #   bug: wops-7
-# test: heavy::a_backup_with_an_earlier_manifest_that_lacks_its_inbox_stops_a_restore
+# test: heavy::a_restore_says_that_it_cannot_tell_whether_an_unlisted_backup_is_whole
 #   arguments: --first-version
-#   fails with: BUG: `restore` accepts a backup whose inbox is missing
 #   bug: wops-7
-"""A backup has lost part of its inbox archive in a transfer.
+"""A backup has lost part of a lane's archive of proofs in a transfer.
 
---first-version: its manifest is an earlier release's, which lists no files.
+--first-version: its manifest is an earlier release's, which lists no files. `restore` must say so.
 --control: it has lost nothing.
 """
 
@@ -28,6 +27,7 @@ def remove_with_manifest(file):
     (file.parents[1] / "backup-manifest").unlink()
 
 
+UNLISTED = "nobody can tell whether it has lost its oldest"
 DAMAGE = {
     "is missing": os.remove,
     "is cut short": lambda it: os.truncate(it, it.stat().st_size // 2),
@@ -42,7 +42,7 @@ def play(net):
     for _ in range(3):
         net.pay("london/1", "frankfurt/1", 500, "--wait")
     store = net.data(1, 0) / "store"
-    net.prune(1, 0, lambda: any(store.glob("inbox-*[0-9]")))
+    net.prune(1, 0, lambda: any(store.glob("archive-*[0-9]")))
     net.run("backup", "whole", "--ledger", "frankfurt")
     net.down()
     if "--first-version" in sys.argv:
@@ -55,18 +55,20 @@ def play(net):
 
     def restore(*folders):
         shutil.rmtree(net.data(1, 0))
-        return net.show("restore", *folders, "--ledger", "frankfurt").returncode == 0
+        return net.show("restore", *folders, "--ledger", "frankfurt")
 
     bugs = []
     for how, damage in DAMAGE.items():
         shutil.rmtree(net.root / "part", ignore_errors=True)
         part = shutil.copytree(net.root / "whole", net.root / "part")
-        file = min(part.glob("ledger-1/store/inbox-*"))
+        file = min(part.glob("ledger-1/store/archive-*"))
         whole, restored = file.read_bytes(), store / file.name
         CONTROL or damage(file)
-        if restore("part") and not (restored.exists() and restored.read_bytes() == whole):
-            bugs.append(f"`restore` accepts a backup whose inbox {how}")
-    need(restore("part", "whole"), "the restore of the whole backup")
+        done, is_unlisted = restore("part"), "--first-version" in sys.argv and how == "is missing"
+        is_whole = restored.exists() and restored.read_bytes() == whole
+        if done.returncode == 0 and not is_whole and not (is_unlisted and UNLISTED in done.text):
+            bugs.append(f"`restore` accepts a backup whose archive {how}")
+    need(restore("part", "whole").returncode == 0, "the restore of the whole backup")
     return bugs + ["`restore` prefers a part to the whole"] * (not restored.exists())
 
 

@@ -5,7 +5,7 @@
 # test: heavy::a_damaged_backup_is_refused_or_restores_everything
 #   arguments: backup --cases 3
 # test: heavy::restore_gives_a_lone_store_its_lost_oldest_file
-#   arguments: lone --only delete:inbox
+#   arguments: lone --only delete:archive
 #   bug: sweep-2
 """A seeded sweep that deletes, truncates, zeroes and flips each kind of file of a store.
 
@@ -30,7 +30,7 @@ import shutil
 from common import Net, failed, flip, say, until, verdict
 
 NAME = "ledger/0/0"
-LOGS = ["identity", "blocks", "history", "index", "pages", "offsets", "archive", "inbox"]
+LOGS = ["identity", "blocks", "history", "index", "pages", "offsets", "archive"]
 FAULTS = ["delete", "truncate", "zero", "flip"]
 KINDS = {
     "store": [*LOGS, "snapshot", "certificate", "ages", "seal"],
@@ -167,7 +167,7 @@ with Net() as net:
 
         lost = [it for it in served if not is_served(it)]
         if args.place == "lone":
-            lost += [it for it in ("archive", "inbox") if not any(store.glob(f"{it}-*"))]
+            lost += ["archive"] * (not any(store.glob("archive-*")))
         for folder in [] if args.place == "lone" else filter(os.path.exists, (store, mirror)):
             now = logs(folder)
             lost += [name for name, it in kept.items() if not now.get(name, b"").startswith(it)]

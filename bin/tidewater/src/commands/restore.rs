@@ -26,6 +26,8 @@ const FOR_A_DATABASE: &str = "it is a PostgreSQL database. Promote its synchrono
     forward from its agent's journal: see docs/operating/restore-a-database.md";
 const FOR_A_CONNECTOR: &str = "its connector keeps its data. Restore the newest copy of that store \
     with its own tools. `tidewater health` then says whether it lacks a step";
+const UNLISTED: &str = ". That copy lists no files, so nobody can tell whether it has lost its oldest \
+    receipts or proofs. Its balances are verified";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -150,13 +152,13 @@ fn describe(ledger: LedgerId, restored: &Restored) -> Vec<String> {
                 "keeps its damaged store, which reaches {newest}. The replica will use what is intact. \
                  If no copy has a damaged block, move that store away and repeat this, to go on without its blocks"
             ),
-            Change::Restored { source, earlier } => {
-                let kept = earlier.iter().map(|it| format!(". Its old store is {}", it.display()));
-                format!(
-                    "is restored to {newest}, from {}{}",
-                    source.display(),
-                    String::from_iter(kept)
-                )
+            Change::Restored { source, earlier, is_unlisted } => {
+                let mut text = format!("is restored to {newest}, from {}", source.display());
+                text.extend(is_unlisted.then_some(UNLISTED));
+                text.extend(
+                    earlier.iter().map(|it| format!(". Its old store is {}", it.display())),
+                );
+                text
             }
         };
         format!("  {} {what}.", NodeName::Replica(ledger, *replica))

@@ -20,8 +20,6 @@ pub struct Backfilled {
     pub history: Backfill,
     pub messages: Backfill,
     pub archive: Backfill,
-    /// Whether the peers have been asked for all that the inbox archive lacks.
-    pub has_inbox: bool,
     /// The destinations of the lanes of which every peer has said that it has no older message.
     pub exhausted: Vec<LedgerId>,
     /// Whether any other lane had room for older messages after the last attempt.

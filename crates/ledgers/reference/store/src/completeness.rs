@@ -1,8 +1,7 @@
 //! Finds the damage that no checksum shows: a missing file, one that is cut between two frames, and
 //! an offset that leads to another page. It also finds what a backfill has yet to fetch.
 
-use tidewater_ledger_state::inbox_archive::{InboxRecord, lane_position, lanes_to_archive};
-use tidewater_protocol::{Decode, Height, LedgerId};
+use tidewater_protocol::{Height, LedgerId};
 
 use crate::outbox::{PAGE_MESSAGES, Reader};
 use crate::volume::PERMANENT;
@@ -18,19 +17,9 @@ impl Store {
             return Ok(false);
         };
         let horizon_ms = self.horizon_ms(tip.time_ms);
-        if oldest.height > Height(1) {
-            if oldest.time_ms > horizon_ms || self.usage()?.room_for_blocks(keep_bytes) > 0 {
-                return Ok(true);
-            }
-            for source in lanes_to_archive(&oldest, &tip, keep_bytes) {
-                let last = self.inbox_records(source, self.inbox.last(source), 0)?.pop();
-                let last = last.and_then(|it| InboxRecord::from_bytes(it).ok());
-                if last.map(|it| it.after(source)).unwrap_or_default()
-                    < lane_position(&oldest, source)
-                {
-                    return Ok(true);
-                }
-            }
+        let has_room = self.usage()?.room_for_blocks(keep_bytes) > 0;
+        if oldest.height > Height(1) && (oldest.time_ms > horizon_ms || has_room) {
+            return Ok(true);
         }
         if !self.lanes_with_room()?.is_empty() {
             return Ok(true);

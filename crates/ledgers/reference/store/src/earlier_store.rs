@@ -51,3 +51,10 @@ impl EarlierStore {
         self.identity.save(&root)
     }
 }
+
+/// Removes the archive of inbound messages that earlier releases kept. Its files are no part of a store,
+/// so no copy takes them along, and their damage stops nothing.
+pub fn remove_retired_files(root: &Volume) -> Result<()> {
+    let names = root.names()?;
+    names.iter().filter(|it| it.starts_with("inbox-0-")).try_for_each(|it| root.remove_unlisted(it))
+}

@@ -14,7 +14,7 @@ use crate::{Error, Result};
 /// Whether the list covers a file of this name, while `generation` is the current one.
 fn is_segment(name: &str, generation: u64) -> bool {
     volume::parse(name).is_some_and(|(kind, of, _)| {
-        matches!(kind, "blocks" | "history" | "pages" | "archive" | "inbox")
+        matches!(kind, "blocks" | "history" | "pages" | "archive")
             && [PERMANENT, generation].contains(&of)
     })
 }

@@ -8,7 +8,6 @@
 //! | `history` | each final block's events and finality proof, and the indexes | before any receipt |
 //! | `outbox` | each outbound lane's messages and Merkle tree | lazily: replay rebuilds it |
 //! | `snapshots` | the ledger state at two recent heights | in the background |
-//! | `inbox_archive` | each inbound lane's part of the pruned blocks | before they are pruned |
 //! | `file_list` | the names of every log's segments | before one is pruned |
 //! | `ages` | how long the replica has held its blocks | never: its loss only delays pruning |
 //!
@@ -18,7 +17,6 @@
 //! Nothing here starts a thread or reads a clock, so a simulation runs it on a [`MemoryDisk`].
 
 mod ages;
-mod archiving;
 mod backfill_progress;
 mod block_log;
 mod completeness;
@@ -30,7 +28,6 @@ mod frame;
 mod generation;
 mod history;
 mod identity;
-mod inbox_archive;
 mod log;
 mod lookup;
 mod mirrored;

@@ -203,8 +203,7 @@ impl Store {
     pub(crate) fn discard_earlier(&self, horizon_ms: u64) -> Result<()> {
         let (_background, mut keep_bytes) = (self.background.lock(), self.options.keep_bytes);
         let earlier = self.earlier.read().clone();
-        // The inbox archive is made from their blocks.
-        for (index, old) in earlier.iter().enumerate().filter(|_| !self.awaits_inbox()) {
+        for (index, old) in earlier.iter().enumerate() {
             let lacked = self.lacks(old, keep_bytes, horizon_ms)?;
             for name in self.root.files_of(old.generation()..old.generation() + 1)? {
                 if !lacked.needs(&name) {

@@ -8,7 +8,7 @@ use crate::identity::Identity;
 use crate::snapshots::Snapshots;
 use crate::store::Quarantined;
 use crate::volume::{PERMANENT, Volume};
-use crate::{Disk, Options, Result, Store};
+use crate::{Disk, Options, Result, Store, earlier_store};
 
 impl Store {
     /// Opens or creates a store, truncates torn tails, and syncs the rest.
@@ -28,7 +28,7 @@ impl Store {
         blocks.forget_old(committed);
         let store = Self::assemble(options, identity, root, blocks, current);
         *store.background.lock() = store.open_earlier(identity)?;
-        store.inbox.recover(store.blocks.volume())?;
+        earlier_store::remove_retired_files(&store.root)?;
         // This read detects a block log that is older than the history.
         store.block_at(committed)?.found();
         *store.quarantined.write() = Quarantined::open_all(&disk, options)?;

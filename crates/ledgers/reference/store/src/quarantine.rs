@@ -17,7 +17,6 @@ use crate::block_log::BlockLog;
 use crate::disk::ReadOnly;
 use crate::generation::Generation;
 use crate::identity::Identity;
-use crate::inbox_archive::InboxArchive;
 use crate::store::Quarantined;
 use crate::volume::{self, PERMANENT, Volume};
 use crate::{Disk, Error, Options, Result, Store};
@@ -171,9 +170,7 @@ pub fn salvage(root: Volume, identity: Identity, options: Options) -> Result<Sto
     let current = Generation::salvage(root.with(identity.generation, identity.salt), options)?;
     let sealed = Height(current.history.view().first_unsealed.0 - 1);
     let blocks = BlockLog::salvage(root.with(PERMANENT, identity.salt), sealed)?;
-    let mut store = Store::assemble(options, identity, root, blocks, current);
-    store.inbox = InboxArchive::salvage(store.blocks.volume())?;
-    Ok(store)
+    Ok(Store::assemble(options, identity, root, blocks, current))
 }
 
 impl Store {

@@ -16,7 +16,6 @@ use tidewater_protocol::{Height, LedgerId, NetworkId, SignedHeader};
 use crate::block_log::BlockLog;
 use crate::generation::Generation;
 use crate::identity::Identity;
-use crate::inbox_archive::InboxArchive;
 use crate::log::Log;
 use crate::outbox::Boundaries;
 use crate::snapshots::SnapshotCertificate;
@@ -29,7 +28,6 @@ pub struct Store {
     identity: Identity,
     pub(crate) root: Volume,
     pub(crate) blocks: BlockLog,
-    pub(crate) inbox: InboxArchive,
     current: RwLock<Arc<Generation>>,
     committing: Mutex<()>,
     /// The lock for background work. It guards the list of obsolete files, which are removed a few
@@ -77,7 +75,6 @@ impl Store {
             identity,
             root,
             blocks,
-            inbox: InboxArchive::default(),
             current: RwLock::new(Arc::new(current)),
             committing: Mutex::default(),
             background: Mutex::default(),
@@ -212,8 +209,7 @@ impl Store {
             let first = first_messages.get(to.index()).copied().unwrap_or(0);
             keep.iter().filter(|it| it.0 == to).fold(first, |first, it| first.min(it.1))
         };
-        let first_block =
-            self.archive_inbox(current.first_kept_block(self.horizon_ms(now_ms), first_block)?)?;
+        let first_block = current.first_kept_block(self.horizon_ms(now_ms), first_block)?;
         current.prune(self.horizon_ms(now_ms), first_block, kept_from)?;
         let expired_ms = self.horizon_ms(now_ms).saturating_sub(self.options.proof_retention_ms);
         for (destination, lane) in current.lanes().iter().enumerate() {

@@ -33,14 +33,13 @@ pub enum Kind {
     Snapshot,
     Archive,
     Certificate,
-    Inbox,
     /// The last positions of the lanes of a generation that a state sync has replaced, but kept.
     Ends,
     /// See [`crate::file_list`].
     Files,
 }
 
-const KINDS: [&str; 12] = [
+const KINDS: [&str; 11] = [
     "identity",
     "blocks",
     "history",
@@ -50,7 +49,6 @@ const KINDS: [&str; 12] = [
     "snapshot",
     "archive",
     "certificate",
-    "inbox",
     "ends",
     "files",
 ];

@@ -52,7 +52,6 @@ impl Falsify for Response {
             Self::Certificate(signatures) => signatures.iter_mut().for_each(|(by, _)| *by ^= 1),
             Self::Consistency(proof) => *proof = Default::default(),
             Self::ArchiveAge(pruned_ms) => *pruned_ms = either(0, u64::MAX),
-            Self::Inbox { records, .. } => records.falsify(falsifier),
             Self::Pruned => *self = Self::NotYet,
             Self::NotYet | Self::Damaged | Self::Archive(_) => *self = Self::Pruned,
         }

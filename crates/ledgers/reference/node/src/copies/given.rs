@@ -56,6 +56,14 @@ impl LedgerCopies {
         }
     }
 
+    /// Whether nothing names the files of `copy`, so that a lost oldest one would pass for pruned.
+    pub(super) fn is_unlisted(copy: &StoreCopy) -> Result<bool, CopyError> {
+        Ok(match Manifest::read(&copy.folder)? {
+            Some(manifest) => !manifest.lists_files(),
+            None => EarlierStore::find(Arc::new(copy.files.clone())).is_ok_and(|it| it.is_some()),
+        })
+    }
+
     /// Whether `copy` is a backup, and not a replica's data folder or a backup from before every one had a manifest.
     fn needs_manifest(&self, copy: &StoreCopy) -> bool {
         copy.folder.ends_with(Path::new(&backup_folder(self.id())).join("store"))

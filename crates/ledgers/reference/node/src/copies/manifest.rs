@@ -8,7 +8,7 @@ use std::path::Path;
 use std::{fs, io};
 
 use bytes::Bytes;
-use tidewater_ledger_store::{Disk, Error, PinnedStore};
+use tidewater_ledger_store::{Disk, Error, PinnedStore, is_store_file};
 use tidewater_net::{checksummed_file, durable_file};
 use tidewater_protocol::{Decode, Digest, LedgerId};
 
@@ -61,10 +61,15 @@ impl Manifest {
         Some(Self { ledger, newest: Position { era, height }, files })
     }
 
+    pub fn lists_files(&self) -> bool {
+        !self.files.is_empty()
+    }
+
     /// Fails if a listed file is missing from `disk`, or is shorter there. Open the store first, since
     /// that cuts off a damaged last frame.
     pub fn check_files(&self, disk: &dyn Disk) -> Result<(), Error> {
-        self.files.iter().try_for_each(|(name, listed)| {
+        // An earlier release also lists files that a store no longer has.
+        self.files.iter().filter(|(name, _)| is_store_file(name)).try_for_each(|(name, listed)| {
             match disk.open(name).and_then(|file| file.size()) {
                 Ok(size) if size >= *listed => Ok(()),
                 Ok(size) => Err(format!("only {size} of its {listed} bytes are left")),

@@ -47,6 +47,8 @@ pub enum Change {
         source: PathBuf,
         /// Where the earlier store is kept, if there was one.
         earlier: Option<PathBuf>,
+        /// Whether the source is an earlier release's, and nothing shows that it has its oldest files.
+        is_unlisted: bool,
     },
 }
 
@@ -217,9 +219,10 @@ impl LedgerCopies {
                     return Err(CopyError::NewerDamaged(error.into()));
                 }
                 Err(CopyError::Damaged(..)) => _ = sources.remove(0),
-                store => break (source.folder.clone(), store?),
+                store => break (source, store?),
             }
         };
+        let (is_unlisted, source) = (Self::is_unlisted(source)?, source.folder.clone());
         // The replica may have voted for blocks that no copy has executed yet.
         let voted = local.copy.iter().flat_map(|it| it.store.uncommitted_blocks()).flatten();
         let voted = Vec::from_iter(voted.filter(|it| it.height > store.committed()));
@@ -242,7 +245,8 @@ impl LedgerCopies {
             }
             durable_file::rename(&partial, &folder).map(|()| earlier)
         };
-        Ok(Change::Restored { source, earlier: swap().map_err(CopyError::file(&folder))? })
+        let earlier = swap().map_err(CopyError::file(&folder))?;
+        Ok(Change::Restored { source, earlier, is_unlisted })
     }
 }
 

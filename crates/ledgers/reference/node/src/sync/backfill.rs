@@ -1,5 +1,5 @@
-//! The task that fetches the history, the inbox archive, the acknowledged messages and the consistency
-//! proofs from before a restored snapshot.
+//! The task that fetches the history, the acknowledged messages and the consistency proofs
+//! from before a restored snapshot.
 //!
 //! The replica votes and answers meanwhile, but is not [ready](Replica::is_ready). It has a task of
 //! its own, so that a slow peer cannot keep the replica from pruning and scrubbing.
@@ -37,7 +37,6 @@ pub async fn run(context: impl Runtime, replica: Replica) -> Result<(), FatalErr
         let (before, now_ms) = (store.backfill(), clock.time_ms().min(progress.executed().time_ms));
         ledger.with_recent_relay_state(|relay| set_retention(store, relay, now_ms));
         state_sync::backfill(store, &client, genesis, names, peers.me(), now_ms).await?;
-        state_sync::backfill_inbox(store, &client, genesis, peers.me()).await?;
         let keep = ledger.with_recent_relay_state(|relay| lanes_to_keep(relay, now_ms));
         if state_sync::backfill_messages(store, &client, genesis, peers.me(), now_ms, &keep).await?
         {

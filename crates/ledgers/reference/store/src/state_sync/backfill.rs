@@ -19,7 +19,7 @@ impl Store {
     pub fn backfill(&self) -> Backfill {
         let current = self.current();
         let Backfilled { history, messages, archive, .. } = *current.backfilled.lock();
-        if self.awaits_inbox() { Backfill::Unfinished } else { history.min(messages).min(archive) }
+        history.min(messages).min(archive)
     }
 
     /// Whether it has room for older messages, and some peer has yet to say that it has none.

@@ -79,15 +79,9 @@ pub enum Request {
         /// The page of the lane before which the chunk ends.
         end: u64,
     },
-    /// Requests one inbound lane's records, from the inbox archive or from the blocks.
-    Inbox {
-        /// The source of the lane.
-        source: LedgerId,
-        /// The heights of the blocks. The response may cover only a prefix.
-        heights: Range<Height>,
-    },
 }
 
+// Tag 11 is retired.
 canonical!(enum Request {
     0 => Manifests,
     1 => Chunk { height, index },
@@ -100,7 +94,6 @@ canonical!(enum Request {
     8 => Certificate { height },
     9 => Consistency { destination, sizes },
     10 => ArchiveAge { destination, end },
-    11 => Inbox { source, heights },
 });
 
 /// A peer's response, which is not yet verified. An honest peer never sends an empty list of
@@ -132,15 +125,9 @@ pub enum Response {
     Consistency(ConsistencyProof),
     /// Answers [`Request::ArchiveAge`], with the pruning horizon at which the messages were removed.
     ArchiveAge(u64),
-    /// Answers [`Request::Inbox`].
-    Inbox {
-        /// The encoded records, in ascending order.
-        records: Vec<Bytes>,
-        /// The height below which the peer has no other.
-        end: Height,
-    },
 }
 
+// Tag 12 is retired.
 canonical!(enum Response {
     0 => Manifests(manifests),
     1 => Chunk(bytes),
@@ -154,5 +141,4 @@ canonical!(enum Response {
     9 => Certificate(signatures),
     10 => Consistency(proof),
     11 => ArchiveAge(pruned_ms),
-    12 => Inbox { records, end },
 });

@@ -10,7 +10,6 @@
 mod archive;
 mod backfill;
 mod historic_block;
-mod inbox;
 mod message;
 mod messages;
 mod peer_set;
@@ -20,7 +19,6 @@ mod serve;
 pub use archive::backfill_archive;
 pub use backfill::backfill;
 pub use historic_block::HistoricBlock;
-pub use inbox::backfill_inbox;
 pub use message::{RESPONSE_BYTES, RESPONSE_HEIGHTS, Request, Response};
 pub use messages::backfill_messages;
 pub(crate) use messages::first_required;

@@ -1,12 +1,10 @@
 //! Serves state sync requests. The work for one request is bounded, and the caller limits their
 //! rate.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use tidewater_ledger_state::Block;
-use tidewater_ledger_state::inbox_archive::InboxRecord;
-use tidewater_protocol::{Decode, Digest, Encode, Height};
+use tidewater_protocol::{Digest, Encode, Height};
 
 use super::message::{RESPONSE_BYTES, RESPONSE_HEIGHTS};
 use super::{HistoricBlock, Manifest, Request, Response};
@@ -55,35 +53,10 @@ pub fn serve_quarantined(store: &Store, request: &Request) -> Response {
     if *request == Request::Manifests {
         return newest_manifests(store, Vec::new());
     }
-    let answers = store.older_stores().into_iter().flat_map(|it| answer(&it, request));
-    let mut found = answers.filter(|it| !matches!(it, Response::Pruned | Response::NotYet));
-    match request {
-        Request::Inbox { .. } => merge_inboxes(found),
-        _ => found.next(),
-    }
-    .unwrap_or(Response::Damaged)
-}
-
-/// Merges pages of inbox archives, up to the lowest end. An old or damaged store leaves out records
-/// without saying so.
-fn merge_inboxes(pages: impl Iterator<Item = Response>) -> Option<Response> {
-    let (mut merged, mut ends) = (BTreeMap::new(), Vec::new());
-    for page in pages {
-        let Response::Inbox { records, end } = page else { continue };
-        merged.extend(records.into_iter().filter_map(|bytes| {
-            Some((InboxRecord::from_bytes(bytes.clone()).ok()?.signed_header.header.height, bytes))
-        }));
-        ends.push(end);
-    }
-    let (mut end, mut records, mut bytes) = (ends.into_iter().min()?, Vec::new(), 0);
-    for (height, record) in merged {
-        if height >= end || bytes > RESPONSE_BYTES {
-            end = end.min(height);
-            break;
-        }
-        bytes += records.push_mut(record).len();
-    }
-    Some(Response::Inbox { records, end })
+    let mut answers = store.older_stores().into_iter().flat_map(|it| answer(&it, request));
+    answers
+        .find(|it| !matches!(it, Response::Pruned | Response::NotYet))
+        .unwrap_or(Response::Damaged)
 }
 
 /// The newest among `manifests` and the manifests of the quarantined stores.
@@ -169,12 +142,6 @@ fn answer(store: &Store, request: &Request) -> Result<Response> {
             .map(|chunk| Response::ArchiveAge(chunk.pruned_ms)),
         Request::Archive { destination, end } => {
             store.ask_lane(destination, |lane| lane.chunk_before(end))?.map(Response::Archive)
-        }
-        Request::Inbox { source, ref heights } => {
-            match store.inbox_page(source, heights.clone(), RESPONSE_BYTES)? {
-                (records, end) if records.is_empty() && end == heights.end => Lookup::Pruned,
-                (records, end) => Lookup::Found(Response::Inbox { records, end }),
-            }
         }
     };
     Ok(match answer {

@@ -2,7 +2,7 @@
 
 use futures::executor::block_on;
 use tidewater_ledger_store::state_sync::{
-    Backfill, backfill, backfill_archive, backfill_inbox, backfill_messages, restore,
+    Backfill, backfill, backfill_archive, backfill_messages, restore,
 };
 use tidewater_ledger_store::{Fault, MemoryDisk, Options, Result, Scrubber, Store};
 use tidewater_protocol::Sequence;
@@ -16,7 +16,6 @@ pub fn recover(store: &Store, peers: &ThreePeers, now_ms: u64) -> Result<Backfil
     block_on(async {
         restore(store, peers, &GENESIS, &Default::default(), 0).await?;
         backfill(store, peers, &GENESIS, &Default::default(), 0, now_ms).await?;
-        backfill_inbox(store, peers, &GENESIS, 0).await?;
         if backfill_messages(store, peers, &GENESIS, 0, now_ms, &[]).await? {
             backfill_archive(store, peers, &GENESIS, 0, now_ms).await?;
         }

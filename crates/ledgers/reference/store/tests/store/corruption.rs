@@ -77,7 +77,6 @@ fn a_lost_segment_of_any_log_is_damage_at_a_start_and_while_the_store_runs() {
     let store = start_with(&disk, options).unwrap();
     play(&store, 55).unwrap();
     store.prune(55_000, &[]).unwrap();
-    // The tests of the inbox archive cover its segments.
     for kind in ["blocks", "history", "pages", "archive"] {
         let names =
             Vec::from_iter(disk.list().unwrap().into_iter().filter(|it| it.starts_with(kind)));

@@ -2,7 +2,6 @@
 
 use std::cell::Cell;
 
-use tidewater_ledger_state::inbox_archive::InboxRecord;
 use tidewater_ledger_state::{Item, LedgerEvent};
 use tidewater_ledger_store::Store;
 use tidewater_ledger_store::state_sync::{Peers, Request, Response, serve};
@@ -26,10 +25,6 @@ pub enum Behaviour {
     OmitsEvents,
     /// Calls each chunk of the archive ancient.
     AgesTheArchive,
-    /// Leaves out every second record of the inbox archive, and the messages of the others.
-    ThinsTheInbox,
-    /// Covers one height of the inbox archive at a time, without its record.
-    DelaysTheInbox,
 }
 
 pub struct ThreePeers<'a> {
@@ -86,16 +81,6 @@ impl Peers for ThreePeers<'_> {
                 let mut bytes = chunk.to_bytes().to_vec();
                 bytes.iter_mut().rev().take(8).for_each(|byte| *byte = 0);
                 *chunk = Decode::from_bytes(bytes.into()).unwrap();
-            }
-            (Behaviour::ThinsTheInbox, Response::Inbox { records, .. }, _) => {
-                *records = Vec::from_iter(records.iter().step_by(2).map(|bytes| {
-                    let mut record = InboxRecord::from_bytes(bytes.clone()).unwrap();
-                    record.excerpt.deliveries.clear();
-                    record.to_bytes()
-                }));
-            }
-            (Behaviour::DelaysTheInbox, _, Request::Inbox { heights, .. }) => {
-                response = Response::Inbox { records: Vec::new(), end: heights.start.next() };
             }
             _ => {}
         }
