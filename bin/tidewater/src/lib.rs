@@ -11,7 +11,6 @@ mod consent;
 mod deadline;
 mod era_recovery;
 mod evm_ledger;
-mod failure_domains;
 mod governance;
 mod host_ledgers;
 mod http_listener;

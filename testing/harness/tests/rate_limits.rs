@@ -24,6 +24,7 @@ fn network(ledgers: u16) -> Network {
         rules: Default::default(),
         earlier_changes: Vec::new(),
         addresses: Default::default(),
+        open: false,
         access: None,
         clients: Vec::new(),
         relayers: Vec::new(),

@@ -76,6 +76,7 @@ pub fn init(topology: &Topology, folder: &Path) -> Result<NetworkDir> {
         addresses: Default::default(),
         relayers,
         clients: vec![faucet.client().verifying_key()],
+        open: topology.open,
         access: (!topology.open).then(|| access(topology, &faucet)),
         parameters: topology.parameters,
         ledgers: topology.ledger_ids().into_iter().map(ledger).collect::<Result<_>>()?,

@@ -132,6 +132,9 @@ pub struct NetworkFile {
     /// proposals. `tidewater upgrade` lists them. This is not part of the network's id.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub earlier_changes: Vec<Digest>,
+    /// The operator's word that the lack of [`Self::access`] is meant, without which `tidewater upgrade` refuses.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub open: bool,
     /// Who may read each ledger, by its name (docs/operating/privacy.md). Without this table every ledger is open.
     /// It is not part of the network's id, and each operator may edit its own copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -32,6 +32,7 @@ fn network_file() -> NetworkFile {
         earlier_changes: Vec::new(),
         addresses: Default::default(),
         relayers: Vec::new(),
+        open: false,
         access: None,
         clients: Vec::new(),
         parameters: Parameters::default(),

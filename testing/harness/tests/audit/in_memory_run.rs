@@ -64,6 +64,7 @@ pub fn network() -> Network {
         rules: genesis.committee.rules(),
         earlier_changes: Vec::new(),
         addresses: Default::default(),
+        open: false,
         access: None,
         clients: Vec::new(),
         relayers: Vec::new(),

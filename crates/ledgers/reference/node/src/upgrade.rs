@@ -10,7 +10,7 @@ use std::sync::Arc;
 use tidewater_ledger_state::{Block, Item, LedgerConfig, UncachedVerifier};
 use tidewater_ledger_store::{Directory, EarlierStore, Store};
 use tidewater_net::Network;
-use tidewater_protocol::{CommitteeChange, Height, Submission};
+use tidewater_protocol::{CommitteeChange, Height, Submission, Versioned};
 
 use crate::config::Config;
 use crate::consensus::simplex::ConsensusWal;
@@ -42,12 +42,15 @@ pub enum UpgradeError {
 }
 
 /// A stopped replica whose data has passed the check. Its folders stay locked.
+#[derive(Default)]
 pub struct CheckedReplica {
     /// The height of the snapshot from which this release's rules apply, unless there is no store to
     /// upgrade. It is 0 for genesis.
     pub snapshot: Option<Height>,
     /// The changes of committee that the ledger has accepted.
     pub changes: Vec<CommitteeChange>,
+    /// No later block of the store has a header of rules 1.
+    pub last_of_rules_1: Height,
     /// The store and the mirror, of which either may be upgraded already.
     stores: Vec<EarlierStore>,
     votes: Option<(PathBuf, Directory, Vec<u8>)>,
@@ -57,8 +60,7 @@ impl Config {
     /// Checks that this release can continue the replica's data, and changes none of it.
     pub fn check_upgrade(&self) -> Result<CheckedReplica, UpgradeError> {
         let open = |path: &PathBuf| path.exists().then(|| Directory::open(path)).transpose();
-        let mut checked =
-            CheckedReplica { snapshot: None, changes: Vec::new(), stores: Vec::new(), votes: None };
+        let mut checked = CheckedReplica::default();
         let folder = self.votes_folder();
         if let Some(disk) = open(&folder)? {
             let log = ConsensusWal::converted(&disk);
@@ -85,6 +87,9 @@ impl Config {
             checked.snapshot =
                 checked.snapshot.max(Some(store.snapshot_height().unwrap_or_default()));
             checked.changes.extend(replay(config.clone(), &store)?);
+            if network.file().rules.is_first() {
+                checked.last_of_rules_1 = checked.last_of_rules_1.max(last_of_rules_1(&store)?);
+            }
         }
         Ok(checked)
     }
@@ -138,6 +143,19 @@ fn replay(mut config: LedgerConfig, store: &Store) -> Result<Vec<CommitteeChange
     }
     let own = state.relay_state().epoch_changes().iter().map(|it| it.change.clone());
     Ok(config.admission.0.into_iter().chain(own).map(|it| it.change).collect())
+}
+
+/// The last height whose header is of rules 1, or has been pruned. Rules never go back.
+fn last_of_rules_1(store: &Store) -> Result<Height, UpgradeError> {
+    let (mut last, mut beyond) = (store.oldest().0.saturating_sub(1), store.committed().0 + 1);
+    while last + 1 < beyond {
+        let middle = last.midpoint(beyond);
+        match store.header(Height(middle))?.found().is_none_or(|it| it.rules().is_first()) {
+            true => last = middle,
+            false => beyond = middle,
+        }
+    }
+    Ok(Height(last))
 }
 
 fn changes(block: &Block) -> impl Iterator<Item = &CommitteeChange> {

@@ -44,6 +44,7 @@ impl NetworkDir {
             rules: Default::default(),
             earlier_changes: Vec::new(),
             addresses: Default::default(),
+            open: false,
             access: None,
             clients: Vec::new(),
             relayers: Vec::new(),

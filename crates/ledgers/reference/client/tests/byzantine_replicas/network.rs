@@ -65,6 +65,7 @@ impl TestNetwork {
             rules: Rules::NEWEST,
             earlier_changes: Vec::new(),
             addresses: Default::default(),
+            open: false,
             access: None,
             clients: Vec::new(),
             relayers: Vec::new(),

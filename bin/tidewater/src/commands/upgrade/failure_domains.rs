@@ -10,9 +10,9 @@ use tidewater_net::{Network, NodeName};
 use tidewater_protocol::LedgerId;
 
 /// Says which ledgers the loss of `host` would leave with too few copies, and what to write.
-pub fn check_upgrade(host: &Host, network: &Network) -> Result<Vec<String>> {
+pub fn check(host: &Host, network: &Network, ended: &[LedgerId]) -> Result<Vec<String>> {
     let mut ledgers = BTreeMap::<LedgerId, Vec<(NodeName, Config)>>::new();
-    for (id, name) in replicas(host).filter(|_| !is_local_network(host)) {
+    for (id, name) in replicas(host).filter(|(id, _)| !is_local_network(host) && !ended.contains(id)) {
         let config = Config::load(&host.config(name))?;
         // The network file does not list a ledger that joined later, but its admission does.
         stored_admission(network, id, &config.admission_file());
@@ -49,7 +49,7 @@ pub fn declare_local_network(host: &Host) -> Result<()> {
 
 /// Whether `host` is the one machine of a network that `up` has made. A directory that has become a
 /// host only for a joining ledger has that name too, but no validator.
-fn is_local_network(host: &Host) -> bool {
+pub fn is_local_network(host: &Host) -> bool {
     host.name().is_some_and(|it| it == LOCAL)
         && host.nodes().iter().any(|it| matches!(it, NodeName::Validator(_)))
 }

@@ -2,7 +2,11 @@
 //! then converts their data. No node converts anything by itself, so until then the earlier release
 //! still runs on it.
 
-use std::collections::BTreeSet;
+mod failure_domains;
+mod next_steps;
+mod privacy;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -15,11 +19,10 @@ use tidewater_deploy::{Host, Kind};
 use tidewater_ledger_node::CheckedReplica;
 use tidewater_net::{Network, NodeName};
 use tidewater_postgres::{Login, ReplayConnector, try_migrations};
-use tidewater_protocol::{CommitteeChange, Digest, LedgerId};
+use tidewater_protocol::{CommitteeChange, Digest, Height, LedgerId};
 use tidewater_validator::ConvertedLog;
 
 use super::postgres::read_url_file;
-use crate::failure_domains;
 use crate::network_dir::NetworkDirArg;
 
 #[derive(clap::Args)]
@@ -34,6 +37,10 @@ pub struct Args {
     /// The host, in a network that `tidewater init` created
     #[arg(long, value_name = "NAME")]
     host: Option<String>,
+
+    /// Leave out a ledger that cannot be upgraded. It never runs again: see docs/operating/succession.md
+    #[arg(long, value_name = "LEDGER", num_args = 1..)]
+    without: Vec<String>,
 
     /// Require TLS to the agents' databases, and trust only the certificate authorities in this PEM file
     #[arg(long, value_name = "FILE")]
@@ -58,13 +65,20 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let host = args.host.as_ref().map_or_else(|| dir.own_host(), |name| dir.host(name))?;
     let _lock = host.lock()?;
     let (mut passed, mut problems) = (Vec::new(), Vec::new());
-    for name in host.nodes() {
+    let ended = args.without.iter().map(|it| parse_ledger(dir.network(), it));
+    let ended = ended.collect::<Result<Vec<_>>>()?;
+    let has_ended = |name: &NodeName| match name {
+        NodeName::Replica(id, _) | NodeName::Database(id) => ended.contains(id),
+        _ => false,
+    };
+    for name in host.nodes().into_iter().filter(|it| !has_ended(it)) {
         match check(&host, name, dir.network(), &args) {
             Ok(checked) => passed.extend(checked.map(|it| (name, it))),
             Err(error) => problems.push(format!("{name}: {error:#}")),
         }
     }
-    problems.extend(failure_domains::check_upgrade(&host, dir.network())?);
+    problems.extend(failure_domains::check(&host, dir.network(), &ended)?);
+    problems.extend(privacy::check(&host)?);
     ensure!(
         problems.is_empty(),
         "this host cannot be upgraded yet, and nothing was changed:\n{}",
@@ -77,6 +91,12 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let mut lines =
         Vec::from_iter(passed.iter().map(|(name, it)| format!("{name}: {}", it.summary())));
     let names = Vec::from_iter(passed.iter().map(|(name, _)| *name));
+    let began_under_first = dir.network().file().rules.is_first();
+    let mut changes = passed.iter().flat_map(|(_, it)| it.changes());
+    let needs_switch = began_under_first && changes.all(|it| it.proposal.next.new_rules().is_first());
+    let steps = next_steps::of(&host, needs_switch, &args.dir_arg);
+    let guessable = guessable_heights(&passed);
+    lines.extend(began_under_first.then(|| privacy::guessable(guessable.clone().into_iter())));
     if args.check {
         lines.push("This host can be upgraded. Nothing was changed.".into());
     } else {
@@ -93,6 +113,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
                 .with_context(|| format!("cannot convert {name}: run this again"))?;
         }
         lines.push("This host is upgraded. Start it once every host is.".into());
+        lines.extend(steps.iter().map(|it| format!("{}:\n  {}", it.reason, it.commands.join("\n  "))));
     }
     if !earlier_changes.is_empty() {
         lines.push(format!(
@@ -101,10 +122,31 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
             json!(earlier_changes)
         ));
     }
-    let result =
-        json!({ "upgraded": !args.check, "nodes": names, "earlier_changes": earlier_changes });
+    let result = json!({
+        "upgraded": !args.check, "nodes": names, "earlier_changes": earlier_changes,
+        "guessable": Vec::from_iter(guessable.iter().map(|(id, it)| json!({ "ledger": id, "up_to": it }))),
+        "next": Vec::from_iter(steps.iter().flat_map(|it| &it.commands)),
+    });
     out.result(&result, lines.join("\n"))?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// A stopped host knows a ledger that has joined only by its number.
+fn parse_ledger(network: &Network, text: &str) -> Result<LedgerId> {
+    Ok(text.parse().map(LedgerId).or_else(|_| network.register().parse_ledger(text))?)
+}
+
+/// The last height under rules 1 of each reference ledger that has one.
+fn guessable_heights(passed: &[(NodeName, Checked)]) -> BTreeMap<LedgerId, Height> {
+    let mut heights = BTreeMap::<LedgerId, Height>::new();
+    for node in passed {
+        if let (NodeName::Replica(id, _), Checked::Replica(replica)) = node {
+            let last = heights.entry(*id).or_default();
+            *last = replica.last_of_rules_1.max(*last);
+        }
+    }
+    heights.retain(|_, last| last.0 > 0);
+    heights
 }
 
 /// Checks one node. Returns `None` if it has nothing of an earlier release.
