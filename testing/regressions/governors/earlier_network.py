@@ -124,8 +124,9 @@ def loaded(net, url, expect):
 
 
 def resume(net, url, expect):
-    if net.show("upgrade").returncode != 0:
+    if (done := net.show("upgrade")).returncode != 0:
         return expect(False, "the upgrade is refused")
+    expect("switch.toml --rules 2" in done.stdout and "guess" in done.stdout, "the switch is not asked for")
     net.run("postgres", "install", "--database", url, "--checked")
     if not net.up():
         return expect(False, "the upgraded network does not start: " + net.errors())
@@ -134,14 +135,13 @@ def resume(net, url, expect):
     money = lambda it: (found := net.json("balance", f"london/{it}", check=False).get("balances")) and Decimal(found["EUR"])
     opening = need(until(lambda: money(5), 120), "a balance")
     expected = [opening - 92, opening + 1, opening + 2]
+    expect(until(lambda: money(1) == expected[0], 120), "what was in flight is not settled under rules 1")
+    new = switch(net, url, expect)
     expect(until(lambda: [money(it) for it in (1, 2, 3)] == expected, 120), "a payment in a lane was not credited, or not refunded")
     statuses = lambda: sql(url, "select status from tidewater.sends where key in ('paid', 'refused', 'waits') order by key")
     expect(until(lambda: statuses() == [("delivered",), ("refused",), ("delivered",)], 120), "frankfurt's outcomes are wrong")
-    new = net.json("send", "transfer", "--from", "london/1", "--to", "frankfurt/1", "--amount", 1, "--wait")["message"]
     # The last old body, whose refund has a new one.
     old = re.sub(r"(?<=^0/1/)\d+", lambda it: str(int(it[0]) - 1), new)
-    expect(net.json("proof", old, check=False).get("outcome") == "failed and refunded", "an old payment's refund has no proof")
-    switch(net, url, expect)
     expect(net.json("proof", old, check=False).get("outcome") == "failed and refunded", "an old refund has no proof under rules 2")
 
 
@@ -163,28 +163,30 @@ def eventful(net, url, expect):
 
 
 def switch(net, url, expect, *flags):
-    def pay(key):
-        sql(url, f"select tidewater.pay('{key}', '0', 'london', '7', 'EUR', 1::numeric, '')")
-        return net.json("send", "transfer", "--from", "london/6", "--to", "frankfurt/1", "--amount", 1)["message"]
-
-    opening = net.money("london/7")
+    """Returns london's first payment under rules 2."""
+    pay = lambda key: sql(url, f"select tidewater.pay('{key}', '0', 'london', '7', 'EUR', 1::numeric, '')")
+    send = ["send", "transfer", "--from", "london/6", "--to", "frankfurt/1", "--amount", 1]
+    opening, sender = net.money("london/7"), net.money("london/6")
+    pay("before")
+    expect(net.show(*send, "--timeout", 3).returncode != 0, "london takes a payment under rules 1")
+    expect(net.money("london/6") == sender and net.money("london/7") == opening, "money moves under rules 1")
+    expect("take no new payment" in net.run("health", check=False).stdout, "`health` does not ask for the switch")
     net.run("committee", "propose", "switch.toml", "--rules", 2, *flags)
     net.run("nodes", "stop", "relayer/0")
-    sent = [pay("before")]
     keys = [net.vote_key(it["name"].split("/")[1]) for it in net.json("committee", "show")["members"]]
     net.run("committee", "approve", "switch.toml", "--key", *keys)
     net.run("nodes", "start", "relayer/0")
     expect(net.settled() and net.json("committee", "show")["rules"] == 2, "the network does not switch")
-    sent.append(pay("after"))
+    pay("after")
+    message = net.json(*send)["message"]
     expect(until(lambda: net.money("london/7") == opening + 2, 120), "a payment across the switch was not credited")
     statuses = lambda: sql(url, "select status from tidewater.sends where key in ('before', 'after')")
     expect(until(lambda: statuses() == [("delivered",)] * 2, 120), "frankfurt's outcomes across the switch are wrong")
-    for number, message in enumerate(sent):
-        is_proved = lambda: net.json("proof", message, check=False).get("outcome") == "delivered"
-        expect(until(is_proved, 120), f"{message} was not delivered")
-        net.run("proof", message, "-o", f"{number}.proof")
-    for file in (net.dir / "paid.proof", "0.proof", "1.proof"):
+    expect(until(lambda: net.json("proof", message, check=False).get("outcome") == "delivered", 120), f"{message} was not delivered")
+    net.run("proof", message, "-o", "new.proof")
+    for file in (net.dir / "paid.proof", "new.proof"):
         expect(net.show("verify", file).returncode == 0, f"{file} does not verify after the switch")
+    return message
 
 
 def play(net):

@@ -35,8 +35,8 @@ pub fn init(topology: &Topology, folder: &Path) -> Result<NetworkDir> {
             "the recovery delay must be shorter than the handover deadline, or validators could erase keys that a pending recovery needs".into(),
         ));
     }
-    if topology.rules.is_first() && topology.ledgers.values().any(|it| it.kind == Kind::Evm) {
-        return Err(Error::Invalid("an EVM ledger needs rules 2 or later".into()));
+    if topology.rules.is_first() {
+        return Err(Error::Invalid("no new network can have rules 1: leave out `rules`".into()));
     }
     let _lock = clear(folder)?;
     let faucet = Faucet::create(&folder.join(FAUCET_FOLDER))?;

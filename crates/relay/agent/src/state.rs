@@ -407,8 +407,9 @@ impl State {
         let is_open = |id| id != own && self.queues.waiting(id) == 0;
         let open = register.ledger_ids().zip(register.ledgers()).filter(|(id, _)| is_open(*id));
         // A send gains nothing from leaving before the checkpoint that covers it.
-        let destinations =
-            open.map(|(_, it)| it.name.clone()).chain(unknown).filter(|_| is_checkpoint);
+        // Under rules 1 a ledger only delivers what is in flight, and the others wait for its switch.
+        let takes_any = is_checkpoint && !self.host.relay_state().committee().rules().is_first();
+        let destinations = open.map(|(_, it)| it.name.clone()).chain(unknown).filter(|_| takes_any);
         Takes {
             destinations: destinations.collect(),
             max_sends: max_sends as u32,

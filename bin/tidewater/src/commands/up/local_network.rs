@@ -58,7 +58,7 @@ pub struct LocalNetworkArgs {
     handover_deadline: Option<u32>,
 
     /// The version of the rules under which the network begins [default: the newest]
-    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=i64::from(Rules::NEWEST.0)))]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(2..=i64::from(Rules::NEWEST.0)))]
     rules: Option<u16>,
 
     /// The address of this machine that the nodes listen on [default: 127.0.0.1]

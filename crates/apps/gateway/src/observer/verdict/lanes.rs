@@ -18,6 +18,7 @@ pub fn stops(
     let behind =
         ledgers.iter().filter(|it| it.rules.is_some_and(|it| it < *rules)).map(|it| &it.name);
     let unswitched = format!("Ledgers that have not switched to rules {rules}, whose lanes wait");
+    let first = ledgers.iter().filter(|it| !it.gone && it.rules == Some(1)).map(|it| &it.name);
     let paused = lanes.iter().filter_map(|it| {
         Some(format!("{} ({})", names.lane(it.source, it.destination), it.paused.as_ref()?.reason))
     });
@@ -43,6 +44,7 @@ pub fn stops(
         (*unknown_ledgers > 0).then(|| {
             format!("Cannot tell the health of {unknown_ledgers} more ledgers, whose admission could not be read.")
         }),
+        line("Ledgers that take no new payment until the network has switched to rules 2", first),
         line(&unswitched, behind),
         line("Lanes from ledgers that are gone, which `tidewater limits close` ends", unclosed),
         line("Paused lanes", paused),
