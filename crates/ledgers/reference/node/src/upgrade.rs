@@ -7,6 +7,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use tidewater_host::UNFINISHED_RESTORE;
 use tidewater_ledger_state::{Block, Item, LedgerConfig, UncachedVerifier};
 use tidewater_ledger_store::{Directory, EarlierStore, Store};
 use tidewater_net::Network;
@@ -35,6 +36,12 @@ pub enum UpgradeError {
          relayers, until this replica has a later snapshot"
     )]
     UnfinishedSnapshot(Height),
+    #[error(
+        "its restore is unfinished. Run the earlier release until the governors have reconciled it, every \
+         lane has passed its lost payments, and this replica has a later snapshot. If that cannot be \
+         done, leave the ledger out with --without, and end it: see docs/operating/succession.md"
+    )]
+    UnfinishedRestore,
     #[error("a block is damaged ({0}). Run the earlier release until it has repaired that block")]
     UnreadableBlock(tidewater_ledger_store::Error),
     #[error("{} is missing. Run the earlier release, which writes it again", .0.display())]
@@ -127,7 +134,10 @@ fn replay(mut config: LedgerConfig, store: &Store) -> Result<Vec<CommitteeChange
         config.genesis.earlier_changes.extend(proposals.map(|it| it.digest(network)));
     }
     store.uncommitted_blocks().map_err(UpgradeError::UnreadableBlock)?;
-    let mut state = load_state(&config, store)?;
+    let mut state = load_state(&config, store).map_err(|error| match error {
+        FatalError::Snapshot(it) if it == UNFINISHED_RESTORE => UpgradeError::UnfinishedRestore,
+        other => other.into(),
+    })?;
     for height in (first.0 + 1..=last.0).map(Height) {
         let stored = store.block_at(height)?.found().zip(store.header(height)?.found());
         let (block, header) = stored.ok_or(FatalError::MissingBlock(height))?;
