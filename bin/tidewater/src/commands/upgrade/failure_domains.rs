@@ -12,7 +12,9 @@ use tidewater_protocol::LedgerId;
 /// Says which ledgers the loss of `host` would leave with too few copies, and what to write.
 pub fn check(host: &Host, network: &Network, ended: &[LedgerId]) -> Result<Vec<String>> {
     let mut ledgers = BTreeMap::<LedgerId, Vec<(NodeName, Config)>>::new();
-    for (id, name) in replicas(host).filter(|(id, _)| !is_local_network(host) && !ended.contains(id)) {
+    for (id, name) in
+        replicas(host).filter(|(id, _)| !is_local_network(host) && !ended.contains(id))
+    {
         let config = Config::load(&host.config(name))?;
         // The network file does not list a ledger that joined later, but its admission does.
         stored_admission(network, id, &config.admission_file());

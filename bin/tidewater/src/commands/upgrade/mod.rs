@@ -93,7 +93,8 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let names = Vec::from_iter(passed.iter().map(|(name, _)| *name));
     let began_under_first = dir.network().file().rules.is_first();
     let mut changes = passed.iter().flat_map(|(_, it)| it.changes());
-    let needs_switch = began_under_first && changes.all(|it| it.proposal.next.new_rules().is_first());
+    let needs_switch =
+        began_under_first && changes.all(|it| it.proposal.next.new_rules().is_first());
     let steps = next_steps::of(&host, needs_switch, &args.dir_arg);
     let guessable = guessable_heights(&passed);
     lines.extend(began_under_first.then(|| privacy::guessable(guessable.clone().into_iter())));
@@ -113,7 +114,9 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
                 .with_context(|| format!("cannot convert {name}: run this again"))?;
         }
         lines.push("This host is upgraded. Start it once every host is.".into());
-        lines.extend(steps.iter().map(|it| format!("{}:\n  {}", it.reason, it.commands.join("\n  "))));
+        lines.extend(
+            steps.iter().map(|it| format!("{}:\n  {}", it.reason, it.commands.join("\n  "))),
+        );
     }
     if !earlier_changes.is_empty() {
         lines.push(format!(

@@ -30,7 +30,11 @@ pub fn of(host: &Host, needs_switch: bool, dir_arg: &NetworkDirArg) -> Vec<Step>
         Step {
             reason: "Under rules 1 no ledger takes a new payment. Unless the network has switched, one \
                 member proposes the switch, each approves it, and all wait until every ledger is settled",
-            commands: SWITCH.iter().filter(|_| needs_switch).map(|it| dir_arg.suggest(it)).collect(),
+            commands: SWITCH
+                .iter()
+                .filter(|_| needs_switch)
+                .map(|it| dir_arg.suggest(it))
+                .collect(),
         },
         Step {
             reason: "A chain runs the earlier contracts until its owner and its sealers have run",

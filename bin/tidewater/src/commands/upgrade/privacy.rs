@@ -29,7 +29,8 @@ pub fn check(host: &Host) -> Result<Option<String>> {
 
 /// Names the headers of rules 1, given the last such height of each ledger whose store shows it.
 pub fn guessable(last_heights: impl Iterator<Item = (LedgerId, Height)>) -> String {
-    let heights = last_heights.map(|(id, last)| format!("\n  {}: up to height {last}", names::ledger(id)));
+    let heights =
+        last_heights.map(|(id, last)| format!("\n  {}: up to height {last}", names::ledger(id)));
     format!(
         "The headers from before each ledger's switch to rules 2 are public, and let their holders guess \
          outcomes and balances. No upgrade can recall them.{}",
