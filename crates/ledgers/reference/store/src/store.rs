@@ -16,7 +16,6 @@ use tidewater_protocol::{Height, LedgerId, NetworkId, SignedHeader};
 use crate::block_log::BlockLog;
 use crate::generation::Generation;
 use crate::identity::Identity;
-use crate::inbox_archive::InboxArchive;
 use crate::log::Log;
 use crate::outbox::Boundaries;
 use crate::snapshots::SnapshotCertificate;
@@ -29,7 +28,6 @@ pub struct Store {
     identity: Identity,
     pub(crate) root: Volume,
     pub(crate) blocks: BlockLog,
-    pub(crate) inbox: InboxArchive,
     current: RwLock<Arc<Generation>>,
     committing: Mutex<()>,
     /// The lock for background work. It guards the list of obsolete files, which are removed a few
@@ -77,7 +75,6 @@ impl Store {
             identity,
             root,
             blocks,
-            inbox: InboxArchive::default(),
             current: RwLock::new(Arc::new(current)),
             committing: Mutex::default(),
             background: Mutex::default(),
@@ -212,8 +209,7 @@ impl Store {
             let first = first_messages.get(to.index()).copied().unwrap_or(0);
             keep.iter().filter(|it| it.0 == to).fold(first, |first, it| first.min(it.1))
         };
-        let first_block =
-            self.archive_inbox(current.first_kept_block(self.horizon_ms(now_ms), first_block)?)?;
+        let first_block = current.first_kept_block(self.horizon_ms(now_ms), first_block)?;
         current.prune(self.horizon_ms(now_ms), first_block, kept_from)?;
         let expired_ms = self.horizon_ms(now_ms).saturating_sub(self.options.proof_retention_ms);
         for (destination, lane) in current.lanes().iter().enumerate() {
@@ -277,6 +273,12 @@ impl Store {
     /// at the start of a log, the newer has pruned.
     pub fn has_logs_of(&self, other: &Self) -> bool {
         self.has_origin_of(other) && self.generation() == other.generation()
+    }
+
+    /// Whether it has an intact block above the last commit of `other`, which that store lacks.
+    pub fn has_block_beyond(&self, other: &Self) -> bool {
+        let is_lacked = |it: &Block| !matches!(other.block(&it.digest()), Ok(Some(_)));
+        self.blocks.intact_above(other.committed()).iter().any(is_lacked)
     }
 
     pub(crate) fn current(&self) -> Arc<Generation> {

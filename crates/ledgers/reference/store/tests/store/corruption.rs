@@ -77,7 +77,6 @@ fn a_lost_segment_of_any_log_is_damage_at_a_start_and_while_the_store_runs() {
     let store = start_with(&disk, options).unwrap();
     play(&store, 55).unwrap();
     store.prune(55_000, &[]).unwrap();
-    // The tests of the inbox archive cover its segments.
     for kind in ["blocks", "history", "pages", "archive"] {
         let names =
             Vec::from_iter(disk.list().unwrap().into_iter().filter(|it| it.starts_with(kind)));
@@ -96,6 +95,15 @@ fn a_lost_segment_of_any_log_is_damage_at_a_start_and_while_the_store_runs() {
             );
             assert!(running.prune(0, &[]).is_err_and(|it| it.is_corruption()), "{name}");
         }
+    }
+}
+
+#[test]
+fn a_lost_list_of_files_is_damage_and_so_hides_no_lost_segment() {
+    for disk in [played(3).0, pruned(34)] {
+        let lists = disk.list().unwrap().into_iter().filter(|it| it.starts_with("files"));
+        lists.for_each(|it| disk.remove(&it).unwrap());
+        assert_eq!(verdict(&disk), None);
     }
 }
 
