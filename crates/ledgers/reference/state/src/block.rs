@@ -5,7 +5,7 @@
 //! accepts a block as matching a digest.
 
 use tidewater_protocol::{
-    Decode, DecodeError, Delivery, Digest, Encode, Era, Height, MAX_MEMBERS, Reader, Recovery,
+    Deadline, Decode, DecodeError, Delivery, Digest, Encode, Era, Height, MAX_MEMBERS, Reader, Recovery,
     Rules, SignedHeader, Submission, VoteTableReader, VoteTableWriter, canonical,
 };
 
@@ -190,6 +190,18 @@ impl Block {
     /// Whether an earlier release made it.
     pub fn is_of_earlier_release(&self) -> bool {
         self.seed.is_none() || self.predates_windows
+    }
+
+    /// Whether it holds a governors' order that never expires, as an earlier release's could be.
+    pub fn has_order_without_deadline(&self) -> bool {
+        self.items.iter().any(|item| match item {
+            Item::Submission(submission) => match &**submission {
+                Submission::LimitOrder(order) => order.deadline == Deadline::NONE,
+                Submission::LaneOrder(order) => order.deadline == Deadline::NONE,
+                _ => false,
+            },
+            Item::Transaction(_) => false,
+        })
     }
 
     /// Whether an item, if it is valid, takes the ledger to rules that this program lacks.

@@ -3,7 +3,7 @@
 use tidewater_ledger_node::hooks::leader_of;
 use tidewater_ledger_node::hooks::message::{Frame, PeerRequest};
 use tidewater_ledger_state::{Block, Item, Transaction};
-use tidewater_protocol::{Decode, Submission};
+use tidewater_protocol::{Deadline, Decode, Lane, LimitChange, LimitOrder, Submission};
 use tidewater_server::Reputation;
 
 use crate::cluster::{Cluster, HERE, THERE, run_test};
@@ -128,6 +128,29 @@ fn a_block_under_the_rules_without_windows_gets_no_vote() {
             assert!(!sealed.recv().await.unwrap().block.predates_windows);
         }
     });
+}
+
+#[test]
+fn a_block_with_an_order_that_never_expires_gets_no_vote() {
+    for deadline in [Deadline::NONE, Deadline::LATEST] {
+        run_test(async |cluster| {
+            let lane = Lane { source: THERE, destination: HERE };
+            let order = LimitOrder { deadline, ..LimitOrder::new(lane, 0, LimitChange::Pause) };
+            let item = Item::from(Submission::LimitOrder(order));
+            // The test cannot know which replica leads, so it tries each.
+            let mut is_final = false;
+            for leader in 0..4 {
+                let added = item.clone();
+                cluster.edit(leader, move |block, _| block.items.push(added.clone()));
+                let mut sealed = cluster.replica(0).sealed();
+                cluster.pay_through(0).await;
+                for _ in 0..8 {
+                    is_final |= sealed.recv().await.unwrap().block.items.contains(&item);
+                }
+            }
+            assert_eq!(is_final, deadline != Deadline::NONE);
+        });
+    }
 }
 
 #[test]
