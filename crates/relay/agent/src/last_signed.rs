@@ -95,7 +95,7 @@ impl LastSigned {
         let known = self.read(genesis, shown.header().ledger)?;
         let is_new = known.is_none_or(|it| it.header().position() < shown.header().position());
         if is_new {
-            self.write(shown, run.map_or(Basis::Synced, Basis::Followed))?;
+            self.write(shown, Basis::Followed(run.unwrap_or(Run::UNKNOWN)))?;
             self.remove_word()?;
         }
         Ok(is_new)

@@ -29,6 +29,8 @@ pub enum Doubt {
     JournalIsBehind,
     /// A standby may lack the last headers, and the store may have lost them in a restart.
     StoreHasRestarted,
+    /// A standby may lack the last headers, and the connector does not say whether the store has restarted.
+    StoreShowsNoRestarts,
 }
 
 impl fmt::Display for Doubt {
@@ -38,6 +40,7 @@ impl fmt::Display for Doubt {
             Self::Copy => "is a copy",
             Self::JournalIsBehind => "is ahead of the journal",
             Self::StoreHasRestarted => "was filled by a standby before the store last started",
+            Self::StoreShowsNoRestarts => "was filled by a standby, and the store shows no restarts",
         })
     }
 }
@@ -47,7 +50,7 @@ impl fmt::Display for Doubt {
 pub struct Run(pub [u8; 8]);
 
 impl Run {
-    /// The run of a store that did not answer.
+    /// The run of a store that did not answer, or that shows no restarts.
     pub const UNKNOWN: Self = Self([0; 8]);
 
     /// There is none if the connector shows no restarts.
@@ -98,6 +101,9 @@ pub fn doubt(reading: Option<Reading>, journal_step: Option<u64>, store: Store) 
         // The file and the mark were written after the journal's sync, so it cannot be behind them.
         Basis::Journal => (in_journal < newest.max(mark)).then_some(Doubt::JournalIsBehind),
         _ if newest < mark => Some(Doubt::Copy),
+        Basis::Followed(_) if !store.has_standby && store.run.is_none() => {
+            Some(Doubt::StoreShowsNoRestarts)
+        }
         Basis::Followed(run)
             if !store.has_standby && (store.run != Some(run) || run == Run::UNKNOWN) =>
         {

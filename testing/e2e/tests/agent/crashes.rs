@@ -144,6 +144,8 @@ fn a_standby_takes_over_from_a_paused_agent_and_the_old_one_wakes_up_harmlessly(
         let placement = topology.hosts[0].nodes.get_mut(&agent(0)).unwrap();
         placement.address = listener.local_addr().unwrap().to_string();
     });
+    // Without a run, each takeover would need the operator's word.
+    *network.connectors[0].run.lock().unwrap() = "first".into();
     let (host, standby) = (network.workspace.host(), NodeName::Replica(LedgerId(0), 1));
     // Another topology reserves two free ports.
     let shape = Shape { ledgers: 2, replicas: 1, validators: 4, relayers: 1, accounts: 2 };

@@ -80,8 +80,23 @@ fn a_standby_with_a_copy_needs_no_word_once_it_has_followed_the_active_agent() {
     let (keys, folder) = (Testnet::new(4, 2), tempfile::tempdir().unwrap());
     let (signed, copy) = (sign(&keys, &folder.path().join("a"), 2), folder.path().join("b"));
     fs::write(&copy, &signed[0].1).unwrap();
-    LastSigned::new(copy.clone()).follow(&signed[1].0, None, &keys.genesis).unwrap();
-    assert!(!needs_word(&keys, &copy));
+    let store = Store { run: Run::of("first"), has_standby: false };
+    LastSigned::new(copy.clone()).follow(&signed[1].0, store.run, &keys.genesis).unwrap();
+    let mut restarted = LastSigned::new(copy);
+    restarted.read(&keys.genesis, LEDGER).unwrap();
+    assert_eq!(restarted.proof(None, store), Proof::OwnFiles);
+}
+
+#[test]
+fn a_standby_needs_the_word_for_a_lone_store_that_shows_no_restarts() {
+    let (keys, folder) = (Testnet::new(4, 2), tempfile::tempdir().unwrap());
+    let (signed, own) = (sign(&keys, &folder.path().join("a"), 1), folder.path().join("b"));
+    LastSigned::new(own.clone()).follow(&signed[0].0, None, &keys.genesis).unwrap();
+    let mut restarted = LastSigned::new(own);
+    restarted.read(&keys.genesis, LEDGER).unwrap();
+    let proof = |has_standby| restarted.proof(None, Store { run: None, has_standby });
+    assert_eq!(proof(false), Proof::None(Doubt::StoreShowsNoRestarts));
+    assert_eq!(proof(true), Proof::OwnFiles);
 }
 
 #[test]
