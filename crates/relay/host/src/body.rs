@@ -53,8 +53,8 @@ pub enum Content<'a> {
     Call { fuel: u32, hops: u8, input: &'a [u8] },
     /// The refusal of message `of` on the reverse lane. `root` is the root of that lane's applied
     /// messages, up to and including that one. A transfer's refusal is also its `refund`.
-    /// A restored ledger that refuses a transfer again sends no `refund`. It names the value that its
-    /// lost history `refunded`, in case the source is restored too.
+    /// Only a ledger that an earlier release had restored named what it had `refunded` before. That has
+    /// no effect.
     Refusal {
         of: Sequence,
         root: Digest,
@@ -101,14 +101,6 @@ impl<'a> Body<'a> {
         Some(Self { from, to, expires_ms: None, content })
     }
 
-    /// This refusal as a restored ledger repeats it: any refund has been made.
-    pub(crate) fn repeated(mut self) -> Self {
-        if let Content::Refusal { refund, refunded, .. } = &mut self.content {
-            *refunded = refund.take();
-        }
-        self
-    }
-
     /// Parses a body of either version. `None` if the bytes are malformed.
     #[inline]
     pub fn parse(bytes: &'a [u8]) -> Option<Self> {
@@ -118,18 +110,6 @@ impl<'a> Body<'a> {
             UNSTAMPED => fields.unstamped_body(),
             _ => None,
         }
-    }
-
-    /// The digest by which a reconciliation lists this body. It leaves out the stamp, which a send that
-    /// waits in the backup does not have yet, and a call's fuel and hops, which may differ in a second run.
-    /// A reply is known by the call that it answers.
-    pub fn lost_digest(&self) -> Digest {
-        let content = match self.content {
-            Content::Call { input, .. } => Content::Call { fuel: 0, hops: 0, input },
-            Content::Reply { of, .. } => Content::Reply { of, fuel: 0, hops: 0, data: &[] },
-            other => other,
-        };
-        Digest::of(&Self { content, ..*self }.to_bytes())
     }
 
     /// The stamp with which `bytes` begin, if any. The rest of them may be malformed.

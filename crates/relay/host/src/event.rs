@@ -331,11 +331,6 @@ pub struct MessageFailure {
 canonical!(struct MessageFailure { sequence, reason, refusal, is_refunded });
 
 impl MessageFailure {
-    /// The failure of a message for which no refusal is sent.
-    pub(crate) fn unanswered(sequence: Sequence, reason: MessageError) -> Self {
-        Self { sequence, reason, refusal: None, is_refunded: false }
-    }
-
     /// For a transfer, the sequence number of its refund on the reverse lane.
     pub fn refund(&self) -> Option<Sequence> {
         self.refusal.filter(|_| self.is_refunded)

@@ -35,11 +35,6 @@ pub trait Ledger {
         None
     }
 
-    /// If a restore may have lost accounts: whether one of them owes any `asset`.
-    fn any_lost_account_owes(&self, _asset: AssetId) -> Option<bool> {
-        None
-    }
-
     /// The sponsor whose share of a budget a contract uses.
     fn sponsor(&self, contract: &[u8]) -> AccountId;
 

@@ -25,14 +25,13 @@ mod event;
 mod execution;
 mod flow_control;
 mod host;
-pub mod inbox_archive;
 mod lane_excerpt;
 mod lane_log;
+mod lane_position;
 mod ledger;
 pub mod limits;
 mod parsed_batch;
 mod relay_state;
-mod restore;
 mod send_request;
 mod size_retention;
 mod snapshot;
@@ -53,14 +52,12 @@ pub use execution::{RecordError, RecordedBlock, RecordedDelivery, Route};
 pub use host::Host;
 pub use lane_excerpt::{ExcerptEvent, LaneExcerpt};
 pub use lane_log::{LaneLog, Logged, Mark};
+pub use lane_position::{LanePosition, lane_position};
 pub use ledger::{Call, CallOutput, Ledger, Outgoing, Recipient};
 pub use parsed_batch::{Credit, PREFETCH_MESSAGES, ParsedBatch};
 pub use relay_state::{
-    BackupSummary, EpochChange, EraStart, History, LeafRun, RelayState, ScheduledRecovery,
-    settlement_position,
-};
-pub use restore::{
-    EarlierLoss, EraLog, KEPT_REFUSALS, Loss, LostSends, LostTransfersPage, OutcomeLog,
+    BackupSummary, EpochChange, EraLog, EraStart, History, KEPT_REFUSALS, LeafRun, OutcomeLog,
+    RelayState, ScheduledRecovery, UNFINISHED_RESTORE, settlement_position,
 };
 pub use send_request::{Costs, MAX_HOPS, Payload, SendRequest, send_costs};
 pub use size_retention::{Extent, StorageUsage};

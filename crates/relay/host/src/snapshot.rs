@@ -49,7 +49,7 @@ impl Host {
         let HostSnapshot { tip: (header, dirty), lanes, history, limits, limiter } = snapshot;
         let (frontiers, clients, sent) = lanes;
         let lengths = [frontiers.len(), clients.len(), sent.len(), limiter.ledgers()];
-        let relay_state = RelayState::from_parts(config, clients, sent, history);
+        let relay_state = RelayState::from_parts(config, clients, sent, history)?;
         let config = relay_state.config().clone();
         let ledgers = config.genesis.ledger_count();
         // A handover's header does not list the lanes that begin with the next epoch.

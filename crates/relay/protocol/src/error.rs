@@ -181,13 +181,9 @@ pub enum VerifyError {
     #[error("the order names no claim, or another asset or amount than its claim has")]
     WrongClaim,
     #[error(
-        "only a ledger that was recovered may skip, and only forward from its cursor, {cursor}"
+        "no ledger goes on without blocks that it has signed, so this order has been withdrawn"
     )]
-    CannotSkip { cursor: Sequence },
-    #[error(
-        "the order names a transfer that the last restore has not lost, or a debit before the reconciliation"
-    )]
-    NotLost,
+    Withdrawn,
     #[error("the lanes to and from ledger {ledger} are closed for good")]
     Closed { ledger: LedgerId },
     #[error("the lane's claims can begin at a message from {least} to {most}, and not at {from}")]
@@ -206,10 +202,6 @@ pub enum VerifyError {
         "not yet: ledger {ledger} is not marked as gone, and the order does not prove that it will never credit the transfer"
     )]
     MayBeDelivered { ledger: LedgerId },
-    #[error(
-        "the lost history may have paid out or spent this claim, which cannot be told before the reconciliation with ledger {ledger}"
-    )]
-    ClaimUnreconciled { ledger: LedgerId },
     #[error("too many certificates of ledger {ledger} wait to be checked with its replicas")]
     Unchecked { ledger: LedgerId },
     #[error(

@@ -81,9 +81,7 @@ pub enum Pause {
     TooManyClaims,
     #[error("no signed header of its source has confirmed the messages that were applied")]
     Unconfirmed,
-    #[error(
-        "its destination was restored from a backup, and its governors have yet to run `tidewater recovery reconcile`"
-    )]
+    #[error("an earlier release restored its destination, which has yet to be reconciled")]
     Restored,
     #[error("its destination has closed it for good")]
     Closed,
@@ -162,7 +160,7 @@ pub enum LimitChange {
         /// Their most bytes, as the cost function counts them.
         bytes: u64,
     },
-    /// Goes on without messages that a restored ledger has lost, and of which no copy is left.
+    /// [Withdrawn](Self::is_withdrawn). It went on without messages of which no copy was left.
     Skip {
         /// The cursor.
         from: Sequence,
@@ -170,11 +168,9 @@ pub enum LimitChange {
         /// cursor off the true lane.
         to: Box<Confirmation>,
     },
-    /// Debits the senders of lost transfers of the reverse lane, which its reconciliation did not list.
-    /// One that has been debited again already is left out.
+    /// Withdrawn. It debited the senders of lost transfers of the reverse lane.
     DebitLost(Vec<LostTransfer>),
-    /// Makes claims of transfers that this ledger has lost, and that the lane cannot bring again. One
-    /// that has been made a claim already is left out.
+    /// Withdrawn. It made claims of lost transfers that the lane could not bring again.
     ClaimLost(Vec<LostTransfer>),
     /// Sets the reverse lane's share of this ledger's disk. On a ledger's lane to itself, it is that of
     /// every outbound lane which has none of its own.
@@ -213,10 +209,14 @@ impl LimitChange {
         }
     }
 
+    /// Whether it belongs to the restores that lost blocks, and so no ledger executes it.
+    pub fn is_withdrawn(&self) -> bool {
+        matches!(self, Self::Skip { .. } | Self::DebitLost(_) | Self::ClaimLost(_))
+    }
+
     /// Whether a closed lane still takes it (protocol-2.md, rule 8.8).
     pub fn suits_closed_lane(&self) -> bool {
-        use LimitChange::{ClaimLost, Close, DebitLost, Dismiss, PayOut};
-        matches!(self, Close { .. } | PayOut { .. } | Dismiss { .. } | DebitLost(_) | ClaimLost(_))
+        matches!(self, Self::Close { .. } | Self::PayOut { .. } | Self::Dismiss { .. })
     }
 
     /// What the lane's source must learn of this change, if anything.
@@ -247,8 +247,7 @@ pub enum Announcement {
     Budget(Budget),
     /// An earlier release's [`LimitChange::HoldFrom`]. It has no effect.
     HoldFrom(Option<Sequence>),
-    /// The announcer was restored from a backup, and has debited its lost messages again. Every later
-    /// message is a new one, even if it equals the lost one with its number.
+    /// An earlier release restored the announcer from a backup. It only dates the later messages.
     Restored {
         /// The era that the restore began, so that no lost message equals this one.
         era: Era,

@@ -1,5 +1,5 @@
-//! The replicas' own statement that their ledger has lost blocks (protocol.md, section 6). It is the
-//! proof for a recovery when no header of those blocks survives.
+//! The replicas' statement that their ledger had lost blocks, which an earlier release's recovery
+//! may hold. No replica makes one any more.
 
 use alloc::vec::Vec;
 
@@ -40,32 +40,11 @@ impl LossStatement {
         Self { signatures: [(index, key.sign_digest(&digest(&kept)))].into(), kept }
     }
 
-    /// Joins single replicas' statements into a valid one, if a quorum of them agree.
-    pub fn combine(statements: &[Self], genesis: &Genesis) -> Option<Self> {
-        let is_valid = |it: &&Self| it.verify_signers(genesis, |_| 1).is_ok();
-        let valid = Vec::from_iter(statements.iter().filter(is_valid));
-        valid.iter().find_map(|Self { kept, .. }| {
-            let agreeing = valid.iter().filter(|it| it.kept == *kept);
-            let mut signatures = Vec::from_iter(agreeing.flat_map(|it| it.signatures.clone()));
-            signatures.sort();
-            signatures.dedup_by_key(|(index, _)| *index);
-            Some(Self { kept: kept.clone(), signatures }).filter(|it| it.verify(genesis).is_ok())
-        })
-    }
-
     /// Checks that a quorum of the ledger's replicas signed.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), VerifyError> {
-        self.verify_signers(genesis, quorum)
-    }
-
-    fn verify_signers(
-        &self,
-        genesis: &Genesis,
-        needed: fn(usize) -> usize,
-    ) -> Result<(), VerifyError> {
         genesis.check_network(self.kept.network)?;
         let replicas = &genesis.keys(self.kept.source)?.replicas;
-        verify_quorum(replicas, needed(replicas.len()), &digest(&self.kept), &self.signatures)
+        verify_quorum(replicas, quorum(replicas.len()), &digest(&self.kept), &self.signatures)
     }
 }
 
@@ -75,29 +54,4 @@ fn digest(kept: &Checkpoint) -> Digest {
         _ => "tidewater/loss-statement/2",
     };
     Digest::tagged(tag, &kept.to_bare_bytes())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::testing::{Testnet, replica_key};
-    use crate::{Decode, LedgerId, LossProof};
-
-    #[test]
-    fn only_a_quorum_of_distinct_replicas_that_name_one_block_proves_a_loss() {
-        let (network, ledger) = (Testnet::new(4, 2), LedgerId(0));
-        let mut source = network.source(ledger);
-        let (kept, other) = (source.cut().checkpoint(), source.cut().checkpoint());
-        let sign = |kept: &Checkpoint, index, signer| {
-            LossStatement::sign(kept.clone(), index, &replica_key(ledger, signer))
-        };
-        let mut all = [(&kept, 0, 3), (&other, 3, 3), (&kept, 1, 1), (&kept, 2, 2), (&kept, 2, 2)]
-            .map(|(kept, index, signer)| sign(kept, index, signer))
-            .to_vec();
-        assert_eq!(LossStatement::combine(&all, &network.genesis), None);
-        all.push(sign(&kept, 0, 0));
-        let proof = LossProof::Statement(LossStatement::combine(&all, &network.genesis).unwrap());
-        assert_eq!(proof.lost_height(), kept.height.next());
-        assert_eq!(LossProof::from_bytes(proof.to_bytes()), Ok(proof));
-    }
 }

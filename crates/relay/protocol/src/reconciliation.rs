@@ -1,9 +1,5 @@
-//! The order by which a restored ledger learns what its lost history did on one pair of lanes
-//! (protocol.md, section 6, "After a restore").
-//!
-//! The ledger has forgotten how it answered the other ledger's messages, and what it sent there. The
-//! other ledger has acted on both. The restored ledger's governors read that from the other's signed
-//! blocks, and sign it. The lists may be long, so they come in pages under one set of approvals.
+//! The withdrawn order by which an earlier release told a restored ledger what its lost history had
+//! done. No ledger executes one. Stored blocks and events hold them, so they still decode and verify.
 
 use alloc::vec::Vec;
 
@@ -94,7 +90,7 @@ pub struct LostSend {
     pub era: Era,
     /// Its number in the lost history.
     pub sequence: Sequence,
-    /// The SHA-256 of its body. A call's is [dated](Self::dated).
+    /// The digest by which the restored ledger recognised it.
     pub body: Digest,
     /// Its sender.
     pub from: AccountAddress,
@@ -127,80 +123,7 @@ pub struct LostTransfer {
 
 canonical!(struct LostTransfer { era, sequence, from, to, asset, amount });
 
-impl LostTransfer {
-    /// The most that one limit order may name.
-    pub const PER_ORDER: usize = 1024;
-
-    /// Its place in the order in which a destination applies a lane, through all eras.
-    pub fn position(&self) -> (Era, Sequence) {
-        (self.era, self.sequence)
-    }
-
-    /// Whether `other` has the same sender and value.
-    pub fn is_like(&self, other: &Self) -> bool {
-        (self.from, self.asset, self.amount) == (other.from, other.asset, other.amount)
-    }
-}
-
-impl From<&LostTransfer> for LostSend {
-    /// The send has no digest of a body, so it matches none that waits in a restored store.
-    fn from(&LostTransfer { era, sequence, from, to, asset, amount }: &LostTransfer) -> Self {
-        let (body, value) = (Digest::default(), Some((asset, amount)));
-        Self { era, sequence, body, from, to, value, refusal: None }
-    }
-}
-
-impl LostSend {
-    /// What `body` holds for a stated transfer that may wait in the restored store. Only its sender,
-    /// payee and value are known, so it matches any send that has those.
-    pub fn terms_digest(from: &[u8], to: &[u8], value: Option<(AssetId, u128)>) -> Digest {
-        Digest::tagged("tidewater/lost-terms/1", &(from.to_vec(), to.to_vec(), value).to_bytes())
-    }
-
-    /// What `body` holds for a call: its `digest`, whose last 8 bytes give way to the time of the certificate
-    /// under which it was applied. The call was made no later.
-    pub fn dated(mut digest: Digest, time_ms: u64) -> Digest {
-        digest.0[24..].copy_from_slice(&time_ms.to_be_bytes());
-        digest
-    }
-
-    /// The same send, with a [`terms_digest`](Self::terms_digest) in place of its body's.
-    #[must_use]
-    pub fn matched_by_terms(self) -> Self {
-        Self { body: Self::terms_digest(&self.from, &self.to, self.value), ..self }
-    }
-
-    /// Whether a statement has named it, so that no certificate proves it.
-    pub fn is_stated(&self) -> bool {
-        [Digest::default(), Self::terms_digest(&self.from, &self.to, self.value)]
-            .contains(&self.body)
-    }
-
-    /// The value that the destination has credited, and that the sender therefore owes.
-    pub fn paid(&self) -> Option<(AssetId, u128)> {
-        self.value.filter(|_| self.refusal.is_none())
-    }
-
-    /// The transfer, if it is one that was [paid](Self::paid).
-    pub fn transfer(&self) -> Option<LostTransfer> {
-        let (&Self { era, sequence, from, to, .. }, (asset, amount)) = (self, self.paid()?);
-        Some(LostTransfer { era, sequence, from, to, asset, amount })
-    }
-}
-
 impl ReconciliationPage {
-    /// Splits the lists into pages. There is always at least one.
-    pub fn split(refusals: &[(Sequence, u8)], sends: &[LostSend]) -> Vec<Self> {
-        let count = refusals.len().max(sends.len()).div_ceil(MAX_PAGE_ENTRIES).max(1);
-        let (mut refusals, mut sends) =
-            (refusals.chunks(MAX_PAGE_ENTRIES), sends.chunks(MAX_PAGE_ENTRIES));
-        let page = |_| Self {
-            refusals: refusals.next().unwrap_or_default().into(),
-            sends: sends.next().unwrap_or_default().into(),
-        };
-        (0..count).map(page).collect()
-    }
-
     /// The digest by which an order names this page.
     pub fn digest(&self) -> Digest {
         Digest::tagged("tidewater/reconciliation-page/2", &self.to_bytes())
@@ -208,25 +131,8 @@ impl ReconciliationPage {
 }
 
 impl Reconciliation {
-    /// The order that lets the restored ledger's other lanes carry transfers while this one still waits.
-    /// It has no pages, and is submitted with an empty one.
-    pub fn deferral(lane: Lane, era: Era) -> Self {
-        Self {
-            lane,
-            era,
-            source_era: Era(0),
-            known_from: Sequence(0),
-            decided: Sequence(0),
-            answers_end: Sequence(0),
-            has_all_sends: false,
-            lists_replies: false,
-            pages: Vec::new(),
-            approvals: Vec::new(),
-        }
-    }
-
-    /// Whether this is a [deferral](Self::deferral).
-    pub fn is_deferral(&self) -> bool {
+    /// Whether it only let the other lanes go on. It was then submitted with an empty page.
+    fn is_deferral(&self) -> bool {
         self.pages.is_empty()
     }
 

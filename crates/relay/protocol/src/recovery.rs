@@ -1,5 +1,5 @@
-//! Governance recovery, which restarts a source's lanes after a Byzantine quorum, a fork, a
-//! restored backup or a missed handover (protocol.md, section 6).
+//! Governance recovery, which restarts a source's lanes after a Byzantine quorum, a fork or a
+//! missed handover (protocol.md, section 6).
 //!
 //! A source's governors order a new era with a committee that they name. Validators never sign the
 //! order, and it binds no other ledger: a destination accepts it only when its own governors adopt
@@ -190,8 +190,8 @@ impl Recovery {
     }
 }
 
-/// The governors' consent that a recovery abandon the blocks that their ledger has lost. The recovery
-/// then takes effect without its delay.
+/// The governors' consent that a recovery abandon the blocks that their ledger had lost. Only an earlier
+/// release's blocks hold one that took effect.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Abandonment {
     /// The proof of a header that the ledger has signed and no longer has.

@@ -7,9 +7,9 @@ use crate::current_keys::last_terms;
 use crate::{
     Abandonment, Adoption, Bare, BatchWithProof, Bytes, Certificate, CommitteeChange, Confirmation,
     Decode, DecodeError, Delivery, Digest, Encode, Evidence, Genesis, Handover, JointConfirmation,
-    KeyProof, LaneOrder, LedgerId, LimitOrder, Narrow, Reader, Reconciliation, ReconciliationPage,
-    Recovery, RecoveryProof, Revision, Rules, SignedHeader, UndecodedRecovery, VerifyError,
-    Versioned,
+    KeyProof, LaneOrder, LedgerId, LimitChange, LimitOrder, Narrow, Reader, Reconciliation,
+    ReconciliationPage, Recovery, RecoveryProof, Revision, Rules, SignedHeader, UndecodedRecovery,
+    VerifyError, Versioned,
 };
 
 /// The most bytes that a ledger takes in one submission, unless it is a delivery.
@@ -41,8 +41,7 @@ pub enum Submission {
     Recovery {
         /// The order.
         recovery: Recovery,
-        /// A header that this ledger once finalized, beyond its current height. It proves that
-        /// history was lost, and the order then takes effect at once.
+        /// Only in an earlier release's order, which is [withdrawn](Submission::is_withdrawn).
         lost: Option<Abandonment>,
     },
     /// This ledger's governors accept another's recovery.
@@ -59,7 +58,7 @@ pub enum Submission {
     Confirmation(Confirmation),
     /// The same for both lanes at once.
     JointConfirmation(JointConfirmation),
-    /// This ledger's governors tell it what another ledger has recorded of its lost history.
+    /// An earlier release's order, which is [withdrawn](Submission::is_withdrawn).
     Reconciliation {
         /// The order.
         order: Reconciliation,
@@ -187,6 +186,18 @@ impl Submission {
             | Self::KeyProof(_)
             | Self::WithRevisions(_) => Rules::ONE,
             Self::Undecoded { rules, .. } => *rules,
+        }
+    }
+
+    /// Whether it belongs to the restores that lost blocks. Stored blocks hold such orders, but no
+    /// ledger executes one.
+    pub fn is_withdrawn(&self) -> bool {
+        match self {
+            Self::Recovery { lost, .. } => lost.is_some(),
+            Self::Reconciliation { .. } => true,
+            Self::LimitOrder(order) => order.change.is_withdrawn(),
+            Self::LaneOrder(order) => order.changes.iter().any(LimitChange::is_withdrawn),
+            _ => false,
         }
     }
 

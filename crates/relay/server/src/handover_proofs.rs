@@ -26,7 +26,7 @@ pub async fn submit_handover_proofs(ledger: impl FinalChain) {
         for mut signed in missing.into_iter().flatten() {
             // The handover that revises this ledger's keys is signed with the earlier ones.
             if signed.verify(ledger.genesis()).is_err() {
-                ledger.sign_again(vec![&mut signed], None).await;
+                ledger.sign_again(vec![&mut signed]).await;
             }
             if signed.verify(ledger.genesis()).is_ok() {
                 ledger.with_pool(|pool| pool.insert(Submission::Header(signed)));

@@ -7,7 +7,6 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use tidewater_connector::{InboundLane, LedgerError};
 use tidewater_host::{BlockEvents, Event, Host, RelayState, ScheduledRecovery};
 use tidewater_protocol::{
@@ -116,12 +115,8 @@ pub trait FinalChain: LiveState {
     fn header_at(&self, height: Height) -> Result<SignedHeader, LedgerError>;
 
     /// Gives some of this ledger's final `headers` the signatures of its current keys, or leaves them as
-    /// they are if too few replicas sign. They may be those of the inbox archive of a `source`.
-    fn sign_again(
-        &self,
-        headers: Vec<&mut SignedHeader>,
-        source: Option<LedgerId>,
-    ) -> impl Future<Output = ()> + Send;
+    /// they are if too few replicas sign.
+    fn sign_again(&self, headers: Vec<&mut SignedHeader>) -> impl Future<Output = ()> + Send;
 
     /// Reads the first stored header at or above `height`. A ledger that does not store the headers of
     /// blocks without events must override this.
@@ -138,15 +133,6 @@ pub trait FinalChain: LiveState {
     /// Reads the certificates in up to [`BLOCKS_PER_SCAN`](tidewater_connector::BLOCKS_PER_SCAN) stored
     /// blocks from `from` on, and returns the height after those. It may skip to the oldest block instead.
     fn certificates_from(&self, from: Height) -> Result<(Vec<Certificate>, Height), LedgerError>;
-
-    /// Reads the encoded [`InboxRecord`](tidewater_host::inbox_archive::InboxRecord)s of `source` from
-    /// the block at `from` on, until they exceed `max_bytes`.
-    fn inbox_records(
-        &self,
-        source: LedgerId,
-        from: Height,
-        max_bytes: usize,
-    ) -> Result<Vec<Bytes>, LedgerError>;
 
     /// Reads messages to `destination`, proved under the lane's root at `size`: the first of
     /// `sequences`, and as many more as fit in `max_bytes`.

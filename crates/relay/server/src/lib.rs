@@ -52,4 +52,4 @@ pub use rpc::RelayService;
 pub use runtime::Runtime;
 pub use signed_sizes::NeededSizes;
 pub use validator_poll::{PollListener, Sockets, Validators, median_offset_ms, poll_validators};
-pub use witness::{Witnesses, report_loss, testify, waiting_at};
+pub use witness::{Witnesses, report_loss, testify};

@@ -84,7 +84,7 @@ impl Finality {
         }
     }
 
-    /// The proof, as a recovery carries it.
+    /// The proof, as it is stored and reported.
     pub fn proof(&self) -> LossProof {
         match self {
             Self::Header(signed) => LossProof::Header(signed.proof().clone()),
@@ -132,9 +132,6 @@ pub struct Poll {
 pub struct Polls {
     /// The committee that the ledger has.
     pub own: Poll,
-    /// The committee that a waiting recovery names, if that is another. The ledger's own may have
-    /// retired since the backup.
-    pub ordered: Option<Poll>,
     /// The other ledgers.
     pub witnesses: Testimony,
     /// Whether the operator has said that the committee or a witness is gone for good, or lies. Once
@@ -143,11 +140,6 @@ pub struct Polls {
 }
 
 impl Polls {
-    /// Checks a ledger that goes on in its own `era`.
-    pub fn check(&self, era: Era, has: impl Fn(HeaderId) -> bool) -> RestoreCheck {
-        self.check_by(&self.own, era, &has)
-    }
-
     /// Whether the operator's word may stand in for the ledger's own proof that it has every block: the
     /// check passes, and a quorum of validators with their own logs know no later block.
     ///
@@ -159,32 +151,20 @@ impl Polls {
         matches!(strict.check(era, has), RestoreCheck::Current)
     }
 
-    /// Whether the ledger may begin `era` by the waiting recovery. Either committee can confirm that.
-    pub fn permit_recovery(&self, era: Era, has: impl Fn(HeaderId) -> bool) -> bool {
-        let mut polls = [&self.own].into_iter().chain(&self.ordered);
-        polls.any(|poll| matches!(self.check_by(poll, era, &has), RestoreCheck::Current))
-    }
-
-    /// Whether the ledger would go on, in its own `era` or by a waiting `recovery`, if no witness were
-    /// silent. Only then is it a witness for others. One that knows of a loss, or may yet learn of one,
-    /// may have accepted more than it holds. If it waited for its own witnesses too, two ledgers would
-    /// wait for each other.
-    pub fn may_testify(
-        &self,
-        era: Era,
-        recovery: Option<Era>,
-        has: impl Fn(HeaderId) -> bool,
-    ) -> bool {
+    /// Whether the ledger would go on if no witness were silent. Only then is it a witness for others. One
+    /// that knows of a loss, or may yet learn of one, may have accepted more than it holds. If it waited
+    /// for its own witnesses too, two ledgers would wait for each other.
+    pub fn may_testify(&self, era: Era, has: impl Fn(HeaderId) -> bool) -> bool {
         let mut polls = self.clone();
         polls.witnesses.silent.clear();
-        matches!(polls.check(era, &has), RestoreCheck::Current)
-            || recovery.is_some_and(|later| polls.permit_recovery(later, &has))
+        matches!(polls.check(era, has), RestoreCheck::Current)
     }
 
     /// Checks a replica whose next header will be in `era`, and which `has` certain headers. Headers of
     /// earlier eras are ignored, since they conflict with nothing that it will sign (protocol.md,
-    /// section 6). Only `poll` counts towards the quorum.
-    fn check_by(&self, poll: &Poll, era: Era, has: &impl Fn(HeaderId) -> bool) -> RestoreCheck {
+    /// section 6).
+    pub fn check(&self, era: Era, has: impl Fn(HeaderId) -> bool) -> RestoreCheck {
+        let poll = &self.own;
         let lacks = |id: HeaderId| id.era > era || (id.era == era && !has(id));
         let newest_lost = |proofs: Vec<Finality>| {
             let lost = proofs.into_iter().filter(|it| lacks(it.id()));
@@ -193,8 +173,8 @@ impl Polls {
         let Testimony { proofs, silent, is_overdue } = &self.witnesses;
         let (mut headers, certificates): (Vec<_>, _) =
             proofs.iter().cloned().partition(|it| matches!(it, Finality::Header(_)));
-        let reports = self.own.reports.iter().chain(self.ordered.iter().flat_map(|it| &it.reports));
-        headers.extend(reports.filter_map(|it| it.finality.clone().map(Finality::Header)));
+        headers
+            .extend(poll.reports.iter().filter_map(|it| it.finality.clone().map(Finality::Header)));
         // protocol.md, section 4: one signed header proves the loss, whoever reports it.
         if let Some(lost) = newest_lost(headers) {
             return lost;
@@ -274,7 +254,7 @@ mod tests {
         }
         assert!(matches!(beside_one(Memory::Current, shown.clone()), RestoreCheck::Current));
         let wiped = polls(&[(27, Report { memory: Memory::Lost, ..signed(0) })], shown);
-        assert!(wiped.permit_recovery(Era(1), |_| false));
+        assert!(matches!(wiped.check(Era(1), |_| false), RestoreCheck::Current));
     }
 
     #[test]
@@ -288,16 +268,16 @@ mod tests {
     }
 
     #[test]
-    fn a_ledger_that_knows_of_a_loss_or_may_yet_learn_of_one_is_no_witness_until_its_recovery() {
+    fn a_ledger_that_knows_of_a_loss_or_may_yet_learn_of_one_is_no_witness() {
         let network = Testnet::new(4, 2);
         let header = finalize(&network.source(LedgerId(0)).cut()).verify(&network.genesis).unwrap();
-        let testifies = |witnesses, recovery| {
+        let testifies = |witnesses| {
             let wiped = [(27, Report { memory: Memory::Lost, ..signed(0) })];
-            polls(&wiped, witnesses).may_testify(Era(0), recovery, |id| id.height.0 == 0)
+            polls(&wiped, witnesses).may_testify(Era(0), |id| id.height.0 == 0)
         };
-        assert_eq!([false, true].map(|it| testifies(one_silent(it), None)), [false, true]);
+        assert_eq!([false, true].map(|it| testifies(one_silent(it))), [false, true]);
         let shown = Testimony { proofs: vec![Finality::Header(header)], ..one_silent(true) };
-        assert_eq!([None, Some(Era(1))].map(|it| testifies(shown.clone(), it)), [false, true]);
+        assert!(!testifies(shown));
     }
 
     #[test]
@@ -361,23 +341,6 @@ mod tests {
         assert!(matches!(understated, RestoreCheck::Undecided));
         let retired = decide(&[(26, signed(5)), (14, Report { retired: true, ..signed(0) })], 0, 9);
         assert!(matches!(retired, RestoreCheck::Undecided));
-    }
-
-    #[test]
-    fn the_committee_of_a_recovery_confirms_only_its_era_and_hides_no_signed_header() {
-        let network = Testnet::new(4, 2);
-        let header = Header { era: Era(1), ..network.source(LedgerId(0)).cut() };
-        let finality = Some(finalize(&header).verify(&network.genesis).unwrap());
-        let own = Poll { reports: vec![Report { retired: true, ..signed(0) }; 3], quorum: 3 };
-        let mut polls = Polls {
-            own,
-            ordered: Some(Poll { reports: vec![signed(0); 3], quorum: 3 }),
-            ..Polls::default()
-        };
-        assert!(matches!(polls.check(Era(0), |_| true), RestoreCheck::Undecided));
-        assert!(polls.permit_recovery(Era(1), |_| false));
-        polls.own.reports[0].finality = finality;
-        assert_eq!([1, 2].map(|era| polls.permit_recovery(Era(era), |_| false)), [false, true]);
     }
 
     #[test]

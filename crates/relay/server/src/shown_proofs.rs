@@ -52,9 +52,8 @@ impl ShownProofs {
 
     /// Remembers the newest proofs in `polls`, and adds those that were shown before.
     pub fn merge(&mut self, polls: &mut Polls) {
-        let reports =
-            polls.own.reports.iter().chain(polls.ordered.iter().flat_map(|it| &it.reports));
-        let headers = reports.filter_map(|it| it.finality.clone().map(Finality::Header));
+        let headers =
+            polls.own.reports.iter().filter_map(|it| it.finality.clone().map(Finality::Header));
         headers.chain(polls.witnesses.proofs.iter().cloned()).for_each(|it| self.see(it));
         polls.witnesses.proofs.extend(self.proofs().cloned());
     }

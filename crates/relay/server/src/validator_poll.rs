@@ -3,7 +3,6 @@
 //! and tell which old consistency proofs are still needed.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
@@ -20,7 +19,7 @@ use tidewater_connector::pb::{
 };
 use tidewater_net::{Channel, Contact, Dialer, Network};
 use tidewater_protocol::{
-    Checkpoint, Decode, LedgerId, SignedHeader, Submission, VerifyingKey, faults, quorum,
+    Checkpoint, Decode, LedgerId, SignedHeader, VerifyingKey, faults, quorum,
 };
 
 use crate::ledger::LiveState;
@@ -197,9 +196,9 @@ pub async fn poll_validators(
     }
 }
 
-/// Asks each member until it answers, and those that a waiting recovery names. After
-/// [`VALIDATOR_POLL`] it returns the lane sizes that each has signed. It returns `None` earlier if either
-/// committee changes, there is a new witness, or the wall clock leaps.
+/// Asks each member until it answers. After [`VALIDATOR_POLL`] it returns the lane sizes that each has
+/// signed. It returns `None` earlier if the committee changes, there is a new witness, or the wall
+/// clock leaps.
 async fn poll_once(
     ledger: &impl LiveState,
     listener: &Arc<dyn PollListener>,
@@ -209,13 +208,11 @@ async fn poll_once(
     newcomers: &mut Newcomers,
 ) -> Option<BTreeMap<VerifyingKey, Vec<u64>>> {
     let (runtime, members) = (ledger.runtime(), committee(ledger));
-    let ordered = ordered_committee(ledger, &members).filter(|_| listener.is_starting());
-    let asked = Vec::from_iter(members.iter().chain(ordered.iter().flatten()));
     // Ledgers that started together get different periods, so that their handshakes do not coincide.
     let end =
         runtime.now() + VALIDATOR_POLL - VALIDATOR_POLL / 512 * u32::from(ledger.id().0 % 128);
     let answer = async |index: usize| loop {
-        match ask(ledger, &**listener, validators, asked[index]).await {
+        match ask(ledger, &**listener, validators, &members[index]).await {
             Some(answer) => return (index, answer),
             None if listener.is_starting() => runtime.sleep(VALIDATOR_RETRY).await,
             // A replica that joined its peers without the validators holds its ledger's time back.
@@ -223,8 +220,8 @@ async fn poll_once(
             None => runtime.sleep(VALIDATOR_POLL / 6).await,
         }
     };
-    let mut pending = FuturesUnordered::from_iter((0..asked.len()).map(answer));
-    let (mut reports, mut offsets_ms) = (BTreeMap::new(), [Vec::new(), Vec::new()]);
+    let mut pending = FuturesUnordered::from_iter((0..members.len()).map(answer));
+    let (mut reports, mut offsets_ms) = (BTreeMap::new(), Vec::new());
     let witnesses = WitnessPoll::new(ledger, validators.witnesses(), newcomers);
     let (mut joined, mut signed) = (Vec::new(), BTreeMap::new());
     let mut asking_witnesses = pin!(witnesses.run());
@@ -241,14 +238,11 @@ async fn poll_once(
         tokio::select! {
             biased;
             Some((index, Answer { report, offset_ms, ledgers, sizes })) = pending.next() => {
-                signed.insert(asked[index].identity, sizes);
+                signed.insert(members[index].identity, sizes);
                 reports.insert(index, report);
-                let is_own = index < members.len();
-                joined.extend(is_own.then_some(ledgers));
-                let size = if is_own { members.len() } else { asked.len() - members.len() };
-                let offsets_ms = &mut offsets_ms[usize::from(is_own)];
+                joined.push(ledgers);
                 offsets_ms.push(offset_ms);
-                if let Some(median_ms) = median_offset_ms(offsets_ms.clone(), size) {
+                if let Some(median_ms) = median_offset_ms(offsets_ms.clone(), members.len()) {
                     listener.on_clock_offset(median_ms);
                     listener.on_wall_clock_error(first_lead_ms.saturating_sub(median_ms));
                     has_clock.store(true, Relaxed);
@@ -270,14 +264,9 @@ async fn poll_once(
             return None;
         }
         if is_starting {
-            let poll = |seats: Range<usize>| Poll {
-                quorum: quorum(seats.len()),
-                reports: reports.range(seats).map(|(_, it): (_, &Report)| it.clone()).collect(),
-            };
-            let second = ordered.as_ref().map(|_| poll(members.len()..asked.len()));
+            let reports = reports.values().cloned().collect();
             let mut polls = Polls {
-                own: poll(0..members.len()),
-                ordered: second,
+                own: Poll { reports, quorum: quorum(members.len()) },
                 witnesses: witnesses.testimony(),
                 waives_silence: listener.waives_silence(),
             };
@@ -292,9 +281,6 @@ async fn poll_once(
             if members_now.await != members {
                 shown.forget_certificate();
                 listener.on_committee_changed();
-                return None;
-            }
-            if ordered_committee(ledger, &members) != ordered {
                 return None;
             }
         } else if let Some(remove) = shown.save(false) {
@@ -314,17 +300,6 @@ fn committee(ledger: &impl LiveState) -> Vec<Contact> {
     ledger.with_host(|host| {
         Contact::of_committee(host.relay_state().committee(), host.relay_state().addresses())
     })
-}
-
-/// The members of the recovery that waits to abandon lost blocks, unless they are the `own` ones.
-fn ordered_committee(ledger: &impl LiveState, own: &[Contact]) -> Option<Vec<Contact>> {
-    let ordered = ledger.with_pool(|pool| match pool.recoveries().last()? {
-        Submission::Recovery { recovery, .. } => {
-            Some(Contact::of_committee(&recovery.committee, &recovery.addresses))
-        }
-        _ => None,
-    });
-    ordered.filter(|it| it != own)
 }
 
 /// What one validator has said.

@@ -64,23 +64,9 @@ fn newest_proof(client: &LightClient, era: Era, epoch: Epoch) -> Option<LossProo
     verifiable.max_by_key(|it| it.checkpoint.height).cloned().map(LossProof::Certificate)
 }
 
-/// The fields of a replica's condition that report a `lost` header.
-pub fn report_loss(ledger: &impl LiveState, lost: Option<&Finality>) -> pb::ConditionReply {
-    let committee = || ledger.with_recent_relay_state(|state| state.committee().to_bytes());
-    pb::ConditionReply {
-        lost: lost.map(|it| it.proof().to_bytes()),
-        lost_committee: matches!(lost, Some(Finality::Certificate(_))).then(committee),
-        ..Default::default()
-    }
-}
-
-/// What a replica that waits for `silent` witnesses shows of its committee, which governors need in order
-/// to recover those. It serves no evidence meanwhile, so it shows nothing if it holds any.
-pub fn waiting_at(ledger: &impl LiveState, silent: &[LedgerId]) -> Option<Bytes> {
-    (!silent.is_empty()).then_some(())?;
-    ledger.with_host(|host| {
-        host.relay_state().evidence().is_empty().then(|| host.header().checkpoint().to_bytes())
-    })
+/// The field of a replica's condition that reports a `lost` header.
+pub fn report_loss(lost: Option<&Finality>) -> pb::ConditionReply {
+    pb::ConditionReply { lost: lost.map(|it| it.proof().to_bytes()), ..Default::default() }
 }
 
 /// The replicas of the ledgers that have joined, as the validators name them. A restored ledger's own

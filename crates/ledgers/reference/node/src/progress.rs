@@ -15,7 +15,7 @@ use tidewater_protocol::{Digest, Era, Header, Height, LedgerId, VerifiedHeader};
 use tidewater_server::restore_check::Finality;
 use tokio::sync::{Notify, broadcast, watch};
 
-use crate::view::{View, voting_era};
+use crate::view::View;
 
 /// A replica stops voting while more than this many dispatched blocks are not yet sealed.
 pub const MAX_LAG: u64 = 8;
@@ -101,10 +101,6 @@ pub struct Wakeups {
 pub struct VotingLimits {
     /// The replica neither proposes nor notarizes up to this view: its previous run may have.
     pub abstains_through: View,
-    /// The replica votes only for blocks of this era or later, because the earlier era lost blocks.
-    pub min_era: Era,
-    /// The voting era of the replica's engine.
-    pub voting_era: Era,
     /// The view of a block that the replica voted to finalize, and that its store lacked at the start.
     pub lost_view: Option<View>,
 }
@@ -141,8 +137,6 @@ struct State {
     has_current_store: bool,
     /// Each era after the first, with its first height.
     era_starts: Vec<(Era, Height)>,
-    /// The newest voting era for a block of which this replica has voted since it joined.
-    voted_era: Era,
 }
 
 fn era_starts(state: &LedgerState) -> Vec<(Era, Height)> {
@@ -156,10 +150,7 @@ impl State {
 
     fn may_publish(&self, sealed: &SealedBlock) -> bool {
         let (view, height) = self.joined_at;
-        self.nonce.is_none()
-            && sealed.finality.header().era >= self.limits.min_era
-            && sealed.block.view >= view
-            && sealed.block.height >= height
+        self.nonce.is_none() && sealed.block.view >= view && sealed.block.height >= height
     }
 }
 
@@ -238,13 +229,6 @@ impl Progress {
         self.state.lock().limits
     }
 
-    /// Whether the ledger lost blocks, and has not yet sealed one in the era of its recovery.
-    pub fn awaits_recovery(&self) -> bool {
-        let state = self.state.lock();
-        let era = state.newest_sealed.as_ref().map_or(Era(0), |it| it.finality.header().era);
-        era < state.limits.min_era
-    }
-
     /// Whether this replica votes, and has yet to get back a block that it once voted to finalize.
     pub fn lacks_voted_block(&self) -> bool {
         let state = self.state.lock();
@@ -260,23 +244,6 @@ impl Progress {
     /// The newest eras of the executed chain, each with its first height.
     pub fn era_starts(&self, limit: usize) -> Vec<(Era, Height)> {
         self.state.lock().era_starts.iter().rev().take(limit).copied().collect()
-    }
-
-    /// The voting era of the engine, while no block of it is executed, and the last executed block.
-    pub fn opening(&self) -> Option<(Era, Digest)> {
-        let state = self.state.lock();
-        let era = state.limits.voting_era;
-        (era > voting_era(state.executed_view)).then(|| (era, self.executed().digest))
-    }
-
-    /// The newest voting era for a block of which this replica has voted since it joined.
-    pub fn voted_era(&self) -> Era {
-        self.state.lock().voted_era
-    }
-
-    pub fn on_voted(&self, view: View) {
-        let era = &mut self.state.lock().voted_era;
-        *era = voting_era(view).max(*era);
     }
 
     pub fn refusal(&self) -> Option<RestartRefusal> {
@@ -402,14 +369,6 @@ impl Progress {
         state.nonce = state.nonce.map(|own| own.wrapping_add(1));
         self.tip.send_replace(None);
         self.wakeups.work.notify_one();
-    }
-
-    /// Records that this replica has stopped voting, and rejoins as after a restart.
-    pub fn on_left(&self, nonce: u64) {
-        let mut state = self.state.lock();
-        (state.nonce, state.nonce_view) = (Some(nonce), None);
-        (state.limits, state.voted_era, state.vouched_height) = Default::default();
-        self.tip.send_replace(None);
     }
 
     /// Records that replica `me` begins to vote. Nothing is published until sealing has reached

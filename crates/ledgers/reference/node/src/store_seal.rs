@@ -41,7 +41,6 @@ pub async fn keep_renewed(folders: &[PathBuf], key: &Path, replica: &Replica) ->
     loop {
         let has_rejoined = replica.tip().borrow().is_some()
             && replica.progress.is_voting()
-            && !replica.progress.awaits_recovery()
             && !replica.progress.lacks_voted_block()
             && replica.progress.vouched_height().is_none()
             && replica.store().salvageable().is_none();

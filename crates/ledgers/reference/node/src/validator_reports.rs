@@ -4,21 +4,18 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewater_ledger_state::{Block, Item, LedgerState};
+use tidewater_ledger_state::LedgerState;
 use tidewater_ledger_store::Lookup;
-use tidewater_protocol::{Attestation, Era};
+use tidewater_protocol::Attestation;
 use tidewater_server::restore_check::{HeaderId, Polls, RestoreCheck};
 use tidewater_server::{NeededSizes, PollListener};
 
-use crate::execution::candidate::{Candidate, era_after};
 use crate::replica::Replica;
 
 /// The result of the restore check, which the rejoin protocol reads.
 #[derive(Clone, Debug, Default)]
 pub struct RestoreFindings {
     pub check: RestoreCheck,
-    /// The era of a governance recovery in the mempool, if the check would pass after it.
-    pub recovery: Option<Era>,
     /// See [`Polls::may_testify`].
     pub may_testify: bool,
     /// See [`Polls::permit_word`].
@@ -36,7 +33,7 @@ pub struct ReportListener {
 impl PollListener for ReportListener {
     fn is_starting(&self) -> bool {
         let progress = &self.replica.progress;
-        !progress.is_voting() || progress.awaits_recovery() || progress.lacks_voted_block()
+        !progress.is_voting() || progress.lacks_voted_block()
     }
 
     fn waives_silence(&self) -> bool {
@@ -73,18 +70,15 @@ impl PollListener for ReportListener {
                 false
             }
         };
-        let is_word_permitted = polls.permit_word(era, has);
+        let (is_word_permitted, may_testify) =
+            (polls.permit_word(era, has), polls.may_testify(era, has));
         // The validators may hold the other branch of a proven fork. Its lanes are frozen, so the ledger
         // may go on with its own data, which it must do to be recovered.
         let is_forked = has_forked(&replica.ledger.state.read());
         let has = |id: HeaderId| (is_forked && id.era == era) || has(id);
         let check = polls.check(era, has);
-        let later = era_after_waiting_submissions(replica).filter(|it| *it > era);
-        let later = later.filter(|_| replica.mempool.lock().submissions.consents_to(&check));
-        let recovery = later.filter(|it| polls.permit_recovery(*it, has));
-        let may_testify = polls.may_testify(era, later, has);
         *findings.lock() =
-            RestoreFindings { check, recovery, may_testify, is_word_permitted, is_waived: false };
+            RestoreFindings { check, may_testify, is_word_permitted, is_waived: false };
     }
 }
 
@@ -97,16 +91,4 @@ fn has_forked(state: &LedgerState) -> bool {
         .evidence()
         .iter()
         .any(|it| is_own_header(&it.first) && is_own_header(&it.second))
-}
-
-/// The era of the next header, if its block held the governance recovery that is in the mempool.
-fn era_after_waiting_submissions(replica: &Replica) -> Option<Era> {
-    let items =
-        Vec::from_iter(replica.mempool.lock().submissions.recoveries().cloned().map(Item::from));
-    let parent = replica.progress.executed();
-    let (height, time_ms) = (parent.height.next(), replica.clock.time_ms().max(parent.time_ms));
-    let block = Block { parent: parent.digest, height, time_ms, items, ..Block::default() };
-    let candidate =
-        Candidate::new(&replica.mempool, Some(block).filter(|it| !it.items.is_empty())?).ok()?;
-    era_after(&replica.ledger, &replica.mempool, [&candidate])
 }

@@ -1,7 +1,7 @@
 //! Consensus views, and the round-robin leader schedule.
 //!
-//! A view's high bits are its *voting era*: the era with which the ledger last went on after a loss
-//! of blocks. Every vote signs it, so all views of a lost history are older than those after it.
+//! A view's high bits are its *voting era*: the era with which an earlier release last went on after
+//! a loss of blocks, or 0. Every vote signs it, so all views of a lost history are older than those after it.
 
 use commonware_consensus::types::Round;
 use tidewater_protocol::Era;

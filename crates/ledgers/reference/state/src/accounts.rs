@@ -161,11 +161,6 @@ impl Accounts {
         self.nonces.len()
     }
 
-    /// Gives all later accounts the numbers of `era`.
-    pub fn number_apart(&mut self, era: u64) {
-        self.restores.push((self.len() as u64, era));
-    }
-
     /// Whether there is no such account, and an era before the last restore may have given out its number.
     pub fn may_be_lost(&self, account: AccountId) -> bool {
         let is_earlier = |(_, era): &(u64, u64)| account.0 / NUMBERS_PER_ERA < *era;

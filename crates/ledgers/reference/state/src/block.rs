@@ -5,12 +5,11 @@
 //! accepts a block as matching a digest.
 
 use tidewater_protocol::{
-    Decode, DecodeError, Delivery, Digest, Encode, Era, Height, MAX_MEMBERS, Reader, Recovery,
-    Rules, SignedHeader, Submission, VoteTableReader, VoteTableWriter, canonical,
+    Decode, DecodeError, Delivery, Digest, Encode, Height, MAX_MEMBERS, Reader, Recovery, Rules,
+    SignedHeader, Submission, VoteTableReader, VoteTableWriter, canonical,
 };
 
 use crate::Transaction;
-use crate::nonces::era_needed_for;
 
 /// One item of a block.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -197,15 +196,6 @@ impl Block {
         self.items
             .iter()
             .any(|item| matches!(item, Item::Submission(it) if it.leads_to_unsupported_rules()))
-    }
-
-    /// The latest era that a restore must have begun before one of its transactions' nonces is taken.
-    pub fn era_of_nonces(&self) -> Era {
-        let eras = self.items.iter().map(|item| match item {
-            Item::Transaction(it) => era_needed_for(it.nonce()),
-            Item::Submission(_) => Era(0),
-        });
-        eras.max().unwrap_or_default()
     }
 
     /// Encodes the fields before the items.

@@ -50,13 +50,13 @@ pub use sponsors::Sponsors;
 pub use state::{Account, ExecutedBlock, LedgerState};
 pub use tidewater_host::{
     AccountAddress, AccountId, Applied, AssetId, BackupSummary, BlockFuel, Body, Content,
-    EpochChange, EraLog, EraStart, EventSalt, Extent, InvalidSend, LeafRun, Loss,
-    LostTransfersPage, MAX_DATA, MAX_FUEL, MAX_HOPS, MAX_SUBMISSIONS, MessageError, MessageFailure,
-    Outcome, OutcomeLog, Payload, RelayState, ScheduledRecovery, SendRequest, SequenceRange,
-    Settled, SourceReceipt, Stamp, StorageUsage, UncachedVerifier, VerifiedSourceReceipt, Verifier,
-    budget, limits, settlement_position,
+    EpochChange, EraLog, EraStart, EventSalt, Extent, InvalidSend, LeafRun, MAX_DATA, MAX_FUEL,
+    MAX_HOPS, MAX_SUBMISSIONS, MessageError, MessageFailure, Outcome, OutcomeLog, Payload,
+    RelayState, ScheduledRecovery, SendRequest, SequenceRange, Settled, SourceReceipt, Stamp,
+    StorageUsage, UncachedVerifier, VerifiedSourceReceipt, Verifier, budget, limits,
+    settlement_position,
 };
-pub use tidewater_host::{Event, LaneExcerpt, inbox_archive};
+pub use tidewater_host::{Event, LaneExcerpt, LanePosition, UNFINISHED_RESTORE, lane_position};
 pub use transaction::{
     AccountKey, Action, MAX_SEND_REQUESTS, MAX_TRANSACTION, MAX_TRANSACTION_FUEL, Transaction,
     local_cost,

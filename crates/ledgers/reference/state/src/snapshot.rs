@@ -3,13 +3,13 @@
 //! Equal states have equal encodings, and every replica takes snapshots at the same heights, so
 //! peers can vouch for one by its hash. Restoring checks a snapshot's shape, not its authenticity.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
 use tidewater_host::{Host, HostSnapshot};
 use tidewater_protocol::{DecodeError, Encode, Height, Reader};
 
-use crate::{LedgerConfig, LedgerState, Sponsors};
+use crate::{AccountId, AssetId, LedgerConfig, LedgerState, Sponsors};
 use crate::{accounts::Accounts, application::Application, contracts::Contracts, quotas::Quotas};
 
 /// The first byte of a snapshot. Each release that changes the rules of execution raises it.
@@ -46,7 +46,6 @@ impl LedgerState {
         (limiter, Vec::from_iter(sponsors.iter())).encode(&mut out);
         quotas.save(&mut out);
         self.application.restore.as_ref().inspect(|it| (it, &accounts.restores).encode(&mut out));
-        self.application.payees.as_ref().inspect(|it| it.encode(&mut out));
         out.into()
     }
 
@@ -67,14 +66,17 @@ impl LedgerState {
         if reader.remaining() > 0 {
             (restore, accounts.restores) = (Some(reader.read()?), reader.read()?);
         }
-        let payees = (reader.remaining() > 0).then(|| reader.read()).transpose()?;
+        // Version 9 listed who was liable for a lost account's later debts, of which there are no more.
+        if upgraded_at.is_none() && reader.remaining() > 0 {
+            reader.read::<BTreeMap<(AccountId, AssetId), Vec<(AccountId, u128)>>>()?;
+        }
         reader.finish()?;
         let mut sponsors = Sponsors::new(config.accounts() as usize);
         created.into_iter().for_each(|sponsor| sponsors.push(sponsor));
         let host = HostSnapshot { tip, lanes, history, limits, limiter };
         let (host, notices) = (Host::restore(config.host(), host)?, Vec::new());
         let application =
-            Application { config, accounts, contracts, sponsors, quotas, notices, restore, payees };
+            Application { config, accounts, contracts, sponsors, quotas, notices, restore };
         let upgraded_at = upgraded_at.unwrap_or(host.header().height);
         Ok(Self { host, application, since_snapshot, upgraded_at })
     }

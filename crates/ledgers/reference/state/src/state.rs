@@ -94,21 +94,6 @@ impl LedgerState {
         for proof in block.items.iter().filter_map(Item::submission).filter(|it| is_key_proof(it)) {
             _ = execution.apply(proof, application, verifier);
         }
-        // protocol.md, section 6, "After a restore": no other item may come before the order, or a leader
-        // could have the lost history's transactions and deliveries executed again.
-        let abandoning = |item: &Item| match item {
-            Item::Submission(it) => matches!(**it, Submission::Recovery { lost: Some(_), .. }),
-            Item::Transaction(_) => false,
-        };
-        for item in block.items.iter().filter(|it| abandoning(it)) {
-            let Item::Submission(order) = item else { continue };
-            _ = execution.apply(order, application, verifier);
-            let keeps_payees = matches!(
-                &**order,
-                Submission::Recovery { lost: Some(lost), .. } if lost.until_ms.is_some()
-            );
-            application.on_restored_era(execution.restored_era(), keeps_payees);
-        }
         for items in block.items.chunks(PREFETCH_MESSAGES) {
             application.prefetch_senders(items);
             for item in items {
@@ -116,12 +101,8 @@ impl LedgerState {
                     Item::Transaction(it) => {
                         application.execute(it, &mut execution, verifier);
                     }
-                    Item::Submission(it) if abandoning(item) || is_key_proof(it) => {}
-                    Item::Submission(it) => {
-                        _ = execution.apply(it, application, verifier);
-                        let lost = execution.take_lost_sends();
-                        lost.iter().for_each(|it| application.debit_lost_sends(it));
-                    }
+                    Item::Submission(it) if is_key_proof(it) => {}
+                    Item::Submission(it) => _ = execution.apply(it, application, verifier),
                 }
             }
         }
@@ -173,7 +154,6 @@ impl LedgerState {
             self.application.validate_late(transaction, self.relay_state())?;
         } else {
             self.host.check_backlogs(transaction.costs())?;
-            self.host.check_reconciled(transaction.requests())?;
             self.host.check_room(transaction.requests())?;
         }
         self.application.check_gaps(transaction, time_ms)?;

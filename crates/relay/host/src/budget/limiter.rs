@@ -33,12 +33,6 @@ pub enum Limit {
     QueuedFuel { ledger: LedgerId },
     #[error("the room that transfers in flight leave under the cap of ledger {ledger}")]
     Room { ledger: LedgerId },
-    #[error("what may leave for ledger {ledger} until the governors have reconciled the restore")]
-    Restored { ledger: LedgerId },
-    #[error(
-        "what may be spent until the governors have reconciled the restore with ledger {ledger}"
-    )]
-    Unreconciled { ledger: LedgerId },
     /// A limit of the embedding ledger, with its description.
     #[error("{0}")]
     Ledger(&'static str),

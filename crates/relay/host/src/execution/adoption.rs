@@ -25,7 +25,7 @@ impl<T> BlockExecution<'_, T> {
     }
 
     /// Sends `source` a disclaimer of the messages before the cursor, of which there must be some.
-    pub(super) fn disclaim(&mut self, source: LedgerId) {
+    fn disclaim(&mut self, source: LedgerId) {
         let cursor = self.host.relay_state.light_clients()[source.index()].cursor();
         self.append(source, &Body::disclaiming(Sequence(cursor.0 - 1)));
     }
@@ -38,16 +38,13 @@ impl<T> BlockExecution<'_, T> {
         batch: &MessageBatch,
         ledger: &mut impl Ledger,
     ) {
-        let (source, sequence) = (id.lane.source, id.sequence);
         // The first copy may have been a refusal that came early, so its message was not delivered.
-        if let Some(Content::Refusal { of, .. }) = body.map(|it| it.content)
-            && self.host.relay_state.restores().answers_lost_message(source, sequence, of).is_none()
-        {
-            self.host.relay_state.withhold(source, of);
+        if let Some(Content::Refusal { of, .. }) = body.map(|it| it.content) {
+            self.host.relay_state.withhold(id.lane.source, of);
         }
         // limits.md, "Room": the adoption has undone it, and an announcement may be repeated.
         if let Some(body @ Body { content: Content::Announcement(_), .. }) = body {
-            _ = self.receive(id, &body, None, batch, ledger);
+            _ = self.receive(id, &body, batch, ledger);
         }
     }
 

@@ -10,7 +10,7 @@ use crate::Body;
 
 impl<T> BlockExecution<'_, T> {
     /// Tells `source` every cap, the budget and any window that this ledger has set on it.
-    pub(super) fn announce_limits(&mut self, source: LedgerId) {
+    fn announce_limits(&mut self, source: LedgerId) {
         if let Some(unannounced) = &mut self.unannounced {
             return unannounced.push(source);
         }
@@ -24,18 +24,14 @@ impl<T> BlockExecution<'_, T> {
         }
     }
 
-    /// Repeats the limits and any earlier hold, since `source` may have passed over their announcements.
+    /// Repeats the limits, since `source` may have passed over their announcements.
     pub(super) fn announce_after_disclaimer(&mut self, source: LedgerId) {
         if self.host.limits.inbound(source).is_some_and(|it| it.executed_orders() > 0) {
             self.announce_limits(source);
         }
-        if let from @ Some(_) = self.host.relay_state.earlier_holds().get(&source).copied() {
-            self.append(source, &Body::announcing(Announcement::HoldFrom(from)));
-        }
     }
 
-    /// In the second block of an era, announces the limits of each lane that has had an order. A lane
-    /// that waits after a restore has that done by its reconciliation.
+    /// In the second block of an era, announces the limits of each lane that has had an order.
     pub(super) fn announce_after_recovery(&mut self) {
         let start = self.host.relay_state.recoveries().last().map(|it| it.header.height);
         if start != Some(self.host.header.height) {
@@ -44,7 +40,7 @@ impl<T> BlockExecution<'_, T> {
         for source in Vec::from_iter(self.host.register().ledger_ids()) {
             let has_orders =
                 self.host.limits.inbound(source).is_some_and(|it| it.executed_orders() > 0);
-            if has_orders && self.loss(source).is_none() && self.host.relay_state.is_open(source) {
+            if has_orders && self.host.relay_state.is_open(source) {
                 self.announce_limits(source);
             }
         }

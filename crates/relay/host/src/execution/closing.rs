@@ -40,7 +40,6 @@ impl Host {
             && (header.era, row.adopted) == (client.era(), state.era())
             // Every message of this ledger has its outcome, and no recovery is under way.
             && state.settled(peer) == sent.size
-            && state.loss(peer).is_none()
             && client.check_active().is_ok()
             && header.verify_log_opening(own, log).is_ok()
             && signed_header.verify_narrowed(state.genesis()).is_ok()
@@ -112,7 +111,7 @@ impl<T> BlockExecution<'_, T> {
             return Ok(false);
         };
         let peer = page.messages.lane().destination;
-        claims.into_iter().for_each(|claim| self.suspend(peer, claim));
+        claims.into_iter().for_each(|claim| self.host.limits.inbound_mut(peer).suspend(claim));
         self.host.relay_state.close_from(peer, sequences.end);
         self.events.push(Event::Listed { peer, sequences });
         Ok(true)

@@ -6,7 +6,6 @@ use tidewater_protocol::{Announcement, LedgerId, MAX_AMOUNT, MessageBatch, Messa
 
 use super::{BlockExecution, calls::Called};
 use crate::limits::{Cause, Claim};
-use crate::restore::LostOutcome;
 use crate::{AccountAddress, AssetId, Body, Content, Credit, Ledger, MessageError, Recipient};
 
 impl<T> BlockExecution<'_, T> {
@@ -16,19 +15,10 @@ impl<T> BlockExecution<'_, T> {
         &mut self,
         id: MessageId,
         body: &Body,
-        lost: Option<LostOutcome>,
         batch: &MessageBatch,
         ledger: &mut impl Ledger,
     ) -> Result<Option<Called>, MessageError> {
-        // Section 6, "After a restore": what the lost history decided is not decided again.
-        match lost {
-            Some(LostOutcome::Refused(reason)) => return Err(reason),
-            Some(LostOutcome::Unknown) if body.content.value().is_some() => {
-                return Err(MessageError::Suspended);
-            }
-            _ => {}
-        }
-        let is_expired = lost.is_none() && body.expires_ms.is_some_and(|last| self.time_ms > last);
+        let is_expired = body.expires_ms.is_some_and(|last| self.time_ms > last);
         let (source, assets) = (id.lane.source, self.host.register().asset_count());
         match (body.content, ledger.recipient(body.to)) {
             // limits.md, "The rules": a refund is never sent back. It is credited or suspended.
@@ -36,13 +26,11 @@ impl<T> BlockExecution<'_, T> {
             (Content::Refusal { of, refund: Some((asset, amount)), .. }, Some(_))
                 if asset.index() < assets && amount <= MAX_AMOUNT =>
             {
-                if self.may_be_paid_out(id, asset, ledger)
-                    || self.credit(id, body, asset, amount, ledger).is_err()
-                {
+                if self.credit(id, body, asset, amount, ledger).is_err() {
                     let account = AccountAddress::new(body.to).or(Err(MessageError::Malformed))?;
                     let asset = *self.host.relay_state.successors().get(&asset).unwrap_or(&asset);
                     let claim = Claim { account, asset, amount, cause: Cause::Refund(of) };
-                    self.suspend(source, claim);
+                    self.host.limits.inbound_mut(source).suspend(claim);
                     return Err(MessageError::Suspended);
                 }
             }
@@ -51,20 +39,16 @@ impl<T> BlockExecution<'_, T> {
             // limits.md, "Orders": an earlier release's hold is applied, and has no effect.
             (Content::Announcement(Announcement::HoldFrom(_)), _) => {}
             (Content::Announcement(Announcement::Restored { era }), _) => {
-                // Earlier releases did this for an announcement with a stamp too.
-                if self.host.is_replaying {
-                    self.host.relay_state.allow_equal_bodies(source, true);
-                }
-                self.host.relay_state.on_source_restored(id, era);
+                self.host.relay_state.log_beginning(source, era, id.sequence);
             }
             (Content::Announcement(Announcement::Cap { asset, cap }), _)
                 if self.host.relay_state.lacking_assets(source).contains(&asset.index()) =>
             {
-                self.host.relay_state.restores_mut().on_announcement(id);
+                self.host.relay_state.on_announcement(id);
                 self.host.limits.on_early_cap(source, asset, cap).ok_or(MessageError::Malformed)?;
             }
             (Content::Announcement(announcement), _) => {
-                self.host.relay_state.restores_mut().on_announcement(id);
+                self.host.relay_state.on_announcement(id);
                 (self.host.limits.on_announcement(source, announcement, &mut self.host.limiter))
                     .ok_or(MessageError::Malformed)?;
             }
@@ -85,7 +69,7 @@ impl<T> BlockExecution<'_, T> {
                 Some(Recipient::Contract),
             ) => {
                 let input = batch.packed().slice_ref(input);
-                return self.call(id, body, input, hops, lost.is_some(), ledger).map(Some);
+                return self.call(id, body, input, hops, ledger).map(Some);
             }
             _ => return Err(MessageError::WrongRecipient),
         }

@@ -90,7 +90,7 @@ impl<T: Encode> BlockExecution<'_, T> {
             sent.push(trail::extend(&mut host.frontiers, &mut header));
         }
         host.relay_state.index_outcomes(&mut header, parent);
-        host.relay_state.restores_mut().log_outcomes(&events, parent);
+        host.relay_state.log_outcomes(&events, parent);
         host.relay_state.record(&header);
 
         let confirmed = host.register().ledger_ids().map(|it| host.relay_state.confirmed(it));

@@ -1,8 +1,6 @@
 //! The execution of the governors' limit orders (limits.md, "Orders").
 
-use tidewater_protocol::{
-    Announcement, Digest, LaneOrder, LedgerId, LimitChange, LimitOrder, Sequence, VerifyError,
-};
+use tidewater_protocol::{Digest, LaneOrder, LedgerId, LimitChange, LimitOrder, VerifyError};
 
 use super::BlockExecution;
 use crate::{AccountId, Body, Event, Ledger};
@@ -43,6 +41,17 @@ impl<T> BlockExecution<'_, T> {
         Ok(true)
     }
 
+    /// Records the refunds from `source` whose claims a checked `change` is about to close.
+    fn record_resolved_refunds(&mut self, source: LedgerId, change: &LimitChange) {
+        let numbers = match change {
+            LimitChange::PayOut { claim, .. } => *claim..claim + 1,
+            LimitChange::Dismiss { claims } => claims.clone(),
+            _ => return,
+        };
+        let refunds = self.host.limits.inbound_mut(source).claims().refunds_among(numbers);
+        self.host.relay_state.on_refunds_resolved(source, refunds);
+    }
+
     /// Makes a change that has been checked, for the order with this number and digest.
     pub(super) fn change_limits(
         &mut self,
@@ -75,21 +84,6 @@ impl<T> BlockExecution<'_, T> {
             }
             LimitChange::SetBudget(budget) if source == self.host.config.ledger => {
                 self.host.limiter.set_budget(source, budget).expect("the budget was checked");
-            }
-            LimitChange::Skip { from, ref to } => {
-                self.events.push(Event::Passed { source, sequences: from..Sequence(to.head.size) });
-                self.host.relay_state.skip(source, to.head);
-                self.disclaim(source);
-            }
-            LimitChange::DebitLost(ref transfers) => self.debit_unlisted(source, transfers),
-            LimitChange::ClaimLost(ref transfers) => self.claim_lost(source, transfers),
-            LimitChange::HoldFrom(from) if self.host.relay_state.is_open(source) => {
-                let holds = self.host.relay_state.earlier_holds();
-                match from {
-                    Some(first) => holds.insert(source, first),
-                    None => holds.remove(&source),
-                };
-                self.append(source, &Body::announcing(Announcement::HoldFrom(from)));
             }
             LimitChange::Close { from } => self.host.relay_state.close_from(source, from),
             // protocol-2.md, rule 8.3: the source may have closed on a header that lacks the announcement.

@@ -80,7 +80,7 @@ impl Route {
             }
             match !is_own_lane && changes.iter().all(has_call) {
                 true => Ok(Self::Action),
-                false => refusal("order: an EVM ledger has no restores, shares or bounded queues"),
+                false => refusal("order: an EVM ledger has no shares or bounded queues"),
             }
         };
         match submission {
@@ -96,7 +96,7 @@ impl Route {
             }
             Submission::Adoption(_) => Ok(Self::Action),
             Submission::Recovery { lost: Some(_), .. } | Submission::Reconciliation { .. } => {
-                refusal("order: an EVM ledger cannot be restored, and must join as a new ledger")
+                Err(VerifyError::Withdrawn)
             }
             Submission::ClosePage(it) if it.messages.len() > MAX_EVM_PAGE_MESSAGES => {
                 refusal("page: one for an EVM ledger has at most 128 messages")
@@ -248,7 +248,7 @@ impl<T: Encode> RecordedBlock<'_, T> {
     ) -> Result<(), RecordError> {
         match (failure, body.content) {
             (None, Content::Announcement(_)) => {
-                _ = self.0.receive(id, body, None, batch, &mut Contracts);
+                _ = self.0.receive(id, body, batch, &mut Contracts);
             }
             (None, content) => {
                 let Some((asset, amount)) = content.value() else { return Ok(()) };

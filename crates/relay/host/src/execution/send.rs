@@ -41,28 +41,12 @@ impl Host {
         }
         held
     }
-
-    /// Fails if `requests` have a transfer, and a restored ledger does not know its balances yet: the lost
-    /// history may have paid that value to any other ledger (protocol.md, section 6, "After a restore").
-    pub fn check_reconciled(&self, requests: &[SendRequest]) -> Result<(), OverLimit> {
-        match self.relay_state.awaited_reconciliation() {
-            Some(ledger) if !transfer_totals(requests).is_empty() => {
-                Err(OverLimit::indefinitely(Limit::Unreconciled { ledger }))
-            }
-            _ => Ok(()),
-        }
-    }
 }
 
 impl<T> BlockExecution<'_, T> {
     /// See [`Host::check_room`].
     pub fn check_room(&self, requests: &[SendRequest]) -> Result<(), OverLimit> {
         self.host.check_room(requests)
-    }
-
-    /// See [`Host::check_reconciled`].
-    pub fn check_reconciled(&self, requests: &[SendRequest]) -> Result<(), OverLimit> {
-        self.host.check_reconciled(requests)
     }
 
     /// Charges a transaction's [`send_costs`](crate::send_costs) to its sponsor's shares of the

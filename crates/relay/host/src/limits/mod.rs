@@ -22,7 +22,6 @@ pub use inbound::{InboundLimits, REMEMBERED_ORDERS};
 pub use successors::{stem_of_renamed, successors};
 pub use summary::{LaneSummary, QueueSummary};
 
-use crate::Loss;
 use crate::budget::{Backlog, Limiter};
 
 /// The limits with which every lane and asset starts.
@@ -207,7 +206,6 @@ impl Limits {
         &self,
         source: LedgerId,
         pause: Option<Pause>,
-        loss: Option<Loss>,
         share_bytes: u64,
         binds_by_default: bool,
     ) -> LaneSummary {
@@ -217,17 +215,12 @@ impl Limits {
         let always_binds = lane.always_binds.unwrap_or(binds_by_default);
         let queued_bytes = self.backlogs[source.index()].window.used().bytes;
         let reverse_queue = QueueSummary { queued_bytes, share_bytes };
-        LaneSummary { source, pause, next_order, budget, always_binds, reverse_queue, assets, loss }
+        LaneSummary { source, pause, next_order, budget, always_binds, reverse_queue, assets }
     }
 
     /// Moves every lane's next order above the numbers that a lost history before `era` can have used.
     pub(crate) fn skip_lost_orders(&mut self, era: Era) {
         self.inbound.iter_mut().for_each(|lane| lane.skip_lost_orders(era));
-    }
-
-    /// How many claims each inbound lane has made.
-    pub(crate) fn claim_counts(&self) -> Vec<u64> {
-        self.inbound.iter().map(|lane| lane.claims().page(u64::MAX).next).collect()
     }
 
     /// The open claims of all lanes, each with its lane's source and its number.
@@ -334,11 +327,11 @@ impl Limits {
             LimitChange::SetShares { ref shares } => {
                 (shares.len() <= MAX_SHARES).then_some(()).ok_or(VerifyError::InvalidLimit)?;
             }
-            // The host checks these against the light client, the outcomes and the last restore.
-            LimitChange::Skip { .. }
-            | LimitChange::Close { .. }
-            | LimitChange::DebitLost(_)
-            | LimitChange::ClaimLost(_) => {}
+            // The host checks this against the outcomes.
+            LimitChange::Close { .. } => {}
+            LimitChange::Skip { .. } | LimitChange::DebitLost(_) | LimitChange::ClaimLost(_) => {
+                return Err(VerifyError::Withdrawn);
+            }
             LimitChange::SetQueue { bytes } => {
                 QUEUE_BYTES.contains(&bytes).then_some(()).ok_or(VerifyError::InvalidLimit)?;
             }

@@ -3,7 +3,6 @@
 use tidewater_protocol::{Budget, Era, LedgerId, Pause, canonical};
 
 use super::AssetLimits;
-use crate::Loss;
 
 /// The state of the limits on one inbound lane.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -22,12 +21,10 @@ pub struct LaneSummary {
     pub reverse_queue: QueueSummary,
     /// The limits by asset. Empty if the source is the ledger itself.
     pub assets: Vec<AssetLimits>,
-    /// What the reverse lane has lost, while both lanes wait for their reconciliation.
-    pub loss: Option<Loss>,
 }
 
 canonical!(struct LaneSummary {
-    source, pause, next_order, budget, always_binds, reverse_queue, assets, loss
+    source, pause, next_order, budget, always_binds, reverse_queue, assets
 });
 
 /// An outbound lane's use of its share of disk, in bytes of cost.

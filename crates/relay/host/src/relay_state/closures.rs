@@ -113,8 +113,6 @@ impl RelayState {
         self.closures.insert(peer, Closure::Ordered { listed });
         // Rule 8.5: the messages before it may be pruned.
         self.release_sent(peer, listed.0);
-        // Rule 8.9: no other lane waits for this one's reconciliation.
-        self.epochs.restores.defer(peer);
     }
 
     /// Closes the lanes with `peer`, whose header has confirmed all of both, with so many messages `sent`.

@@ -4,39 +4,50 @@
 //! Only submissions change this state, never a transaction. A submission that is
 //! rejected changes nothing.
 
-mod backups;
 mod chains;
 mod closures;
 mod confirmations;
+mod earlier_layouts;
 mod epochs;
+mod era_log;
 mod evidence_log;
 mod history;
+mod outcome_log;
 mod outcomes;
+mod past_restores;
+mod peer_logs;
 mod recorded;
-mod restored_lanes;
+mod resolved_refunds;
 mod revisions;
 mod submissions;
+mod successors;
 mod unconfirmed;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Addresses, Attestation, Certificate, Committee, Delivery, Epoch, EpochState, Era, Evidence,
-    Genesis, Header, LedgerId, LightClient, Revision, Rules, Submission, VerifyError,
+    Addresses, AssetId, Attestation, Certificate, Committee, DecodeError, Delivery, Epoch,
+    EpochState, Era, Evidence, Genesis, Header, LedgerId, LightClient, Revision, Rules, Submission,
+    VerifyError,
 };
 
 use crate::{Applied, Event, HostConfig, Payload, SendRequest, Verifier};
-pub use backups::BackupSummary;
-use backups::Backups;
 use closures::Closure;
 use confirmations::Confirmations;
+pub use earlier_layouts::UNFINISHED_RESTORE;
 use epochs::Epochs;
 pub use epochs::{EpochChange, EraStart, ScheduledRecovery};
+pub use era_log::EraLog;
 use evidence_log::EvidenceLog;
 pub use history::History;
+pub use outcome_log::{KEPT_REFUSALS, OutcomeLog};
 use outcomes::LaneOutcomes;
 pub use outcomes::settlement_position;
+pub use past_restores::BackupSummary;
+use past_restores::PastRestores;
+use peer_logs::PeerLogs;
+use resolved_refunds::ResolvedRefunds;
 use revisions::RevisionLog;
 pub use unconfirmed::LeafRun;
 
@@ -54,7 +65,11 @@ pub struct RelayState {
     closures: BTreeMap<LedgerId, Closure>,
     outcomes: BTreeMap<LedgerId, LaneOutcomes>,
     confirmations: BTreeMap<LedgerId, Confirmations>,
-    backups: Backups,
+    peer_logs: PeerLogs,
+    resolved_refunds: ResolvedRefunds,
+    /// The retired assets whose balances a recovery has moved, each with its successor.
+    successors: BTreeMap<AssetId, AssetId>,
+    past_restores: PastRestores,
     revision_log: RevisionLog,
     /// The time of the last block that held evidence for which old messages must be retained.
     disputed_ms: Option<u64>,
@@ -74,7 +89,10 @@ impl RelayState {
             closures: BTreeMap::new(),
             outcomes: BTreeMap::new(),
             confirmations: BTreeMap::new(),
-            backups: Backups::default(),
+            peer_logs: PeerLogs::default(),
+            resolved_refunds: ResolvedRefunds::default(),
+            successors: BTreeMap::new(),
+            past_restores: PastRestores::default(),
             revision_log: RevisionLog::default(),
             disputed_ms: None,
             extends_retention: false,
@@ -295,7 +313,6 @@ impl RelayState {
         self.epochs.record(header);
         self.remember_heads(header);
         self.log_newest_eras(header);
-        self.forget_lost_calls();
         self.time_own_revisions(header);
         if std::mem::take(&mut self.extends_retention) {
             self.disputed_ms = Some(header.time_ms);
@@ -313,7 +330,11 @@ impl RelayState {
             closures: self.closures,
             outcomes: self.outcomes,
             confirmations: self.confirmations,
-            backups: self.backups,
+            peer_logs: self.peer_logs,
+            resolved_refunds: self.resolved_refunds,
+            successors: self.successors,
+            past_restores: self.past_restores,
+            conversion: Default::default(),
             disputed_ms: self.disputed_ms,
             keys: (self.config.genesis.ring.clone(), self.revision_log),
         };
@@ -330,15 +351,19 @@ impl RelayState {
             closures,
             outcomes,
             confirmations,
-            backups,
+            peer_logs,
+            resolved_refunds,
+            successors,
+            past_restores,
             disputed_ms,
             keys,
+            conversion,
         }: History,
-    ) -> Self {
+    ) -> Result<Self, DecodeError> {
         let (ring, revision_log) = keys;
         let mut config = config.at(epochs.committee(epochs.epoch(&config), &config));
         Arc::make_mut(&mut config).genesis.ring = ring;
-        Self {
+        let mut state = Self {
             config,
             clients,
             sent,
@@ -347,11 +372,15 @@ impl RelayState {
             closures,
             outcomes,
             confirmations,
-            backups,
+            peer_logs,
+            resolved_refunds,
+            successors,
+            past_restores,
             revision_log,
             disputed_ms,
             extends_retention: false,
             unsupported_rules: None,
-        }
+        };
+        conversion.finish(&mut state).map(|()| state)
     }
 }

@@ -35,16 +35,6 @@ impl RelayState {
         self.revision_log.of_disputes.get(evidence).map_or(&[], Vec::as_slice)
     }
 
-    /// The state after those of `proofs` that are valid, against which a block that holds them judges
-    /// its other items (rule 5.8).
-    #[must_use]
-    pub fn after_key_proofs<'a>(mut self, proofs: impl IntoIterator<Item = &'a KeyProof>) -> Self {
-        for proof in proofs {
-            _ = self.apply_key_proof(proof, &mut Vec::<Event<()>>::new());
-        }
-        self
-    }
-
     pub(super) fn apply_key_proof<T>(
         &mut self,
         proof: &KeyProof,

@@ -53,38 +53,13 @@ impl RelayState {
                 expect_ledger(recovery.signed.order.source, *ledger)?;
                 self.epochs.refuse(recovery, genesis).inspect_err(|it| self.note_refusal(it))
             }
-            Submission::Recovery { recovery, lost } => {
+            Submission::Recovery { recovery, lost: None } => {
                 // Section 6, "Recovery": only this ledger's own governors can recover it.
                 expect_ledger(recovery.source, *ledger)?;
-                let is_new = self.epochs.recover(recovery, lost.as_ref(), &config)?;
-                // Section 6, "After a restore": the lanes wait from this moment on, and so do those
-                // that the recovery's register adds.
-                if is_new && lost.is_some() {
-                    let ledgers = (0..).map(LedgerId).take(genesis.lane_count(&recovery.committee));
-                    let sent = |it: LedgerId| self.sent.get(it.index()).copied().unwrap_or(0);
-                    let applied = |it: LedgerId| {
-                        self.clients.get(it.index()).map(|it| (it.era(), it.cursor()))
-                    };
-                    // Rule 8.9: the lost history cannot have moved a lane that the backup had closed.
-                    let may_have_lost =
-                        |it: LedgerId| !self.is_closed(it) || self.loss(it).is_some();
-                    let others =
-                        Vec::from_iter(ledgers.filter(|it| it != ledger && may_have_lost(*it)));
-                    let others = others
-                        .into_iter()
-                        .map(|it| (it, Sequence(sent(it)), applied(it).unwrap_or_default()));
-                    let backup_era = self.era();
-                    self.epochs.restores.begin(backup_era, recovery.era, others);
-                    for peer in
-                        Vec::from_iter(genesis.ledger_ids().filter(|it| self.is_closed(*it)))
-                    {
-                        self.epochs.restores.defer(peer);
-                    }
-                }
-                Ok(is_new)
+                self.epochs.recover(recovery, &config)
             }
-            Submission::Reconciliation { order, index, page } => {
-                self.reconcile(order, *index, page).map(|(is_new, _)| is_new)
+            Submission::Recovery { lost: Some(_), .. } | Submission::Reconciliation { .. } => {
+                Err(VerifyError::Withdrawn)
             }
             Submission::EraEnded(proof) => {
                 self.client(proof.recovery.source)?.end_era(proof, genesis)
@@ -209,7 +184,6 @@ impl RelayState {
         events.extend(self.settle(certified.certificate()));
         events.extend(earlier.and_then(|certificate| self.settle(&certificate)));
         events.extend(self.settle_passed(start, proven));
-        self.epochs.restores.forget_before(proven.messages().lane().source, end);
     }
 
     fn acknowledge<T>(
@@ -286,7 +260,6 @@ impl RelayState {
         self.on_resumed(source, passes_over);
         self.reset_refusals(source, passes_over);
         let sent = Sequence(adoption.proof.signed_header.header.lane_head(config.ledger).size);
-        self.epochs.restores.on_adoption(source, adoption.proof.recovery.era, sent);
         self.log_beginning(source, adoption.proof.recovery.era, sent);
         // Section 7, "evidence": a fork of the new era that was recorded before the adoption
         // freezes the lane now.

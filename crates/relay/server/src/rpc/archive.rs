@@ -10,11 +10,9 @@ use tidewater_net::{Scope, async_trait};
 use tidewater_protocol::{Decode, Digest, Encode, Height};
 
 use super::checkpoint_history::CheckpointHistory;
-use super::frontend::{Frontend, to_status};
+use super::frontend::Frontend;
 use super::subscription::final_blocks;
 use crate::ledger::{FinalBlock, FinalChain};
-
-const MAX_PAGE_BYTES: u32 = 1 << 20;
 
 /// The `Archive` service of one replica.
 pub struct ArchiveService<L: FinalChain> {
@@ -39,20 +37,6 @@ impl<L: FinalChain> ArchiveService<L> {
 
 #[async_trait]
 impl<L: FinalChain> Archive for ArchiveService<L> {
-    async fn inbox(
-        &self,
-        request: Request<pb::InboxRequest>,
-    ) -> Result<Response<pb::InboxReply>, Status> {
-        let source = self.frontend.peer(request.get_ref().source)?;
-        let (connection, request) = self.frontend.accept(Scope::LanesWith(source), request)?;
-        let (from, max_bytes) =
-            (Height(request.from_height), request.max_bytes.min(MAX_PAGE_BYTES));
-        let read = move |ledger: &L| ledger.inbox_records(source, from, max_bytes as usize);
-        let records = self.frontend.query(&connection, read).await?.map_err(to_status)?;
-        let records = self.frontend.renew_records(source, records).await;
-        Ok(Response::new(pb::InboxReply { records }))
-    }
-
     async fn revisions(
         &self,
         request: Request<pb::RevisionsRequest>,

@@ -3,8 +3,7 @@
 //! What is stored stays as it was signed. A header that needs a retired key is signed again for each reader.
 
 use bytes::Bytes;
-use tidewater_host::inbox_archive::InboxRecord;
-use tidewater_protocol::{Decode, Encode, LedgerId, SignedHeader};
+use tidewater_protocol::{Decode, Encode, SignedHeader};
 
 use super::frontend::Frontend;
 use crate::ledger::FinalChain;
@@ -33,7 +32,7 @@ impl<L: FinalChain> Frontend<L> {
     /// Signs a stored header again, if it needs a retired key.
     pub async fn renew(&self, signed: &mut SignedHeader) {
         if self.is_stale(signed) {
-            self.ledger.sign_again(vec![signed], None).await;
+            self.ledger.sign_again(vec![signed]).await;
         }
     }
 
@@ -45,21 +44,5 @@ impl<L: FinalChain> Frontend<L> {
             self.renew(&mut signed).await;
             *encoded = signed.to_bytes();
         }
-    }
-
-    /// The same for a page of the inbox archive of `source`, which may become shorter.
-    pub(super) async fn renew_records(&self, source: LedgerId, page: Vec<Bytes>) -> Vec<Bytes> {
-        if !self.has_revised_keys() {
-            return page;
-        }
-        let mut records = Vec::from_iter(
-            page.into_iter().take(MAX_SIGNED_AGAIN).flat_map(InboxRecord::from_bytes),
-        );
-        let headers = records.iter_mut().map(|it| &mut it.signed_header);
-        let stale = Vec::from_iter(headers.filter(|it| self.is_stale(it)));
-        if !stale.is_empty() {
-            self.ledger.sign_again(stale, Some(source)).await;
-        }
-        records.iter().map(Encode::to_bytes).collect()
     }
 }

@@ -60,7 +60,6 @@ impl<L: FinalChain> Frontend<L> {
         let (backups, outcomes) = (ledger(request.backups_of)?, ledger(request.outcomes_to)?);
         let chain = self.ledger.clone();
         let eras = ledger(request.eras_of)?;
-        let lost = ledger(request.lost_transfers_of)?;
         let read = self.query_host(connection, move |host| {
             Some(Ok(if let Some((source, of)) = claims.zip(request.resolved_refund_of) {
                 let is_resolved = host.relay_state().was_refund_resolved(source, Sequence(of));
@@ -76,8 +75,6 @@ impl<L: FinalChain> Frontend<L> {
             } else if let Some(other) = backups {
                 let released = chain.released(other);
                 BackupSummary { released, ..host.relay_state().backup_summary(other) }.to_bytes()
-            } else if let Some(other) = lost {
-                host.relay_state().lost_transfers_page(other, request.first_transfer).to_bytes()
             } else if let Some(destination) = outcomes {
                 host.relay_state().outcome_log(destination, host.header()).to_bytes()
             } else {

@@ -7,9 +7,7 @@ use bytes::Bytes;
 use tidewater_ledger_rpc::Class;
 use tidewater_ledger_state::Block;
 use tidewater_ledger_store::state_sync;
-use tidewater_protocol::{
-    Digest, Era, Header, Height, LedgerId, Signature, SignedHeader, canonical,
-};
+use tidewater_protocol::{Digest, Era, Header, Height, Signature, SignedHeader, canonical};
 
 pub use crate::p2p::compact_block::CompactBlock;
 use crate::view::View;
@@ -72,9 +70,8 @@ pub enum PeerRequest {
     Status(Option<u64>),
     /// Requests blocks, or part of a snapshot.
     StateSync(state_sync::Request),
-    /// Requests signatures on the headers at these heights, under the peer's current key. It may find
-    /// them in the inbox archive of this source.
-    Signatures(Vec<Height>, Option<LedgerId>),
+    /// Requests signatures on the headers at these heights, under the peer's current key.
+    Signatures(Vec<Height>),
     /// Requests signatures on consecutive headers, oldest first. The peer must store the last one, or
     /// have made this signature on it. The response is [`PeerResponse::Signatures`].
     SignAncestors(Vec<Header>, Option<Signature>),
@@ -121,8 +118,6 @@ pub struct Status {
     pub voting_era: Era,
     /// The newest eras of its chain, each with its first height.
     pub era_starts: Vec<(Era, Height)>,
-    /// The later voting era that it is ready to begin, and the block on which it would.
-    pub opening: Option<(Era, Digest)>,
     /// Its signature on the manifest of each of its snapshots, by height.
     pub signed_snapshots: Vec<(Height, Signature)>,
     /// The newest revision of the keys under which its ledger has run so long that no certificate of
@@ -133,11 +128,11 @@ pub struct Status {
 canonical!(enum Channel { 0 => Votes, 1 => Certificates, 2 => Repairs });
 canonical!(struct Status {
     sealed, snapshot, upgraded_at, clock_ms, is_running, is_new, logged_view, decision, your_vote,
-    voting_era, era_starts <= MAX_ERA_STARTS, opening, signed_snapshots, settled_revision,
+    voting_era, era_starts <= MAX_ERA_STARTS, signed_snapshots, settled_revision,
     has_current_store, vouched_height, keep_bytes
 });
 canonical!(enum PeerRequest {
-    0 => Status(nonce), 1 => StateSync(request), 2 => Signatures(heights, source),
+    0 => Status(nonce), 1 => StateSync(request), 2 => Signatures(heights),
     3 => SignAncestors(headers, signed)
 });
 canonical!(enum PeerResponse {

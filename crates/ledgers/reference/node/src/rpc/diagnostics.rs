@@ -5,8 +5,7 @@ use tidewater_ledger_rpc::pb::{self, diagnostics_server::Diagnostics};
 use tidewater_ledger_store::state_sync::Backfill;
 use tidewater_net::async_trait;
 use tidewater_net::tonic::{Request, Response, Status};
-use tidewater_protocol::Encode;
-use tidewater_server::{report_loss, testify, waiting_at};
+use tidewater_server::{report_loss, testify};
 
 use crate::progress::RestartRefusal;
 use crate::replica::Replica;
@@ -29,10 +28,8 @@ impl Diagnostics for Replica {
             awaits_validators: refusal == Some(RestartRefusal::AwaitsValidators)
                 || !silent.is_empty(),
             awaits_operator: refusal == Some(RestartRefusal::LostVotes),
-            lacks_voted_block: self.progress.lacks_voted_block()
-                && !self.progress.awaits_recovery(),
+            lacks_voted_block: self.progress.lacks_voted_block(),
             awaits_ledgers: silent.iter().map(|it| it.0.into()).collect(),
-            waiting_at: waiting_at(self, silent),
             height: self.store().committed().0,
             era: self.progress.position().0.0,
             clock_error_ms: self.clock_error_ms(),
@@ -43,7 +40,6 @@ impl Diagnostics for Replica {
             leader: self.leader().into(),
             skipped_leaders: self.skipped_leaders().into_iter().map(u32::from).collect(),
             failed_views,
-            loss_statement: self.loss_statement().map(|it| it.to_bytes()),
             has_current_store: self.progress.has_current_store(),
             unproven: refusal.as_ref().is_some_and(RestartRefusal::is_for_want_of_proof),
             word_is_barred: refusal == Some(RestartRefusal::Unprovable),
@@ -52,7 +48,7 @@ impl Diagnostics for Replica {
             single_copy: self.single_copy,
             awaits_peer: self.store().awaits_peer(),
             has_mirror: self.store().has_mirror(),
-            ..report_loss(self, lost)
+            ..report_loss(lost)
         }))
     }
 

@@ -11,7 +11,7 @@ use bytes::Bytes;
 
 use tidewater_connector::LedgerError;
 use tidewater_ledger_rpc::pb::{self, ACKNOWLEDGEMENT_BLOCKS, MAX_FOLLOWING, lookup_request};
-use tidewater_ledger_state::inbox_archive::lane_position;
+use tidewater_ledger_state::lane_position;
 use tidewater_ledger_state::{
     AccountId, Applied, EventSalt, LedgerEvent, LedgerEvents, Receipt, TransactionEvent,
     TransactionResult,

@@ -1,20 +1,18 @@
 //! The task that runs the rejoin protocol: it collects what the peers and validators say, applies
-//! [`super::rejoin_rules`], and then starts the consensus engine. It does so again when the
-//! [voting era](crate::view) changes.
+//! [`super::rejoin_rules`], and then starts the consensus engine.
 
-use std::cmp::Ordering;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use tidewater_ledger_state::LedgerState;
-use tidewater_protocol::{Era, Height};
+use tidewater_protocol::Height;
 use tidewater_server::restore_check::{Finality, RestoreCheck};
 
 use super::refusal::{log_refusal, refusal};
 use super::rejoin_rules::{Observations, RejoinDecision};
 use crate::consensus::simplex::{
-    Application, ConsensusWal, Decision, Engine, SigningScheme, Start, VoteFilter, VoteKind,
+    Application, ConsensusWal, Decision, Engine, Start, VoteFilter, VoteKind,
 };
 use crate::ledger::Ledger;
 use crate::p2p::message::{Channel, Status};
@@ -33,18 +31,10 @@ pub struct Rejoin {
 }
 
 impl Rejoin {
-    /// Votes in one voting era after another. It returns only if the engine fails.
+    /// Follows the ledger until this replica may vote, and then runs the engine. It returns only if the
+    /// engine fails.
     pub async fn run(self, mut context: impl Runtime, engine: Engine) {
-        while self.vote_in_one_era(&mut context, engine.clone()).await {
-            tracing::warn!("the ledger votes in another era than this replica; rejoining");
-            self.progress.on_left(context.next_u64());
-        }
-    }
-
-    /// Follows the ledger until this replica may vote, and then runs the engine. Returns whether
-    /// that was stopped because its voting era is over.
-    async fn vote_in_one_era(&self, context: &mut impl Runtime, engine: Engine) -> bool {
-        let (decision, observed) = self.await_decision(context, &engine).await;
+        let (decision, observed) = self.await_decision(&mut context, &engine).await;
         let Engine { wal, reporter, .. } = &engine;
         let (doubtful_through, intact) = match decision {
             RejoinDecision::VoteInDoubtThrough(view) => {
@@ -58,27 +48,18 @@ impl Rejoin {
             }
             _ => (wal.complete_after().unwrap_or(0), None),
         };
-        let (era, application) = (observed.voting_era(), reporter.application.clone());
-        let start = match application.decision().filter(|it| voting_era(it.view()) == era) {
+        let start = match reporter.application.decision() {
             Some(decision) => Start::After(decision),
-            None if era == Era(0) => Start::Genesis(LedgerState::first_parent(&self.ledger.config)),
-            None => Start::Era(era),
+            None => Start::Genesis(LedgerState::first_parent(&self.ledger.config)),
         };
         wal.forget_eras_before(voting_era(observed.executed));
         tracing::info!(view = observed.decided, height = %self.progress.sealed_height(), "caught up; voting");
         let unrecorded = wal.may_have_voted_through().unwrap_or(0);
         let abstains_through = doubtful_through.max(unrecorded);
-        let opened = Some(era).filter(|era| *era > voting_era(observed.executed));
-        let min_era = observed.recovery.max(opened).unwrap_or_default();
-        let limits = VotingLimits {
-            abstains_through,
-            min_era,
-            voting_era: era,
-            lost_view: observed.lost_view,
-        };
-        let records_word = observed.relies_on_word() && observed.recovery.is_none();
+        let limits = VotingLimits { abstains_through, lost_view: observed.lost_view };
+        let records_word = observed.relies_on_word();
         self.progress.set_vouched_height(records_word.then_some(observed.height));
-        reporter.pacemaker.lock().enter(era);
+        reporter.pacemaker.lock().enter(start.era());
         reporter.pacemaker.lock().on_start(reporter.clock.now());
         self.progress.on_joined(
             self.peers.me(),
@@ -86,73 +67,12 @@ impl Rejoin {
             limits,
         );
         let (wal, filter) = (wal.clone(), VoteFilter::new(wal.clone(), doubtful_through, intact));
-        let (scheme, watcher) = (engine.scheme.clone(), context.child("era"));
         let engine = engine.run(context.child("engine"), start, filter.clone());
         tokio::select! {
             biased;
-            () = engine => false,
-            () = self.watch_doubtful_views(context, &wal, &filter, observed.clone()) => false,
-            () = self.await_end_of_era(watcher, &scheme, &application, limits, observed) => true,
+            () = engine => {}
+            () = self.watch_doubtful_views(&context, &wal, &filter, observed) => {}
         }
-    }
-
-    /// Returns once the ledger has begun a later voting era. While the engine's own has not begun,
-    /// it also returns if the governors order a later one, or if the lost blocks turn up. An engine that
-    /// waits for a lost block gives way to such an order too.
-    async fn await_end_of_era(
-        &self,
-        mut context: impl Runtime,
-        scheme: &SigningScheme,
-        application: &Application,
-        VotingLimits { voting_era: era, min_era, .. }: VotingLimits,
-        mut observed: Observations,
-    ) {
-        loop {
-            let is_settled = !self.progress.awaits_recovery() && !self.progress.lacks_voted_block();
-            context
-                .sleep(if is_settled { self.peers.review_interval() } else { TIMERS.status_poll })
-                .await;
-            (observed.decided, observed.executed) =
-                (application.decided_view(), self.progress.executed_view());
-            let has_begun = match voting_era(observed.past()).cmp(&era) {
-                Ordering::Greater => return,
-                // Peers that have lost their votes follow this replica's, so they cannot begin without it.
-                Ordering::Equal if self.does_quorum_open_after(era) => return,
-                Ordering::Equal if !observed.lacks_voted_block() => continue,
-                order => order.is_eq(),
-            };
-            self.observe_peers(&self.peers.statuses(), &mut observed);
-            self.observe_validators(&mut observed);
-            let is_bound =
-                self.progress.voted_era().max(self.peers.voting_era()).max(observed.finalized_era)
-                    >= era;
-            let is_over = match has_begun {
-                true => observed.voting_era() > era,
-                false => {
-                    observed.recovery > Some(min_era)
-                        || (observed.is_recovery_needless() && !is_bound)
-                }
-            };
-            if is_over {
-                return;
-            }
-            // The last of the lost blocks may turn up unsealed. No download brings that one, and sealing it
-            // may need this replica's signature.
-            if !has_begun && !is_bound {
-                for (_, status) in self.peers.statuses() {
-                    let decision = scheme.read_decision(&mut context, status.decision);
-                    if let Some(earlier) = decision.filter(|it| voting_era(it.view()) < era) {
-                        self.follow(application, earlier);
-                    }
-                }
-            }
-        }
-    }
-
-    /// Whether a quorum of peers wait to begin a later voting era than `era`.
-    fn does_quorum_open_after(&self, era: Era) -> bool {
-        let opened = self.peers.statuses().into_iter().filter_map(|(_, status)| status.opening);
-        opened.filter(|(later, _)| *later > era).count() >= self.peers.quorum()
     }
 
     /// Takes a peer's decision, unless the peers have begun a later voting era: it may then be one of a
@@ -239,33 +159,14 @@ impl Rejoin {
             match observed.decide() {
                 RejoinDecision::Wait if is_downloading => self.report(None),
                 RejoinDecision::Wait => self.report(refusal(&observed, check)),
-                _ if self.leave_unused_era(wal, &mut observed) => {}
                 decision => return (decision, observed),
             }
         }
     }
 
-    /// Drops the log's votes in a later voting era than the one to start in, and returns whether it
-    /// had any. None of them is a finalize vote, so that era has decided nothing with them.
-    fn leave_unused_era(&self, wal: &ConsensusWal, observed: &mut Observations) -> bool {
-        let era = observed.voting_era();
-        let has_later = wal.view().max(wal.complete_after()).is_some_and(|it| voting_era(it) > era);
-        if has_later {
-            // A failed sync stops the replica.
-            drop(wal.forget_eras_after(era));
-            observed.logged_view = wal.view();
-        }
-        has_later
-    }
-
     fn observe_validators(&self, observed: &mut Observations) -> RestoreCheck {
-        let validator_reports::RestoreFindings {
-            check,
-            recovery,
-            may_testify,
-            is_word_permitted,
-            is_waived,
-        } = self.validators.lock().clone();
+        let validator_reports::RestoreFindings { check, may_testify, is_word_permitted, is_waived } =
+            self.validators.lock().clone();
         self.progress.set_may_testify(may_testify && observed.has_whole_history());
         observed.is_word_permitted = is_word_permitted;
         let is_vouched_for = is_word_permitted && observed.relies_on_word();
@@ -273,7 +174,6 @@ impl Rejoin {
             && (is_waived || observed.is_history_proven() || is_vouched_for);
         // A certificate may be forged, so unlike a signed header it does not outweigh running peers.
         observed.lacks_final_header = matches!(check, RestoreCheck::Lacks(Finality::Header(_)));
-        observed.recovery = recovery.filter(|_| !observed.is_recovery_needless());
         check
     }
 

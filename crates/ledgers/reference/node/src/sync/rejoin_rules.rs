@@ -21,8 +21,7 @@
 //! their check counts only beside [proof](Observations::is_history_proven) from the replicas, or
 //! beside their operators' [word](Observations::relies_on_word).
 //!
-//! If it may have lost blocks, it goes on only by its governors' recovery, in a new
-//! [voting era](crate::view). No vote, decision or log of the lost history counts there.
+//! A ledger that may have lost blocks does not go on.
 
 use std::time::Duration;
 
@@ -83,8 +82,6 @@ pub struct Observations {
     pub is_current: bool,
     /// Whether a validator has shown a finality proof of a header that this replica lacks.
     pub lacks_final_header: bool,
-    /// The era that a pending governance recovery would begin, if certified headers are missing.
-    pub recovery: Option<Era>,
     /// The voting era of this replica's newest finalize vote.
     pub finalized_era: Era,
     /// Whether the operator has told this run of the replica to vote without its log.
@@ -111,13 +108,14 @@ pub enum RejoinDecision {
 
 impl Observations {
     pub fn decide(&self) -> RejoinDecision {
-        // A finality proof cannot be forged, so it outweighs whatever the peers say.
-        if self.lacks_final_header && self.recovery.is_none() {
+        // A finality proof cannot be forged, so it outweighs whatever the peers say. An engine starts in
+        // a later voting era only from one of its decisions.
+        if self.lacks_final_header || voting_era(self.decided) < self.voting_era() {
             return RejoinDecision::Wait;
         } else if let Some(view) = self.nonce_view.filter(|view| *view <= self.decided) {
             return RejoinDecision::VoteAfter(view);
         }
-        let is_confirmed = self.are_peers_voting || self.is_current || self.recovery.is_some();
+        let is_confirmed = self.are_peers_voting || self.is_current;
         match (self.is_caught_up && is_confirmed, self.has_lost_votes) {
             (true, false) if self.has_waited_for_nonce() => RejoinDecision::Vote,
             (true, true)
@@ -136,22 +134,8 @@ impl Observations {
     }
 
     /// The newest voting era that may have a decided block.
-    pub fn begun_era(&self) -> Era {
-        voting_era(self.past()).max(self.finalized_era)
-    }
-
-    /// The voting era to start in. A recovery begins a new one, unless the ledger runs.
     pub fn voting_era(&self) -> Era {
-        let is_running = self.are_peers_voting || self.nonce_view.is_some();
-        let opened = self.recovery.filter(|_| !is_running).unwrap_or_default();
-        voting_era(view_in(opened, 0)).max(self.begun_era())
-    }
-
-    /// Whether the ledger turns out to need no recovery, so that one which this replica has prepared
-    /// will not begin.
-    pub fn is_recovery_needless(&self) -> bool {
-        let is_whole = self.is_current && !self.lacks_voted_block();
-        (is_whole || self.are_peers_voting) && !self.lacks_final_header
+        voting_era(self.past()).max(self.finalized_era)
     }
 
     /// Whether some responding replica would know of any final block. A quorum has stored each, and
@@ -160,7 +144,7 @@ impl Observations {
         let own =
             (!self.has_lost_votes).then(|| self.logged_view.unwrap_or(0).max(self.complete_after));
         let logs = self.intact_peers.iter().map(|(_, view)| *view).chain(own);
-        // A log that was begun for a recovery says nothing of the era before it.
+        // A log that an earlier release began for a recovery says nothing of the era before it.
         let logs = logs.filter(|view| voting_era(*view) <= voting_era(self.past()));
         // A log without a vote may be an empty disk beside a restored marker of the first start.
         let logs = logs.filter(|view| *view > 0 || self.past() == 0);

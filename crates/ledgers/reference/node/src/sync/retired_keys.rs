@@ -9,8 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use tidewater_ledger_state::inbox_archive::InboxRecord;
-use tidewater_protocol::{Decode, Digest, Header, Height, LedgerId, Signature, SigningKey};
+use tidewater_protocol::{Digest, Header, Height, Signature, SigningKey};
 use tidewater_server::rpc::MAX_SIGNED_AGAIN;
 
 use crate::ledger::Ledger;
@@ -48,19 +47,8 @@ pub async fn run(
     }
 }
 
-/// Signs this replica's durable headers at `heights`. A pruned one may be in its state, or in the inbox
-/// archive of `source`. This blocks.
-pub fn sign_kept(
-    ledger: &Ledger,
-    key: &SigningKey,
-    heights: &[Height],
-    source: Option<LedgerId>,
-) -> Vec<Option<Signature>> {
-    let in_archive = |height| {
-        let first = ledger.store.inbox_records(source?, height, 0).ok()?.into_iter().next()?;
-        Some(InboxRecord::from_bytes(first).ok()?.signed_header.header)
-            .filter(|it| it.height == height)
-    };
+/// Signs this replica's durable headers at `heights`. A pruned one may be in its state. This blocks.
+pub fn sign_kept(ledger: &Ledger, key: &SigningKey, heights: &[Height]) -> Vec<Option<Signature>> {
     let in_state = |height| {
         ledger.with_recent_relay_state(|state| {
             let handovers = state.epoch_changes().iter().map(|it| &it.header);
@@ -70,7 +58,7 @@ pub fn sign_kept(
     };
     let kept = |&height: &Height| -> Option<Header> {
         let stored = ledger.store.header(height).ok()?.found();
-        stored.or_else(|| in_archive(height)).or_else(|| in_state(height))
+        stored.or_else(|| in_state(height))
     };
     heights.iter().take(MAX_SIGNED_AGAIN).map(|it| Some(kept(it)?.sign(key))).collect()
 }
@@ -80,7 +68,6 @@ pub fn sign_kept(
 pub async fn collect_signatures(
     (ledger, peers, workers): (&Ledger, &Peers, &Workers),
     headers: &[(Height, Digest)],
-    source: Option<LedgerId>,
     needed: usize,
 ) -> Vec<BTreeMap<u16, Signature>> {
     let (mut signed, mut silent) =
@@ -90,7 +77,7 @@ pub async fn collect_signatures(
     let mut replies = FuturesUnordered::new();
     for _ in 0..ATTEMPTS {
         for &peer in &silent {
-            let reply = peers.request(peer, PeerRequest::Signatures(heights.clone(), source));
+            let reply = peers.request(peer, PeerRequest::Signatures(heights.clone()));
             replies.push(reply.map(move |reply| (peer, reply)));
         }
         let mut timeout =

@@ -160,9 +160,7 @@ impl StatusResponder {
             keep_bytes: store.keep_bytes(),
             upgraded_at: store.upgraded_at(),
             clock_ms: self.clock.clock_ms(),
-            is_running: progress.is_voting()
-                && !progress.awaits_recovery()
-                && !progress.lacks_voted_block(),
+            is_running: progress.is_voting() && !progress.lacks_voted_block(),
             is_new: store.committed().0 == 0 && salvageable.is_none(),
             has_current_store: progress.has_current_store(),
             vouched_height: progress.vouched_height(),
@@ -171,7 +169,6 @@ impl StatusResponder {
             your_vote: your_vote.unwrap_or_default(),
             voting_era: voting_era(progress.executed_view()),
             era_starts: progress.era_starts(MAX_ERA_STARTS),
-            opening: progress.opening(),
             signed_snapshots: self.signed_snapshots.lock().clone(),
             settled_revision: self.ledger.settled_revision.load(Relaxed),
         }

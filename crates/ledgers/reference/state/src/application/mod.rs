@@ -2,7 +2,6 @@
 //!
 //! This module applies inbound messages for the host, and its submodules execute transactions.
 
-mod payees;
 pub(crate) mod restore;
 mod state_growth;
 mod transactions;
@@ -12,7 +11,7 @@ use std::sync::Arc;
 use tidewater_host::{Call, CallOutput, Credit, Ledger, Recipient};
 use tidewater_protocol::{LimitChange, MessageId, VerifyError};
 
-use self::{payees::Payees, restore::Restore};
+use self::restore::Restore;
 use crate::contracts::{CallContext, Contracts, Draft, Program};
 use crate::{AccountId, AssetId, Body, LedgerConfig, MessageError, Sponsors};
 use crate::{
@@ -29,10 +28,8 @@ pub(crate) struct Application {
     pub quotas: Quotas,
     /// The notices and replies of the current block. It is empty between blocks.
     pub notices: Vec<(AccountId, MessageId)>,
-    /// What is left of the last restore from a backup, if there was one.
+    /// What is left of the last restore in which an earlier release lost blocks, if there was one.
     pub restore: Option<Restore>,
-    /// Absent until a restore whose order has `until_ms`, since earlier releases' blocks must replay as they ran.
-    pub payees: Option<Payees>,
 }
 
 impl Application {
@@ -49,8 +46,7 @@ impl Application {
         if let Some(opening) = &config.opening {
             opening.create_accounts(&mut accounts, &mut sponsors, &mut quotas);
         }
-        let (notices, restore, payees) = (Vec::new(), None, None);
-        Self { config, accounts, contracts, sponsors, quotas, notices, restore, payees }
+        Self { config, accounts, contracts, sponsors, quotas, notices: Vec::new(), restore: None }
     }
 
     /// Credits an account, and takes from that what it owes.
@@ -105,10 +101,6 @@ impl Ledger for Application {
     fn lost_account_owes(&self, address: &[u8], asset: AssetId) -> Option<bool> {
         let (restore, account) = (self.restore.as_ref()?, self.number(address));
         self.accounts.may_be_lost(account).then(|| restore.debt(account, asset) > 0)
-    }
-
-    fn any_lost_account_owes(&self, asset: AssetId) -> Option<bool> {
-        self.restore.is_some().then(|| self.lost_debts(asset).next().is_some())
     }
 
     fn sponsor(&self, contract: &[u8]) -> AccountId {

@@ -1,11 +1,12 @@
-//! The accounts' part in a restore from a backup (ledger.md, "After a restore").
+//! What is left in the accounts of a restore in which an earlier release lost blocks. Only a snapshot
+//! of that release brings it, and no debt is added to it.
 //!
-//! The lost blocks used nonces, debited senders and gave out account numbers. The ledger no longer
-//! knows which, so it takes only nonces, and gives out only numbers, that no earlier era can have.
+//! The lost blocks used nonces, debited senders and gave out account numbers. So the ledger takes only
+//! nonces, and gives out only numbers, that no earlier era can have, and it collects what is still owed.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-use tidewater_host::{Host, LostSends};
+use tidewater_host::Host;
 use tidewater_protocol::{Era, LimitChange, LimitOrder, VerifyError, canonical};
 
 use super::Application;
@@ -38,19 +39,6 @@ impl Restore {
 }
 
 impl Application {
-    /// Notes that the last restore began `era`, which is 0 if there was none. Only an order that no
-    /// earlier release could have executed `keeps_payees`.
-    pub fn on_restored_era(&mut self, era: Era, keeps_payees: bool) {
-        if era > self.restore.as_ref().map_or(Era(0), |it| it.era) {
-            let debts = self.restore.take().map(|it| it.debts).unwrap_or_default();
-            self.restore = Some(Restore { era, debts });
-            self.accounts.number_apart(era.0.min(LAST_ERA));
-            if keeps_payees {
-                self.payees.get_or_insert_default();
-            }
-        }
-    }
-
     /// Opens the assets that the register has gained. A retired asset's successor gets its balances and debts.
     pub fn add_assets(&mut self, host: &Host) {
         let known = self.accounts.asset_count();
@@ -59,9 +47,6 @@ impl Application {
             host.relay_state().successors().iter().filter(|it| it.1.index() >= known)
         {
             self.accounts.move_asset(old, new);
-            if let Some(payees) = &mut self.payees {
-                payees.move_asset(old, new);
-            }
             if let Some(Restore { debts, .. }) = &mut self.restore {
                 let debts = Arc::make_mut(debts);
                 let moved = Vec::from_iter(debts.extract_if(.., |(_, asset), _| *asset == old));
@@ -70,24 +55,8 @@ impl Application {
         }
     }
 
-    /// Debits the senders of lost payments again. A lost account's debt falls first on those who have
-    /// been paid its claims, as it would have if it had been known then.
-    pub fn debit_lost_sends(&mut self, lost: &LostSends) {
-        for send in &lost.sends {
-            let Some((asset, mut rest)) = send.paid() else { continue };
-            let sender = self.number(&send.from);
-            while let Some((payee, share)) =
-                self.payees.as_mut().and_then(|it| it.take(sender, asset, rest))
-            {
-                self.add_debt(payee, asset, share);
-                rest -= share;
-            }
-            self.add_debt(sender, asset, rest);
-        }
-    }
-
     /// Moves up to `amount` of the debt of `claimant` to `payee`, which has been paid that much of the
-    /// claimant's. If the claimant is lost, the payee stays liable for the rest.
+    /// claimant's.
     pub(super) fn pass_on_debt(
         &mut self,
         claimant: AccountId,
@@ -97,11 +66,6 @@ impl Application {
     ) {
         let taken = self.lower_debt(claimant, asset, amount);
         self.add_debt(payee, asset, taken);
-        if let Some(payees) = &mut self.payees
-            && self.accounts.may_be_lost(claimant)
-        {
-            payees.record(claimant, asset, payee, amount - taken);
-        }
     }
 
     /// Lowers a debt by up to `amount`, and returns by how much.
@@ -112,26 +76,12 @@ impl Application {
         debt.min(amount)
     }
 
-    /// Fails if `order` pays a claim that the lost history may have paid to a lost account, or whose lost
-    /// owner's debts are not known yet. It is a rule of admission only, so that the pay-outs in an
-    /// earlier release's blocks replay.
+    /// Fails if `order` pays a claim that the lost history may have paid to a lost account. It is a rule
+    /// of admission only.
     pub fn check_restored_claim(&self, order: &LimitOrder, host: &Host) -> Result<(), VerifyError> {
         let (source, relay) = (order.lane.source, host.relay_state());
         let LimitChange::PayOut { claim, asset, to, .. } = order.change else { return Ok(()) };
-        if self.restore.is_none() {
-            return Ok(());
-        }
-        let is_restored = relay.is_restored_claim(source, claim);
-        let has_lost_owner = host.limits().open_claims().any(|(lane, number, it)| {
-            (lane, number) == (source, claim) && self.accounts.may_be_lost(self.number(&it.account))
-        });
-        // limits.md, "Lost transfers": the debts come with the reconciliations.
-        if let Some(ledger) = relay.awaited_reconciliation()
-            && (is_restored || has_lost_owner)
-        {
-            return Err(VerifyError::ClaimUnreconciled { ledger });
-        }
-        if !is_restored {
+        if self.restore.is_none() || !relay.is_restored_claim(source, claim) {
             return Ok(());
         }
         let mut uncovered = BTreeMap::from_iter(self.lost_debts(asset));
@@ -154,7 +104,7 @@ impl Application {
     }
 
     /// The accounts that a restore has lost and that owe `asset`, each with its debt.
-    pub(super) fn lost_debts(&self, asset: AssetId) -> impl Iterator<Item = (AccountId, u128)> {
+    fn lost_debts(&self, asset: AssetId) -> impl Iterator<Item = (AccountId, u128)> {
         let debts = self.restore.iter().flat_map(|it| it.debts.iter());
         debts.filter_map(move |(&(account, of), &debt)| {
             (of == asset && self.accounts.may_be_lost(account)).then_some((account, debt))

@@ -110,7 +110,6 @@ impl Application {
         let has_late_rules = is_late && block.has_seed();
         if self.validate(transaction, block.config()).is_err()
             || (has_late_rules && self.validate_late(transaction, block.relay_state()).is_err())
-            || (!is_late && block.check_reconciled(transaction.requests()).is_err())
             || (!is_late && block.check_room(transaction.requests()).is_err())
             || self.check_gaps(transaction, time_ms).is_err()
             || !verifier.is_signed(transaction, self.config.genesis.network)

@@ -7,13 +7,12 @@ mod records;
 mod recovery;
 
 use tidewater_protocol::{
-    Addresses, AppliedChange, Certificate, Checkpoint, Committee, CommitteeChange, Decode,
-    DecodeError, Encode, Epoch, Era, Genesis, Handover, Header, Height, JumpedEpoch, LedgerId,
-    MAX_MEMBERS, Reader, Recovery, RecoveryOrder, RecoveryProof, Revision, SignedHeader,
-    VerifiedEvidence, VerifyError,
+    Addresses, AppliedChange, Certificate, Checkpoint, Committee, CommitteeChange, DecodeError,
+    Epoch, Era, Genesis, Handover, Header, Height, JumpedEpoch, LedgerId, MAX_MEMBERS, Reader,
+    Recovery, RecoveryOrder, RecoveryProof, Revision, SignedHeader, VerifiedEvidence, VerifyError,
+    canonical,
 };
 
-use crate::restore::Restores;
 use crate::{HostConfig, Verifier};
 pub use records::{EpochChange, EraStart};
 use recovery::PendingRecovery;
@@ -40,38 +39,26 @@ pub(super) struct Epochs {
     pub outbound_frozen: bool,
     /// The last block's height.
     height: Height,
-    /// What the recoveries that abandoned lost blocks have left to do.
-    pub restores: Restores,
 }
 
-/// Added to the byte of `outbound_frozen` if `restores` follows. An earlier release had no such field.
+/// An earlier release added this to the byte of `outbound_frozen` if its records of restores follow.
 const HAS_RESTORES: u8 = 2;
 
-impl Encode for Epochs {
-    fn encode(&self, out: &mut Vec<u8>) {
-        let Self { epoch_changes, recoveries, pending, decided, outbound_frozen, height, restores } =
-            self;
-        let restores = Some(restores).filter(|it| **it != Restores::default());
-        let flags = u8::from(*outbound_frozen) + restores.map_or(0, |_| HAS_RESTORES);
-        (epoch_changes, recoveries, pending, decided, (flags, height)).encode(out);
-        restores.inspect(|it| it.encode(out));
-    }
-}
-
-impl Decode for Epochs {
-    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        let (epoch_changes, recoveries, pending, decided, (flags, height)) = reader.read()?;
-        let restores = match flags {
-            ..HAS_RESTORES => Restores::default(),
-            HAS_RESTORES | 3 => reader.read()?,
-            tag => return Err(DecodeError::UnknownTag(tag)),
-        };
-        let outbound_frozen = flags % 2 == 1;
-        Ok(Self { epoch_changes, recoveries, pending, decided, outbound_frozen, height, restores })
-    }
-}
+canonical!(struct Epochs { epoch_changes, recoveries, pending, decided, outbound_frozen, height });
 
 impl Epochs {
+    /// Reads an earlier release's epochs, and whether its records of restores follow.
+    pub fn decode_with_flag(reader: &mut Reader) -> Result<(Self, bool), DecodeError> {
+        let (epoch_changes, recoveries, pending, decided, (flags, height)): (_, _, _, _, (u8, _)) =
+            reader.read()?;
+        if flags > HAS_RESTORES + 1 {
+            return Err(DecodeError::UnknownTag(flags));
+        }
+        let outbound_frozen = flags % 2 == 1;
+        let epochs = Self { epoch_changes, recoveries, pending, decided, outbound_frozen, height };
+        Ok((epochs, flags >= HAS_RESTORES))
+    }
+
     pub fn era(&self) -> Era {
         self.recoveries.last().map_or(Era(0), |start| start.recovery.era)
     }

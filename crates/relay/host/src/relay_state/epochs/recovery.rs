@@ -3,9 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_protocol::{
-    Abandonment, CommitteeChange, Decode, DecodeError, Digest, Encode, Epoch, Era, Genesis, Jumped,
-    JumpedEpoch, Reader, Recovery, Revision, Rules, UndecodedRecovery, VerifyError, Versioned,
-    canonical,
+    CommitteeChange, Decode, DecodeError, Digest, Encode, Epoch, Era, Genesis, Jumped, JumpedEpoch,
+    Reader, Recovery, Revision, Rules, UndecodedRecovery, VerifyError, Versioned, canonical,
 };
 
 use super::Epochs;
@@ -60,17 +59,13 @@ canonical!(struct ScheduledRecovery { era, epoch, committee, due_ms });
 
 impl Epochs {
     /// Makes `recovery` the pending one, and returns whether that changed anything. A recovery for
-    /// a later era replaces the pending one, and starts a new delay. One that abandons lost blocks
-    /// replaces any, since a ledger that has lost blocks can neither show nor await its pending one.
+    /// a later era replaces the pending one, and starts a new delay.
     pub fn recover(
         &mut self,
         recovery: &Recovery,
-        lost: Option<&Abandonment>,
         config: &HostConfig,
     ) -> Result<bool, VerifyError> {
-        // Section 6, "Recovery": an order with `lost` ranks above any without, and then the later era.
-        let rank = |it: &PendingRecovery| (it.due_ms == Some(0), it.recovery.era);
-        let is_outranked = self.pending.as_ref().map(rank) >= Some((lost.is_some(), recovery.era));
+        let is_outranked = self.pending.as_ref().is_some_and(|it| it.recovery.era >= recovery.era);
         // Section 6, "Recovery": the era must rise, so no recovery can be replayed.
         if recovery.era <= self.era() || is_outranked {
             return Ok(false);
@@ -97,31 +92,19 @@ impl Epochs {
         }
         // Section 6: a quorum of the governors, and at least two, approved the recovery.
         recovery.verify(&recovered)?;
-        if let Some(lost) = lost {
-            let header = lost.proof.checkpoint();
-            // Section 6, "Recovery": `lost` must be a later header of this ledger, which exists
-            // only if history was lost.
-            let is_ahead = (header.era, lost.proof.lost_height()) > (self.era(), self.height);
-            if header.source != recovery.source || !is_ahead || header.era >= recovery.era {
-                return Err(VerifyError::NothingLost { found: header.height });
-            }
-            // Section 6, "Recovery": the governors agreed to the loss, and not only to the recovery.
-            lost.verify(recovery, &config.genesis, self.committee(self.epoch(config), config))?;
-        }
-        let (jumped, due_ms) = (self.verify_jumped(&recovery.jumped, config)?, lost.map(|_| 0));
+        let jumped = self.verify_jumped(&recovery.jumped, config)?;
         recovery.jumped.verify_revisions(&config.genesis, &recovery.committee)?;
         let revisions = recovery.jumped.revisions().into();
         let recovery =
             Recovery { jumped: Jumped::omitted(recovery.jumped.digest()), ..recovery.clone() };
-        self.pending = Some(PendingRecovery { recovery, due_ms, jumped, revisions });
+        self.pending = Some(PendingRecovery { recovery, due_ms: None, jumped, revisions });
         Ok(true)
     }
 
     /// Drops the pending recovery unless the governors in the ring of `genesis` have approved it (rule
-    /// 5.13). One that abandons lost blocks has begun to take effect already.
+    /// 5.13).
     pub fn drop_unapproved_recovery(&mut self, genesis: &Genesis) {
-        self.pending
-            .take_if(|it| it.due_ms != Some(0) && it.recovery.verify_order(genesis).is_err());
+        self.pending.take_if(|it| it.recovery.verify_order(genesis).is_err());
     }
 
     /// Verifies the runs of a recovery (rule 6.3), and returns what is new in them.

@@ -8,7 +8,7 @@ use commonware_cryptography::sha256;
 use commonware_parallel::Sequential;
 use commonware_runtime::buffer::paged::{CacheRef, page_size};
 use commonware_utils::{NZDuration, NZUsize};
-use tidewater_protocol::{Digest, Encode, Era};
+use tidewater_protocol::{Digest, Era};
 
 use super::application::ActivityReporter;
 use super::channels::{self, InboundQueues};
@@ -27,8 +27,6 @@ use crate::view::voting_era;
 pub enum Start {
     /// The engine starts at the digest that the ledger's first block names as its parent.
     Genesis(Digest),
-    /// The engine starts a later voting era, at [`parent_of_era`].
-    Era(Era),
     /// The engine starts after a decided block, and votes in no view up to that block's.
     After(Decision),
 }
@@ -37,16 +35,9 @@ impl Start {
     pub fn era(&self) -> Era {
         match self {
             Self::Genesis(_) => Era(0),
-            Self::Era(era) => *era,
             Self::After(decision) => voting_era(decision.view()),
         }
     }
-}
-
-/// What the engine takes for the parent of a voting era's first block. It stands for whichever block
-/// a quorum has executed last, so that consensus itself decides where the era begins.
-pub fn parent_of_era(era: Era) -> Digest {
-    Digest::tagged("tidewater/parent-of-era/1", &era.to_bytes())
 }
 
 /// All that the engine needs, held until this replica may vote.
@@ -80,7 +71,6 @@ impl Engine {
             epoch: Epoch::new(start.era().0),
             floor: match start {
                 Start::Genesis(digest) => Floor::Genesis(sha256::Digest(digest.0)),
-                Start::Era(era) => Floor::Genesis(sha256::Digest(parent_of_era(era).0)),
                 Start::After(decision) => Floor::Finalized(decision.into_finalization()),
             },
             replay_buffer: NZUsize!(4096),

@@ -18,7 +18,7 @@ mod wal;
 pub use application::{ActivityReporter, Application, Request};
 pub use channels::InboundQueues;
 pub use clock::EngineClock;
-pub use engine::{Engine, Start, parent_of_era};
+pub use engine::{Engine, Start};
 pub use scheme::Scheme;
 pub use signing_scheme::{Decision, SigningScheme, UNSYNCED_VIEWS, VoteKind, claimed_view};
 pub use vote_filter::{IntactPeers, VoteFilter};

@@ -1,8 +1,6 @@
 //! The log's partitions. Each [voting era](crate::view) has its own, so an engine never replays the
 //! votes of a lost history.
 
-use std::io;
-
 use tidewater_protocol::{Decode, Era};
 
 use super::{ConsensusWal, Key};
@@ -35,27 +33,9 @@ impl ConsensusWal {
 
     /// Removes the votes of the eras before `era`, which has an executed block.
     pub(crate) fn forget_eras_before(&self, era: Era) {
-        self.forget(|it| it < era);
-    }
-
-    /// Durably returns to `era` from a recovery in which this replica voted to finalize nothing.
-    pub(crate) fn forget_eras_after(&self, era: Era) -> io::Result<()> {
-        if self.forget(|it| it > era) {
-            let blobs = &mut *self.blobs.lock();
-            let left = blobs.contents.keys().filter_map(view_of_blob).max();
-            blobs.durable = blobs.durable.min(left);
-        }
-        match self.complete_after() {
-            Some(view) if voting_era(view) > era => self.set_complete_after(None),
-            _ => self.sync(),
-        }
-    }
-
-    /// Removes the votes of some eras, and returns whether there were any.
-    fn forget(&self, is_over: impl Fn(Era) -> bool) -> bool {
         let blobs = &mut *self.blobs.lock();
-        let is_named = |key: &Key| view_of_blob(key).map(voting_era).is_some_and(&is_over);
-        let removed = blobs.contents.extract_if(.., |key, _| is_named(key));
-        removed.map(|(key, _)| blobs.changed.insert(key)).count() > 0
+        let is_over = |key: &Key| view_of_blob(key).is_some_and(|it| voting_era(it) < era);
+        let removed = blobs.contents.extract_if(.., |key, _| is_over(key));
+        blobs.changed.extend(removed.map(|(key, _)| key));
     }
 }

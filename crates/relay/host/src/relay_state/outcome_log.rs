@@ -1,7 +1,6 @@
-//! The outcomes of one outbound lane, kept for the day on which its destination is restored from a
-//! backup (protocol.md, section 6, "After a restore").
+//! The outcomes of one outbound lane, which its closing and its destination's succession need.
 //!
-//! A backup is usually older than the blocks that a ledger keeps, so this is part of the state. Refusals
+//! Those reach further back than the blocks that a ledger keeps, so this is part of the state. Refusals
 //! are rare, and the last [`KEPT_REFUSALS`] of them are enough to tell every later outcome.
 
 use std::collections::VecDeque;
@@ -43,7 +42,7 @@ impl OutcomeLog {
 
     pub(super) fn record(&mut self, settled: &Settled) {
         let last = Sequence(settled.sequences.end.0.saturating_sub(1));
-        // A restored destination repeats its refusals, and those are listed already.
+        // Events may cover a message more than once.
         let is_new = last >= self.decided;
         self.decided = self.decided.max(settled.sequences.end);
         let Some(Err(reason)) = settled.outcome(last) else { return };

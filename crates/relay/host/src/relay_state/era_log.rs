@@ -1,11 +1,9 @@
-//! What a ledger remembers of another one's eras, for the day on which that one is restored from a
-//! backup (protocol.md, section 6, "After a restore").
+//! What a ledger remembers of another one's eras, so that a reader can tell whether a recovery has
+//! given a message's number to another.
 
 use tidewater_protocol::{Era, Sequence, canonical};
 
-use super::Loss;
-
-/// The most beginnings of eras that are kept apart. Merging older ones can only refuse more backups.
+/// The most beginnings of eras that are kept apart. Merging older ones can only make more numbers count as reused.
 const KEPT_BEGINNINGS: usize = 16;
 
 /// Where one source's eras began and ended, in the lanes between it and this ledger.
@@ -23,13 +21,6 @@ pub struct EraLog {
 canonical!(struct EraLog { newest, answers_end, beginnings });
 
 impl EraLog {
-    /// If the backup of this `loss` has messages that an adopted era had abandoned, returns that era.
-    /// The backup is then no prefix of the lost history, which a reconciliation assumes.
-    pub fn abandoned_by(&self, loss: &Loss) -> Option<Era> {
-        let is_lost = |era| loss.backup_era < era && era < loss.new_era;
-        self.beginnings.iter().find(|it| is_lost(it.0) && it.1 < loss.sent).map(|it| it.0)
-    }
-
     /// Whether an adopted era after `era` can have given a message the number `sequence`.
     pub fn has_later_use(&self, era: Era, sequence: Sequence) -> bool {
         self.beginnings.iter().any(|it| it.0 > era && it.1 <= sequence)
@@ -59,22 +50,6 @@ impl EraLog {
 mod tests {
     use super::*;
 
-    fn abandoned_by(log: &EraLog, backup_era: u64, sent: u64) -> Option<u64> {
-        let loss = Loss { backup_era: Era(backup_era), sent: Sequence(sent), new_era: Era(99) };
-        log.abandoned_by(&loss).map(|it| it.0)
-    }
-
-    #[test]
-    fn a_backup_is_abandoned_only_if_a_later_era_began_with_fewer_messages() {
-        let mut log = EraLog::default();
-        for (era, kept) in [(1, 5), (1, 7), (3, 30), (2, 20), (4, 40), (5, 35)] {
-            log.begin(Era(era), Sequence(kept));
-        }
-        let backups = [(0, 5), (0, 6), (1, 20), (1, 21), (3, 35), (3, 36), (5, 1000)];
-        let found = backups.map(|(era, sent)| abandoned_by(&log, era, sent));
-        assert_eq!(found, [None, Some(1), None, Some(2), None, Some(5), None]);
-    }
-
     #[test]
     fn a_later_era_can_have_used_only_the_numbers_from_its_beginning_on() {
         let mut log = EraLog::default();
@@ -84,10 +59,10 @@ mod tests {
     }
 
     #[test]
-    fn a_full_log_still_knows_every_abandoned_backup() {
+    fn a_full_log_still_knows_every_reused_number() {
         let mut log = EraLog::default();
         (1..50).for_each(|era| log.begin(Era(era), Sequence(10 * era)));
         assert_eq!(log.beginnings.len(), KEPT_BEGINNINGS);
-        assert!((1..50).all(|era| abandoned_by(&log, era - 1, 10 * era + 1).is_some()));
+        assert!((1..50).all(|era| log.has_later_use(Era(era - 1), Sequence(10 * era))));
     }
 }
