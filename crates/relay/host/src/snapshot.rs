@@ -73,7 +73,6 @@ impl Host {
             relay_state,
             limits,
             limiter,
-            is_replaying: false,
         })
     }
 }

@@ -22,7 +22,6 @@ const MOST_FUEL: u64 = 2 * SHARED_FUEL;
 pub struct BlockFuel {
     by_source: Vec<u64>,
     total: u64,
-    most: u64,
 }
 
 impl BlockFuel {
@@ -32,12 +31,7 @@ impl BlockFuel {
 
     /// The count for an empty block, in a network of this many ledgers.
     pub fn new(ledgers: usize) -> Self {
-        Self { by_source: vec![0; ledgers], total: 0, most: MOST_FUEL }
-    }
-
-    /// The same for a block of an earlier release, in which the reserves never ended.
-    pub(crate) fn of_earlier_release(ledgers: usize) -> Self {
-        Self { most: u64::MAX, ..Self::new(ledgers) }
+        Self { by_source: vec![0; ledgers], total: 0 }
     }
 
     /// The fuel that `source` may still use. `None` if it has already exceeded its limit.
@@ -45,7 +39,7 @@ impl BlockFuel {
     pub fn room(&self, source: LedgerId) -> Option<u64> {
         RESERVED_FUEL
             .checked_sub(self.by_source[source.index()])
-            .filter(|_| self.total <= self.most)
+            .filter(|_| self.total <= MOST_FUEL)
             .max(SHARED_FUEL.checked_sub(self.total))
     }
 
