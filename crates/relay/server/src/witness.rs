@@ -64,9 +64,14 @@ fn newest_proof(client: &LightClient, era: Era, epoch: Epoch) -> Option<LossProo
     verifiable.max_by_key(|it| it.checkpoint.height).cloned().map(LossProof::Certificate)
 }
 
-/// The field of a replica's condition that reports a `lost` header.
-pub fn report_loss(lost: Option<&Finality>) -> pb::ConditionReply {
-    pb::ConditionReply { lost: lost.map(|it| it.proof().to_bytes()), ..Default::default() }
+/// The fields of a replica's condition that report a `lost` header.
+pub fn report_loss(ledger: &impl LiveState, lost: Option<&Finality>) -> pb::ConditionReply {
+    let committee = || ledger.with_recent_relay_state(|state| state.committee().to_bytes());
+    pb::ConditionReply {
+        lost: lost.map(|it| it.proof().to_bytes()),
+        lost_committee: matches!(lost, Some(Finality::Certificate(_))).then(committee),
+        ..Default::default()
+    }
 }
 
 /// The replicas of the ledgers that have joined, as the validators name them. A restored ledger's own

@@ -326,7 +326,7 @@ async fn limits_calls(all: &mut Attempts, node: Channel, lanes: Lanes) {
             pb::LimitsRequest { outcomes_to: lane, ..plain },
             pb::LimitsRequest { unconfirmed_of_source: lane, ..plain },
             pb::LimitsRequest { backups_of: lane, ..plain },
-            pb::LimitsRequest { lost_transfers_of: lane, ..plain },
+            pb::LimitsRequest { era_starts_of: lane, ..plain },
             pb::LimitsRequest { eras_of: lane, ..plain },
         ] {
             all.add("Relay/Limits", needs, relay.limits(request).await);

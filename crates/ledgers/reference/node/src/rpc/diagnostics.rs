@@ -48,7 +48,7 @@ impl Diagnostics for Replica {
             single_copy: self.single_copy,
             awaits_peer: self.store().awaits_peer(),
             has_mirror: self.store().has_mirror(),
-            ..report_loss(lost)
+            ..report_loss(self, lost)
         }))
     }
 
