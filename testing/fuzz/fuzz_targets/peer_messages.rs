@@ -8,7 +8,6 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use tidewater_aggregator::{BatchVote, Reply, Request};
 use tidewater_connector::{CheckpointId, Delta};
-use tidewater_host::inbox_archive::InboxRecord;
 use tidewater_host::{BlockEvents, Body, Event, LaneExcerpt};
 use tidewater_protocol::testing::{Testnet, finalize};
 use tidewater_protocol::{Digest, Encode, Header, LedgerId, LimitChange, Rules, SignedHeader};
@@ -21,17 +20,15 @@ const PEER: LedgerId = LedgerId(1);
 
 static NETWORK: LazyLock<Testnet> = LazyLock::new(|| Testnet::under(Rules::TWO, 1, 3));
 
-static RECORD: LazyLock<InboxRecord> = LazyLock::new(|| {
+static EXCERPT: LazyLock<(Header, LaneExcerpt)> = LazyLock::new(|| {
     let change = LimitChange::ClaimLost(Vec::new());
     let events =
         vec![Event::Transaction(0u8), Event::LimitsChanged { source: PEER, number: 0, change }];
     let events = BlockEvents::new(Rules::TWO, Digest::default(), events);
     let header = Header { entries: events.head(), ..NETWORK.source(LedgerId(0)).cut() };
     let excerpt = LaneExcerpt::build(PEER, &events, []);
-    let record =
-        InboxRecord { signed_header: finalize(&header), before: Default::default(), excerpt };
-    assert_eq!(record.verify(PEER, &NETWORK.genesis), Ok(()));
-    record
+    assert_eq!(excerpt.verify(PEER, &header), Ok(()));
+    (header, excerpt)
 });
 
 /// Two successive headers of one ledger.
@@ -53,11 +50,11 @@ fn delta(bytes: Bytes) {
     canonical::<SignedHeader>(target).map(|it| it.verify(&NETWORK.genesis));
 }
 
-fn inbox_record(bytes: Bytes) {
-    let Some(record) = canonical::<InboxRecord>(bytes) else { return };
-    _ = (record.is_contiguous(PEER), record.is_whole(PEER));
-    if record.verify(PEER, &NETWORK.genesis).is_ok() {
-        assert!(record.excerpt.events.iter().all(|it| RECORD.excerpt.events.contains(it)));
+fn excerpt(bytes: Bytes) {
+    let (header, genuine) = &*EXCERPT;
+    let Some(excerpt) = canonical::<LaneExcerpt>(bytes) else { return };
+    if excerpt.verify(PEER, header).is_ok() {
+        assert!(excerpt.events.iter().all(|it| genuine.events.contains(it)));
     }
 }
 
@@ -75,8 +72,8 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
         0 => body(rest),
         1 => delta(bytes),
         2 => delta(altered(&Delta::between(&HEADERS[0], &HEADERS[1]).to_bytes(), rest)),
-        3 => inbox_record(bytes),
-        4 => inbox_record(altered(&RECORD.to_bytes(), rest)),
+        3 => excerpt(bytes),
+        4 => excerpt(altered(&EXCERPT.1.to_bytes(), rest)),
         5 => canonical::<BatchVote>(bytes).into_iter().flat_map(BatchVote::votes).for_each(drop),
         6 => _ = canonical::<Request>(bytes),
         7 => _ = canonical::<Reply>(bytes),

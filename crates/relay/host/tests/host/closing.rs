@@ -6,7 +6,7 @@ use std::ops::Range;
 use serde_json::json;
 use tidewater_host::limits::{Cause, MAX_CLAIMS};
 use tidewater_host::*;
-use tidewater_protocol::testing::{Testnet, abandonment, adoption, finalize, reseating};
+use tidewater_protocol::testing::{Testnet, adoption, finalize, reseating};
 use tidewater_protocol::*;
 
 use crate::lane_orders::{check, order};
@@ -267,35 +267,5 @@ fn pages_and_the_events_of_a_closing_keep_their_bytes_and_verdicts() {
             { "about": "pages", "genesis": genesis, "cases": pages },
             { "about": "logs of closed lanes", "genesis": genesis, "cases": logs },
         ]),
-    );
-}
-
-/// Has A abandon a block that it never made, as after a restore from a backup.
-pub fn restore(net: &mut Network) {
-    let header = net.of(A).header();
-    let lost = finalize(&Header { height: Height(header.height.0 + 9), ..header.clone() });
-    let state = net.of(A).relay_state();
-    let recovery = net.keys.recovery(A, header.era.next(), state.epoch(), state.committee());
-    let lost = Some(abandonment(&recovery, lost));
-    net.execute(A, Submission::Recovery { recovery, lost });
-}
-
-#[test]
-fn a_restored_ledger_waits_for_no_closed_lane() {
-    let mut net = network();
-    net.execute(A, close(&net, 0));
-    restore(&mut net);
-    assert_eq!([B, C].map(|it| net.of(A).relay_state().loss(it).is_some()), [false, true]);
-
-    let mut net = network();
-    restore(&mut net);
-    assert_eq!(net.of(A).relay_state().awaited_reconciliation(), Some(B));
-    net.execute(A, close(&net, 0));
-    assert_eq!(net.of(A).relay_state().awaited_reconciliation(), Some(C));
-    restore(&mut net);
-    let state = net.of(A).relay_state();
-    assert_eq!(
-        (state.awaited_reconciliation(), state.loss(B).map(|it| it.new_era)),
-        (Some(C), Some(Era(2)))
     );
 }

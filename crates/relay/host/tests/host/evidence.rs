@@ -329,19 +329,18 @@ fn a_second_proof_of_the_same_offence_changes_nothing_on_its_source_or_elsewhere
 }
 
 #[test]
-fn a_pending_recovery_gives_way_to_no_lower_era_and_is_hastened_by_a_lost_header() {
+fn a_pending_recovery_gives_way_to_no_lower_era() {
     let mut net = Network::new();
     rotate(&mut net, &committee(1..5));
-    let lost = finalize(&Header { height: Height(99), ..net.of(A).header().clone() });
     let [lower, pending] =
         [1, 2].map(|era| net.keys.recovery(A, Era(era), Epoch(7), &committee(4..8)));
-    net.execute(A, Submission::Recovery { recovery: pending.clone(), lost: None });
+    net.execute(A, Submission::Recovery { recovery: pending, lost: None });
     assert_eq!(
         net.would_apply(A, &Submission::Recovery { recovery: lower, lost: None }),
         Ok(false)
     );
-    let lost = Some(testing::abandonment(&pending, lost));
-    let header = net.execute(A, Submission::Recovery { recovery: pending, lost }).header;
+    net.time_ms += net.keys.genesis.recovery_delay_ms;
+    let header = net.execute_block(A, true, Vec::new()).header;
     assert_eq!((header.era, &net.of(A).relay_state().recoveries()[0].header), (Era(2), &header));
     // The handover of the earlier era does not count towards this one's epochs.
     assert_eq!(net.execute_block(A, true, Vec::new()).header.epoch, Epoch(7));

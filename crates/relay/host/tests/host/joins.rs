@@ -240,20 +240,6 @@ fn a_transfer_of_nothing_in_an_asset_that_its_destination_lacks_holds_up_no_paym
 }
 
 #[test]
-fn in_an_earlier_releases_block_a_transfer_of_nothing_still_waits_for_its_asset() {
-    let mut net = Network::new();
-    let handover = net.hand_over(A, &admitting());
-    net.execute(B, handover);
-    let nothing = Payload::Transfer { asset: FRANC, amount: 0, reference: "".into() };
-    net.send(A, [request(B, BOB, nothing)]);
-    let delivery = net.delivery(A, B, 0..1);
-    let MemoryLedger { host, accounts } = &mut net.ledgers[B.index()];
-    let mut block = host.begin_stored_block::<()>(net.time_ms, Some(Digest::default()), true);
-    let applied = block.apply(&delivery, accounts, &mut UncachedVerifier);
-    assert_eq!(applied, Err(VerifyError::UnknownAssets));
-}
-
-#[test]
 fn nothing_is_delivered_between_ledgers_that_have_different_assets_under_one_id() {
     let mut net = Network::new();
     let handover = net.hand_over(A, &admitting());

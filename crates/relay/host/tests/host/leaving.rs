@@ -4,7 +4,7 @@ use tidewater_host::*;
 use tidewater_protocol::testing::{adoption, endorse, finalize, revise};
 use tidewater_protocol::*;
 
-use crate::closing::{close, govern, network, page, restore};
+use crate::closing::{close, govern, network, page};
 use crate::lane_orders::check;
 use crate::network::*;
 use crate::switch::sent;
@@ -114,18 +114,6 @@ fn lanes_do_not_close_during_a_recovery_of_either_end() {
     assert!(!net.of(A).is_closed_by(&earlier));
     net.execute(A, Submission::Adoption(adoption(A, &proof, Resumption::default())));
     assert!(closes(&mut net, A, B) && closes(&mut net, B, A));
-}
-
-#[test]
-fn a_restored_ledger_closes_no_lane_before_its_reconciliation() {
-    let mut net = network();
-    announce_leaving(&mut net, &[A, B]);
-    restore(&mut net);
-    let recovery = net.of(A).relay_state().recoveries()[0].recovery.clone();
-    let proof = RecoveryProof { recovery, signed_header: finalize(net.of(A).header()) };
-    let adopted = net.execute(B, Submission::Adoption(adoption(B, &proof, Resumption::default())));
-    assert_eq!(adopted.header.adopted[A.index()], Era(1));
-    assert!(!closes(&mut net, A, B));
 }
 
 #[test]

@@ -77,73 +77,19 @@ fn evidence_of_a_fork_ends_the_delay_in_its_own_era_only() {
 }
 
 #[test]
-fn only_a_header_that_the_ledger_has_not_reached_shows_lost_history() {
+fn no_recovery_abandons_a_block_and_such_an_order_displaces_no_ordinary_one() {
     let mut net = Network::new();
-    let reached = net.send(A, [transfer(B, BOB, 1)]).header;
-    let ahead = Header { height: reached.height.next(), ..reached.clone() };
-    let recovery = net.keys.recovery(A, Era(1), Epoch(0), &committee(0..4));
-    let with = |lost| Submission::Recovery {
-        recovery: recovery.clone(),
-        lost: Some(testing::abandonment(&recovery, lost)),
-    };
-    let mut unfinal = finalize(&ahead);
-    unfinal.signatures.pop();
-    for lost in [finalize(&reached), finalize(&Header { ledger: B, ..ahead.clone() }), unfinal] {
-        assert!(net.would_apply(A, &with(lost)).is_err());
-    }
-    assert_eq!(net.execute(A, with(finalize(&ahead))).header.era, Era(1));
-}
+    let ahead = finalize(&Header { height: Height(9), ..net.of(A).header().clone() });
+    let recovery = net.keys.recovery(A, Era(3), Epoch(0), &committee(0..4));
+    let lost = Some(testing::abandonment(&recovery, ahead));
+    let lossy = Submission::Recovery { recovery, lost };
+    assert_eq!(Submission::from_bytes(lossy.to_bytes()).as_ref(), Ok(&lossy));
+    assert_eq!(net.would_apply(A, &lossy), Err(VerifyError::Withdrawn));
 
-#[test]
-fn a_certificate_of_the_ledgers_own_committee_shows_lost_history_too() {
-    use tidewater_protocol::{Decode, Encode, LossProof};
-
-    let mut net = Network::new();
-    let reached = net.send(A, [transfer(B, BOB, 1)]).header;
-    let ahead = Header { height: reached.height.next(), ..reached.clone() };
-    let (own, other) = (net.of(A).relay_state().committee().clone(), committee(20..24));
-    let recovery = net.keys.recovery(A, Era(1), Epoch(0), &other);
-    let consent = testing::abandonment(&recovery, finalize(&ahead));
-    let with = |header: &Header, signers| {
-        let proof = LossProof::Certificate(testing::certify(&header.checkpoint(), signers));
-        let lost = Some(Abandonment { proof, ..consent.clone() });
-        let order = Submission::Recovery { recovery: recovery.clone(), lost };
-        Submission::from_bytes(order.to_bytes()).unwrap()
-    };
-    for order in [
-        with(&reached, &own),
-        with(&Header { ledger: B, ..ahead.clone() }, &own),
-        with(&Header { committee: other.digest(), ..ahead.clone() }, &other),
-    ] {
-        assert!(net.would_apply(A, &order).is_err());
-    }
-    assert_eq!(net.execute(A, with(&ahead, &own)).header.era, Era(1));
-}
-
-#[test]
-fn approvals_of_an_ordinary_recovery_abandon_no_block() {
-    let net = Network::new();
-    let header = finalize(&Header { height: Height(9), ..net.of(A).header().clone() });
-    let recovery = net.keys.recovery(A, Era(1), Epoch(0), &committee(0..4));
-    let mut alone = testing::abandonment(&recovery, header);
-    alone.approvals.pop();
-    let reused = Abandonment { approvals: recovery.approvals.clone(), ..alone.clone() };
-    let too_few = VerifyError::TooFewSigners { found: 1, needed: 2 };
-    for (lost, error) in [(reused, VerifyError::BadSignature), (alone, too_few)] {
-        let order = Submission::Recovery { recovery: recovery.clone(), lost: Some(lost) };
-        assert_eq!(net.would_apply(A, &order), Err(error));
-    }
-}
-
-#[test]
-fn an_order_that_abandons_blocks_outranks_every_ordinary_one() {
-    let mut net = Network::new();
     net.execute(A, order(&net, 2, 4..8));
-    let header = finalize(&Header { height: Height(9), ..net.of(A).header().clone() });
-    let recovery = net.keys.recovery(A, Era(1), Epoch(0), &committee(0..4));
-    let lost = Some(testing::abandonment(&recovery, header));
-    let orders = [Submission::Recovery { recovery, lost }, order(&net, 3, 4..8)];
-    assert_eq!(net.execute_block(A, true, orders.map(Input::from).into()).header.era, Era(1));
+    assert_eq!(net.execute_block(A, true, vec![lossy.into()]).header.era, Era(0));
+    let due_ms = net.time_ms + net.keys.genesis.recovery_delay_ms;
+    assert_eq!(era_at(&mut net, due_ms), Era(2));
 }
 
 #[test]

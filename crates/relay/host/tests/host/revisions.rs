@@ -2,7 +2,7 @@
 
 use tidewater_host::*;
 use tidewater_protocol::testing::{
-    Testnet, abandonment, adding, endorse, finalize, finalize_under, governor_key, ledger_info,
+    Testnet, adding, endorse, finalize, finalize_under, governor_key, ledger_info,
     reseating, revise, spare_key,
 };
 use tidewater_protocol::*;
@@ -192,12 +192,8 @@ fn a_kept_header_names_the_revision_that_signed_it_whatever_its_sender_claimed()
     let mut net = network();
     let signed = net.recover(A).signed_header;
     let claimed = signed.clone().of_revision(u32::MAX);
-    net.execute(A, sent(Submission::Header(claimed.clone())));
+    net.execute(A, sent(Submission::Header(claimed)));
     assert_eq!(net.of(A).relay_state().recoveries()[0].signed_header.as_ref(), Some(&signed));
-
-    let (before, excerpt) = Default::default();
-    let record = inbox_archive::InboxRecord { signed_header: claimed, before, excerpt };
-    assert_eq!(record.verify_under_any_keys(B, &net.keys.genesis).unwrap().signed_header, signed);
 }
 
 #[test]
@@ -244,20 +240,10 @@ fn retired_governors_bring_no_key_back_even_with_the_validators() {
 }
 
 #[test]
-fn a_restored_ledger_proves_its_loss_with_a_retired_key_and_begins_with_its_peers_keys() {
+fn a_recovered_ledger_begins_with_its_peers_keys() {
     let mut net = network();
-    let Revised { revisions, committee, proof, .. } = revised(&net);
-    let (network, backup) = (net.keys.genesis.network, net.of(A).clone());
-    let lost = finalize(&net.execute_block(A, true, Vec::new()).header);
-    net.ledgers[A.index()].host = backup;
-    let mut recovery = net.keys.recovery(A, Era(1), Epoch(1), &committee);
-    let mut lost = abandonment(&recovery, lost);
-    let consent = Abandonment::digest(&recovery, None, network);
-    lost.approvals = (0..2).map(|it| (it, spare_key(4 + it).sign_digest(&consent))).collect();
-    (0..2).for_each(|it| recovery.approve(network, it, &spare_key(4 + it)));
-    let order = sent(Submission::Recovery { recovery, lost: Some(lost) });
-    assert_eq!(net.execute_block(A, true, vec![order.into(), proof.into()]).header.era, Era(1));
-
+    let Revised { revisions, committee, .. } = revised(&net);
+    let network = net.keys.genesis.network;
     let order = |committee: &Committee| {
         let mut recovery = net.keys.recovery(B, Era(1), Epoch(1), committee);
         recovery.jumped = Jumped::with_revisions(Vec::new(), vec![revisions.clone()]);

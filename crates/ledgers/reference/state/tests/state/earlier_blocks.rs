@@ -37,14 +37,3 @@ fn a_restores_order_of_the_earlier_layout_can_be_decoded() {
         Block { items: vec![earlier.into()], seed: Some(Digest::default()), ..Block::default() };
     assert!(Block::from_bytes(new.to_bytes()).is_err());
 }
-
-#[test]
-fn no_ledger_denies_that_the_refund_of_an_earlier_releases_send_was_resolved() {
-    let mut net = Network::new();
-    for seed in [None, net.seed] {
-        net.seed = seed;
-        net.act(A, Action::Send(vec![transfer(B, BOB, 1)]));
-    }
-    let was_resolved = |of| net.of(A).relay_state().was_refund_resolved(B, Sequence(of));
-    assert_eq!([0, 1].map(was_resolved), [None, Some(false)]);
-}

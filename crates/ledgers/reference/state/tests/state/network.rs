@@ -70,9 +70,6 @@ pub fn reasons(executed: &ExecutedBlock) -> Vec<MessageError> {
     applied(executed).failures.iter().map(|failure| failure.reason).collect()
 }
 
-/// A ledger's state, and what it had sent.
-pub struct Backup(LedgerState, TestSource);
-
 pub struct Network {
     pub keys: Testnet,
     pub state: Vec<LedgerState>,
@@ -109,14 +106,6 @@ impl Network {
 
     pub fn of(&self, ledger: LedgerId) -> &LedgerState {
         &self.state[ledger.index()]
-    }
-
-    pub fn back_up(&self, ledger: LedgerId) -> Backup {
-        Backup(self.of(ledger).clone(), self.outboxes[ledger.index()].clone())
-    }
-
-    pub fn restore(&mut self, ledger: LedgerId, Backup(state, outbox): Backup) {
-        (self.state[ledger.index()], self.outboxes[ledger.index()]) = (state, outbox);
     }
 
     /// The tree of all that `source` has sent to `destination`.
