@@ -1,6 +1,6 @@
 //! Joins: how a ledger's register grows, and what no quorum, ledger or governors can do to it.
 
-use tidewater_host::{Event, InvalidSend, MessageError, Payload, SendRequest, UncachedVerifier};
+use tidewater_host::{Event, InvalidSend, MessageError, Payload, SendRequest};
 use tidewater_protocol::testing::{
     adding, adoption, certify, finalize, finalize_by, ledger_info, replica_key,
 };
