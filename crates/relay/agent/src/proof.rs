@@ -40,7 +40,9 @@ impl fmt::Display for Doubt {
             Self::Copy => "is a copy",
             Self::JournalIsBehind => "is ahead of the journal",
             Self::StoreHasRestarted => "was filled by a standby before the store last started",
-            Self::StoreShowsNoRestarts => "was filled by a standby, and the store shows no restarts",
+            Self::StoreShowsNoRestarts => {
+                "was filled by a standby, and the store shows no restarts"
+            }
         })
     }
 }

@@ -5,12 +5,11 @@
 //! accepts a block as matching a digest.
 
 use tidewater_protocol::{
-    Deadline, Decode, DecodeError, Delivery, Digest, Encode, Era, Height, MAX_MEMBERS, Reader, Recovery,
+    Deadline, Decode, DecodeError, Delivery, Digest, Encode, Height, MAX_MEMBERS, Reader, Recovery,
     Rules, SignedHeader, Submission, VoteTableReader, VoteTableWriter, canonical,
 };
 
 use crate::Transaction;
-use crate::nonces::era_needed_for;
 
 /// One item of a block.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -77,8 +76,8 @@ pub struct Block {
     /// The leader's random bytes, which salt the messages that no transaction sends. Only an earlier
     /// release's block has none, and no replica votes for such a block.
     pub seed: Option<Digest>,
-    /// Whether the last release with seeds and without windows made it. It is executed under that
-    /// release's rules, and no replica votes for it.
+    /// Whether the last release with seeds and without windows made it. Only its digest depends
+    /// on that, and no replica votes for it.
     pub predates_windows: bool,
     /// Whether it records that the ledger has gone on by its operator's word.
     pub records_word: bool,
@@ -209,15 +208,6 @@ impl Block {
         self.items
             .iter()
             .any(|item| matches!(item, Item::Submission(it) if it.leads_to_unsupported_rules()))
-    }
-
-    /// The latest era that a restore must have begun before one of its transactions' nonces is taken.
-    pub fn era_of_nonces(&self) -> Era {
-        let eras = self.items.iter().map(|item| match item {
-            Item::Transaction(it) => era_needed_for(it.nonce()),
-            Item::Submission(_) => Era(0),
-        });
-        eras.max().unwrap_or_default()
     }
 
     /// Encodes the fields before the items.
