@@ -7,10 +7,11 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use tidewater_host::UNFINISHED_RESTORE;
 use tidewater_ledger_state::{Block, Item, LedgerConfig, UncachedVerifier};
 use tidewater_ledger_store::{Directory, EarlierStore, Store};
 use tidewater_net::Network;
-use tidewater_protocol::{CommitteeChange, Height, Submission};
+use tidewater_protocol::{CommitteeChange, Height, Submission, Versioned};
 
 use crate::config::Config;
 use crate::consensus::simplex::ConsensusWal;
@@ -35,6 +36,12 @@ pub enum UpgradeError {
          relayers, until this replica has a later snapshot"
     )]
     UnfinishedSnapshot(Height),
+    #[error(
+        "its restore is unfinished. Run the earlier release until the governors have reconciled it, every \
+         lane has passed its lost payments, and this replica has a later snapshot. If that cannot be \
+         done, leave the ledger out with --without, and end it: see docs/operating/succession.md"
+    )]
+    UnfinishedRestore,
     #[error("a block is damaged ({0}). Run the earlier release until it has repaired that block")]
     UnreadableBlock(tidewater_ledger_store::Error),
     #[error("{} is missing. Run the earlier release, which writes it again", .0.display())]
@@ -42,12 +49,15 @@ pub enum UpgradeError {
 }
 
 /// A stopped replica whose data has passed the check. Its folders stay locked.
+#[derive(Default)]
 pub struct CheckedReplica {
     /// The height of the snapshot from which this release's rules apply, unless there is no store to
     /// upgrade. It is 0 for genesis.
     pub snapshot: Option<Height>,
     /// The changes of committee that the ledger has accepted.
     pub changes: Vec<CommitteeChange>,
+    /// No later block of the store has a header of rules 1.
+    pub last_of_rules_1: Height,
     /// The store and the mirror, of which either may be upgraded already.
     stores: Vec<EarlierStore>,
     votes: Option<(PathBuf, Directory, Vec<u8>)>,
@@ -57,8 +67,7 @@ impl Config {
     /// Checks that this release can continue the replica's data, and changes none of it.
     pub fn check_upgrade(&self) -> Result<CheckedReplica, UpgradeError> {
         let open = |path: &PathBuf| path.exists().then(|| Directory::open(path)).transpose();
-        let mut checked =
-            CheckedReplica { snapshot: None, changes: Vec::new(), stores: Vec::new(), votes: None };
+        let mut checked = CheckedReplica::default();
         let folder = self.votes_folder();
         if let Some(disk) = open(&folder)? {
             let log = ConsensusWal::converted(&disk);
@@ -85,6 +94,9 @@ impl Config {
             checked.snapshot =
                 checked.snapshot.max(Some(store.snapshot_height().unwrap_or_default()));
             checked.changes.extend(replay(config.clone(), &store)?);
+            if network.file().rules.is_first() {
+                checked.last_of_rules_1 = checked.last_of_rules_1.max(last_of_rules_1(&store)?);
+            }
         }
         Ok(checked)
     }
@@ -122,7 +134,10 @@ fn replay(mut config: LedgerConfig, store: &Store) -> Result<Vec<CommitteeChange
         config.genesis.earlier_changes.extend(proposals.map(|it| it.digest(network)));
     }
     store.uncommitted_blocks().map_err(UpgradeError::UnreadableBlock)?;
-    let mut state = load_state(&config, store)?;
+    let mut state = load_state(&config, store).map_err(|error| match error {
+        FatalError::Snapshot(it) if it == UNFINISHED_RESTORE => UpgradeError::UnfinishedRestore,
+        other => other.into(),
+    })?;
     for height in (first.0 + 1..=last.0).map(Height) {
         let stored = store.block_at(height)?.found().zip(store.header(height)?.found());
         let (block, header) = stored.ok_or(FatalError::MissingBlock(height))?;
@@ -138,6 +153,19 @@ fn replay(mut config: LedgerConfig, store: &Store) -> Result<Vec<CommitteeChange
     }
     let own = state.relay_state().epoch_changes().iter().map(|it| it.change.clone());
     Ok(config.admission.0.into_iter().chain(own).map(|it| it.change).collect())
+}
+
+/// The last height whose header is of rules 1, or has been pruned. Rules never go back.
+fn last_of_rules_1(store: &Store) -> Result<Height, UpgradeError> {
+    let (mut last, mut beyond) = (store.oldest().0.saturating_sub(1), store.committed().0 + 1);
+    while last + 1 < beyond {
+        let middle = last.midpoint(beyond);
+        match store.header(Height(middle))?.found().is_none_or(|it| it.rules().is_first()) {
+            true => last = middle,
+            false => beyond = middle,
+        }
+    }
+    Ok(Height(last))
 }
 
 fn changes(block: &Block) -> impl Iterator<Item = &CommitteeChange> {
