@@ -95,7 +95,7 @@ impl LastSigned {
         let known = self.read(genesis, shown.header().ledger)?;
         let is_new = known.is_none_or(|it| it.header().position() < shown.header().position());
         if is_new {
-            self.write(shown, run.map_or(Basis::Synced, Basis::Followed))?;
+            self.write(shown, Basis::Followed(run.unwrap_or(Run::UNKNOWN)))?;
             self.remove_word()?;
         }
         Ok(is_new)
@@ -172,10 +172,8 @@ impl<H: Signed> LastSigned<H> {
     /// What shows that no later header was signed, as of the last reading.
     pub fn proof(&self, journal_step: Option<u64>, store: Store) -> Proof {
         match proof::doubt(self.reading, journal_step, store) {
-            None => Proof::OwnFiles,
             Some(Doubt::Missing) if self.has_first_step_note() => Proof::OwnFiles,
-            Some(_) if self.has_word() => Proof::Word,
-            Some(doubt) => Proof::None(doubt),
+            doubt => Proof::of(doubt, || self.has_word()),
         }
     }
 

@@ -18,6 +18,29 @@ pub enum Proof {
     None(Doubt),
 }
 
+impl Proof {
+    /// The proof of an agent whose files leave this `doubt`.
+    pub fn of(doubt: Option<Doubt>, has_word: impl FnOnce() -> bool) -> Self {
+        match doubt {
+            None => Self::OwnFiles,
+            Some(_) if has_word() => Self::Word,
+            Some(doubt) => Self::None(doubt),
+        }
+    }
+
+    /// Whether a store that has passed the restore check is whole. `permits_word` says whether a quorum
+    /// of validators with their own logs know no later header.
+    pub fn shows_whole(self, lacks_journal_step: bool, permits_word: bool) -> bool {
+        match self {
+            // No word overrides a later header.
+            _ if lacks_journal_step => false,
+            Self::OwnFiles => true,
+            Self::Word => permits_word,
+            Self::None(_) => false,
+        }
+    }
+}
+
 /// Why an agent's files may lack a signed header. Its text completes a sentence about `last_signed`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Doubt {
@@ -29,6 +52,8 @@ pub enum Doubt {
     JournalIsBehind,
     /// A standby may lack the last headers, and the store may have lost them in a restart.
     StoreHasRestarted,
+    /// A standby may lack the last headers, and the connector does not say whether the store has restarted.
+    StoreShowsNoRestarts,
 }
 
 impl fmt::Display for Doubt {
@@ -38,6 +63,9 @@ impl fmt::Display for Doubt {
             Self::Copy => "is a copy",
             Self::JournalIsBehind => "is ahead of the journal",
             Self::StoreHasRestarted => "was filled by a standby before the store last started",
+            Self::StoreShowsNoRestarts => {
+                "was filled by a standby, and the store shows no restarts"
+            }
         })
     }
 }
@@ -47,7 +75,7 @@ impl fmt::Display for Doubt {
 pub struct Run(pub [u8; 8]);
 
 impl Run {
-    /// The run of a store that did not answer.
+    /// The run of a store that did not answer, or that shows no restarts.
     pub const UNKNOWN: Self = Self([0; 8]);
 
     /// There is none if the connector shows no restarts.
@@ -98,6 +126,9 @@ pub fn doubt(reading: Option<Reading>, journal_step: Option<u64>, store: Store) 
         // The file and the mark were written after the journal's sync, so it cannot be behind them.
         Basis::Journal => (in_journal < newest.max(mark)).then_some(Doubt::JournalIsBehind),
         _ if newest < mark => Some(Doubt::Copy),
+        Basis::Followed(_) if !store.has_standby && store.run.is_none() => {
+            Some(Doubt::StoreShowsNoRestarts)
+        }
         Basis::Followed(run)
             if !store.has_standby && (store.run != Some(run) || run == Run::UNKNOWN) =>
         {

@@ -44,8 +44,17 @@ impl EarlierStore {
         quarantine::salvage(root, self.identity.checked(&options)?, options)
     }
 
-    /// Atomically makes it this release's store, which the earlier release refuses.
+    /// Makes it this release's store, which the earlier release refuses. It can be repeated after a crash.
     pub fn upgrade(self) -> Result<()> {
-        self.identity.save(&Volume::new(self.disk))
+        let root = Volume::new(self.disk);
+        root.with(self.identity.generation, self.identity.salt).begin_file_list()?;
+        self.identity.save(&root)
     }
+}
+
+/// Removes the archive of inbound messages that earlier releases kept. Its files are no part of a store,
+/// so no copy takes them along, and their damage stops nothing.
+pub fn remove_retired_files(root: &Volume) -> Result<()> {
+    let names = root.names()?;
+    names.iter().filter(|it| it.starts_with("inbox-0-")).try_for_each(|it| root.remove_unlisted(it))
 }
