@@ -72,11 +72,15 @@ fn await_refusal(workspace: &Workspace) {
     }
 }
 
-fn recover(workspace: &Workspace) {
-    workspace.run("recovery propose plan.toml");
-    for (step, ledger) in [("order", 0), ("reconcile", 0), ("adopt", 1)] {
-        (0..2).for_each(|governor| _ = workspace.govern(step, ledger, governor));
-    }
+/// Checks that ledger 0 knows of a block that it lacks, and takes no word.
+fn assert_refused(workspace: &Workspace) {
+    eventually(|| health(workspace).contains("it made height"));
+    workspace.assert_fails("vouch --ledger 0", "no word overrides that");
+    assert_eq!(workspace.attempt("health").1["ledgers"][0]["live"], false);
+}
+
+fn health(workspace: &Workspace) -> String {
+    String::from_utf8(workspace.command("health").output().unwrap().stdout).unwrap()
 }
 
 #[test]
@@ -98,10 +102,10 @@ fn with_two_current_stores_a_restore_loses_nothing_and_needs_no_order() {
 }
 
 #[test]
-fn with_only_a_backup_a_restore_cannot_tell_and_its_recovery_ends_with_exact_books() {
+fn with_only_an_old_backup_a_restore_cannot_tell_and_the_ledger_is_refused() {
     let workspace = &Workspace::new();
     let _up = workspace.up(SMALL);
-    let exchanges = back_up_and_run_on(workspace);
+    back_up_and_run_on(workspace);
     destroy(workspace, &[0, 1, 2, 3]);
     let restored = workspace.run("restore first --ledger london");
     assert_eq!(changes(&restored), ["restored"; 4]);
@@ -110,9 +114,8 @@ fn with_only_a_backup_a_restore_cannot_tell_and_its_recovery_ends_with_exact_boo
     await_refusal(workspace);
     // Running on a copy does not make it current.
     assert_eq!(workspace.run("restore first")["ledgers"][0]["current"], json!([]));
-    recover(workspace);
-    exchange(workspace);
-    assert_books(workspace, exchanges + 1);
+    assert_refused(workspace);
+    assert_eq!(workspace.attempt("evidence list").1["evidence"], json!([]));
 }
 
 #[test]
@@ -143,7 +146,7 @@ fn a_restore_takes_the_newest_intact_copy_keeps_what_it_replaces_and_can_be_repe
     assert_eq!(restored["ledgers"][0]["nothing_lost"], false);
     start(workspace, &restored);
     await_refusal(workspace);
-    recover(workspace);
+    workspace.vouch(0);
     exchange(workspace);
     assert_books(workspace, exchanges + 1);
 }
@@ -175,7 +178,7 @@ fn a_host_with_one_replica_learns_from_the_other_hosts_that_nothing_is_lost() {
 }
 
 #[test]
-fn a_loss_that_only_the_logs_of_votes_show_is_recovered_in_a_new_era() {
+fn a_loss_that_only_the_logs_of_votes_show_takes_no_word_and_ends_with_a_newer_copy() {
     let workspace = &Workspace::new();
     let _up = workspace.up(SMALL);
     exchange(workspace);
@@ -186,21 +189,25 @@ fn a_loss_that_only_the_logs_of_votes_show_is_recovered_in_a_new_era() {
     }
     workspace.wait_for("health", "/ledgers/0/margin", 1);
     destroy(workspace, &[]);
+    workspace.run("backup second --ledger 0");
     (0..4).for_each(|it| fs::remove_dir_all(data(workspace, it).join("store")).unwrap());
     start(workspace, &workspace.run("restore first"));
     workspace.run("nodes start validator/0..3 relayer/0");
-    eventually(|| {
-        let health = String::from_utf8(workspace.command("health").output().unwrap().stdout);
-        health.unwrap().contains("have lost: ledger/0/0, ledger/0/1, ledger/0/2, ledger/0/3")
-    });
-    recover(workspace);
-    exchange(workspace);
-    assert_books(workspace, 2);
-    assert_eq!(workspace.run("backup second")["ledgers"][0]["era"], 1);
+    let lacking = "have lost: ledger/0/0, ledger/0/1, ledger/0/2, ledger/0/3";
+    eventually(|| health(workspace).contains(lacking));
+    workspace.assert_fails("vouch --ledger 0", "cannot vouch");
+
+    destroy(workspace, &[]);
+    start(workspace, &workspace.run("restore second"));
+    workspace.send("transfer --from 0/1 --to 1/1 --amount 5");
+    for (account, cents) in [("0/1", OPENING_BALANCE - 2010), ("1/1", OPENING_BALANCE + 2010)] {
+        workspace.wait_for(&format!("balance {account}"), "/balances/EUR", eur(cents));
+    }
+    assert_eq!(workspace.run("evidence list")["evidence"], json!([]));
 }
 
 #[test]
-fn a_ledger_of_one_replica_moves_with_no_order_but_does_not_go_back_without_one() {
+fn a_ledger_of_one_replica_moves_with_no_word_and_never_goes_back() {
     let workspace = &Workspace::new();
     let _up = Workspace::start(workspace.command(&format!("up --json {SMALL} --replicas 1")));
     let while_stopped = |script: &str| {
@@ -213,10 +220,14 @@ fn a_ledger_of_one_replica_moves_with_no_order_but_does_not_go_back_without_one(
     eventually(|| data(workspace, 0).join("store/seal").exists());
     while_stopped(r#"mv "$0" "$0.old"; cp -a "$0.old" "$0""#);
     exchange(workspace);
-    while_stopped(r#"rm -r "$0"; cp -a "$0.old" "$0""#);
+    while_stopped(r#"cp -a "$0" "$0.new"; rm -r "$0"; cp -a "$0.old" "$0""#);
     eventually(|| workspace.metric("ledger/0/0", "ledger_blocks_lost") == Some(1));
     assert_eq!(workspace.run("restore --ledger 0")["ledgers"][0]["current"], json!([]));
-    recover(workspace);
+    assert_refused(workspace);
+    workspace.run("nodes stop ledger/0/0");
+    let newest = data(workspace, 0).with_extension("new");
+    start(workspace, &workspace.run(&format!("restore {} --ledger 0", newest.display())));
+    workspace.vouch(0);
     exchange(workspace);
     assert_books(workspace, 3);
 }

@@ -58,18 +58,9 @@ fn restore_an_old_backup(workspace: &Workspace) {
     await_refusals(workspace);
 }
 
-/// `health` speaks at the first replica's word, but an order needs a quorum's.
+/// `health` speaks at the first replica's word, but `vouch` needs those of f + 1.
 fn await_refusals(workspace: &Workspace) {
     eventually(|| REPLICAS.iter().all(|it| workspace.metric(it, "ledger_blocks_lost") == Some(1)));
-}
-
-fn recover(workspace: &Workspace) {
-    workspace.run("recovery propose plan.toml");
-    for (step, ledger) in [("order", 0), ("reconcile", 0), ("adopt", 1)] {
-        let in_effect =
-            [0, 1].map(|governor| workspace.govern(step, ledger, governor)["in_effect"] == true);
-        assert_eq!(in_effect, [false, true], "{step}");
-    }
 }
 
 #[test]
@@ -84,6 +75,7 @@ fn a_restored_ledger_refuses_to_sign_says_why_and_goes_on_with_one_replicas_newe
     assert!(
         !workspace.attempt("send transfer --from 0/1 --to 1/1 --amount 1.00 --wait --timeout 3").0
     );
+    workspace.assert_fails("vouch --ledger 0", "no word overrides that");
 
     workspace.run("nodes stop ledger/0/3");
     copy(workspace, REPLICAS[3], "new", "");
@@ -95,7 +87,7 @@ fn a_restored_ledger_refuses_to_sign_says_why_and_goes_on_with_one_replicas_newe
             && !health.contains("it made height")
     });
     await_refusals(workspace);
-    recover(workspace);
+    workspace.vouch(0);
     pay(workspace, 1000);
     workspace.wait_for("balance 0/1", "/balances/EUR", eur(OPENING_BALANCE - 1011));
     workspace.wait_for("balance 1/1", "/balances/EUR", eur(OPENING_BALANCE + 1011));
@@ -103,20 +95,21 @@ fn a_restored_ledger_refuses_to_sign_says_why_and_goes_on_with_one_replicas_newe
 }
 
 #[test]
-fn a_restored_ledger_goes_on_at_once_in_a_new_era_when_its_governors_order_it() {
+fn the_validators_headers_of_an_old_era_do_not_hold_up_a_recovered_ledgers_start() {
     let workspace = &Workspace::new();
-    let _up = workspace.up(SMALL);
-    restore_an_old_backup(workspace);
-    recover(workspace);
+    let _up = workspace.up(&format!("{SMALL} --recovery-delay 0"));
+    pay(workspace, 10);
+    workspace.run("recovery propose plan.toml");
+    for (step, ledger) in [("order", 0), ("adopt", 1)] {
+        eventually(|| [0, 1].map(|it| workspace.govern(step, ledger, it))[1]["in_effect"] == true);
+    }
     pay(workspace, 1000);
-    // The payment of 10 was credited, and the reconciliation has made its lost debit again.
-    workspace.wait_for("balance 0/1", "/balances/EUR", eur(OPENING_BALANCE - 1011));
-    workspace.wait_for("balance 1/1", "/balances/EUR", eur(OPENING_BALANCE + 1011));
 
-    // The validators' headers of the old era do not hold up the next start.
     workspace.run("nodes stop ledger/0/0..3");
     workspace.run("nodes start ledger/0/0..3");
     pay(workspace, 1);
+    workspace.wait_for("balance 0/1", "/balances/EUR", eur(OPENING_BALANCE - 1011));
+    workspace.wait_for("balance 1/1", "/balances/EUR", eur(OPENING_BALANCE + 1011));
     assert_eq!(workspace.run("evidence list")["evidence"], Value::Array(Vec::new()));
 }
 

@@ -117,6 +117,11 @@ impl Workspace {
         result
     }
 
+    /// Gives a ledger its operator's word, once it waits for one.
+    pub fn vouch(&self, ledger: u16) {
+        self.wait_for(&format!("vouch --ledger {ledger}"), "/missing", 0);
+    }
+
     /// Sends something, and waits until it is applied.
     pub fn send(&self, what: &str) -> Value {
         self.run(&format!("send {what} --wait {LONG_TIMEOUT}"))

@@ -90,7 +90,7 @@ fn one_lying_sealer_stops_no_lane_and_changes_no_limit_even_with_the_owner() {
     let contact = network.dir.network().replica_contacts(CHAIN).remove(0);
     let peer = network.workspace.path(".tidewater/hosts/local/keys/ledger-0-1.identity.key");
     let dialer = Dialer::new(&keyfile::read_signing_key(&peer).unwrap());
-    let request = SealRequest { height: 1, archived_for: None };
+    let request = SealRequest { height: 1 };
     let seal = async || SealingClient::new(dialer.channel(&contact)).seal(request).await;
     eventually(|| network.runtime.block_on(seal()).is_ok());
     network.pay_both_ways();
@@ -104,7 +104,7 @@ fn only_a_ledgers_own_sealers_get_a_sealers_signature() {
     let network = &Network::start();
     let contact = network.dir.network().replica_contacts(CHAIN).remove(0);
     let ask = |dialer: &Dialer| {
-        let request = SealRequest { height: 1, archived_for: None };
+        let request = SealRequest { height: 1 };
         let seal = async { SealingClient::new(dialer.channel(&contact)).seal(request).await };
         network.runtime.block_on(seal).map(drop).map_err(|status| status.code())
     };

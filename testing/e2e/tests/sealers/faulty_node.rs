@@ -28,8 +28,6 @@ pub enum Fault {
     ChangesMessages,
     /// It gives each block another time, so the sealer signs headers that no other has.
     ChangesTimes,
-    /// It loses the votes to stop a lane.
-    LosesStops,
 }
 
 struct Faults {
@@ -110,9 +108,6 @@ impl Chain for FaultyNode {
     }
 
     async fn post(&self, call: Call) -> Result<u64, ChainError> {
-        if self.fault() == Fault::LosesStops && matches!(call, Call::Stop(..)) {
-            return Err(ChainError("the transaction was lost".into()));
-        }
         self.chain.post(call).await
     }
 }
