@@ -46,6 +46,7 @@ pub struct Plan {
 pub fn plan(
     host: &Host,
     time_ms: u64,
+    is_of_earlier_release: bool,
     submissions: &[Submission],
     verifier: &mut impl Verifier,
 ) -> Plan {
@@ -59,7 +60,8 @@ pub fn plan(
         plan.messages.resize(plan.effects.len(), None);
     } else if !submissions.is_empty() {
         let mut copy = host.clone();
-        let mut block = copy.begin_block(time_ms, Some(Digest::default()));
+        let mut block =
+            copy.begin_stored_block(time_ms, Some(Digest::default()), is_of_earlier_release);
         apply(&mut block, submissions, verifier, |submission, id, body| {
             let era = submission.certificate().map_or(0, |it| it.checkpoint.era.0);
             // A source's governors choose its era, and the connector's integers are signed.

@@ -122,6 +122,7 @@ impl Stepper {
             submissions: selection::for_step(&state.host, step.waiting, step.lane_share.0 as u64),
             takes: state.takes(step.is_checkpoint, Vec::new(), step.lane_share),
             seed: Some(step.seed),
+            predates_windows: false,
             flags: Some(state.flags()),
         };
         let config = default_config(state);

@@ -135,7 +135,10 @@ mod tests {
             let delivery = captured.delivery(&header.checkpoint(), own, sequence..sequence + 1);
             let confirmation = testing::confirmation(&header, own);
             let submissions = [Submission::Delivery(delivery), confirmation];
-            assert_eq!(effects::plan(&host, 1000, &submissions, &mut UncachedVerifier).settled, []);
+            assert_eq!(
+                effects::plan(&host, 1000, false, &submissions, &mut UncachedVerifier).settled,
+                []
+            );
             let mut block = host.begin_block(1000, Some(Default::default()));
             effects::execute(&mut block, &submissions, &[], &[], &mut UncachedVerifier);
             block.finish(Digest::default(), true);

@@ -47,6 +47,8 @@ pub struct StepInput {
     pub takes: Takes,
     /// Random bytes that salt the step's messages. The first releases' steps have none.
     pub seed: Option<Digest>,
+    /// Whether the last release with seeds and without windows made the step.
+    pub predates_windows: bool,
     /// The steps from before the journal have none, which means the same as the default.
     pub flags: Option<StepFlags>,
 }
@@ -61,16 +63,17 @@ pub struct StepFlags {
 
 canonical!(struct StepFlags { owes_checkpoint, is_vouched });
 
-/// The byte that follows a seed, from version 4 of the records on.
-const AFTER_SEED: u8 = 1;
-/// The steps of earlier versions had other limits, or told the connector other things.
-const FIRST_VERSION_OF_THESE_RULES: u8 = 4;
+/// The byte that follows the seed of a step that has windows.
+const HAS_WINDOWS: u8 = 1;
+/// The steps of earlier versions told the connector other things.
+const FIRST_VERSION_OF_THESE_RULES: u8 = 2;
 
 impl Encode for StepInput {
     fn encode(&self, out: &mut Vec<u8>) {
         (self.parent, self.time_ms, self.is_first, self.checkpoint_requested).encode(out);
         (&self.submissions, &self.takes).encode(out);
-        self.seed.inspect(|seed| (seed, AFTER_SEED).encode(out));
+        self.seed.inspect(|seed| seed.encode(out));
+        out.extend((!self.is_of_earlier_release()).then_some(HAS_WINDOWS));
         self.flags.inspect(|flags| flags.encode(out));
     }
 }
@@ -81,7 +84,7 @@ impl Decode for StepInput {
         let (parent, time_ms, is_first, checkpoint_requested, submissions, takes) =
             reader.read()?;
         let seed = (reader.remaining() > 0).then(|| reader.read()).transpose()?;
-        reader.skip_prefix(&[AFTER_SEED]);
+        let predates_windows = seed.is_some() && !reader.skip_prefix(&[HAS_WINDOWS]);
         let flags = (reader.remaining() > 0).then(|| reader.read()).transpose()?;
         Ok(Self {
             parent,
@@ -91,12 +94,17 @@ impl Decode for StepInput {
             submissions,
             takes,
             seed,
+            predates_windows,
             flags,
         })
     }
 }
 
 impl StepInput {
+    fn is_of_earlier_release(&self) -> bool {
+        self.seed.is_none() || self.predates_windows
+    }
+
     /// The number of messages that the step delivers.
     pub fn delivered(&self) -> usize {
         let messages = |submission: &Submission| match submission {
@@ -108,7 +116,10 @@ impl StepInput {
 
     /// The most returns that the step reports. It is as many as it can take, so none pile up.
     fn max_returns(&self) -> usize {
-        self.takes.max_sends as usize * self.takes.destinations.len().max(1)
+        match self.seed {
+            Some(_) => self.takes.max_sends as usize * self.takes.destinations.len().max(1),
+            None => usize::MAX,
+        }
     }
 
     pub fn has_certificate(&self) -> bool {
@@ -403,7 +414,13 @@ impl State {
         records: &Records,
         verifier: &mut impl Verifier,
     ) -> Result<Vec<Option<MessageId>>, AgentError> {
-        let plan = effects::plan(&self.host, input.time_ms, &input.submissions, verifier);
+        let plan = effects::plan(
+            &self.host,
+            input.time_ms,
+            input.is_of_earlier_release(),
+            &input.submissions,
+            verifier,
+        );
         request.effects = plan.effects;
         self.asset_names.translate(self.host.register(), &mut request.effects);
         request.returned = self.returns.take(input.max_returns());
@@ -439,7 +456,8 @@ impl State {
         self.queues.enqueue(&self.host, &self.asset_names, result.sends, &mut self.next);
         self.next.numbered_era = self.host.relay_state().restored_era().0;
         let register = self.host.register().clone();
-        let mut block = self.host.begin_block(input.time_ms, input.seed);
+        let mut block =
+            self.host.begin_stored_block(input.time_ms, input.seed, input.predates_windows);
         effects::execute(&mut block, &input.submissions, planned, &result.refusals, verifier);
         self.queues.send(&mut block, &register, &mut self.next);
         self.returns.extend(std::mem::take(&mut self.next.returned));
@@ -454,7 +472,10 @@ impl State {
         self.owes_checkpoint =
             !output.header.is_checkpoint && output.events.iter().any(Event::needs_checkpoint);
 
-        self.asset_names.on_block(register.assets(), &self.host);
+        // A step of an earlier release used the register's names.
+        if !input.is_of_earlier_release() {
+            self.asset_names.on_block(register.assets(), &self.host);
+        }
         self.next.records.extend(self.stored.add(&self.host, &output, input.kept_bytes(), records));
         self.next
             .deletions

@@ -13,6 +13,8 @@ const DEFAULT_WINDOW_MS: u64 = 48_000;
 const MIN_BASE: Cost = Cost { bytes: 1 << 20, fuel: 1_000_000 };
 /// The same on a lane into an EVM chain, where that is about a million gas.
 const MIN_CHAIN_BASE: Cost = Cost { bytes: 16 << 10, ..MIN_BASE };
+/// An earlier release counted a lane with a window in about this many chunks for each.
+const EARLIER_WINDOW_CHUNKS: u64 = 32;
 
 impl Host {
     /// Gives the lane to `destination` the budget and the window that it has before any announcement.
@@ -76,11 +78,23 @@ impl Host {
         self.config.lane_limit.max(self.ordered_share(destination).unwrap_or(0) / MESSAGE_BYTES)
     }
 
+    /// The bytes that the lane to `destination` uses and its window, as an earlier release counted them.
+    /// Only the replay of its blocks needs this.
+    fn earlier_window(&self, destination: LedgerId) -> Option<(u64, u64)> {
+        self.window_ms(destination)?;
+        let acknowledged = self.relay_state.released(destination, self.config.lane_limit)?;
+        let used = self.backlog(destination)?.bytes_from(acknowledged);
+        Some((used, self.window_base(destination).bytes))
+    }
+
     /// Fails if the lane to `ledger` is beyond its window, with the cost that is `in_block` so far.
     pub(crate) fn check_window(&self, ledger: LedgerId, in_block: Cost) -> Result<(), OverLimit> {
-        let is_full = self
-            .backlog(ledger)
-            .is_some_and(|it| it.window.is_full(self.window_base(ledger), in_block));
+        let is_full = if self.is_replaying {
+            self.earlier_window(ledger).is_some_and(|(used, most)| used + in_block.bytes > most)
+        } else {
+            self.backlog(ledger)
+                .is_some_and(|it| it.window.is_full(self.window_base(ledger), in_block))
+        };
         // A send on a lane that is not open fails at once, and must not wait.
         if is_full && self.relay_state.is_open(ledger) {
             Err(OverLimit::indefinitely(Limit::Window { ledger }))
@@ -93,6 +107,9 @@ impl Host {
     /// which holds back the greediest sponsors and leaves the other half to the rest.
     pub(crate) fn update_congestion(&mut self) {
         let is_congested = |ledger: &LedgerId| {
+            if self.is_replaying {
+                return self.earlier_window(*ledger).is_some_and(|(used, most)| used > most / 2);
+            }
             let window = &self.limits.backlogs[ledger.index()].window;
             window.used() != Cost::default()
                 && self.relay_state.is_open(*ledger)
@@ -111,7 +128,10 @@ impl Host {
     /// and what its destination has acknowledged and confirmed by then.
     pub(crate) fn update_backlog(&mut self, destination: LedgerId, cost: Cost, size: u64) {
         let (base, share) = (self.window_base(destination), self.disk_share(destination));
-        let chunk = share.scaled(1, BACKLOG_CHUNKS);
+        let mut chunk = share.scaled(1, BACKLOG_CHUNKS);
+        if self.is_replaying && self.window_ms(destination).is_some() {
+            chunk.bytes = chunk.bytes.min(base.bytes / EARLIER_WINDOW_CHUNKS);
+        }
         let client = self.relay_state.light_client(destination);
         let backlog = &mut self.limits.backlogs[destination.index()];
         if self.relay_state.is_closed(destination) {

@@ -65,6 +65,15 @@ impl Host {
         if !limits.is_well_formed(ledgers, config.genesis.register.asset_count()) {
             return Err(DecodeError::Invalid("limits"));
         }
-        Ok(Self { config, header, dirty, frontiers, relay_state, limits, limiter })
+        Ok(Self {
+            config,
+            header,
+            dirty,
+            frontiers,
+            relay_state,
+            limits,
+            limiter,
+            is_replaying: false,
+        })
     }
 }

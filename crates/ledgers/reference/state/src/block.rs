@@ -76,8 +76,8 @@ pub struct Block {
     /// The leader's random bytes, which salt the messages that no transaction sends. Only an earlier
     /// release's block has none, and no replica votes for such a block.
     pub seed: Option<Digest>,
-    /// Whether the last release with seeds and without windows made it. Only its digest depends
-    /// on that, and no replica votes for it.
+    /// Whether the last release with seeds and without windows made it. It is executed under that
+    /// release's rules, and no replica votes for it.
     pub predates_windows: bool,
     /// Whether it records that the ledger has gone on by its operator's word.
     pub records_word: bool,

@@ -41,6 +41,12 @@ impl Backlog {
         self.is_full
     }
 
+    /// An upper bound on the bytes of cost of the messages from number `first` on.
+    pub(crate) fn bytes_from(&self, first: u64) -> u64 {
+        let later = self.chunks.iter().rev().take_while(|(end, _)| *end > first);
+        later.fold(0, |total, (_, cost)| total.saturating_add(cost.bytes))
+    }
+
     /// Whether the lane holds so much fuel that further calls must wait, while all else may be sent.
     pub fn is_full_of_calls(&self, budget: Budget) -> bool {
         let raised = budget.fuel_per_s.saturating_sub(Budget::default().fuel_per_s);
@@ -49,6 +55,14 @@ impl Backlog {
         let Cost { bytes, fuel } = self.window.used();
         // Even the smallest budget admits a burst.
         fuel.saturating_sub(bytes) > most.max(burst(budget.fuel_per_s, Cost::LARGEST.fuel))
+    }
+
+    /// [`Self::is_full_of_calls`] as earlier releases decided it. Only the replay of their blocks needs this.
+    pub(crate) fn was_full_of_calls(&self, budget: Budget) -> bool {
+        let (default_per_s, raised_s) = (8_000_000, 320);
+        let usual = budget.fuel_per_s.min(default_per_s);
+        let most = usual * CALLS_S + (budget.fuel_per_s - usual) * raised_s;
+        self.total().fuel > most.max(burst(budget.fuel_per_s, Cost::LARGEST.fuel))
     }
 
     pub(crate) fn total(&self) -> Cost {

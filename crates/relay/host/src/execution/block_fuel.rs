@@ -22,6 +22,7 @@ const MOST_FUEL: u64 = 2 * SHARED_FUEL;
 pub struct BlockFuel {
     by_source: Vec<u64>,
     total: u64,
+    most: u64,
 }
 
 impl BlockFuel {
@@ -31,7 +32,12 @@ impl BlockFuel {
 
     /// The count for an empty block, in a network of this many ledgers.
     pub fn new(ledgers: usize) -> Self {
-        Self { by_source: vec![0; ledgers], total: 0 }
+        Self { by_source: vec![0; ledgers], total: 0, most: MOST_FUEL }
+    }
+
+    /// The same for a block of an earlier release, in which the reserves never ended.
+    pub(crate) fn of_earlier_release(ledgers: usize) -> Self {
+        Self { most: u64::MAX, ..Self::new(ledgers) }
     }
 
     /// The fuel that `source` may still use. `None` if it has already exceeded its limit.
@@ -39,7 +45,7 @@ impl BlockFuel {
     pub fn room(&self, source: LedgerId) -> Option<u64> {
         RESERVED_FUEL
             .checked_sub(self.by_source[source.index()])
-            .filter(|_| self.total <= MOST_FUEL)
+            .filter(|_| self.total <= self.most)
             .max(SHARED_FUEL.checked_sub(self.total))
     }
 

@@ -142,10 +142,19 @@ impl RelayState {
     /// message waits, so that a ledger that is behind refuses no valid one (section 6, "Joining").
     pub fn check_assets(&self, messages: &MessageBatch) -> Result<(), VerifyError> {
         // Value needs a cap that this ledger has announced, but anybody can send an amount of 0.
+        self.check_assets_from(messages, 1)
+    }
+
+    /// Like [`Self::check_assets`], if amounts from `least` on count as value.
+    pub(crate) fn check_assets_from(
+        &self,
+        messages: &MessageBatch,
+        least: u128,
+    ) -> Result<(), VerifyError> {
         let lacking = self.lacking_assets(messages.lane().source);
         let must_wait = |(_, body)| {
             let value = Body::parse(body).and_then(|it| it.content.value());
-            value.is_some_and(|(asset, amount)| amount > 0 && lacking.contains(&asset.index()))
+            value.is_some_and(|(asset, amount)| amount >= least && lacking.contains(&asset.index()))
         };
         (lacking.is_empty() || !messages.iter().any(must_wait))
             .then_some(())

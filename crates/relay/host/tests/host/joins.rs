@@ -1,6 +1,6 @@
 //! Joins: how a ledger's register grows, and what no quorum, ledger or governors can do to it.
 
-use tidewater_host::{Event, InvalidSend, MessageError, Payload, SendRequest};
+use tidewater_host::{Event, InvalidSend, MessageError, Payload, SendRequest, UncachedVerifier};
 use tidewater_protocol::testing::{
     adding, adoption, certify, finalize, finalize_by, ledger_info, replica_key,
 };
@@ -237,6 +237,20 @@ fn a_transfer_of_nothing_in_an_asset_that_its_destination_lacks_holds_up_no_paym
     assert_eq!(reasons(&net.deliver_all(A, B)), [MessageError::UnknownAsset]);
     assert_eq!(reasons(&net.deliver_all(B, A)), []);
     assert_eq!((net.balance(B, BOB), net.in_flight()), (OPENING + 5, 0));
+}
+
+#[test]
+fn in_an_earlier_releases_block_a_transfer_of_nothing_still_waits_for_its_asset() {
+    let mut net = Network::new();
+    let handover = net.hand_over(A, &admitting());
+    net.execute(B, handover);
+    let nothing = Payload::Transfer { asset: FRANC, amount: 0, reference: "".into() };
+    net.send(A, [request(B, BOB, nothing)]);
+    let delivery = net.delivery(A, B, 0..1);
+    let MemoryLedger { host, accounts } = &mut net.ledgers[B.index()];
+    let mut block = host.begin_stored_block::<()>(net.time_ms, Some(Digest::default()), true);
+    let applied = block.apply(&delivery, accounts, &mut UncachedVerifier);
+    assert_eq!(applied, Err(VerifyError::UnknownAssets));
 }
 
 #[test]

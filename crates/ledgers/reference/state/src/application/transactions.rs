@@ -106,8 +106,10 @@ impl Application {
         let (account, nonce, time_ms) =
             (transaction.account(), transaction.nonce(), block.time_ms());
         let is_late = transaction.is_late(time_ms);
+        // The releases without seeds validated and charged a late transaction like any other.
+        let has_late_rules = is_late && block.has_seed();
         if self.validate(transaction, block.config()).is_err()
-            || (is_late && self.validate_late(transaction, block.relay_state()).is_err())
+            || (has_late_rules && self.validate_late(transaction, block.relay_state()).is_err())
             || (!is_late && block.check_room(transaction.requests()).is_err())
             || self.check_gaps(transaction, time_ms).is_err()
             || !verifier.is_signed(transaction, self.config.genesis.network)
@@ -115,7 +117,8 @@ impl Application {
             return;
         }
         // A transaction that fails later has still taken space in a block, so it is charged too.
-        let costs = transaction.costs_at(time_ms);
+        let costs =
+            if has_late_rules { transaction.costs_at(time_ms) } else { transaction.costs() };
         let sponsor = self.sponsors.of(account);
         let admitted = match is_late {
             true => block.charge(sponsor, costs).map(|()| None),

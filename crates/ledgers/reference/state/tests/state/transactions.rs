@@ -266,6 +266,7 @@ fn a_late_transaction_that_was_called_invalid_stays_so_when_what_it_names_is_add
         assert_eq!(execute(&invalid, net.seed).events, []);
         let late = TransactionResult::Failed(ExecutionError::DeadlinePassed);
         assert_eq!(*result(&execute(&undecided, net.seed)), late);
+        assert_eq!(*result(&execute(&invalid, None)), late, "an old block keeps its result");
     }
 }
 
