@@ -13,16 +13,16 @@ they opened with.
 import json
 import shutil
 import sys
-from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 
 from fixture import Network, Server, expect, main, need, until, within
-from steps import account_key, change_committee, governors, insist, printed_orders
+from steps import account_key, admit, governors, insist, write_file
 from streams import NAMES, Stream, advance
 
 KIND = sys.argv[1]
 IS_DATABASE = KIND == "postgres"
 LONDON, FRANKFURT, NEW_YORK, MADRID = range(4)
+PEERS = {"london": LONDON, "new-york": NEW_YORK}
 
 
 def start_streams(net):
@@ -51,22 +51,15 @@ def back_up(net, streams):
     copy = Server(copy_of=net.database(FRANKFURT))
     net.start("ledger/1/0")
     net.await_ready("ledger/1/0")
-    leave_traces_of_a_restore(net, copy)
+    leave_traces_of_a_restore(copy)
     leave_entries_outside_the_books(copy)
     return copy.url()
 
 
-def leave_traces_of_a_restore(net, copy):
-    """After a restore that lost steps, the views' steps are ahead of the agent's, and the newest
-    may be hidden. A lost payment that has yet to be debited stops a succession."""
+def leave_traces_of_a_restore(copy):
+    """After an earlier release's restore, the views' steps are ahead of the agent's, and the newest
+    may be hidden."""
     copy.sql("update ledger_private.credits set step = step + 1000000 where step is not null")
-    lost = "tidewater_private.lost_payments"
-    columns = "destination, sequence, sender, asset, amount"
-    copy.sql(f"insert into {lost} ({columns}) values ('london', 0, '1', 'EUR', 1)")
-    words = "ledger", "succeed", "frankfurt", "--as", "madrid", "--copy", copy.url()
-    done = net.run(*words, check=False)
-    expect(done.code == 1 and "lost payments" in done.stderr, f"a debt was ignored: {done.text}")
-    copy.sql(f"delete from {lost}")
 
 
 def leave_entries_outside_the_books(copy):
@@ -105,52 +98,14 @@ def balance(net, ledger, account):
     return net.balance(f"{ledger}/{account}")
 
 
-def write_file(net, copy):
-    """Runs `ledger succeed` and the orders that it prints, until it has written its file."""
-    succeed = "ledger", "succeed", "frankfurt", "--as", "madrid", "--copy", copy
-    is_gone = False
-
-    def is_written():
-        nonlocal is_gone
-        done = net.run(*succeed, check=False)
-        print(done.text)
-        need(done.code in (0, 3), done.text)
-        expect((net.root / "madrid.succession").exists() == (done.code == 0), "a file came early")
-        if done.code == 3:
-            with ThreadPoolExecutor() as pool:
-                list(pool.map(lambda it: give_orders(net, done.stdout, it), (LONDON, NEW_YORK)))
-            if not is_gone:
-                change_committee(net, "gone.toml", "--gone", "frankfurt")
-                is_gone = True
-        return done.code == 0
-
-    need(within(900, is_written), "the file")
-    return json.loads((net.root / "madrid.succession/opening.json").read_text())
-
-
-def give_orders(net, text, peer):
-    for words in printed_orders(text, f"frankfurt/{NAMES[peer]}"):
-        net.run(*words, *governors(net, peer))
-
-
 def open_madrid(net, copy):
     net.run("ledger", "candidate", "madrid", "--kind", KIND, "--succeeds", "madrid.succession")
-    for path in net.root.rglob("ledger-*.opening"):
-        expect(path.stat().st_mode & 0o077 == 0, f"other users can read {path}")
     if IS_DATABASE:
         post = "ledger", "post", "madrid.succession", "--database", net.database(MADRID).url()
         insist(net, *post)
         expect(net.run(*post[:-1], copy, check=False).code, "the old books got the balances too")
         expect(not net.json(*post)["is_new"], "the opening balances were given twice")
-    change_committee(net, "next.toml", "--add-ledger", "madrid.ledger")
-    insist(net, "limits", "close", "frankfurt/madrid", *governors(net, MADRID))
-    insist(
-        net, "limits", "open", "madrid", "--from-all", "--cap", "EUR=500", *governors(net, MADRID)
-    )
-    for peer in LONDON, NEW_YORK:
-        net.run("ledger", "check", f"madrid.succession/for-{NAMES[peer]}.json")
-        words = "limits", "open", NAMES[peer], "--from", "madrid", "--cap", "EUR=500"
-        insist(net, *words, *governors(net, peer))
+    admit(net, "frankfurt", "madrid", PEERS | {"madrid": MADRID})
     if IS_DATABASE:
         unposted = "select count(*) from tidewater_private.unposted"
         unposted += " where recipient <> 'opened-later'"
@@ -202,7 +157,7 @@ def check():
     opening = net.balance("london/0")
     streams = start_streams(net)
     copy, seen = lose_frankfurt(net, streams)
-    file = write_file(net, copy)
+    file = write_file(net, "frankfurt", "madrid", PEERS, "--copy", copy)
     check_file(net, file)
     open_madrid(net, copy)
 

@@ -7,6 +7,7 @@ use tidewater_connector::api::StepResult;
 use tokio_postgres::{Client, Row};
 
 use crate::encoding::step_result;
+use crate::schema::check_version;
 use crate::{Database, Error};
 
 /// The query for the balances of the example ledger. Accounts that hold nothing have a null asset.
@@ -18,10 +19,6 @@ pub const EXAMPLE_BALANCES: &str = "select address, asset, balance from ledger_p
 const BEGIN: &str = "
     begin isolation level repeatable read;
     insert into tidewater_private.watermark values (9223372036854775807)";
-
-/// Whether a restore that lost steps has left balances undecided.
-const HAS_OPEN_RESTORE: &str = "select exists (select from tidewater_private.open_doubts)
-    or exists (select from tidewater_private.lost_payments)";
 
 const LAST_STEP: &str =
     "select r.* from tidewater_private.last_step s, tidewater_private.result(s) r";
@@ -99,15 +96,11 @@ impl EndedDatabase {
     /// Connects, and begins the one transaction in which everything is read.
     pub async fn open(database: &Database) -> Result<Self, Error> {
         let client = database.connect().await?;
+        check_version(&client).await?;
         let begun = client.batch_execute(BEGIN).await.map_err(Error::from);
         begun.map_err(|it| {
             it.context(format_args!("cannot read {database} as its ledger's owner"))
         })?;
-        if client.query_one(HAS_OPEN_RESTORE, &[]).await?.try_get(0)? {
-            return Err(Error::Misconfigured(format!(
-                "{database} has sends in doubt or lost payments from a restore, so its balances are not final. Resolve and debit them there first"
-            )));
-        }
         let ledger = client.query_one("select ledger from tidewater_private.lease", &[]).await?;
         let last_step = step_result(&client.query_one(LAST_STEP, &[]).await?)?;
         Ok(Self { client, ledger: ledger.try_get(0)?, last_step })

@@ -8,7 +8,7 @@ use tidewater_connector::LedgerError;
 use tidewater_connector::api::{Connector, StepResult};
 use tidewater_host::{Applied, BlockEvents, Event, Host, UncachedVerifier};
 use tidewater_net::Network;
-use tidewater_protocol::{Delivery, Digest, Header, LedgerId, MessageBatch, Sequence};
+use tidewater_protocol::{AssetId, Delivery, Digest, Header, LedgerId, MessageBatch, Sequence};
 use tokio::task::spawn_blocking;
 
 use crate::effects::NoEvent;
@@ -43,6 +43,11 @@ impl EndedStore {
     /// The relay's state after the last step.
     pub fn host(&self) -> &Host {
         &self.state.host
+    }
+
+    /// The asset that the store's books call `name`. After a recovery that may not be the register's name.
+    pub fn asset(&self, name: &str) -> Option<AssetId> {
+        self.state.asset_names.find(self.host().register().assets(), name)
     }
 
     /// The sends that the last step has made messages. Only the next step would have told the store.

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
-use tidewater_host::limits::Claim;
-use tidewater_protocol::{AccountAddress, LimitChange, Sequence};
+use tidewater_host::limits::{Cause, Claim};
+use tidewater_protocol::{AccountAddress, Era, LimitChange, Sequence, TreeHead};
 
 /// What a ledger knows of an outbound lane that its governors are about to close.
 pub struct ClosingLane {
@@ -54,9 +54,32 @@ pub fn plan_pay_out(
     Ok(LimitChange::PayOut { claim: number, asset: claim.asset, to, amount })
 }
 
+/// The era of the transfer that a claim with this `cause` concerns, if that is certain. The ledger records
+/// only its `sequence`, which a restore by an earlier release may have given out again.
+///
+/// `starts` has the lane's head at the start of each later era that its source still has.
+pub fn era_of_transfer(
+    starts: &[(Era, TreeHead)],
+    sequence: Sequence,
+    cause: Cause,
+) -> Option<Era> {
+    let begun = starts.iter().rfind(|(_, head)| head.size <= sequence.0).map(|it| it.0);
+    // A restore can abandon a whole era, and nothing shows which numbers that one has used.
+    let has_every_era = (1..).zip(starts).all(|(era, it)| it.0 == Era(era));
+    match cause {
+        // The ledger's own history has the transfer.
+        Cause::Earlier | Cause::Refund(_) | Cause::Closed(_) => Some(begun.unwrap_or_default()),
+        // Only the first era can have been lost.
+        Cause::LostRefund(_) => (has_every_era && starts.len() <= 1).then_some(Era(0)),
+        // No later era can have used the number.
+        Cause::Delivered(_) | Cause::InDoubt(_) | Cause::LostCredit(_) => {
+            (has_every_era && begun.is_none()).then_some(Era(0))
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
-    use tidewater_host::limits::Cause;
     use tidewater_protocol::AssetId;
 
     use super::*;
@@ -70,6 +93,17 @@ mod tests {
         };
         assert_eq!([true, false].map(|it| first(it, None)), [Some(9), Some(5)]);
         assert_eq!([1, 2, 9, 10].map(|it| first(true, Some(it))), [None, Some(2), Some(9), None]);
+    }
+
+    #[test]
+    fn a_claim_never_gets_the_id_of_a_payment_that_may_have_reused_its_number() {
+        let era = |starts: &[(u64, u64)]| {
+            let start = |&(era, size)| (Era(era), TreeHead { size, ..TreeHead::empty() });
+            let starts = Vec::from_iter(starts.iter().map(start));
+            era_of_transfer(&starts, Sequence(5), Cause::Delivered(Sequence(5)))
+        };
+        assert_eq!([era(&[]), era(&[(1, 6)])], [Some(Era(0)); 2]);
+        assert_eq!([era(&[(1, 5)]), era(&[(1, 9), (2, 3)]), era(&[(2, 9)])], [None; 3]);
     }
 
     #[test]

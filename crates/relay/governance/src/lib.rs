@@ -16,7 +16,7 @@ mod survey;
 
 pub use anchors::is_sound_anchor;
 pub use approvals::valid_approvals;
-pub use claims::{ClosingLane, plan_pay_out};
+pub use claims::{ClosingLane, era_of_transfer, plan_pay_out};
 pub use entries::{Entries, add_successors};
 pub use jumped::{plan_jumped, starting_committees};
 pub use order::Order;

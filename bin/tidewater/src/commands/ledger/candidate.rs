@@ -81,7 +81,7 @@ pub async fn run(args: CandidateArgs, dir: &NetworkDir, out: Output) -> Result<E
     candidate(args, succession, dir, out).map(|()| ExitCode::SUCCESS)
 }
 
-/// Writes the opening balances of the reference ledger `id` beside each copy of the network file. Returns
+/// Writes the opening balances of the reference ledger `id` into its host's folder. Returns
 /// a file of its genesis accounts' keys, and its suspense account.
 fn write_opening(
     succession: &(Succession, Digest),
@@ -94,18 +94,16 @@ fn write_opening(
         None => Ok(dir.faucet().context("give --suspense-key")?.key(id, number).verifying_key()),
     };
     let (keys, opening) = opening::genesis(succession, dir, id, suspense_key)?;
-    for path in opening_paths(id, dir)? {
-        durable_file::create_private(&path, &opening.to_bytes())
-            .with_context(|| format!("cannot write {}", path.display()))?;
-    }
+    let path = opening_path(id, dir)?;
+    durable_file::create_private(&path, &opening.to_bytes())
+        .with_context(|| format!("cannot write {}", path.display()))?;
     let mut file = NamedTempFile::new()?;
     file.write_all(&keys)?;
     Ok((file, opening.suspense_account()))
 }
 
-fn opening_paths(id: LedgerId, dir: &NetworkDir) -> Result<[PathBuf; 2]> {
-    let files = [dir.network_path(), dir.own_host_or_new()?.network_path()];
-    Ok(files.map(|it| Network::opening_path(&it, id)))
+fn opening_path(id: LedgerId, dir: &NetworkDir) -> Result<PathBuf> {
+    Ok(Network::opening_path(&dir.own_host_or_new()?.network_path(), id))
 }
 
 fn candidate(
@@ -157,9 +155,9 @@ fn candidate(
     let (opened, note) = match (&succession, kind) {
         (Some(succession), Kind::Reference) => {
             let (keys, suspense) = write_opening(succession, args.suspense_key, id, dir)?;
-            let (file, suspense) = (&opening_paths(id, dir)?[1], suspense.unwrap_or_default());
+            let (file, suspense) = (opening_path(id, dir)?, suspense.unwrap_or_default());
             let note = format!(
-                "Its suspense account is {name}/{suspense}. Its opening balances are in {}, which every replica needs: keep it with the backups.\n",
+                "Its suspense account is {name}/{suspense}. Its opening balances are in {}, which every replica needs. Each backup has a copy.\n",
                 file.display()
             );
             (Some(keys), note)
@@ -167,10 +165,16 @@ fn candidate(
         (Some(_), Kind::Postgres) => {
             (None, "Give its database the opening balances, with `tidewater ledger post`.\n".into())
         }
-        (Some(_), _) => bail!("a successor is a reference ledger or a PostgreSQL database"),
+        (Some(_), Kind::Connector) => {
+            (None, "Its store must have the opening balances before its connector starts.\n".into())
+        }
+        (Some(_), Kind::Evm) => {
+            bail!("a chain cannot be a successor, since it has its own balances")
+        }
         (None, _) => {
             // An attempt that failed may have left a successor's balances under this number.
-            for path in opening_paths(id, dir)?.iter().filter(|it| it.exists()) {
+            let path = opening_path(id, dir)?;
+            if path.exists() {
                 std::fs::remove_file(path)?;
             }
             (None, String::new())

@@ -1,63 +1,88 @@
-//! Opens the copy of an ended ledger, of either kind, and reads what a succession needs of it.
+//! Opens the copy of an ended ledger, of any kind, and reads what a succession needs of its lanes.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::os::unix::fs::FileTypeExt;
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use tidewater_agent::EndedStore as AgentStore;
+use tidewater_connector::api::{self, Connector, OpenRequest, socket};
 use tidewater_deploy::NetworkDir;
-use tidewater_governance::succession::{
-    Account, AppliedPayments, Books, LaneEnd, Payment, PeerRecords, RefusedReturn, Unsent,
-};
+use tidewater_governance::succession::{AppliedPayments, LaneEnd, Payment, PeerRecords};
 use tidewater_host::{Applied, Host};
 use tidewater_ledger_node::copies::EndedStore;
-use tidewater_ledger_state::{AccountId, LedgerState, is_funded};
+use tidewater_net::Network;
 use tidewater_postgres::{Database, EndedDatabase, PostgresConnector};
-use tidewater_protocol::{
-    AccountAddress, Committee, Delivery, Lane, LedgerId, LedgerKind, MessageBatch, Register,
-    Sequence,
-};
+use tidewater_protocol::{Committee, Delivery, Lane, LedgerId, LedgerKind, MessageBatch, Sequence};
 
 /// The newest copy of a ledger that has ended.
 pub enum LedgerCopy {
     Reference(Box<EndedStore>),
-    Database(Box<(tidewater_agent::EndedStore, EndedDatabase)>),
+    Database(Box<AgentStore>, Box<EndedDatabase>),
+    /// A store behind its owner's own connector, which does not show the books.
+    Connector(Box<AgentStore>),
 }
 
 impl LedgerCopy {
-    /// Opens the copy of `ledger` at `place`: a folder, or a database's URL.
+    /// Opens the copy of `ledger` at `place`: a folder, a database's URL, or a connector's socket.
     pub async fn open(dir: &NetworkDir, ledger: LedgerId, place: &str) -> Result<Self> {
-        let (register, name) =
-            (dir.network().register(), dir.network().register().ledger_name(ledger));
+        let (network, path) = (dir.network(), Path::new(place));
+        let is_socket = path.metadata().is_ok_and(|it| it.file_type().is_socket());
         let open = async {
-            match register.ledger(ledger).map(|it| it.kind) {
-                Some(LedgerKind::Reference) => {
-                    let store = EndedStore::read(&dir.network_path(), ledger, place.as_ref())?;
-                    Ok(Self::Reference(store.into()))
+            match network.register().ledger(ledger).map(|it| it.kind) {
+                Some(LedgerKind::Reference) => Self::open_folder(dir, ledger, path),
+                Some(LedgerKind::Connector) if is_socket => {
+                    Self::open_socket(network, ledger, path).await
                 }
-                Some(LedgerKind::Connector) => {
-                    let database = Database::new(place).context("give its database's URL")?;
-                    let books = EndedDatabase::open(&database).await?;
-                    ensure!(
-                        books.ledger.as_ref() == Some(&name),
-                        "{database} is not that ledger's"
-                    );
-                    let (connector, last) =
-                        (Arc::new(PostgresConnector::new(database)), books.last_step.clone());
-                    let store =
-                        tidewater_agent::EndedStore::read(dir.network(), ledger, connector, last);
-                    Ok(Self::Database((store.await?, books).into()))
-                }
-                _ => bail!("only a reference ledger or a PostgreSQL database can be succeeded"),
+                Some(LedgerKind::Connector) => Self::open_database(network, ledger, place).await,
+                _ => bail!(
+                    "a chain keeps its own balances, so it has no successor. If it has ended, its peers close their lanes: see docs/operating/leaving.md"
+                ),
             }
         };
+        let name = network.register().ledger_name(ledger);
         open.await.with_context(|| format!("cannot read the copy of {name}"))
+    }
+
+    fn open_folder(dir: &NetworkDir, ledger: LedgerId, folder: &Path) -> Result<Self> {
+        let own_network_file = dir.own_host().map_or(dir.network_path(), |it| it.network_path());
+        let opening = Network::opening_path(&own_network_file, ledger);
+        let store = EndedStore::read(&dir.network_path(), &opening, ledger, folder)?;
+        let (read, stored) = (store.state.header().height, store.stored_height());
+        if read < stored {
+            tracing::warn!(
+                "{} is read only up to height {read} of {stored}, since this release cannot execute the rest. To use all of it, run the earlier release until it has a later snapshot",
+                folder.display()
+            );
+        }
+        Ok(Self::Reference(store.into()))
+    }
+
+    async fn open_database(network: &Network, ledger: LedgerId, url: &str) -> Result<Self> {
+        let database =
+            Database::new(url).context("give its database's URL, or its connector's socket")?;
+        let books = EndedDatabase::open(&database).await?;
+        let name = network.register().ledger_name(ledger);
+        ensure!(books.ledger == Some(name), "{database} is not that ledger's");
+        let connector = Arc::new(PostgresConnector::new(database));
+        let store = AgentStore::read(network, ledger, connector, books.last_step.clone()).await?;
+        Ok(Self::Database(store.into(), books.into()))
+    }
+
+    async fn open_socket(network: &Network, ledger: LedgerId, path: &Path) -> Result<Self> {
+        let (connector, name) = (socket::connect(path), network.register().ledger_name(ledger));
+        // Only `Open` gives the last step's result. It replaces the copy's lease, which nobody needs.
+        let request = OpenRequest { version: api::VERSION, lease: 1, ledger: name };
+        let last = connector.open(request).await?;
+        let store = AgentStore::read(network, ledger, Arc::new(connector), last).await?;
+        Ok(Self::Connector(store.into()))
     }
 
     pub fn host(&self) -> &Host {
         match self {
             Self::Reference(store) => store.state.host(),
-            Self::Database(it) => it.0.host(),
+            Self::Database(store, _) | Self::Connector(store) => store.host(),
         }
     }
 
@@ -67,9 +92,16 @@ impl LedgerCopy {
         state.committees().chain(state.light_clients().iter().map(|it| it.committee())).cloned()
     }
 
+    /// Its end of the lanes with `other`, without its payments.
+    pub fn bare_lane_end(&self, other: LedgerId) -> LaneEnd {
+        let has_unfinished_restore =
+            matches!(self, Self::Reference(it) if it.has_unfinished_restore);
+        LaneEnd { has_unfinished_restore, ..LaneEnd::in_host(self.host(), other) }
+    }
+
     /// Its end of the lanes with `other`, with the payments that the `other_end` leaves in doubt.
     pub async fn lane_end(&self, other: LedgerId, other_end: &LaneEnd) -> Result<LaneEnd> {
-        let mut end = LaneEnd::in_host(self.host(), other);
+        let mut end = self.bare_lane_end(other);
         let (mut next, mut kept) = (end.first_needed(other_end), end.sent);
         // A ledger prunes its oldest messages, so a binary search finds the first that it keeps.
         while next < kept {
@@ -92,7 +124,7 @@ impl LedgerCopy {
     async fn messages(&self, to: LedgerId, range: Range<Sequence>) -> Result<Option<MessageBatch>> {
         Ok(match self {
             Self::Reference(store) => store.messages(to, range)?,
-            Self::Database(it) => it.0.messages(to, range).await?,
+            Self::Database(store, _) | Self::Connector(store) => store.messages(to, range).await?,
         })
     }
 
@@ -112,103 +144,10 @@ impl LedgerCopy {
         match self {
             _ if end.applied <= ended_end.sent => {}
             Self::Reference(store) => store.visit_applied(ended, ended_end.sent, add)?,
-            Self::Database(it) => it.0.visit_applied(ended, ended_end.sent, add).await?,
+            Self::Database(store, _) | Self::Connector(store) => {
+                store.visit_applied(ended, ended_end.sent, add).await?
+            }
         }
         Ok(PeerRecords { end, applied })
     }
-
-    /// Its accounts. A database's come from the query `balances`, and may be spelled like any of `addresses`.
-    pub async fn books(
-        &self,
-        register: &Register,
-        balances: &str,
-        addresses: &BTreeSet<AccountAddress>,
-    ) -> Result<Books> {
-        let (store, database) = match self {
-            Self::Reference(store) => return Ok(reference_books(&store.state, register)),
-            Self::Database(it) => &**it,
-        };
-        let mut accounts = BTreeMap::<_, Account>::new();
-        for holding in database.holdings(balances).await? {
-            let address = AccountAddress::new(&holding.account)?;
-            let account =
-                accounts.entry(address).or_insert(Account { address, ..Account::default() });
-            if let Some((asset, amount)) = holding.value {
-                *account.balances.entry(asset).or_default() += amount;
-            }
-        }
-        let numbered = BTreeSet::from_iter(store.newly_numbered());
-        let mut unsent = Vec::new();
-        for send in
-            database.unnumbered_sends().await?.into_iter().filter(|it| !numbered.contains(&it.id))
-        {
-            unsent.push(Unsent {
-                key: send.key,
-                from: AccountAddress::new(&send.sender)?,
-                destination: send.destination,
-                to: send.recipient,
-                asset: send.asset,
-                amount: send.amount,
-                reference: String::from_utf8_lossy(&send.reference).into(),
-                may_have_been_made: false,
-            });
-        }
-        let addresses = addresses.iter().chain(unsent.iter().map(|it| &it.from));
-        let unknown = addresses.filter(|it| !accounts.contains_key(*it));
-        let unknown = BTreeSet::from_iter(unknown.filter_map(|it| str::from_utf8(it).ok()));
-        for (spelling, address) in database.spellings(&unknown).await? {
-            if let Some(account) = accounts.get_mut(&AccountAddress::new(address.as_bytes())?) {
-                account.names.push(AccountAddress::new(spelling.as_bytes())?);
-            }
-        }
-        let mut refused_returns = Vec::new();
-        for it in database.refused_returns().await? {
-            let (send, from) = (it.send, AccountAddress::new(&it.sender)?);
-            refused_returns.push(RefusedReturn { send, from, asset: it.asset, amount: it.amount });
-        }
-        let accounts = accounts.into_values().collect();
-        Ok(Books { accounts, issued: None, unsent, refused_returns })
-    }
-}
-
-/// The accounts of `state`, with each asset of the network's newest `register`.
-fn reference_books(state: &LedgerState, register: &Register) -> Books {
-    let (config, mut names) = (state.config(), BTreeMap::<_, Vec<_>>::new());
-    config.names.iter().for_each(|(name, account)| names.entry(account).or_default().push(name));
-    // The ended ledger has issued an asset that was added after the copy, if it is that asset's home.
-    let known = state.host().register().asset_count();
-    let later_opening = |asset| match is_funded(register, config.ledger, asset) {
-        true => config.opening_balance.cast_signed(),
-        false => 0,
-    };
-    let accounts = state.all_accounts().map(|it| {
-        let (held, is_genesis) =
-            (state.account(it.number), it.number < AccountId(config.accounts()));
-        let balances = register.asset_ids().map(|asset| {
-            let amount = match held.as_ref().filter(|_| asset.index() < known) {
-                Some(it) => {
-                    it.balances[asset.index()].cast_signed() - it.debts[asset.index()].cast_signed()
-                }
-                None => later_opening(asset) * i128::from(is_genesis),
-            };
-            (register.asset_name(asset), amount)
-        });
-        Account {
-            address: it.number.into(),
-            names: names.remove(&it.number).unwrap_or_default(),
-            key: it.key,
-            is_contract: it.key.is_none(),
-            sponsor: (!is_genesis).then_some(it.sponsor.0),
-            balances: balances.filter(|it| it.1 != 0).collect(),
-        }
-    });
-    let accounts = accounts.collect();
-    let issued = register.asset_ids().map(|asset| {
-        let later = later_opening(asset) * i128::from(config.accounts());
-        (
-            register.asset_name(asset),
-            if asset.index() < known { state.issued(asset) } else { later },
-        )
-    });
-    Books { accounts, issued: Some(issued.collect()), ..Books::default() }
 }

@@ -1,5 +1,6 @@
 //! `tidewater ledger`: creates a ledger that is to join, which may succeed one that has ended.
 
+mod books;
 mod candidate;
 mod check;
 mod copy;

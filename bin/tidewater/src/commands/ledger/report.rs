@@ -9,7 +9,8 @@ use tidewater_cli::Output;
 use tidewater_governance::succession::{Advice, Succession, Waiting, Witness};
 use tidewater_protocol::{Digest, LedgerId};
 
-use super::succession_file::extract_path;
+use super::copy::LedgerCopy;
+use super::succession_file::{extract_path, opening_path};
 use crate::names;
 use crate::table::{MAX_ROWS, Table, comma_separated};
 
@@ -106,18 +107,23 @@ pub fn written(
     file: &Succession,
     digest: Digest,
     folder: &Path,
-    is_database: bool,
+    copy: &LedgerCopy,
     out: Output,
 ) -> Result<()> {
     let Succession { ended, successor, .. } = file;
     let (place, extract) = (folder.display(), extract_path(folder, "PEER"));
-    let create = match is_database {
-        true => format!(
+    let create = match copy {
+        LedgerCopy::Connector(_) => format!(
+            "Make a store whose books have the accounts of {}, and one named `suspense`. Then:\n  \
+             tidewater ledger candidate {successor} --kind connector --socket SOCKET --succeeds {place}",
+            opening_path(folder).display()
+        ),
+        LedgerCopy::Database(..) => format!(
             "Make a database whose books are empty, and open its accounts, with one named `suspense`. Then:\n  \
              tidewater ledger candidate {successor} --kind postgres --database AGENT_URL --succeeds {place}\n  \
              tidewater ledger post {place} --database OWNER_URL"
         ),
-        false => format!(
+        LedgerCopy::Reference(_) => format!(
             "Create the successor:\n  tidewater ledger candidate {successor} --succeeds {place} --suspense-key PUBLIC_KEY"
         ),
     };

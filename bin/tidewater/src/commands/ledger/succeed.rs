@@ -12,9 +12,9 @@ use tidewater_cli::Output;
 use tidewater_deploy::NetworkDir;
 use tidewater_governance::succession::{EndedCopy, LaneEnd, Peer, Plan, plan_succession};
 use tidewater_ledger_client::Client;
-use tidewater_postgres::EXAMPLE_BALANCES;
 use tidewater_protocol::{Committee, Lane, LedgerId};
 
+use super::books::BooksArgs;
 use super::copy::LedgerCopy;
 use super::{report, succession_file};
 use crate::connection::{retry, seconds, while_answering};
@@ -34,14 +34,14 @@ pub struct Args {
     /// The successor's name, which no ledger has ever had
     #[arg(long = "as", value_name = "NAME")]
     successor: String,
-    /// Its newest copy: a backup or a data folder, or the owner's URL of a restored database
-    #[arg(long, value_name = "FOLDER|URL")]
+    /// Its newest copy: a backup or a data folder, the owner's URL of a restored database, or the socket of a
+    /// connector that serves a restored store
+    #[arg(long, value_name = "PLACE")]
     copy: String,
-    /// For a database, the query that gives each account, asset and balance [default: the example ledger's]
-    #[arg(long, value_name = "SQL")]
-    balances: Option<String>,
+    #[command(flatten)]
+    books: BooksArgs,
     /// The copy of another ledger that has ended too. Its succession must use the same two copies
-    #[arg(long, value_name = "LEDGER=FOLDER|URL")]
+    #[arg(long, value_name = "LEDGER=PLACE")]
     peer_copy: Vec<String>,
     /// Ledgers that are gone and have left no copy. The position with each is taken from --copy
     #[arg(long, value_name = "LEDGERS", num_args = 1..)]
@@ -62,6 +62,7 @@ pub async fn run(args: Args, dir: &NetworkDir, client: &Client, out: Output) -> 
     let ended = register.parse_ledger(&args.ledger)?;
     ensure!(register.find_ledger(successor).is_none(), "there is a ledger {successor} already");
     let copy = LedgerCopy::open(dir, ended, &args.copy).await?;
+    args.books.check(&copy)?;
     let mut stand_ins = BTreeMap::new();
     for text in &args.peer_copy {
         let (peer, place) = text.split_once('=').context("write --peer-copy as LEDGER=PLACE")?;
@@ -95,7 +96,7 @@ pub async fn run(args: Args, dir: &NetworkDir, client: &Client, out: Output) -> 
         committees.extend(governance.known_committees().await?);
     }
 
-    let own_end = |peer| LaneEnd::in_host(copy.host(), peer);
+    let own_end = |peer| copy.bare_lane_end(peer);
     let read = async |peer: LedgerId| {
         let lane = Lane { source: ended, destination: peer };
         anyhow::Ok((
@@ -122,11 +123,10 @@ pub async fn run(args: Args, dir: &NetworkDir, client: &Client, out: Output) -> 
         addresses.extend(records.addresses().chain(end.payments.values().map(|it| it.from)));
         lanes.insert(id, end);
     }
-    let balances = args.balances.as_deref().unwrap_or(EXAMPLE_BALANCES);
     let ended_copy = EndedCopy {
         ledger: ended,
         height: copy.host().header().height,
-        books: copy.books(register, balances, &addresses).await?,
+        books: args.books.read(&copy, register, &addresses).await?,
         lanes,
         moved_assets: copy.host().relay_state().successors().clone(),
     };
@@ -136,8 +136,7 @@ pub async fn run(args: Args, dir: &NetworkDir, client: &Client, out: Output) -> 
             Plan::Ready(file) if unmarked.is_empty() => {
                 let folder = args.out.unwrap_or_else(|| format!("{successor}.succession").into());
                 let digest = succession_file::write(&folder, &file)?;
-                let is_database = matches!(copy, LedgerCopy::Database(_));
-                report::written(&file, digest, &folder, is_database, out)?;
+                report::written(&file, digest, &folder, &copy, out)?;
                 return Ok(ExitCode::SUCCESS);
             }
             Plan::Ready(_) => BTreeMap::new(),

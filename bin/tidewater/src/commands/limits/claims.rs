@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tidewater_cli::Output;
+use tidewater_governance::era_of_transfer;
 use tidewater_ledger_client::{Client, Error};
 use tidewater_ledger_state::AccountId;
 use tidewater_ledger_state::limits::{Cause, Claim, ClaimsPage};
@@ -53,7 +54,8 @@ pub fn list(lane: &str, dir_arg: &NetworkDirArg, out: Output) -> Result<()> {
                     Some(eras) => eras,
                     None => cached.insert(era_starts(client, id.lane, lane.destination).await),
                 };
-                let era = eras.as_ref().ok().and_then(|it| era_of(it, id.sequence, claim.cause));
+                let era =
+                    eras.as_ref().ok().and_then(|it| era_of_transfer(it, id.sequence, claim.cause));
                 (transfer, is_era_known) =
                     (Some(id.in_era(era.unwrap_or_default())), era.is_some());
             }
@@ -90,21 +92,6 @@ async fn era_starts(client: &Client, lane: Lane, own: LedgerId) -> Result<Vec<(E
         return Ok(Vec::new());
     }
     Ok(retry(PAGE_TIMEOUT, is_transient, async || client.era_starts(lane).await).await?)
-}
-
-/// The era of a claim's transfer, if that is certain. The ledger records only its number, which a
-/// restore by an earlier release may have reused.
-fn era_of(starts: &[(Era, TreeHead)], sequence: Sequence, cause: Cause) -> Option<Era> {
-    let begun = starts.iter().take_while(|(_, head)| head.size <= sequence.0).last();
-    match cause {
-        Cause::LostRefund(_) => starts.iter().all(|(era, _)| *era <= Era(1)).then_some(Era(0)),
-        Cause::Delivered(_) | Cause::InDoubt(_) | Cause::LostCredit(_) => {
-            begun.is_none().then_some(Era(0))
-        }
-        Cause::Earlier | Cause::Refund(_) | Cause::Closed(_) => {
-            Some(begun.map_or(Era(0), |(era, _)| *era))
-        }
-    }
 }
 
 /// The transfer that a claim on `lane` concerns, a word for its cause, and what resolves it. The

@@ -4,13 +4,12 @@
 //! lanes is enough.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::pin::pin;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_connector::{GrpcLedger, LedgerError, Source};
 use tidewater_governance::succession::{
-    AppliedPayments, LaneEnd, Payment, Peer, PeerRecords, paid_back,
+    AppliedPayments, ClaimEvent, LaneEnd, Payment, Peer, PeerRecords, paid_back,
 };
 use tidewater_ledger_state::limits::{Claim, ClaimsPage};
 use tidewater_ledger_state::{Applied, LedgerEvent};
@@ -33,9 +32,7 @@ struct History {
     applied: Vec<(Height, Vec<Applied>)>,
     /// Whether they begin before the closing, and so have every page and every decision.
     has_closing: bool,
-    listed: Vec<Range<Sequence>>,
-    /// The amount of each claim that was paid, by number.
-    paid_claims: BTreeMap<u64, u128>,
+    claim_events: Vec<ClaimEvent>,
     /// The furthest that the cursor has been, which an adoption may have moved back since.
     reached: Sequence,
 }
@@ -59,13 +56,14 @@ impl Client {
         }
         end.reopened_end = history.reached;
         if end.is_closed {
-            let listed = history.listed.iter().map(|it| it.start);
+            let listed =
+                history.claim_events.iter().filter_map(ClaimEvent::listed).map(|it| it.start);
             let first = listed.fold(end.first_needed(copy), Ord::min);
             (end.kept_from, end.payments) =
                 client.kept_payments(tip, lane.reverse(), first).await?;
         }
         let paid_back = (history.has_closing)
-            .then(|| paid_back(&end, &history.listed, &history.paid_claims, next_claim))
+            .then(|| paid_back(&end, &history.claim_events, next_claim))
             .flatten();
         Ok(Peer::Running { records: PeerRecords { end, applied }, awaits_page, paid_back })
     }
@@ -186,12 +184,14 @@ impl Client {
             for event in entries.into_iter().filter(|it| it.peer() == Some(ended)) {
                 match event {
                     LedgerEvent::Applied(it) if it.sequences.end > known => applied.push(it),
-                    LedgerEvent::Listed { sequences, .. } => history.listed.push(sequences),
+                    LedgerEvent::Listed { sequences, .. } => {
+                        history.claim_events.push(ClaimEvent::Listed(sequences))
+                    }
                     LedgerEvent::LimitsChanged {
-                        change: LimitChange::PayOut { claim, amount, .. },
+                        change: LimitChange::PayOut { claim, to, amount, .. },
                         ..
                     } => {
-                        history.paid_claims.insert(claim, amount);
+                        history.claim_events.push(ClaimEvent::Paid { claim, to, amount });
                     }
                     _ => {}
                 }

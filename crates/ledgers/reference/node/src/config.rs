@@ -73,7 +73,12 @@ pub struct Config {
 impl Config {
     /// The genesis state and parameters that `network` gives this replica's ledger.
     pub fn ledger_config(&self, network: &Network) -> Result<LedgerConfig, FatalError> {
-        crate::genesis::ledger_config(network, &self.network, self.ledger)
+        crate::genesis::ledger_config(network, &self.network, &self.opening_file(), self.ledger)
+    }
+
+    /// The file of the ledger's opening balances, which only a successor has.
+    pub(crate) fn opening_file(&self) -> PathBuf {
+        Network::opening_path(&self.network, self.ledger)
     }
 
     pub(crate) fn store_options(&self, network: &Network, ledger: &LedgerConfig) -> Options {

@@ -11,9 +11,11 @@ use tidewater_protocol::{Decode, LedgerId};
 use crate::error::FatalError;
 
 /// The genesis state and parameters of `ledger`, in the `network` that was read from `network_file`.
+/// If it is a successor, its opening balances are in `opening_file`.
 pub fn ledger_config(
     network: &Network,
     network_file: &Path,
+    opening_file: &Path,
     ledger: LedgerId,
 ) -> Result<LedgerConfig, FatalError> {
     let (keys, rules) = (network.read_keys(network_file, ledger)?, network.file().parameters);
@@ -30,11 +32,10 @@ pub fn ledger_config(
     config.checkpoint_ms = rules.checkpoint_ms.get();
     config.snapshots.ms = rules.snapshot_ms;
     let mut config = config.admitted_by(network.admission(ledger).unwrap_or_default());
-    let file = Network::opening_path(network_file, ledger);
     // Only a ledger that joins can be a successor.
     if network.has_joined(ledger)
-        && let Some(opening) =
-            read_opening(&file, &config).map_err(|it| FatalError::File(file, it))?
+        && let Some(opening) = read_opening(opening_file, &config)
+            .map_err(|it| FatalError::File(opening_file.into(), it))?
     {
         config.names = opening.names.iter().copied().collect();
         config.opening = Some(Arc::new(opening));

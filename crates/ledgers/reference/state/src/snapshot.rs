@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
-use tidewater_host::{Host, HostSnapshot};
+use tidewater_host::{History, Host, HostSnapshot};
 use tidewater_protocol::{DecodeError, Encode, Height, Reader};
 
 use crate::{AccountId, AssetId, LedgerConfig, LedgerState, Sponsors};
@@ -54,7 +54,20 @@ impl LedgerState {
         config: impl Into<Arc<LedgerConfig>>,
         snapshot: Bytes,
     ) -> Result<Self, DecodeError> {
-        let config: Arc<LedgerConfig> = config.into();
+        Self::restore_with(config.into(), snapshot, |history| history)
+    }
+
+    /// Like [`Self::restore`], but it also reads a snapshot that an earlier release took in the middle of a
+    /// restore. The ledger has ended, so the state must execute no block.
+    pub fn restore_ended(config: LedgerConfig, snapshot: Bytes) -> Result<Self, DecodeError> {
+        Self::restore_with(config.into(), snapshot, History::without_unfinished_restore)
+    }
+
+    fn restore_with(
+        config: Arc<LedgerConfig>,
+        snapshot: Bytes,
+        convert: fn(History) -> History,
+    ) -> Result<Self, DecodeError> {
         let mut reader = Reader::new(snapshot);
         let upgraded_at = read_version(&mut reader)?;
         let (tip, since_snapshot, lanes, history, limits) = reader.read()?;
@@ -73,7 +86,7 @@ impl LedgerState {
         reader.finish()?;
         let mut sponsors = Sponsors::new(config.accounts() as usize);
         created.into_iter().for_each(|sponsor| sponsors.push(sponsor));
-        let host = HostSnapshot { tip, lanes, history, limits, limiter };
+        let host = HostSnapshot { tip, lanes, history: convert(history), limits, limiter };
         let (host, notices) = (Host::restore(config.host(), host)?, Vec::new());
         let application =
             Application { config, accounts, contracts, sponsors, quotas, notices, restore };

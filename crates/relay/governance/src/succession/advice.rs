@@ -55,7 +55,7 @@ pub(super) fn advise(
 ) -> Vec<Advice> {
     let refused = BTreeSet::from_iter(copy.payments.values().filter_map(|it| it.refund_of));
     let of_transfer = |transfer: Sequence| match peer.payments.get(&transfer) {
-        _ if copy.eras != (peer.eras.1, peer.eras.0) => Reason::InDoubt,
+        _ if !copy.shares_numbers(peer) => Reason::InDoubt,
         _ if refused.contains(&transfer) => Reason::Refused,
         _ if transfer < copy.applied.max(peer.outcomes.decided) => Reason::Delivered,
         Some(it) if has_account(&it.to) => {

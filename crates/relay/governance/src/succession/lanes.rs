@@ -31,7 +31,7 @@ pub(super) struct Change<'a> {
 /// Whether a number means the same message to both ends, and the copy has made no claims of its own
 /// transfers. Otherwise no entry would be certain, and the whole difference is unexplained.
 pub(super) fn are_comparable(copy: &LaneEnd, peer: &LaneEnd) -> bool {
-    copy.eras == (peer.eras.1, peer.eras.0) && !copy.is_closed
+    copy.shares_numbers(peer) && !copy.is_closed
 }
 
 /// Whether the peer's cursor tells the fate of the ended ledger's transfers. On a frozen lane it may have

@@ -11,6 +11,7 @@ mod advice;
 mod books;
 mod file;
 mod lanes;
+mod pay_outs;
 mod plan;
 mod records;
 mod stand_in;
@@ -20,7 +21,6 @@ pub use file::{
     Account, Entry, EntryKind, LanePosition, LaneStatement, MadePayment, RefusedReturn, Succession,
     SuspenseCause, SuspenseLine, Total, Unsent, Witness,
 };
+pub use pay_outs::{ClaimEvent, paid_back};
 pub use plan::{Plan, Waiting, plan_succession};
-pub use records::{
-    AppliedPayments, Books, EndedCopy, LaneEnd, Payment, Peer, PeerRecords, paid_back,
-};
+pub use records::{AppliedPayments, Books, EndedCopy, LaneEnd, Payment, Peer, PeerRecords};

@@ -67,6 +67,8 @@ pub struct LaneEnd {
     pub is_closed: bool,
     /// Whether evidence shows that some of what it has applied may be forged.
     pub is_frozen: bool,
+    /// Whether it is from the middle of an earlier release's restore, which gave numbers out again.
+    pub has_unfinished_restore: bool,
     /// How many messages it has sent.
     pub sent: Sequence,
     /// How many of those the other is certified to have applied.
@@ -129,6 +131,12 @@ impl LaneEnd {
     pub fn gain(&self, asset: AssetId) -> i128 {
         let limits = self.assets.get(asset.index());
         limits.map_or(0, |it| it.position.saturating_add_unsigned(it.suspense))
+    }
+
+    /// Whether a number means the same message to this end and to the `other`.
+    pub(super) fn shares_numbers(&self, other: &Self) -> bool {
+        self.eras == (other.eras.1, other.eras.0)
+            && !(self.has_unfinished_restore || other.has_unfinished_restore)
     }
 
     pub(super) fn transfers(&self) -> impl Iterator<Item = (Sequence, &Payment)> {
@@ -273,28 +281,4 @@ impl Peer {
             Self::Unheard | Self::Silent => None,
         }
     }
-}
-
-/// The transfers of a closed lane whose claims were paid. `listed` are the messages that its pages have
-/// covered, `paid` the amounts of all claims that were paid, by number, and `next_claim` the number after its last.
-///
-/// A page makes claims in the order of the lane, so the numbers are counted back from the last. That also
-/// works if the oldest messages are pruned. A claim that is paid in part makes another and shifts the
-/// numbers, so the result is `None` if an amount does not match.
-pub fn paid_back(
-    end: &LaneEnd,
-    listed: &[Range<Sequence>],
-    paid: &BTreeMap<u64, u128>,
-    next_claim: u64,
-) -> Option<BTreeSet<Sequence>> {
-    let refused = end.refusals();
-    let is_claimed =
-        |it: &Sequence| !refused.contains(it) && listed.iter().any(|of| of.contains(it));
-    let claimed = Vec::from_iter(end.transfers().map(|it| it.0).filter(is_claimed));
-    let numbered = (0..next_claim).rev().zip(claimed.into_iter().rev());
-    let transfer = |(number, transfer)| {
-        let is_match = *paid.get(&number)? == end.payments[&transfer].amount.unsigned_abs();
-        Some(is_match.then_some(transfer))
-    };
-    numbered.filter_map(transfer).collect()
 }

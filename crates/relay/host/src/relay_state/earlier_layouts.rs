@@ -59,6 +59,15 @@ impl Conversion {
     }
 }
 
+impl History {
+    /// This history without what an earlier release's restore has left to do. A state that is restored
+    /// from it may be read, but must execute no block.
+    pub fn without_unfinished_restore(mut self) -> Self {
+        self.conversion.restored_lanes.clear();
+        self
+    }
+}
+
 /// Reads an earlier release's history.
 pub(super) fn convert(reader: &mut Reader) -> Result<History, DecodeError> {
     let (epochs, has_restores) = Epochs::decode_with_flag(reader)?;

@@ -101,6 +101,7 @@ impl LedgerCopies {
             match self.write(&source, &target.join("store")) {
                 Ok(store) => {
                     self.copy_admission(target)?;
+                    self.copy_opening(target)?;
                     let newest = Position { height: store.committed(), ..source.newest };
                     Manifest::write(&target.join("store"), self.id(), newest)?;
                     return Ok(Backup {

@@ -2,9 +2,12 @@
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use tidewater_ledger_state::{Applied, LedgerEvent, LedgerState, UncachedVerifier};
-use tidewater_ledger_store::{Error, Lookup, Options, PinnedStore, Store};
+use tidewater_ledger_state::{
+    Applied, LedgerConfig, LedgerEvent, LedgerState, UNFINISHED_RESTORE, UncachedVerifier,
+};
+use tidewater_ledger_store::{EarlierStore, Error, Lookup, Options, PinnedStore, Store};
 use tidewater_net::Network;
 use tidewater_protocol::{Delivery, Height, LedgerId, MessageBatch, Sequence};
 
@@ -18,15 +21,23 @@ const READ_BYTES: usize = 4 << 20;
 
 /// A copy of an ended ledger's store, whose blocks have been executed again.
 pub struct EndedStore {
-    /// The state after its newest block.
+    /// The state after the newest block that this release can execute.
     pub state: LedgerState,
+    /// Whether that state is from the middle of an earlier release's restore.
+    pub has_unfinished_restore: bool,
     store: Store,
 }
 
 impl EndedStore {
     /// Reads the newest store of `ledger` at or below `folder`. Damage in any store is an error, since
-    /// that one may be the newest.
-    pub fn read(network_file: &Path, ledger: LedgerId, folder: &Path) -> Result<Self, CopyError> {
+    /// that one may be the newest. A successor's opening balances are taken from beside a store, where a
+    /// backup has them, or else from `opening_file`.
+    pub fn read(
+        network_file: &Path,
+        opening_file: &Path,
+        ledger: LedgerId,
+        folder: &Path,
+    ) -> Result<Self, CopyError> {
         let (network, stores) =
             (Network::load(network_file).map_err(FatalError::from)?, find_stores(folder)?);
         let is_admission = |store: &PathBuf| {
@@ -37,7 +48,10 @@ impl EndedStore {
             return Err(CopyError::NoAdmission);
         }
         let network = network.latest();
-        let config = ledger_config(&network, network_file, ledger)?;
+        let copied =
+            stores.iter().map(|it| Network::opening_path(it, ledger)).find(|it| it.exists());
+        let opening_file = copied.as_deref().unwrap_or(opening_file);
+        let config = ledger_config(&network, network_file, opening_file, ledger)?;
         let mut options = Options::new(network.id(), ledger, network.ledgers().len() as u16);
         options.genesis = config.genesis_digest();
         let mut copies = Vec::new();
@@ -51,18 +65,44 @@ impl EndedStore {
         }
         let (_, files, folder) =
             copies.into_iter().max_by_key(|it| it.0).ok_or(CopyError::NoStore)?;
-        let replay = || {
-            let store = Store::open(files.upgraded()?.copy_on_write()?, options)?;
-            let mut state = load_state(&config, &store)?;
-            for height in (state.header().height.0 + 1..=store.committed().0).map(Height) {
-                let block =
-                    store.block_at(height)?.found().ok_or(FatalError::MissingBlock(height))?;
-                // This refills the lanes, which are synced lazily, and compares the stored header.
-                store.commit(&state.execute(&block, &mut UncachedVerifier))?;
+        Self::replay(config, &files, options).map_err(|error| CopyError::of_store(&folder, error))
+    }
+
+    fn replay(
+        config: LedgerConfig,
+        files: &PinnedStore,
+        options: Options,
+    ) -> Result<Self, FatalError> {
+        let is_earlier = EarlierStore::find(Arc::new(files.clone()))?.is_some();
+        let store = Store::open(files.upgraded()?.copy_on_write()?, options)?;
+        let mut state = match load_state(&config, &store) {
+            Err(FatalError::Snapshot(error)) if error == UNFINISHED_RESTORE => {
+                let (_, snapshot) = store.latest_snapshot()?.ok_or(error)?;
+                let state = LedgerState::restore_ended(config, snapshot)?;
+                return Ok(Self { state, has_unfinished_restore: true, store });
             }
-            Ok::<_, FatalError>(Self { state, store })
+            state => state?,
         };
-        replay().map_err(|error| CopyError::of_store(&folder, error))
+        for height in (state.header().height.0 + 1..=store.committed().0).map(Height) {
+            let block = store.block_at(height)?.found().ok_or(FatalError::MissingBlock(height))?;
+            let before = is_earlier.then(|| state.clone());
+            let executed = state.execute(&block, &mut UncachedVerifier);
+            // This release cannot execute a restore. The blocks before one are a copy like any older one.
+            if let Some(before) = before
+                && store.header(height)?.found().is_some_and(|it| it != executed.header)
+            {
+                state = before;
+                break;
+            }
+            // This refills the lanes, which are synced lazily, and compares the stored header.
+            store.commit(&executed)?;
+        }
+        Ok(Self { state, has_unfinished_restore: false, store })
+    }
+
+    /// The height of its newest block, which is beyond `state` if this release cannot execute them all.
+    pub fn stored_height(&self) -> Height {
+        self.store.committed()
     }
 
     /// The first messages of `range` on the lane to `destination`. `None` if the first is pruned.
@@ -89,7 +129,7 @@ impl EndedStore {
             Lookup::Pruned => self.store.oldest(),
             Lookup::NotYet => return Ok(()),
         };
-        for height in (first.0..=self.store.committed().0).map(Height) {
+        for height in (first.0..=self.state.header().height.0).map(Height) {
             let (record, block) = (self.store.record(height)?, self.store.block_at(height)?);
             let Some((record, block)) = record.found().zip(block.found()) else { continue };
             let deliveries = Vec::from_iter(block.deliveries().cloned());

@@ -11,7 +11,7 @@ use tidewater_ledger_store::{
     Directory, Disk, EarlierStore, Error, Options, PinnedStore, Scrubber, Store,
 };
 use tidewater_net::{Network, durable_file};
-use tidewater_protocol::{Era, Genesis, Header, Height, LedgerId};
+use tidewater_protocol::{Encode, Era, Genesis, Header, Height, LedgerId};
 
 use super::error::CopyError;
 use crate::config::Config;
@@ -207,6 +207,13 @@ impl LedgerCopies {
                 _ => CopyError::of_store(&source.folder, error),
             }
         })
+    }
+
+    /// Puts the ledger's opening balances, if it is a successor, in `folder`. No store opens without them.
+    pub(super) fn copy_opening(&self, folder: &Path) -> Result<(), CopyError> {
+        let Some(opening) = &self.ledger.opening else { return Ok(()) };
+        let copy = Network::opening_path(&folder.join("store"), self.ledger.ledger);
+        durable_file::create_private(&copy, &opening.to_bytes()).map_err(CopyError::file(&copy))
     }
 
     /// Puts the ledger's admission, if it has one, in the folder `data`.

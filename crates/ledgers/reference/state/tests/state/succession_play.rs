@@ -330,7 +330,8 @@ impl Play {
                 let advice =
                     if let Some(Waiting::Claims(it)) = waiting.get(&peer) { &it[..] } else { &[] };
                 assert_eq!(advice.len(), claims.len(), "each claim has its advice");
-                let (mut paid, mut transfers) = (BTreeMap::new(), BTreeSet::new());
+                let mut events = vec![ClaimEvent::Listed(listed[&(peer, own)].clone())];
+                let mut transfers = BTreeSet::new();
                 for (advice, (claim, it)) in advice.iter().zip(claims) {
                     // An asset's home pays out only what is locked.
                     let can_pay = self
@@ -349,7 +350,7 @@ impl Play {
                                 amount: it.amount,
                             },
                         );
-                        paid.insert(claim, it.amount);
+                        events.push(ClaimEvent::Paid { claim, to: it.account, amount: it.amount });
                         transfers.extend(if let Cause::Closed(it) = it.cause {
                             Some(it)
                         } else {
@@ -363,18 +364,15 @@ impl Play {
                     unreachable!()
                 };
                 let next = self.net.of(peer).limits().inbound(own).unwrap().claims().page(0).next;
-                let found = paid_back(
-                    &records.end,
-                    std::slice::from_ref(&listed[&(peer, own)]),
-                    &paid,
-                    next,
-                )
-                .unwrap();
+                let found = paid_back(&records.end, &events, next);
+                // The pay-out of a pruned transfer's claim can look like one that has left a remainder.
+                let may_be_unknown = transfers.first().is_some_and(|it| it.0 < pruned);
+                let kept = BTreeSet::from_iter(transfers.range(Sequence(pruned)..).copied());
                 assert!(
-                    found.iter().eq(transfers.range(Sequence(pruned)..)),
+                    found.as_ref().map_or(may_be_unknown, |it| *it == kept),
                     "the claims are matched with their transfers"
                 );
-                peers.insert(peer, self.running(peer, own, Some(found), pruned));
+                peers.insert(peer, self.running(peer, own, found, pruned));
             }
             peers
         };
