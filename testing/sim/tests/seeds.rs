@@ -127,6 +127,11 @@ fn restores_of_both_kinds_of_ledger_create_no_money_lose_none_and_change_no_answ
         "claims that were paid",
         "calls",
         "new accounts",
+        "recoveries",
+        "adoptions",
+        "successors of a database",
+        "successors of a reference ledger",
+        "entries of a succession",
     ] {
         assert!(counters.of(event) > 0, "there were no {event}");
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tidewater_connector::LedgerError;
 use tidewater_connector::api::{self, CommitRequest, Connector, OpenRequest};
-use tidewater_host::{Host, HostConfig, UncachedVerifier};
+use tidewater_host::{BlockEvents, Host, HostConfig, UncachedVerifier};
 use tidewater_protocol::{
     Digest, Era, Height, LedgerId, MessageBatch, Sequence, SigningKey, Submission,
 };
@@ -56,7 +56,7 @@ impl JournalEntry {
     }
 }
 
-/// What an active agent's files say when it starts again, in era 0.
+/// What an active agent's files say when it starts again. Heights rise with eras, so it needs no era.
 #[derive(Clone, Copy, Debug)]
 pub struct OwnFiles {
     /// The height in `last_signed`, unless that file is missing.
@@ -111,8 +111,16 @@ impl Stepper {
         self.state.has_reports()
     }
 
+    /// The sends that the last step has made messages. Only the next step tells the connector.
+    pub fn newly_numbered(&self) -> impl Iterator<Item = u64> {
+        self.state.pending().numbered.iter().map(|it| it.send)
+    }
+
     /// Commits and executes a step. Its header may be signed once the journal has the result.
-    pub async fn step(&mut self, step: Step) -> Result<JournalEntry, AgentError> {
+    pub async fn step(
+        &mut self,
+        step: Step,
+    ) -> Result<(JournalEntry, BlockEvents<NoEvent>), AgentError> {
         let (Self { state, records, lease, has_stepped }, verifier) = (self, &mut UncachedVerifier);
         let input = StepInput {
             parent: state.host.header().digest(),
@@ -130,9 +138,9 @@ impl Stepper {
         let mut request = CommitRequest { lease: *lease, ..request };
         let planned = state.plan(&input, &mut request, records, verifier).await?;
         let result = records.connector.commit(request).await?;
-        state.execute(&input, &planned, result, records, verifier)?;
+        let events = state.execute(&input, &planned, result, records, verifier)?;
         let (step, digest) = (state.step(), state.host.header().digest());
-        Ok(JournalEntry(Entry { step, digest, input, result: state.result() }))
+        Ok((JournalEntry(Entry { step, digest, input, result: state.result() }), events))
     }
 
     /// Replays the next step from the journals' entries for it, and returns whether there is one. After an

@@ -100,7 +100,26 @@ impl Tables {
     }
 
     pub fn has_work(&self) -> bool {
-        self.sends.values().any(|it| matches!(it.1, Status::Waiting | Status::Taken))
+        self.unnumbered().next().is_some()
+    }
+
+    pub fn deposited(&self, account: AccountId) -> i128 {
+        self.deposits.get(&account).copied().unwrap_or(0)
+    }
+
+    /// Each account's balance, with its unposted entries.
+    pub fn holdings(&self) -> BTreeMap<AccountId, i128> {
+        let mut holdings = self.balances.clone();
+        for (account, amount) in &self.unposted {
+            *holdings.entry(*account).or_default() += amount;
+        }
+        holdings
+    }
+
+    /// The sends of which no step has reported a number or a return.
+    pub fn unnumbered(&self) -> impl Iterator<Item = &Outgoing> {
+        let sends = self.sends.values();
+        sends.filter(|it| matches!(it.1, Status::Waiting | Status::Taken)).map(|it| &it.0)
     }
 
     /// What the steps have added to each account, posted or not. A waiting send is in no step.
@@ -108,8 +127,8 @@ impl Tables {
         let waiting = self.sends.values().filter(|it| it.1 == Status::Waiting);
         let waiting = waiting.map(|(it, _)| (account(&it.sender), amount(&it.amount)));
         let deposits = self.deposits.iter().map(|(account, amount)| (*account, -amount));
-        let mut gains = self.balances.clone();
-        for (account, amount) in waiting.chain(deposits).chain(self.unposted.iter().copied()) {
+        let mut gains = self.holdings();
+        for (account, amount) in waiting.chain(deposits) {
             *gains.entry(account).or_default() += amount;
         }
         gains.retain(|_, it| *it != 0);

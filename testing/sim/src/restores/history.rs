@@ -4,10 +4,11 @@ use std::sync::{Arc, LazyLock, OnceLock};
 
 use anyhow::{Result, ensure};
 use tidewater_agent::hooks::JournalEntry;
+use tidewater_host::Applied;
 use tidewater_protocol::testing::{TestSource, Testnet, finalize_by, vote_key};
 use tidewater_protocol::{
-    Certificate, Digest, Header, Height, LedgerId, MessageBatch, SignedHeader, ValidatorIndex,
-    Vote, VoteKey, quorum,
+    Certificate, Delivery, Digest, Header, Height, LedgerId, MessageBatch, SignedHeader,
+    ValidatorIndex, Vote, VoteKey, quorum,
 };
 
 /// The keys that sign each certificate. Deriving a key takes longer than signing with it.
@@ -24,6 +25,9 @@ pub struct Block {
     pub header: Header,
     pub input: Input,
     pub sent: Vec<MessageBatch>,
+    pub applied: Vec<Applied>,
+    /// The deliveries that it was offered, of which some have carried `applied`.
+    pub deliveries: Vec<Delivery>,
     /// A digest of the books after it.
     pub books: Digest,
     /// It is set once a quorum has voted.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::executor::block_on;
 use tidewater_agent::hooks::{Step, Stepper, check_limit_order};
 use tidewater_host::limits::{Claim, LimitsConfig};
-use tidewater_host::{AccountId, Host, HostConfig, UncachedVerifier, budget::Cost};
+use tidewater_host::{AccountId, Applied, Event, Host, HostConfig, UncachedVerifier, budget::Cost};
 use tidewater_ledger_state::{Item, LedgerConfig, LedgerState};
 use tidewater_protocol::testing::{Testnet, replica_key};
 use tidewater_protocol::{Decode, Digest, Encode, LedgerId, Sequence, Submission, VerifyError};
@@ -45,6 +45,11 @@ impl Stored {
             }
         })
     }
+}
+
+fn applied_in<T>(events: &[Event<T>]) -> Vec<Applied> {
+    let applied = |it: &Event<T>| if let Event::Applied(it) = it { Some(it.clone()) } else { None };
+    events.iter().filter_map(applied).collect()
 }
 
 /// A copy of a ledger's store.
@@ -133,12 +138,18 @@ impl Ledger {
         self.host().limits().inbound(source).expect("it is a lane").claims().page(0).claims
     }
 
+    /// What `account` has received from outside the relay.
+    pub fn deposited(&self, account: AccountId) -> i128 {
+        let opening = if account.index() < ACCOUNTS { OPENING_BALANCE as i128 } else { 0 };
+        self.with_database(|it| it.deposited(account)).unwrap_or(opening)
+    }
+
     /// What the relay has credited to `account`, less what it has debited.
     pub fn gain(&self, account: AccountId) -> i128 {
         match &self.books {
             Books::Reference(state) => {
-                let opening = if account.index() < ACCOUNTS { OPENING_BALANCE } else { 0 };
-                state.account(account).map_or(0, |it| it.balances[0] as i128 - opening as i128)
+                let balance = state.account(account).map_or(0, |it| it.balances[0] as i128);
+                balance - self.deposited(account)
             }
             Books::Database(_, database) => {
                 database.0.lock().gains().get(&account).copied().unwrap_or(0)
@@ -161,6 +172,8 @@ impl Ledger {
                 state.check_limit_order(order)
             }
             (Submission::LimitOrder(order), _) => check_limit_order(self.host(), order),
+            (Submission::LaneOrder(order), _) => self.host().check_lane_order(order),
+            (Submission::ClosePage(page), _) => self.host().check_close_page(page),
             _ => self.host().relay_state().would_apply(submission, &mut UncachedVerifier),
         }
     }
@@ -185,7 +198,12 @@ impl Ledger {
         let (items, is_checkpoint) = (rng.shuffled(self.pool.drain(..)), rng.percent(85));
         let (before, seed) =
             (self.host().header().clone(), Digest::of(&rng.within(0..u64::MAX).to_bytes()));
-        let (input, sent) = match &mut self.books {
+        let waiting = Vec::from_iter(items.iter().filter_map(Item::submission).cloned());
+        let deliveries = Vec::from_iter(waiting.iter().filter_map(|it| match it {
+            Submission::Delivery(delivery) => Some(delivery.clone()),
+            _ => None,
+        }));
+        let (input, sent, applied) = match &mut self.books {
             Books::Reference(state) => {
                 let block = tidewater_ledger_state::Block {
                     parent: before.block,
@@ -196,18 +214,17 @@ impl Ledger {
                     items,
                     ..Default::default()
                 };
-                let sent = state.execute(&block, &mut UncachedVerifier).sent;
-                (Input::Block(block.into()), sent)
+                let executed = state.execute(&block, &mut UncachedVerifier);
+                (Input::Block(block.into()), executed.sent, applied_in(&executed.events))
             }
             Books::Database(agent, _) => {
-                let waiting = Vec::from_iter(items.iter().filter_map(Item::submission).cloned());
                 let lane_share = (rng.one_of([1, 3, 64, 64]), 1 << 20);
                 let step = Step { time_ms, seed, is_checkpoint, waiting, lane_share };
-                let entry = block_on(agent.step(step))?;
+                let (entry, events) = block_on(agent.step(step))?;
                 let header = agent.host().header();
                 let grown = before.lanes().filter(|(to, head)| header.lane_head(*to) != *head);
                 let sent = grown.map(|(to, head)| agent.sent(to, Sequence(head.size)));
-                (Input::Step(entry.into()), sent.collect::<Result<_, _>>()?)
+                (Input::Step(entry.into()), sent.collect::<Result<_, _>>()?, applied_in(&events))
             }
         };
         let (header, books) = (self.host().header().clone(), self.digest_books());
@@ -215,6 +232,8 @@ impl Ledger {
             header,
             input,
             sent,
+            applied,
+            deliveries,
             books,
             certificate: OnceLock::new(),
         }));

@@ -1,5 +1,6 @@
 //! The restore scenario. Three ledgers pay and call each other, while their stores, journals and mirrors
-//! are lost or rolled back, also during a replay. Their owners do the steps of the runbooks in any order.
+//! are lost or rolled back, also during a replay. Their owners do the steps of the runbooks in any order,
+//! and their governors order and adopt recoveries. At the end, a ledger that is still refused may be succeeded.
 //!
 //! A ledger is the reference ledger's state machine, or the agent's over a model of a `database`. The
 //! product's own rules replay a journal and decide whether a ledger may sign. A seed picks one action
@@ -10,7 +11,7 @@
 //! | All headers that a ledger signs form one chain. | `history` |
 //! | An outcome that was shown stays true, and a key or a nonce pays once. | `payments` |
 //! | A restored ledger signs nothing, or has the state that it had without the fault. | `ledger` |
-//! | Balances, suspense accounts and value in flight add up. | `payments` |
+//! | Balances, suspense accounts and value in flight add up, also with a successor in place of an ended ledger. | `payments` |
 //! | A signed block vanishes only by a false word or a rollback of a whole disk, and only if no validator that answers has seen it. | `owner` |
 
 mod copies;
@@ -21,7 +22,9 @@ mod ledger;
 mod network;
 mod owner;
 mod payments;
+mod recoveries;
 mod relayer;
+mod succession;
 mod validators;
 
 use anyhow::{Result, bail};
@@ -29,6 +32,7 @@ use tidewater_protocol::{Digest, Encode, Lane, LedgerId};
 
 use crate::Counters;
 use crate::rng::SimRng;
+use crate::world::{SimRules, rules};
 use network::{LEDGERS, Network, lanes};
 use payments::{CAP, Payments};
 
@@ -45,14 +49,16 @@ pub fn play(rng: SimRng) -> Result<(Counters, Digest)> {
     for _ in 0..losses {
         act_at_random(&mut net, &mut payments)?;
         if !may_overlap {
-            settle(&mut net, &mut payments)?;
+            settle(&mut net, &mut payments, false)?;
             act_at_random(&mut net, &mut payments)?;
         }
         let ledger = net.any_lane().source;
         copies::lose(&mut net, ledger)?;
     }
     act_at_random(&mut net, &mut payments)?;
-    settle(&mut net, &mut payments)?;
+    // Only rules 2 can close a lane.
+    let may_end = rules() == SimRules::Two && net.rng.percent(80);
+    settle(&mut net, &mut payments, may_end)?;
     let headers = LEDGERS.map(|it| net[it].host().header().digest());
     Ok((net.counters, Digest::of(&headers.to_vec().to_bytes())))
 }
@@ -65,7 +71,7 @@ fn act_at_random(net: &mut Network, payments: &mut Payments) -> Result<()> {
             break;
         }
         let lane @ Lane { source, .. } = net.any_lane();
-        match net.rng.within(0..220) {
+        match net.rng.within(0..232) {
             0..30 => payments.pay(net, lane)?,
             30..35 => payments.call(net, lane)?,
             35..38 => payments.open_account(net, source)?,
@@ -90,6 +96,8 @@ fn act_at_random(net: &mut Network, payments: &mut Payments) -> Result<()> {
             204..207 => owner::vouch(net, source),
             207..212 => owner::open_gate(net, source),
             212..216 => governors::pay_claims(net, lane)?,
+            216 => recoveries::recover(net, source)?,
+            217..228 => recoveries::adopt(net, lane)?,
             _ => governors::set_cap(net, lane, net.rng.one_of([0, 500, CAP]))?,
         }
         payments.check_outcomes(net, source)?;
@@ -97,14 +105,33 @@ fn act_at_random(net: &mut Network, payments: &mut Payments) -> Result<()> {
     Ok(())
 }
 
-/// Lets everybody finish, and then checks every payment.
-fn settle(net: &mut Network, payments: &mut Payments) -> Result<()> {
-    LEDGERS.into_iter().try_for_each(|it| owner::bring_back(net, it))?;
+/// Lets everybody finish, and then checks every payment. A ledger that is refused `may_end`.
+fn settle(net: &mut Network, payments: &mut Payments, may_end: bool) -> Result<()> {
+    let mut ended = None;
+    for id in LEDGERS {
+        owner::follow_runbook(net, id)?;
+        if may_end && ended.is_none() && !net[id].is_up {
+            ended = Some(id);
+        } else {
+            owner::find_newest_copy(net, id)?;
+        }
+    }
     if net.has_forked {
         return Ok(());
     }
+    come_to_rest(net, payments)?;
+    let successor = ended.map(|it| succession::succeed(net, it)).transpose()?;
+    payments.check_balances(net, successor.as_ref())
+}
+
+/// Has the ledgers that run do all that is due.
+fn come_to_rest(net: &mut Network, payments: &mut Payments) -> Result<()> {
+    let running = Vec::from_iter(LEDGERS.into_iter().filter(|it| net[*it].is_up));
+    let mut left = Vec::new();
     for _ in 0..SETTLING_ROUNDS {
-        for ledger in LEDGERS {
+        for &ledger in &running {
+            let scheduled = net[ledger].host().relay_state().scheduled_recovery();
+            net.now_ms = net.now_ms.max(scheduled.map_or(0, |it| it.due_ms));
             net[ledger].with_database(database::Tables::mend_books);
             net.make_block(ledger)?;
             net.vote(ledger, true);
@@ -112,29 +139,36 @@ fn settle(net: &mut Network, payments: &mut Payments) -> Result<()> {
         }
         for lane in net.rng.shuffled(lanes()) {
             governors::set_cap(net, lane, CAP)?;
-            governors::pay_claims(net, lane)?;
-            relayer::deliver_all(net, lane);
-            relayer::acknowledge(net, lane);
+            if running.contains(&lane.source) && running.contains(&lane.destination) {
+                recoveries::adopt(net, lane)?;
+                governors::pay_claims(net, lane)?;
+                relayer::deliver_all(net, lane);
+                relayer::acknowledge(net, lane);
+            }
         }
-        if LEDGERS.iter().all(|it| unfinished(net, *it).is_none()) {
-            return payments.check_balances(net);
+        left = running.iter().filter_map(|it| unfinished(net, *it)).collect();
+        if left.is_empty() {
+            return Ok(());
         }
     }
-    bail!("the ledgers never come to rest: {:?}", LEDGERS.map(|it| unfinished(net, it)))
+    bail!("the ledgers never come to rest: {left:?}")
 }
 
-/// Something that ledger `id` still waits for.
+/// Something that ledger `id` still waits for from itself, or from a ledger that runs.
 fn unfinished(net: &Network, id: LedgerId) -> Option<String> {
     let ledger = &net[id];
     let on_lane = |lane @ Lane { source, .. }: Lane| {
         let (sent, applied) = (net[source].host().header(), ledger.host().header());
         let awaited = match () {
+            () if applied.adopted[source.index()] != sent.era => "an adoption",
             () if applied.applied[source.index()] != sent.lane_head(id) => "messages",
             () if !ledger.claims(source).is_empty() => "a claim's resolution",
             () => return None,
         };
         Some(format!("lane {lane} waits for {awaited}"))
     };
-    let inbound = lanes().filter(|it| it.destination == id).find_map(on_lane);
-    inbound.or_else(|| ledger.is_busy().then(|| format!("ledger {id} has work left")))
+    let inbound =
+        lanes().filter(|it| it.destination == id && net[it.source].is_up).find_map(on_lane);
+    let is_busy = ledger.is_busy() || ledger.host().relay_state().scheduled_recovery().is_some();
+    inbound.or_else(|| is_busy.then(|| format!("ledger {id} has work left")))
 }

@@ -44,6 +44,7 @@ impl Network {
                 entry.first_keys.replicas.truncate(1);
             }
         });
+        keys.genesis.recovery_delay_ms = rng.one_of([0, 100, 1000]);
         let ledgers = LEDGERS.iter().map(|it| Ledger::new(&keys, *it)).collect::<Result<_>>()?;
         let ((validators, has_forked, counters), focus) = (Default::default(), rng.one_of([0, 70]));
         let mut net =

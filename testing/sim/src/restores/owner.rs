@@ -5,7 +5,7 @@ use tidewater_agent::hooks::OwnFiles;
 use tidewater_agent::{AgentError, ReplayError};
 use tidewater_connector::api::ConnectorError;
 use tidewater_connector::pb::Memory;
-use tidewater_protocol::{Era, Height, LedgerId};
+use tidewater_protocol::{Height, LedgerId};
 use tidewater_server::restore_check::{Finality, Polls, Report, RestoreCheck, Testimony};
 
 use super::network::{LEDGERS, Network};
@@ -92,8 +92,9 @@ pub fn start(net: &mut Network, id: LedgerId, all_answer: bool) -> Result<()> {
         has_word: ledger.copies.has_word,
     };
     let lacks_tip = tip.is_some_and(|it| !has((&it.1.header.checkpoint()).into()));
-    let is_current = matches!(polls.check(Era(0), has), RestoreCheck::Current);
-    if !is_current || !files.show_whole(lacks_tip, polls.permit_word(Era(0), has)) {
+    let era = ledger.host().header().era;
+    let is_current = matches!(polls.check(era, has), RestoreCheck::Current);
+    if !is_current || !files.show_whole(lacks_tip, polls.permit_word(era, has)) {
         net.note("refusals to start", id);
         return Ok(());
     }
@@ -126,8 +127,8 @@ pub fn start(net: &mut Network, id: LedgerId, all_answer: bool) -> Result<()> {
     net.make_block(id)
 }
 
-/// Follows the runbook to its end. If the ledger is still refused, its newest copy turns up.
-pub fn bring_back(net: &mut Network, id: LedgerId) -> Result<()> {
+/// Follows the runbook to its end. Only a ledger that lacks a signed block may still be refused.
+pub fn follow_runbook(net: &mut Network, id: LedgerId) -> Result<()> {
     // Validators that have lost their logs learn the ledger's newest checkpoint from the others.
     net.vote(id, true);
     replay(net, id, u64::MAX)?;
@@ -138,6 +139,12 @@ pub fn bring_back(net: &mut Network, id: LedgerId) -> Result<()> {
         start(net, id, true)?;
         ensure!(net[id].is_up || net.has_forked, "ledger {id} has lost nothing, and cannot start");
     }
+    open_gate(net, id);
+    Ok(())
+}
+
+/// Has the newest copy of a ledger that is still refused turn up after all.
+pub fn find_newest_copy(net: &mut Network, id: LedgerId) -> Result<()> {
     if let Some((store, disk)) = net[id].copies.newest.take().filter(|_| !net.has_forked) {
         net.note(
             "ledgers that only a newer copy could start",

@@ -15,6 +15,7 @@ use tidewater_protocol::{Encode, Lane, LedgerId};
 
 use super::ledger::Books;
 use super::network::{Network, lanes};
+use super::succession::Successor;
 use crate::world::payer;
 
 pub const ACCOUNTS: usize = 256;
@@ -168,11 +169,24 @@ impl Payments {
         Ok(())
     }
 
-    /// Checks every payment, in a network that is at rest.
-    pub fn check_balances(&self, net: &Network) -> Result<()> {
+    /// Checks every payment, in a network that is at rest. A `successor` stands for the ledger that has ended.
+    pub fn check_balances(&self, net: &Network, successor: Option<&Successor>) -> Result<()> {
+        let successor_of = |ledger: LedgerId| successor.filter(|it| it.ended == ledger);
+        let has_gaps = |lane: Lane| {
+            successor_of(lane.source).is_some_and(|it| it.inexact.contains(&lane.destination))
+        };
+        let mut total = successor.map_or(0, |it| it.unexplained);
         for (account, payer) in (0..).map(AccountId).zip(&self.payers) {
-            let gain = |it: LedgerId| net[it].gain(account) + net[it].gain(second_account(account));
+            let gain_of = |ledger: LedgerId, account: AccountId| match successor_of(ledger) {
+                Some(it) => it.gains.get(&account).copied().unwrap_or(0),
+                None => net[ledger].gain(account),
+            };
+            let gain = |it: LedgerId| gain_of(it, account) + gain_of(it, second_account(account));
             let (debited, credited) = (-gain(payer.lane.source), gain(payer.lane.destination));
+            total += credited - debited;
+            if has_gaps(payer.lane) || has_gaps(payer.lane.reverse()) {
+                continue;
+            }
             ensure!(
                 debited == credited,
                 "account {account} has paid {debited}, and its payee got {credited}: {payer:?}"
@@ -188,7 +202,8 @@ impl Payments {
                 "account {account} has made {paid} payments, and is shown {delivered} as delivered and {failed} as failed: {payer:?}"
             );
         }
-        for lane in lanes() {
+        ensure!(total == 0, "all ledgers together have gained {total}");
+        for lane in lanes().filter(|it| net[it.source].is_up && net[it.destination].is_up) {
             let totals = |it: Lane| {
                 net[it.destination].host().limits().inbound(it.source).map(|it| it.assets()[0])
             };

@@ -49,8 +49,8 @@ pub enum Scenario {
     Absence,
     /// Both ledgers' governors close their lanes under load and crashes. It needs rules 2.
     Closing,
-    /// Reference ledgers and databases go back to their backups under load, and their governors and owners
-    /// follow the runbooks.
+    /// Reference ledgers and databases go back to their backups under load, and their owners follow the
+    /// runbooks. Each ledger is whole again, or is refused and succeeded.
     Restores,
 }
 
