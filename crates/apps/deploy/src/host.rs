@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use serde::Deserialize;
 use tidewater_evm::ChainFile;
 use tidewater_net::ValidatorEntry;
-use tidewater_net::{NodeName, Proxy, Shard};
+use tidewater_net::{NodeName, Proxy, Shard, durable_file};
 use tidewater_protocol::LedgerId;
 
 use crate::error::{At, Error, Result};
@@ -78,6 +78,12 @@ impl Host {
         let mut nodes: Vec<_> = entries.filter_map(named).collect();
         nodes.sort();
         nodes
+    }
+
+    /// Takes a node off this host for good, by renaming its configuration. Its keys and data stay.
+    pub fn retire(&self, name: NodeName) -> Result<()> {
+        let file = self.config(name);
+        durable_file::rename(&file, &file.with_added_extension("ended")).at(&file)
     }
 
     /// Whether any node of `ledger` has a configuration or data here.

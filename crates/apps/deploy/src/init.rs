@@ -35,9 +35,6 @@ pub fn init(topology: &Topology, folder: &Path) -> Result<NetworkDir> {
             "the recovery delay must be shorter than the handover deadline, or validators could erase keys that a pending recovery needs".into(),
         ));
     }
-    if topology.rules.is_first() {
-        return Err(Error::Invalid("no new network can have rules 1: leave out `rules`".into()));
-    }
     let _lock = clear(folder)?;
     let faucet = Faucet::create(&folder.join(FAUCET_FOLDER))?;
 

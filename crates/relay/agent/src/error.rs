@@ -58,9 +58,10 @@ pub enum AgentError {
     )]
     EarlierStep(u64),
     #[error(
-        "this ledger was restored under an earlier release, and that restore is not finished. Nothing \
-         was changed. Finish it with that release, and let it run for ten more minutes. If it cannot be \
-         finished, the ledger needs a successor: see `tidewater ledger succeed --help`"
+        "this ledger has no snapshot from after the end of an earlier release's restore. Nothing was \
+         changed. Run that release until the restore is reconciled and adopted, its lanes have drained, \
+         and ten more minutes have passed. If that cannot be done, leave the ledger out with `tidewater \
+         upgrade --without`: see docs/operating/upgrade.md"
     )]
     UnfinishedRestore,
     #[error("another agent or a replay is using the journal in {}", .0.display())]

@@ -53,6 +53,7 @@ mod standby;
 mod state;
 mod step_size;
 mod stored_history;
+mod upgrade;
 mod usage;
 mod watchdog;
 
@@ -65,3 +66,4 @@ pub use process::{check_upgrade, run};
 pub use refusal::quoted;
 pub use replay::{ReplayOptions, SendFate, open_gate, replay};
 pub use replay_error::ReplayError;
+pub use upgrade::CheckedAgent;

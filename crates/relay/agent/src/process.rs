@@ -15,7 +15,7 @@ use tidewater_connector::api::{
 use tidewater_host::HostConfig;
 use tidewater_net::tonic::service::Routes;
 use tidewater_net::{listen, run_on};
-use tidewater_protocol::{CommitteeChange, Digest};
+use tidewater_protocol::Digest;
 use tidewater_server::{FinalChain, LiveState};
 use tokio::time::{sleep, timeout};
 
@@ -33,6 +33,7 @@ use crate::slow_lanes::SlowLanes;
 use crate::standby::{RETRY, Standby};
 use crate::state::State;
 use crate::step_size::StepSize;
+use crate::upgrade::CheckedAgent;
 use crate::{AgentError, Config, alerts, listener_lock, refusal};
 
 /// How long a new agent waits for a record before it takes the lease without having checked one.
@@ -103,15 +104,15 @@ async fn run_sessions(process: &mut Process<'_>) -> Result<Infallible, AgentErro
 }
 
 /// Checks that this release can replay the store of a stopped agent. It takes the lease, and makes no
-/// step. Returns the changes of committee that the ledger has accepted.
+/// step.
 pub async fn check_upgrade(
     config: &Config,
     connector: Arc<dyn Connector>,
-) -> Result<Vec<CommitteeChange>, AgentError> {
+) -> Result<CheckedAgent, AgentError> {
     // A ledger without a step may not have been admitted yet.
     let any_step = LoadRequest { log: Log::Steps.number(), start: 0, max_records: 1, max_bytes: 1 };
     if with_timeout(connector.load(any_step)).await?.records.is_empty() {
-        return Ok(Vec::new());
+        return Ok(CheckedAgent::default());
     }
     let unadmitted =
         |_| std::io::Error::other("this ledger has steps, but its admission is not stored here");
@@ -129,8 +130,9 @@ pub async fn check_upgrade(
     }) {
         return Err(AgentError::EarlierStep(state.step()));
     }
-    let own = state.host.relay_state().epoch_changes().iter().map(|it| &it.change);
-    Ok(host_config.admission.0.iter().chain(own).map(|it| it.change.clone()).collect())
+    let records = records.clone();
+    let checked = tokio::task::spawn_blocking(move || CheckedAgent::of(&state, &records));
+    checked.await.map_err(std::io::Error::other)?
 }
 
 struct Process<'a> {

@@ -10,7 +10,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use prost::Message;
 use tidewater_connector::api::{CommitRequest, StepResult};
-use tidewater_host::{BlockEvents, Event, Host, HostConfig, UNFINISHED_RESTORE, Verifier};
+use tidewater_host::{
+    BlockEvents, Event, Host, HostConfig, UNFINISHED_RESTORE, Verifier, is_part_of_restore,
+};
 use tidewater_protocol::{
     Decode, DecodeError, Delivery, Digest, Encode, Header, MessageId, Reader, Submission, canonical,
 };
@@ -287,10 +289,12 @@ impl State {
         // that other rules agree with it. An idle step tells it nothing.
         let is_idle = input.submissions.is_empty() && result.sends.is_empty();
         let has_other_rules = version < FIRST_VERSION_OF_THESE_RULES;
-        if (has_other_rules && !(is_idle && self.queues.is_empty()))
-            || input.submissions.iter().any(Submission::is_withdrawn)
-        {
+        if has_other_rules && !(is_idle && self.queues.is_empty()) {
             return Err(AgentError::EarlierStep(self.step() + 1));
+        }
+        // Only an earlier release's step has no flags.
+        if input.flags.is_none() && input.submissions.iter().any(is_part_of_restore) {
+            return Err(AgentError::UnfinishedRestore);
         }
         let planned = self.plan(&input, &mut CommitRequest::default(), records, verifier).await?;
         self.execute(&input, &planned, result, records, verifier)?;

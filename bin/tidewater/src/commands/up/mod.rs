@@ -146,10 +146,14 @@ impl Up {
     }
 
     async fn wait_for_ledgers(&mut self, lanes: &watch::Receiver<Lanes>) -> Result<()> {
-        // A third party's connector may be started later, on the socket that `up` prints.
+        // A third party's connector may be started later, on the socket that `up` prints. A ledger that
+        // an upgrade has left out has no nodes.
         let host = self.runner.host();
-        let absent = host.nodes().into_iter().filter(|name| host.socket(*name).is_some());
-        let absent = Vec::from_iter(absent);
+        let awaited = host.nodes().into_iter().filter_map(|name| match name {
+            NodeName::Replica(ledger, _) if host.socket(name).is_none() => Some(ledger),
+            _ => None,
+        });
+        let awaited = Vec::from_iter(awaited);
         let (nodes, ledgers) = (self.runner.pids().len(), self.dir.network().ledgers().len());
         let mut exits = BTreeMap::new();
         loop {
@@ -166,7 +170,7 @@ impl Up {
             let is_ready = |it: &&LedgerHealth| {
                 it.height.is_some() && it.margin >= 0
                     || it.gone
-                    || absent.contains(&NodeName::Replica(LedgerId(it.ledger), 0))
+                    || !awaited.contains(&LedgerId(it.ledger))
             };
             // A ledger that has joined runs elsewhere, and stands in for no founder.
             let ready = lanes.borrow().ledgers.iter().take(ledgers).filter(is_ready).count();

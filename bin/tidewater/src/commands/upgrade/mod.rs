@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
+use tidewater_agent::CheckedAgent;
 use tidewater_cli::{Output, block_on};
 use tidewater_connector::api::socket;
 use tidewater_deploy::{Host, Kind};
@@ -53,8 +54,7 @@ pub struct Args {
 /// A node that has passed its check, with what is left to convert.
 enum Checked {
     Replica(Box<CheckedReplica>),
-    /// An agent's records need no conversion. It has the changes of committee that its ledger accepted.
-    Agent(Vec<CommitteeChange>),
+    Agent(CheckedAgent),
     /// A validator may have decided on a change that no ledger has yet.
     Validator(Option<ConvertedLog>, Vec<CommitteeChange>),
     Database(LedgerId),
@@ -68,7 +68,9 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let ended = args.without.iter().map(|it| parse_ledger(dir.network(), it));
     let ended = ended.collect::<Result<Vec<_>>>()?;
     let has_ended = |name: &NodeName| match name {
-        NodeName::Replica(id, _) | NodeName::Database(id) => ended.contains(id),
+        NodeName::Replica(id, _) | NodeName::Database(id) | NodeName::Chain(id) => {
+            ended.contains(id)
+        }
         _ => false,
     };
     for name in host.nodes().into_iter().filter(|it| !has_ended(it)) {
@@ -105,6 +107,10 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         for file in [dir.network_path(), host.network_path()] {
             list_changes(&file, &earlier_changes)?;
         }
+        for name in host.nodes().into_iter().filter(has_ended) {
+            host.retire(name)?;
+            lines.push(format!("{name}: is left out, and will not be started again"));
+        }
         failure_domains::declare_local_network(&host)?;
         // A database's conversion is the likeliest to fail, so it precedes the others.
         passed.sort_by_key(|(_, it)| !matches!(it, Checked::Database(_)));
@@ -139,14 +145,17 @@ fn parse_ledger(network: &Network, text: &str) -> Result<LedgerId> {
     Ok(text.parse().map(LedgerId).or_else(|_| network.register().parse_ledger(text))?)
 }
 
-/// The last height under rules 1 of each reference ledger that has one.
+/// The last height under rules 1 of each ledger that has one.
 fn guessable_heights(passed: &[(NodeName, Checked)]) -> BTreeMap<LedgerId, Height> {
     let mut heights = BTreeMap::<LedgerId, Height>::new();
     for node in passed {
-        if let (NodeName::Replica(id, _), Checked::Replica(replica)) = node {
-            let last = heights.entry(*id).or_default();
-            *last = replica.last_of_rules_1.max(*last);
-        }
+        let (id, height) = match node {
+            (NodeName::Replica(id, _), Checked::Replica(it)) => (id, it.last_of_rules_1),
+            (NodeName::Replica(id, _), Checked::Agent(it)) => (id, it.last_of_rules_1),
+            _ => continue,
+        };
+        let last = heights.entry(*id).or_default();
+        *last = height.max(*last);
     }
     heights.retain(|_, last| last.0 > 0);
     heights
@@ -184,12 +193,7 @@ fn check(host: &Host, name: NodeName, network: &Network, args: &Args) -> Result<
     })
 }
 
-fn check_agent(
-    host: &Host,
-    name: NodeName,
-    ledger: LedgerId,
-    args: &Args,
-) -> Result<Vec<CommitteeChange>> {
+fn check_agent(host: &Host, name: NodeName, ledger: LedgerId, args: &Args) -> Result<CheckedAgent> {
     let config = tidewater_agent::Config::load(&host.config(name))?;
     let is_own_server = host.databases().contains(&ledger);
     let replay = async {
@@ -212,7 +216,7 @@ fn check_agent(
     } else if host.data(NodeName::Database(ledger)).exists() {
         host.with_database(ledger, replay)?
     } else {
-        Ok(Vec::new())
+        Ok(CheckedAgent::default())
     }
 }
 
@@ -220,7 +224,8 @@ impl Checked {
     fn changes(&self) -> &[CommitteeChange] {
         match self {
             Self::Replica(replica) => &replica.changes,
-            Self::Agent(changes) | Self::Validator(_, changes) => changes,
+            Self::Agent(agent) => &agent.changes,
+            Self::Validator(_, changes) => changes,
             Self::Database(_) => &[],
         }
     }

@@ -69,6 +69,9 @@ impl Topology {
             hosts.push(HostPlan { name, nodes, public_keys: public_keys.transpose()? });
         }
         check_distinct(&hosts).map_err(invalid)?;
+        if keys.rules.is_some_and(|it| it.is_first()) {
+            return Err(invalid("no new network can have rules 1: leave out `rules`".into()));
+        }
 
         let ledgers = keys.ledger.into_iter().map(|(id, plan)| {
             let account_keys = plan.account_keys.as_ref().map(beside);

@@ -69,6 +69,11 @@ pub enum FatalError {
          state, so it may compute other results. Move its `store` folder away"
     )]
     OtherUpgrade(Height),
+    #[error(
+        "an earlier release made this copy during a restore, or before the next snapshot, so this one \
+         cannot compute its balances. Give a later copy"
+    )]
+    EarlierRestore,
     #[error("a task of the replica has stopped; see the log above")]
     Stopped,
 }

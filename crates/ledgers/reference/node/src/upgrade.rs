@@ -7,16 +7,18 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use tidewater_host::UNFINISHED_RESTORE;
-use tidewater_ledger_state::{Block, Item, LedgerConfig, UncachedVerifier};
+use tidewater_host::{UNFINISHED_RESTORE, is_part_of_restore};
+use tidewater_ledger_state::{Block, Item, LedgerConfig, LedgerState, UncachedVerifier};
 use tidewater_ledger_store::{Directory, EarlierStore, Store};
 use tidewater_net::Network;
-use tidewater_protocol::{CommitteeChange, Height, Submission, Versioned};
+use tidewater_protocol::{CommitteeChange, Height, LedgerId, Submission, Versioned};
 
 use crate::config::Config;
 use crate::consensus::simplex::ConsensusWal;
 use crate::error::FatalError;
 use crate::execution::executor::load_state;
+
+const READ_BYTES: usize = 4 << 20;
 
 /// Why a replica's data cannot be upgraded yet.
 #[derive(Debug, thiserror::Error)]
@@ -37,13 +39,18 @@ pub enum UpgradeError {
     )]
     UnfinishedSnapshot(Height),
     #[error(
-        "its restore is unfinished. Run the earlier release until the governors have reconciled it, every \
-         lane has passed its lost payments, and this replica has a later snapshot. If that cannot be \
-         done, leave the ledger out with --without, and end it: see docs/operating/succession.md"
+        "it has no snapshot from after the end of a restore. Run the earlier release until that restore \
+         is reconciled and adopted, its lanes have drained, and this replica has a later snapshot. If \
+         that cannot be done, leave the ledger out with --without: see docs/operating/upgrade.md"
     )]
     UnfinishedRestore,
     #[error("a block is damaged ({0}). Run the earlier release until it has repaired that block")]
     UnreadableBlock(tidewater_ledger_store::Error),
+    #[error(
+        "its lane to ledger {0} lacks messages. Start this replica once with the earlier release, which \
+         writes them again"
+    )]
+    UnreadableLane(LedgerId),
     #[error("{} is missing. Run the earlier release, which writes it again", .0.display())]
     NoAdmission(PathBuf),
 }
@@ -141,6 +148,9 @@ fn replay(mut config: LedgerConfig, store: &Store) -> Result<Vec<CommitteeChange
     for height in (first.0 + 1..=last.0).map(Height) {
         let stored = store.block_at(height)?.found().zip(store.header(height)?.found());
         let (block, header) = stored.ok_or(FatalError::MissingBlock(height))?;
+        if has_part_of_restore(&block) {
+            return Err(UpgradeError::UnfinishedRestore);
+        }
         let executed = state.execute(&block, &mut UncachedVerifier);
         if executed.header != header {
             return Err(UpgradeError::OtherResult(height));
@@ -151,8 +161,23 @@ fn replay(mut config: LedgerConfig, store: &Store) -> Result<Vec<CommitteeChange
             return Err(UpgradeError::UnfinishedSnapshot(height));
         }
     }
+    if has_restore_in_flight(&state, store)? {
+        return Err(UpgradeError::UnfinishedRestore);
+    }
     let own = state.relay_state().epoch_changes().iter().map(|it| it.change.clone());
     Ok(config.admission.0.into_iter().chain(own).map(|it| it.change).collect())
+}
+
+/// Whether an earlier release executed `block` as a part of a restore, as this one cannot.
+pub(crate) fn has_part_of_restore(block: &Block) -> bool {
+    block.items.iter().filter_map(Item::submission).any(is_part_of_restore)
+}
+
+fn has_restore_in_flight(state: &LedgerState, store: &Store) -> Result<bool, UpgradeError> {
+    state.host().has_restore_in_flight(|peer, range| {
+        let batch = store.read_messages(peer, range.clone(), range.end.0, READ_BYTES)?;
+        batch.found().map(|it| it.messages).ok_or(UpgradeError::UnreadableLane(peer))
+    })
 }
 
 /// The last height whose header is of rules 1, or has been pruned. Rules never go back.

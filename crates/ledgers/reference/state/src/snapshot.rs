@@ -13,7 +13,7 @@ use crate::{AccountId, AssetId, LedgerConfig, LedgerState, Sponsors};
 use crate::{accounts::Accounts, application::Application, contracts::Contracts, quotas::Quotas};
 
 /// The first byte of a snapshot. Each release that changes the rules of execution raises it.
-pub const SNAPSHOT_VERSION: u8 = 10;
+pub const SNAPSHOT_VERSION: u8 = 11;
 /// The versions that this release reads. Version 5 had no claims, and version 6 no confirmations.
 pub const READABLE_SNAPSHOTS: RangeInclusive<u8> = 5..=SNAPSHOT_VERSION;
 
@@ -27,7 +27,7 @@ fn read_version(reader: &mut Reader) -> Result<Option<Height>, DecodeError> {
     match reader.read()? {
         SNAPSHOT_VERSION => reader.read().map(Some),
         // The height of an earlier upgrade, which the one from this snapshot replaces.
-        8 | 9 => reader.read::<Height>().map(|_| None),
+        8..=10 => reader.read::<Height>().map(|_| None),
         earlier if READABLE_SNAPSHOTS.contains(&earlier) => Ok(None),
         _ => Err(DecodeError::Invalid("version of a snapshot")),
     }

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::Serialize;
+use tidewater_host::UNFINISHED_RESTORE;
 use tidewater_ledger_state::{LedgerConfig, UncachedVerifier};
 use tidewater_ledger_store::{
     Directory, Disk, EarlierStore, Error, Options, PinnedStore, Scrubber, Store,
@@ -17,6 +18,7 @@ use super::error::CopyError;
 use crate::config::Config;
 use crate::error::FatalError;
 use crate::execution::executor::load_state;
+use crate::upgrade::has_part_of_restore;
 
 /// The extension of a folder that is still being written. Such a folder never counts as a copy.
 pub const PARTIAL: &str = "tidewater-partial";
@@ -243,12 +245,18 @@ impl LedgerCopies {
             scrubber.step(&store, SCRUBBED_AT_ONCE)?;
         }
         store.check_complete()?;
-        let mut state = load_state(&self.ledger, &store)?;
+        let mut state = load_state(&self.ledger, &store).map_err(|error| match error {
+            FatalError::Snapshot(it) if it == UNFINISHED_RESTORE => FatalError::EarlierRestore,
+            other => other,
+        })?;
         for height in (state.header().height.0 + 1..=store.committed().0).map(Height) {
             let stored = store.block_at(height)?.found().zip(store.header(height)?.found());
             let (block, header) = stored.ok_or(FatalError::MissingBlock(height))?;
             if state.execute(&block, &mut UncachedVerifier).header != header {
-                return Err(Error::Diverged { height }.into());
+                return Err(match has_part_of_restore(&block) {
+                    true => FatalError::EarlierRestore,
+                    false => Error::Diverged { height }.into(),
+                });
             }
         }
         Ok(store)

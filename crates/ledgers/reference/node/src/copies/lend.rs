@@ -94,7 +94,10 @@ impl LedgerCopies {
         let mut fitting = copies.iter().filter(is_of_its_past);
         // An earlier release's blocks may be executed only if the verification has replayed them.
         let is_of_this_release = |copy: &&StoreCopy| self.read(&copy.folder).is_ok();
-        fitting.clone().find(|it| self.is_intact(it)).or_else(|| fitting.find(is_of_this_release))
+        fitting
+            .clone()
+            .find(|it| self.verify_copy(it).is_ok())
+            .or_else(|| fitting.find(is_of_this_release))
     }
 
     /// The intact copy that reaches furthest into a gap of the replica's store, if that has one.
@@ -108,11 +111,15 @@ impl LedgerCopies {
             return Ok(None);
         }
         let own = files.read(self.options)?;
-        Ok(copies.iter().rfind(|it| own.is_extended_by(&it.store) && self.is_intact(it)))
+        // No block from before a gap is executed, so that copy needs only its files.
+        let has_its_files = |it: &StoreCopy| {
+            matches!(self.verify_copy(it), Ok(_) | Err(FatalError::EarlierRestore))
+        };
+        Ok(copies.iter().rfind(|it| own.is_extended_by(&it.store) && has_its_files(it)))
     }
 
-    fn is_intact(&self, copy: &StoreCopy) -> bool {
-        copy.files.upgraded().is_ok_and(|files| self.verify_unchanged(&files).is_ok())
+    fn verify_copy(&self, copy: &StoreCopy) -> Result<Store, FatalError> {
+        self.verify_unchanged(&copy.files.upgraded()?)
     }
 
     /// Makes the damaged store on `disk` a source of a new, empty one.

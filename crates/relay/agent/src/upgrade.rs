@@ -1,0 +1,42 @@
+//! What the check of an earlier release's store concludes from its replayed state (agent.md, "Upgrades").
+
+use std::io;
+
+use tidewater_protocol::{CommitteeChange, Height, Versioned};
+
+use crate::AgentError;
+use crate::records::Records;
+use crate::state::State;
+
+const READ_BYTES: usize = 4 << 20;
+
+/// A stopped agent whose store has passed the check. Its records need no conversion.
+#[derive(Default)]
+pub struct CheckedAgent {
+    /// The changes of committee that the ledger has accepted.
+    pub changes: Vec<CommitteeChange>,
+    /// The last step with a header of rules 1. It is 0 if none is known.
+    pub last_of_rules_1: Height,
+}
+
+impl CheckedAgent {
+    /// Fails if a restore of the ledger has messages in flight. It may block.
+    pub(crate) fn of(state: &State, records: &Records) -> Result<Self, AgentError> {
+        let host = &state.host;
+        let in_flight = host.has_restore_in_flight(|peer, range| {
+            let (outbox, size) = (&state.stored.outboxes[peer.index()], range.end.0);
+            outbox.read_messages(range, size, READ_BYTES, records).map(|it| it.messages)
+        });
+        if in_flight.map_err(io::Error::other)? {
+            return Err(AgentError::UnfinishedRestore);
+        }
+        let own = host.relay_state().epoch_changes();
+        let changes = host.config().admission.0.iter().chain(own.iter().map(|it| &it.change));
+        let headers = own.iter().map(|it| &it.header).chain([host.header()]);
+        let heights = headers.filter(|it| it.rules().is_first()).map(|it| it.height);
+        Ok(Self {
+            changes: changes.map(|it| it.change.clone()).collect(),
+            last_of_rules_1: heights.max().unwrap_or_default(),
+        })
+    }
+}
