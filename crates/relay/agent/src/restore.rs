@@ -3,7 +3,7 @@
 //! The agent commits and signs nothing until n - f validators confirm that the store has every header
 //! that they know, and the store also has the last step of this agent's journal. If it lacks one, the
 //! owner's [replay](crate::replay) brings it forward. If nothing shows what the agent last signed, the
-//! operator's word can stand in.
+//! operator's word can stand in. A ledger that has [provably forked](holds_own_fork) needs only its own branch.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -16,7 +16,9 @@ use tidewater_net::async_trait;
 use tidewater_net::tonic::{Request, Response, Status};
 use tidewater_protocol::{Digest, Height, VerifiedHeader};
 use tidewater_server::restore_check::{HeaderId, Polls, Report, RestoreCheck};
-use tidewater_server::{FinalChain, LiveState, NeededSizes, PollListener, report_loss, testify};
+use tidewater_server::{
+    FinalChain, LiveState, NeededSizes, PollListener, holds_own_fork, report_loss, testify,
+};
 use tokio::sync::watch;
 
 use crate::journal::Tip;
@@ -156,7 +158,8 @@ impl PollListener for RestoreGate {
         let has_failed = std::cell::Cell::new(false);
         let has = |id| self.has(id).inspect_err(|_| has_failed.set(true)).unwrap_or(false);
         let (era, height) = self.ledger.with_host(|host| host.header().position());
-        let check = match polls.check(era, has) {
+        let is_forked = holds_own_fork(&self.ledger);
+        let check = match polls.check(era, |id| (is_forked && id.era == era) || has(id)) {
             // A sealer that is behind has lost nothing: its chain will bring the block.
             RestoreCheck::Lacks(it) if self.ledger.agent.is_sealer() && it.id().height > height => {
                 RestoreCheck::Undecided
@@ -165,7 +168,11 @@ impl PollListener for RestoreGate {
         };
         let in_journal =
             self.own.journal.map(|it| HeaderId { era, height: Height(it.step), digest: it.digest });
-        let lacked = in_journal.filter(|it| !has(*it)).map(|it| it.height);
+        // A fork excuses only the other branch. The store must still have what this agent has signed.
+        let signed =
+            self.own.last_signed.as_ref().map(|it| HeaderId::from(&it.header().checkpoint()));
+        let own = in_journal.into_iter().chain(signed.filter(|it| is_forked && it.era == era));
+        let lacked = own.filter(|it| !has(*it)).map(|it| it.height).max();
         let word_is_barred = !polls.permit_word(era, has);
         let is_whole = self.own.proof.shows_whole(lacked.is_some(), !word_is_barred);
         let has_passed = is_whole && matches!(check, RestoreCheck::Current);
