@@ -3,14 +3,14 @@
 //! The host gives each outcome under the root that the destination reported. It counts only if that
 //! root is a prefix of this ledger's own lane, which is checked here. Each outcome is reported once:
 //! a refusal in the same step as its refund, and deliveries in the order of the lane, in bounded ranges.
-//! A send whose outcome is hidden ends as unknown once a later one has its outcome. A destination that
-//! applies a lane again after a recovery may refuse what it had delivered, which is a correction.
+//! A send ends as unknown as soon as the host can no longer settle it as delivered, as after a forged
+//! refusal or a recovery. If its destination then refuses it, or one that was delivered, that is a correction.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tidewater_connector::api::{self, CommitRequest};
-use tidewater_host::{MessageError, Settled};
-use tidewater_protocol::{LedgerId, Register, canonical};
+use tidewater_host::{Host, MessageError, Settled};
+use tidewater_protocol::{LedgerId, Register, Sequence, canonical};
 
 use crate::AgentError;
 use crate::outbox::Outbox;
@@ -25,6 +25,34 @@ canonical!(struct Outcomes(_));
 impl Outcomes {
     pub fn reported(&self, destination: LedgerId) -> u64 {
         self.0.get(&destination).copied().unwrap_or(0)
+    }
+
+    /// Whether any send without an outcome can no longer be settled as delivered.
+    pub fn has_hidden(&self, host: &Host) -> bool {
+        host.register().ledger_ids().any(|it| self.reported(it) < host.relay_state().withheld(it))
+    }
+
+    /// Adds those sends to a step's `request` as unknown. Returns the events of their lanes' settling
+    /// certificates, which [`Self::report`] has passed over if they followed a false root in one step.
+    pub fn end_hidden(&mut self, host: &Host, request: &mut CommitRequest) -> Vec<Settled> {
+        let (relay, mut passed_over) = (host.relay_state(), Vec::new());
+        for (destination, entry) in host.register().ledger_ids().zip(host.register().ledgers()) {
+            let (start, before) = (self.reported(destination), relay.withheld(destination));
+            if start >= before {
+                continue;
+            }
+            self.0.insert(destination, before);
+            request.unknown.push(api::Settled { destination: entry.name.clone(), start, before });
+            let certificate = relay.settling_certificate(destination);
+            let head = certificate.and_then(|it| it.checkpoint.applied(host.config().ledger));
+            passed_over.extend(head.filter(|it| it.size > before).map(|head| Settled {
+                destination,
+                sequences: Sequence(before)..Sequence(head.size),
+                head,
+                refusal: None,
+            }));
+        }
+        passed_over
     }
 
     /// Adds the outcomes that one step's `events` prove to its `request`.

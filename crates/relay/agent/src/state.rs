@@ -59,9 +59,11 @@ pub struct StepFlags {
     pub owes_checkpoint: bool,
     /// Whether the operator has vouched for the store before this step.
     pub is_vouched: bool,
+    /// Whether the step reports the sends whose outcomes the earlier steps have left hidden for good.
+    pub ends_hidden: bool,
 }
 
-canonical!(struct StepFlags { owes_checkpoint, is_vouched });
+canonical!(struct StepFlags { owes_checkpoint, is_vouched, ends_hidden });
 
 /// The byte that follows the seed of a step that has windows.
 const HAS_WINDOWS: u8 = 1;
@@ -309,12 +311,13 @@ impl State {
 
     /// The flags of a next step that follows no word of the operator.
     pub fn flags(&self) -> StepFlags {
-        StepFlags { owes_checkpoint: self.owes_checkpoint, is_vouched: false }
+        let ends_hidden = self.outcomes.has_hidden(&self.host);
+        StepFlags { owes_checkpoint: self.owes_checkpoint, is_vouched: false, ends_hidden }
     }
 
     /// Whether the application has yet to be told something that the last step found out.
     pub fn has_reports(&self) -> bool {
-        !self.next.numbered.is_empty() || self.is_settling()
+        !self.next.numbered.is_empty() || self.is_settling() || self.outcomes.has_hidden(&self.host)
     }
 
     /// Whether more sends are known to be delivered or returned than the steps so far could report.
@@ -424,9 +427,12 @@ impl State {
         request.effects = plan.effects;
         self.asset_names.translate(self.host.register(), &mut request.effects);
         request.returned = self.returns.take(input.max_returns());
-        self.outcomes
-            .report(&plan.settled, self.host.register(), &self.stored.outboxes, records, request)
-            .await?;
+        let (register, outboxes) = (self.host.register(), &self.stored.outboxes);
+        if input.flags.is_some_and(|it| it.ends_hidden) {
+            let passed_over = self.outcomes.end_hidden(&self.host, request);
+            self.outcomes.report(&passed_over, register, outboxes, records, request).await?;
+        }
+        self.outcomes.report(&plan.settled, register, outboxes, records, request).await?;
         let max_sends = SETTLED_PER_SEND * u64::from(input.takes.max_sends);
         self.unreported.limit(&mut request.settled, max_sends.min(MAX_SETTLED));
         Ok(plan.messages)
