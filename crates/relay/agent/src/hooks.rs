@@ -12,7 +12,7 @@ use tidewater_protocol::{
 
 pub use crate::effects::{NoEvent, check_limit_order};
 use crate::journal::Entry;
-use crate::proof::{self, Basis, Proof, Reading, Store};
+use crate::proof::{self, Basis, Proof, Reading, Run, Store};
 use crate::records::Records;
 use crate::replay::rules;
 use crate::state::{State, StepInput};
@@ -77,11 +77,12 @@ impl OwnFiles {
         let Self { last_signed, is_copy, mark, journal_step, has_word } = self;
         let reading = last_signed.map(|it| Reading {
             is_copy,
-            basis: Basis::Journal,
+            basis: Basis::Journal(Run::UNKNOWN),
             newest: (Era(0), it),
+            time_ms: 0,
             mark: (Era(0), mark),
         });
-        let doubt = proof::doubt(reading, journal_step, Store { run: None, has_standby: false });
+        let doubt = proof::doubt(reading, journal_step, Store::default());
         Proof::of(doubt, || has_word).shows_whole(lacks_journal_step, permits_word)
     }
 }

@@ -85,7 +85,7 @@ impl LastSigned {
     }
 
     /// Records a header that the active agent has shown to this standby during a `run` of the store, and
-    /// returns whether it is new. A file that both share already has it, and so is never written here.
+    /// returns whether it is new. If the store has not named its run, the last one stays. A file that both share already has it, and so is never written here.
     pub fn follow(
         &mut self,
         shown: &VerifiedHeader,
@@ -95,7 +95,8 @@ impl LastSigned {
         let known = self.read(genesis, shown.header().ledger)?;
         let is_new = known.is_none_or(|it| it.header().position() < shown.header().position());
         if is_new {
-            self.write(shown, Basis::Followed(run.unwrap_or(Run::UNKNOWN)))?;
+            let last = self.reading.map_or(Run::UNKNOWN, |it| it.basis.run());
+            self.write(shown, Basis::Followed(run.unwrap_or(last)))?;
             self.remove_word()?;
         }
         Ok(is_new)
@@ -128,11 +129,12 @@ impl<H: Signed> LastSigned<H> {
         }
         let basis = basis_in(&bytes);
         let stored = Vec::from_iter(copies(bytes).into_iter().filter_map(verify));
-        let Some(newest) = stored.iter().map(|it| it.header().position()).max() else {
+        let headers = stored.iter().map(|it| (it.header().position(), it.header().time_ms));
+        let Some((newest, time_ms)) = headers.max() else {
             return Err(AgentError::LastSignedDamaged(self.path.clone()));
         };
         let mark = (Era((mark >> 64) as u64), Height(mark as u64));
-        self.reading = Some(Reading { is_copy, basis, newest, mark });
+        self.reading = Some(Reading { is_copy, basis, newest, time_ms, mark });
         let known = stored.into_iter().chain(self.header.take());
         self.header = known.max_by_key(|it| (it.header().era, it.header().height));
         Ok(self.header.clone())
@@ -201,7 +203,8 @@ impl<H: Signed> LastSigned<H> {
         let (bytes, newest) = (header.proof().to_bytes(), header.header().position());
         let is_same_era = self.reading.is_some_and(|it| it.newest.0 == newest.0);
         self.header = Some(header.clone());
-        self.reading = Some(Reading { is_copy: false, basis, newest, mark: newest });
+        let time_ms = header.header().time_ms;
+        self.reading = Some(Reading { is_copy: false, basis, newest, time_ms, mark: newest });
         let position = u128::from(newest.0.0) << 64 | u128::from(newest.1.0);
         match &mut self.slots {
             // The journal names no era, so the file always has the newest.
@@ -223,7 +226,7 @@ impl Slots {
             slot.resize(slot_bytes - BASIS_BYTES - STAMP_BYTES, 0);
             slot.extend(match basis {
                 Basis::Synced => [0; BASIS_BYTES].to_vec(),
-                Basis::Journal => [JOURNAL_BASIS, [0; 8]].concat(),
+                Basis::Journal(Run(run)) => [JOURNAL_BASIS, run].concat(),
                 Basis::Followed(Run(run)) => [FOLLOWED_BASIS, run].concat(),
             });
             stamp.encode(&mut slot);
@@ -244,7 +247,7 @@ impl Slots {
         for slot in [self.next, self.next + 2] {
             self.file.write_all_at(header, (slot * self.slot_bytes) as u64)?;
         }
-        if self.basis != Basis::Journal {
+        if !matches!(self.basis, Basis::Journal(_)) {
             self.next = 1 - self.next;
             self.file.sync_data()?;
         }
@@ -258,7 +261,7 @@ fn basis_in(bytes: &[u8]) -> Basis {
         let trailer = slot.last_chunk::<{ BASIS_BYTES + STAMP_BYTES }>()?;
         let (kind, rest) = trailer.split_first_chunk()?;
         match *kind {
-            JOURNAL_BASIS => Some(Basis::Journal),
+            JOURNAL_BASIS => Some(Basis::Journal(Run(*rest.first_chunk()?))),
             FOLLOWED_BASIS => Some(Basis::Followed(Run(*rest.first_chunk()?))),
             _ => None,
         }

@@ -274,7 +274,7 @@ impl AgentLedger {
     }
 }
 
-fn wall_clock() -> Duration {
+pub fn wall_clock() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 

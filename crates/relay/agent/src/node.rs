@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidewater_aggregator::{await_admission, await_own_key};
 use tidewater_connector::AddressBook;
-use tidewater_connector::api::{self, Connector, OpenRequest};
+use tidewater_connector::api::{self, Connector, OpenRequest, StoreStatus};
 use tidewater_connector::pb::diagnostics_server::DiagnosticsServer;
 use tidewater_connector::pb::history_server::HistoryServer;
 use tidewater_connector::pb::relay_server::RelayServer;
@@ -27,8 +27,9 @@ use tidewater_server::{
 
 use crate::config::last_signed_file;
 use crate::history::HistoryService;
-use crate::ledger::{Agent, AgentLedger};
+use crate::ledger::{Agent, AgentLedger, wall_clock};
 use crate::metrics::AgentMetrics;
+use crate::proof::{Run, Store};
 use crate::records::Records;
 use crate::restore::RestoreGate;
 use crate::retention::DEFAULT_RETENTION_S;
@@ -166,6 +167,18 @@ impl<'a> Node<'a> {
             tidewater_net::run_on(threads.nodes.runtime(), revised).await?;
             self.check_keys()?;
         }
+    }
+
+    /// What a store whose last step is `step` has just said of itself.
+    pub fn store(&self, status: &StoreStatus, step: u64) -> Store {
+        let own = self.agent.host_config.genesis.ledger(self.config.ledger);
+        // The result is compared with the time of a header that another machine has made.
+        let latest_ms = (wall_clock().as_millis() as u64)
+            .saturating_add(own.map_or(0, |it| it.max_clock_skew_ms));
+        let is_failover = self.config.needs_standby() && status.promoted_uptime_ms > 0;
+        let standby_since_ms =
+            is_failover.then(|| latest_ms.saturating_sub(status.promoted_uptime_ms));
+        Store { step, run: Run::of(&status.run), standby_since_ms }
     }
 
     pub fn open_request(&self, lease: u64) -> OpenRequest {

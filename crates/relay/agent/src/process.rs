@@ -221,7 +221,7 @@ impl<'a> Process<'a> {
         let ledger = AgentLedger::new(agent.clone(), &state.host, &state.stored.outboxes, headers);
         let last_signed = self.last_signed.read(ledger.genesis(), ledger.id())?;
         let is_new = is_missing && state.step() == 0;
-        let store = Store { run: Run::of(&status.run), has_standby: self.config.needs_standby() };
+        let store = self.node.store(&status, state.step());
         let journal_step = in_journal.map(|it| it.step);
         let proof =
             if is_new { Proof::OwnFiles } else { self.last_signed.proof(journal_step, store) };
@@ -275,6 +275,7 @@ impl<'a> Process<'a> {
                 keep_bytes,
                 checkpoint_ms,
                 lease,
+                run: store.run.unwrap_or(Run::UNKNOWN),
                 is_vouched,
                 ledger,
                 state,

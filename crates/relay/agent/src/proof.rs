@@ -50,9 +50,9 @@ pub enum Doubt {
     Copy,
     /// The journal is missing, damaged or rolled back.
     JournalIsBehind,
-    /// A standby may lack the last headers, and the store may have lost them in a restart.
+    /// Another agent has been active since, and the store may have lost its last headers in a restart.
     StoreHasRestarted,
-    /// A standby may lack the last headers, and the connector does not say whether the store has restarted.
+    /// Another agent has been active since, and the connector does not say whether the store has restarted.
     StoreShowsNoRestarts,
 }
 
@@ -62,9 +62,11 @@ impl fmt::Display for Doubt {
             Self::Missing => "is missing",
             Self::Copy => "is a copy",
             Self::JournalIsBehind => "is ahead of the journal",
-            Self::StoreHasRestarted => "was filled by a standby before the store last started",
+            Self::StoreHasRestarted => {
+                "may lack another agent's last headers, and the store has restarted"
+            }
             Self::StoreShowsNoRestarts => {
-                "was filled by a standby, and the store shows no restarts"
+                "may lack another agent's last headers, and the store shows no restarts"
             }
         })
     }
@@ -75,7 +77,7 @@ impl fmt::Display for Doubt {
 pub struct Run(pub [u8; 8]);
 
 impl Run {
-    /// The run of a store that did not answer, or that shows no restarts.
+    /// The run in the file of an agent that has never been told one.
     pub const UNKNOWN: Self = Self([0; 8]);
 
     /// There is none if the connector shows no restarts.
@@ -90,10 +92,21 @@ impl Run {
 pub enum Basis {
     /// Each was synced.
     Synced,
-    /// Each was synced to the journal, so a power cut may have left the file behind it.
-    Journal,
-    /// A standby copied them from the active agent, during this run of the store.
+    /// Each was synced to the journal during this run of the store, so a power cut may have left the
+    /// file behind the journal.
+    Journal(Run),
+    /// A standby copied them from the active agent, during this run of the store or a later one.
     Followed(Run),
+}
+
+impl Basis {
+    /// A run of the store that had begun when the newest header was written.
+    pub fn run(self) -> Run {
+        match self {
+            Self::Synced => Run::UNKNOWN,
+            Self::Journal(run) | Self::Followed(run) => run,
+        }
+    }
 }
 
 /// What `last_signed` and its high-water mark say.
@@ -104,37 +117,45 @@ pub struct Reading {
     pub basis: Basis,
     /// The position of the file's newest header.
     pub newest: (Era, Height),
+    /// That header's time.
+    pub time_ms: u64,
     pub mark: (Era, Height),
 }
 
 /// What is known of the store.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Store {
+    /// Its last step.
+    pub step: u64,
     pub run: Option<Run>,
-    /// Whether each commit waits for a synchronous standby, so that a failover loses no step.
-    pub has_standby: bool,
+    /// If the server is a synchronous standby that was promoted, a time at which it was already running.
+    pub standby_since_ms: Option<u64>,
 }
 
 /// Why the agent may not know its newest header, given the last step of its journal.
 pub fn doubt(reading: Option<Reading>, journal_step: Option<u64>, store: Store) -> Option<Doubt> {
-    let Some(Reading { is_copy, basis, newest, mark }) = reading else {
+    let Some(Reading { is_copy, basis, newest, time_ms, mark }) = reading else {
         return Some(Doubt::Missing);
     };
     let in_journal = (newest.0, Height(journal_step.unwrap_or(0)));
     match basis {
-        _ if is_copy => Some(Doubt::Copy),
+        _ if is_copy => return Some(Doubt::Copy),
         // The file and the mark were written after the journal's sync, so it cannot be behind them.
-        Basis::Journal => (in_journal < newest.max(mark)).then_some(Doubt::JournalIsBehind),
-        _ if newest < mark => Some(Doubt::Copy),
-        Basis::Followed(_) if !store.has_standby && store.run.is_none() => {
-            Some(Doubt::StoreShowsNoRestarts)
-        }
-        Basis::Followed(run)
-            if !store.has_standby && (store.run != Some(run) || run == Run::UNKNOWN) =>
-        {
-            Some(Doubt::StoreHasRestarted)
-        }
-        Basis::Synced | Basis::Followed(_) => None,
+        Basis::Journal(_) if in_journal < newest.max(mark) => return Some(Doubt::JournalIsBehind),
+        Basis::Synced | Basis::Followed(_) if newest < mark => return Some(Doubt::Copy),
+        _ => {}
+    }
+    // An agent commits only one step beyond those that it has recorded, so any further one is another's.
+    let was_last = !matches!(basis, Basis::Followed(_))
+        && store.step.saturating_sub(1) <= newest.max(in_journal).1.0;
+    // Otherwise the store must have kept what the other has signed. A restore starts a server, so one
+    // that has run since before the file's header is no restored backup.
+    let has_kept_running = store.run.is_some_and(|it| it == basis.run() && it != Run::UNKNOWN)
+        || store.standby_since_ms.is_some_and(|it| it <= time_ms);
+    match store.run {
+        _ if was_last || has_kept_running => None,
+        Some(_) => Some(Doubt::StoreHasRestarted),
+        None => Some(Doubt::StoreShowsNoRestarts),
     }
 }
 
@@ -142,35 +163,45 @@ pub fn doubt(reading: Option<Reading>, journal_step: Option<u64>, store: Store) 
 mod tests {
     use super::*;
 
-    const LONE: Store = Store { run: None, has_standby: false };
+    const HEADER_MS: u64 = 5000;
+    const JOURNAL: Basis = Basis::Journal(Run::UNKNOWN);
 
     fn reading(basis: Basis, newest: u64, mark: u64) -> Option<Reading> {
         let [newest, mark] = [newest, mark].map(|it| (Era(1), Height(it)));
-        Some(Reading { is_copy: false, basis, newest, mark })
+        Some(Reading { is_copy: false, basis, newest, time_ms: HEADER_MS, mark })
+    }
+
+    fn store(step: u64, run: &str, standby_since_ms: Option<u64>) -> Store {
+        Store { step, run: Run::of(run), standby_since_ms }
     }
 
     #[test]
     fn a_power_cut_needs_no_word_and_a_journal_that_was_rolled_back_does() {
+        let restarted = store(10, "second", None);
         for (newest, mark) in [(9, 9), (5, 9), (9, 5), (5, 5)] {
-            assert_eq!(doubt(reading(Basis::Journal, newest, mark), Some(9), LONE), None);
-            let rolled_back = doubt(reading(Basis::Journal, newest, mark), Some(4), LONE);
+            assert_eq!(doubt(reading(JOURNAL, newest, mark), Some(9), restarted), None);
+            let rolled_back = doubt(reading(JOURNAL, newest, mark), Some(4), restarted);
             assert_eq!(rolled_back, Some(Doubt::JournalIsBehind));
         }
-        let with_the_file = doubt(reading(Basis::Journal, 5, 9), Some(5), LONE);
+        let with_the_file = doubt(reading(JOURNAL, 5, 9), Some(5), restarted);
         assert_eq!(with_the_file, Some(Doubt::JournalIsBehind));
     }
 
     #[test]
     fn the_file_of_an_earlier_release_needs_no_journal() {
-        assert_eq!(doubt(reading(Basis::Synced, 9, 9), None, LONE), None);
+        assert_eq!(doubt(reading(Basis::Synced, 9, 9), None, store(10, "", None)), None);
     }
 
     #[test]
-    fn a_standby_needs_a_word_only_after_a_restart_of_a_store_without_a_second_copy() {
-        let followed = reading(Basis::Followed(Run::of("first").unwrap()), 9, 9);
-        let doubt =
-            |run, has_standby| doubt(followed, None, Store { run: Run::of(run), has_standby });
-        assert_eq!([doubt("first", false), doubt("second", true)], [None, None]);
-        assert_eq!(doubt("second", false), Some(Doubt::StoreHasRestarted));
+    fn after_another_agent_a_restart_of_the_store_needs_a_word_and_a_promotion_does_not() {
+        let first = Run::of("first").unwrap();
+        for (basis, step) in [(Basis::Followed(first), 9), (Basis::Journal(first), 11)] {
+            let doubt = |run, since| doubt(reading(basis, 9, 9), Some(9), store(step, run, since));
+            assert_eq!([doubt("first", None), doubt("second", Some(HEADER_MS))], [None, None]);
+            for since in [None, Some(HEADER_MS + 1)] {
+                assert_eq!(doubt("second", since), Some(Doubt::StoreHasRestarted));
+            }
+            assert_eq!(doubt("", None), Some(Doubt::StoreShowsNoRestarts));
+        }
     }
 }

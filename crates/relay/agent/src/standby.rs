@@ -58,8 +58,8 @@ impl Standby<'_> {
         while Instant::now() < deadline && node.check_keys().is_ok() {
             match timeout_at(deadline, client.condition(ConditionRequest {})).await {
                 Ok(Ok(reply)) => {
-                    let run = self.store_run().await;
-                    if reply.get_ref().unproven && self.has_proof(run) {
+                    let store = self.store(reply.get_ref().height).await;
+                    if reply.get_ref().unproven && self.has_proof(store) {
                         // The other cannot sign. Once it is fenced, it frees the address and stands by.
                         let fence =
                             node.agent.records.connector.open(node.open_request(new_lease()));
@@ -70,7 +70,7 @@ impl Standby<'_> {
                     deadline = Instant::now() + RETRY + takeover;
                     if reply.get_ref().voting {
                         self.last_signed.remove_if_empty();
-                        _ = timeout_at(deadline, self.follow(&*active, run, followed)).await;
+                        _ = timeout_at(deadline, self.follow(&*active, store.run, followed)).await;
                     }
                     (is_other_known, *self.lost_races) = (true, 0);
                 }
@@ -89,21 +89,20 @@ impl Standby<'_> {
         }
     }
 
-    /// The store's present run. If the store does not answer, it is one that equals no other.
-    async fn store_run(&self) -> Option<Run> {
+    /// What the store says of itself, if it answers. The other agent has found it at `step`.
+    async fn store(&self, step: u64) -> Store {
         let call = self.node.agent.records.connector.describe(DescribeRequest {});
         match timeout(Duration::from_secs(1), call).await {
-            Ok(Ok(status)) => Run::of(&status.run),
-            _ => Some(Run::UNKNOWN),
+            Ok(Ok(status)) => self.node.store(&status, step),
+            _ => Store { step, ..Store::default() },
         }
     }
 
     /// Reads `last_signed` again, and returns whether this agent could vouch for the store.
-    fn has_proof(&mut self, run: Option<Run>) -> bool {
+    fn has_proof(&mut self, store: Store) -> bool {
         let HostConfig { genesis, ledger, .. } = &*self.node.agent.host_config;
         let catalog = Catalog::read(&journal::folder(self.node.config));
         let journal_step = catalog.ok().and_then(|it| Some(it.steps().last()?.end - 1));
-        let store = Store { run, has_standby: self.node.config.needs_standby() };
         self.last_signed.read(genesis, *ledger).is_ok()
             && !matches!(self.last_signed.proof(journal_step, store), Proof::None(_))
     }

@@ -279,7 +279,13 @@ impl Connector for MemoryConnector {
     async fn describe(&self, _: DescribeRequest) -> Result<StoreStatus, ConnectorError> {
         let (run, replayed_from) = (self.run.lock().unwrap().clone(), self.store().replayed_from);
         let can_replay = !run.is_empty();
-        Ok(StoreStatus { server: "memory".into(), run, can_replay, replayed_from, unposted: 0 })
+        Ok(StoreStatus {
+            server: "memory".into(),
+            run,
+            can_replay,
+            replayed_from,
+            ..StoreStatus::default()
+        })
     }
 
     async fn replay(&self, request: CommitRequest) -> Result<ReplayReply, ConnectorError> {

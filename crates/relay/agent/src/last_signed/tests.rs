@@ -57,7 +57,7 @@ fn a_header_of_later_rules_is_not_taken_for_damage() {
 fn needs_word(keys: &Testnet, path: &Path) -> bool {
     let mut last_signed = LastSigned::new(path.into());
     last_signed.read(&keys.genesis, LEDGER).unwrap().expect("even a copy binds the agent");
-    last_signed.proof(None, Store { run: None, has_standby: false }) != Proof::OwnFiles
+    last_signed.proof(None, Store::default()) != Proof::OwnFiles
 }
 
 #[test]
@@ -80,7 +80,7 @@ fn a_standby_with_a_copy_needs_no_word_once_it_has_followed_the_active_agent() {
     let (keys, folder) = (Testnet::new(4, 2), tempfile::tempdir().unwrap());
     let (signed, copy) = (sign(&keys, &folder.path().join("a"), 2), folder.path().join("b"));
     fs::write(&copy, &signed[0].1).unwrap();
-    let store = Store { run: Run::of("first"), has_standby: false };
+    let store = Store { run: Run::of("first"), ..Store::default() };
     LastSigned::new(copy.clone()).follow(&signed[1].0, store.run, &keys.genesis).unwrap();
     let mut restarted = LastSigned::new(copy);
     restarted.read(&keys.genesis, LEDGER).unwrap();
@@ -88,15 +88,25 @@ fn a_standby_with_a_copy_needs_no_word_once_it_has_followed_the_active_agent() {
 }
 
 #[test]
-fn a_standby_needs_the_word_for_a_lone_store_that_shows_no_restarts() {
+fn a_standby_needs_the_word_for_a_store_that_shows_no_restarts() {
     let (keys, folder) = (Testnet::new(4, 2), tempfile::tempdir().unwrap());
     let (signed, own) = (sign(&keys, &folder.path().join("a"), 1), folder.path().join("b"));
     LastSigned::new(own.clone()).follow(&signed[0].0, None, &keys.genesis).unwrap();
     let mut restarted = LastSigned::new(own);
     restarted.read(&keys.genesis, LEDGER).unwrap();
-    let proof = |has_standby| restarted.proof(None, Store { run: None, has_standby });
-    assert_eq!(proof(false), Proof::None(Doubt::StoreShowsNoRestarts));
-    assert_eq!(proof(true), Proof::OwnFiles);
+    assert_eq!(restarted.proof(None, Store::default()), Proof::None(Doubt::StoreShowsNoRestarts));
+}
+
+#[test]
+fn a_standby_needs_no_word_because_its_store_once_did_not_answer() {
+    let (keys, folder) = (Testnet::new(4, 2), tempfile::tempdir().unwrap());
+    let (signed, own) = (sign(&keys, &folder.path().join("a"), 2), folder.path().join("b"));
+    let mut standby = LastSigned::new(own);
+    standby.follow(&signed[0].0, Run::of("first"), &keys.genesis).unwrap();
+    standby.follow(&signed[1].0, None, &keys.genesis).unwrap();
+    let proof = |run| standby.proof(None, Store { run: Run::of(run), ..Store::default() });
+    assert_eq!(proof("first"), Proof::OwnFiles);
+    assert_eq!(proof("second"), Proof::None(Doubt::StoreHasRestarted));
 }
 
 #[test]
@@ -117,7 +127,7 @@ fn a_power_cut_that_tears_every_unsynced_write_leaves_a_header_and_needs_no_word
     let mut last_signed = LastSigned::new(path.clone());
     let mut sign = || {
         let header = finalize(&source.cut()).verify(&keys.genesis).unwrap();
-        last_signed.write(&header, Basis::Journal).unwrap();
+        last_signed.write(&header, Basis::Journal(Run::UNKNOWN)).unwrap();
         (header.header().height.0, fs::read(&path).unwrap())
     };
     let (_, _, (height, last)) = (sign(), sign(), sign());
@@ -126,7 +136,7 @@ fn a_power_cut_that_tears_every_unsynced_write_leaves_a_header_and_needs_no_word
     fs::write(&path, Vec::from_iter(torn).concat()).unwrap();
     let mut restarted = LastSigned::new(path);
     restarted.read(&keys.genesis, LEDGER).unwrap().unwrap();
-    let proof = |step| restarted.proof(Some(step), Store { run: None, has_standby: false });
+    let proof = |step| restarted.proof(Some(step), Store::default());
     assert_eq!(proof(height), Proof::OwnFiles);
     assert_eq!(proof(height - 1), Proof::None(Doubt::JournalIsBehind));
 }
