@@ -171,7 +171,7 @@ pub trait FinalChain: LiveState {
     fn is_lagging(&self) -> bool;
 
     /// Returns whether the restore check keeps the ledger from starting. It then has no tip, but must
-    /// still accept a governance recovery.
+    /// still accept evidence of a fork, and a proof of new keys.
     fn is_blocked_by_restore_check(&self) -> bool;
 }
 

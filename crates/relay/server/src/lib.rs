@@ -21,6 +21,7 @@ mod close_pages;
 mod conflict_detector;
 mod contacts;
 mod evidence_task;
+mod fork;
 mod handover_proofs;
 mod intake;
 mod ledger;

@@ -17,7 +17,8 @@
 //!
 //! Validators see only checkpoints, so a ledger also needs a proof from its own copies. Its operator's
 //! word may [stand in](Polls::permit_word) for that proof, and a setting for
-//! [missing answers](Polls::waives_silence). Neither outweighs a signed header.
+//! [missing answers](Polls::waives_silence). Neither outweighs a signed header. Only a proven
+//! [fork](Polls::is_forked) does, since no ledger can have both branches.
 
 use tidewater_connector::pb::Memory;
 use tidewater_protocol::{
@@ -137,16 +138,28 @@ pub struct Polls {
     /// Whether the operator has said that the committee or a witness is gone for good, or lies. Once
     /// they have had their time to answer, only a signed header then bars the ledger.
     pub waives_silence: bool,
+    /// Whether the ledger holds evidence that it has signed two branches in its present era. No header
+    /// of that era then bars it, so that it can be recovered. No word counts against such a header.
+    pub is_forked: bool,
 }
 
 impl Polls {
+    /// The signed headers that the validators and the witnesses have shown.
+    pub(crate) fn headers(&self) -> impl Iterator<Item = &VerifiedHeader> {
+        let witnessed = self.witnesses.proofs.iter().filter_map(|it| match it {
+            Finality::Header(signed) => Some(signed),
+            Finality::Certificate(_) => None,
+        });
+        witnessed.chain(self.own.reports.iter().filter_map(|it| it.finality.as_ref()))
+    }
+
     /// Whether the operator's word may stand in for the ledger's own proof that it has every block: the
     /// check passes, and a quorum of validators with their own logs know no later block.
     ///
     /// Witnesses cannot make up for lost logs here. They may have been restored too, and a false word
     /// would then have validators sign against their own forgotten votes.
     pub fn permit_word(&self, era: Era, has: impl Fn(HeaderId) -> bool) -> bool {
-        let mut strict = Self { waives_silence: false, ..self.clone() };
+        let mut strict = Self { waives_silence: false, is_forked: false, ..self.clone() };
         strict.own.reports.iter_mut().for_each(|it| it.retired |= !it.is_from_own_log());
         matches!(strict.check(era, has), RestoreCheck::Current)
     }
@@ -165,18 +178,14 @@ impl Polls {
     /// section 6).
     pub fn check(&self, era: Era, has: impl Fn(HeaderId) -> bool) -> RestoreCheck {
         let poll = &self.own;
-        let lacks = |id: HeaderId| id.era > era || (id.era == era && !has(id));
+        let lacks = |id: HeaderId| id.era > era || (id.era == era && !self.is_forked && !has(id));
         let newest_lost = |proofs: Vec<Finality>| {
             let lost = proofs.into_iter().filter(|it| lacks(it.id()));
             lost.max_by_key(|it| (it.id().era, it.id().height)).map(RestoreCheck::Lacks)
         };
         let Testimony { proofs, silent, is_overdue } = &self.witnesses;
-        let (mut headers, certificates): (Vec<_>, _) =
-            proofs.iter().cloned().partition(|it| matches!(it, Finality::Header(_)));
-        headers
-            .extend(poll.reports.iter().filter_map(|it| it.finality.clone().map(Finality::Header)));
         // protocol.md, section 4: one signed header proves the loss, whoever reports it.
-        if let Some(lost) = newest_lost(headers) {
+        if let Some(lost) = newest_lost(self.headers().cloned().map(Finality::Header).collect()) {
             return lost;
         }
         // An unproved report of a missing header only withholds that validator's confirmation.
@@ -191,7 +200,7 @@ impl Polls {
             RestoreCheck::Current
         } else if self.waives_silence {
             if *is_overdue { RestoreCheck::Current } else { RestoreCheck::Undecided }
-        } else if let Some(lost) = newest_lost(certificates) {
+        } else if let Some(lost) = newest_lost(proofs.clone()) {
             lost
         } else if is_quorum(|it| it != Memory::Lost) && (silent.is_empty() || *is_overdue) {
             RestoreCheck::Current
@@ -320,6 +329,13 @@ mod tests {
     fn a_signed_header_refutes_a_word_even_from_a_validator_that_has_lost_its_log() {
         let groups = [(39, signed(0)), (1, Report { memory: Memory::Lost, ..signed_header() })];
         assert!(!polls(&groups, overdue()).permit_word(Era(0), |id| id.height.0 == 0));
+    }
+
+    #[test]
+    fn a_forked_ledger_passes_over_the_other_branch_but_takes_no_word() {
+        let forked = Polls { is_forked: true, ..polls(&[(27, signed_header())], overdue()) };
+        assert!(matches!(forked.check(Era(0), |_| false), RestoreCheck::Current));
+        assert!(!forked.permit_word(Era(0), |_| false));
     }
 
     #[test]

@@ -19,9 +19,10 @@ use tidewater_connector::pb::{
 };
 use tidewater_net::{Channel, Contact, Dialer, Network};
 use tidewater_protocol::{
-    Checkpoint, Decode, LedgerId, SignedHeader, VerifyingKey, faults, quorum,
+    Checkpoint, Decode, Height, LedgerId, SignedHeader, VerifyingKey, faults, quorum,
 };
 
+use crate::fork;
 use crate::ledger::LiveState;
 use crate::restore_check::{Poll, Polls, Report};
 use crate::runtime::Runtime;
@@ -152,6 +153,12 @@ pub trait PollListener: Send + Sync + 'static {
     /// is not the opposite of the offset, which is measured on the monotonic clock.
     fn on_wall_clock_error(&self, _error_ms: i64) {}
 
+    /// Reads the signed header that the ledger has stored at `height`, to compare it with the one that is
+    /// shown. It must not sign anything. This call may block.
+    fn own_proof(&self, _height: Height) -> Option<SignedHeader> {
+        None
+    }
+
     /// Passes all reports so far, repeatedly while the ledger is starting. This call may block.
     fn on_reports(&self, polls: &Polls);
 
@@ -269,12 +276,17 @@ async fn poll_once(
                 own: Poll { reports, quorum: quorum(members.len()) },
                 witnesses: witnesses.testimony(),
                 waives_silence: listener.waives_silence(),
+                is_forked: false,
             };
             shown.merge(&mut polls);
             let (handle, receiver, save) = (ledger.clone(), listener.clone(), shown.save(true));
             let members_now = runtime.run_blocking(move || {
                 // A loss is on disk before anybody is told of it.
                 save.into_iter().for_each(|it| it());
+                if !fork::is_proven(&handle) {
+                    fork::submit_evidence(&handle, &polls, |height| receiver.own_proof(height));
+                }
+                polls.is_forked = fork::is_proven(&handle);
                 receiver.on_reports(&polls);
                 committee(&handle)
             });

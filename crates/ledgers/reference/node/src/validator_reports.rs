@@ -4,9 +4,8 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewater_ledger_state::LedgerState;
 use tidewater_ledger_store::Lookup;
-use tidewater_protocol::Attestation;
+use tidewater_protocol::{Height, SignedHeader};
 use tidewater_server::restore_check::{HeaderId, Polls, RestoreCheck};
 use tidewater_server::{NeededSizes, PollListener};
 
@@ -57,6 +56,10 @@ impl PollListener for ReportListener {
         self.replica.ledger.store.keep_old_proofs_only_from(sizes);
     }
 
+    fn own_proof(&self, height: Height) -> Option<SignedHeader> {
+        self.replica.ledger.store.finality(height).ok()?.found()
+    }
+
     fn on_reports(&self, polls: &Polls) {
         let Self { replica, findings, .. } = self;
         let era = replica.ledger.state.read().header().era;
@@ -72,23 +75,8 @@ impl PollListener for ReportListener {
         };
         let (is_word_permitted, may_testify) =
             (polls.permit_word(era, has), polls.may_testify(era, has));
-        // The validators may hold the other branch of a proven fork. Its lanes are frozen, so the ledger
-        // may go on with its own data, which it must do to be recovered.
-        let is_forked = has_forked(&replica.ledger.state.read());
-        let has = |id: HeaderId| (is_forked && id.era == era) || has(id);
         let check = polls.check(era, has);
         *findings.lock() =
             RestoreFindings { check, may_testify, is_word_permitted, is_waived: false };
     }
-}
-
-/// Whether the ledger holds evidence that its replicas have signed two branches in its present era.
-fn has_forked(state: &LedgerState) -> bool {
-    let own = (state.header().ledger, state.header().era);
-    let is_own_header = |it: &Attestation| matches!(it, Attestation::Header(signed) if (signed.header.ledger, signed.header.era) == own);
-    state
-        .relay_state()
-        .evidence()
-        .iter()
-        .any(|it| is_own_header(&it.first) && is_own_header(&it.second))
 }
