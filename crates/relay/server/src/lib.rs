@@ -43,7 +43,6 @@ pub use certificate_cache::CertificateCache;
 pub use close_pages::submit_close_pages;
 pub use contacts::known_nodes;
 pub use evidence_task::submit_conflicts;
-pub use fork::holds_own_fork;
 pub use handover_proofs::submit_handover_proofs;
 pub use intake::{Intake, Reputation, SubmitResult};
 pub use ledger::{FinalBlock, FinalChain, LiveState, inbound_lanes};
