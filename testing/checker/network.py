@@ -43,6 +43,13 @@ def stem(name):
     return name.replace("/", "-")
 
 
+def begin_under_first_rules(folder):
+    """Makes a new network look like an upgraded one that has made no payment, since `init` refuses rules 1."""
+    for description in folder.glob("**/network.toml"):
+        description.write_text(description.read_text().replace("rules = 2\n", "", 1))
+        description.with_suffix(".id").unlink(missing_ok=True)
+
+
 class Network:
     def __init__(self, binary, folder, size):
         self.binary, self.folder, self.size = binary, folder, size
@@ -58,11 +65,12 @@ class Network:
         first, nodes = free_ports(), self.replicas + self.validators + self.relayers
         self.ports = iter(range(first + 2 * len(nodes), first + PORTS, 2))
         host = f'name = "local"\naddress = "127.0.0.1"\nfirst_port = {first}\nnodes = {nodes}'
-        settings = f"rules = {rules}\n" if rules else ""
-        settings += f"single_copy = true\nopen = true\naccounts = {self.size.accounts}\n[parameters]\nrecovery_delay_ms = 0"
+        settings = f"single_copy = true\nopen = true\naccounts = {self.size.accounts}\n[parameters]\nrecovery_delay_ms = 0"
         settings += "\n[parameters.limits]\nbytes_per_s = 4_194_304\nfuel_per_s = 8_000_000"  # What the plays exceed.
         (self.folder / "topology.toml").write_text(f"{settings}\n[[host]]\n{host}\n")
         await self.command("init", self.folder / "topology.toml")
+        if rules == 1:
+            begin_under_first_rules(self.folder / "net")
         await self.list_clients("customers", "watchers")
         shutil.copy(self.folder / "net/network.toml", self.folder / "record/network.toml")
         self.genesis = genesis.load(self.folder / "record/network.toml")

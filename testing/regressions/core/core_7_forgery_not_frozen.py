@@ -13,12 +13,27 @@ import json
 import re
 import signal
 import socket
+import sys
 import time
 import tomllib
 import urllib.request
+from pathlib import Path
 
 from common import BIN, CONTROL, Grpc, field, main, need, say, until
 from nacl.signing import SigningKey
+
+sys.path.append(str(Path(__file__).resolve().parents[2]))
+from checker import forgery  # noqa: E402
+from checker.formats import (  # noqa: E402
+    Excerpt,
+    acknowledgement_bytes,
+    blob,
+    checkpoint_of,
+    delivery_submission,
+    enveloped,
+    read,
+)
+from checker.rows import Head, with_outbound  # noqa: E402
 
 
 def u(width, n):
@@ -52,62 +67,32 @@ def http(path, post=None):
         return None
 
 
-def certificate(net, header, head=None):
-    """Three validators' certificate of a header of london, with another `head` for its lane to
-    frankfurt if one is given.
-    """
-    lists = header[203:247] + (head or header[247:287]) + header[287:479]
-    checkpoint = (
-        header[:42]
-        + header[74:82]
-        + tagged("tidewater/header/2", header[:508])
-        + header[154:202]
-        + lists
-        + b"\0"
-    )
-    signed = tagged(
-        "tidewater/batch-vote/1", sha(b"\0" + tagged("tidewater/checkpoint/2", checkpoint))
-    )
-    keys = [
-        SigningKey(
-            tagged("tidewater/batch-key/1", secret(net.host / f"keys/validator-{it}.vote.key"))
-        )
-        for it in range(3)
-    ]
-    votes = (
-        u(4, 1)
-        + u(4, 0)
-        + u(4, 3)
-        + b"".join(u(2, seat) + it.sign(signed).signature for seat, it in enumerate(keys))
-    )
-    return checkpoint + u(4, 1) + b"\7" + b"\1" + votes
+def certificate(net, checkpoint):
+    """Three validators' certificate."""
+    files = (net.host / f"keys/validator-{it}.vote.key" for it in range(3))
+    return forgery.certify_in_batch(checkpoint, [secret(it) for it in files], 3, 4)
 
 
-def forged_delivery(net, header, applied):
+def forged_delivery(net, checkpoint, applied):
     """Message 32 of london/frankfurt, which pays 1,000,000.00 EUR to account 66. `applied` is the
     root of the true 32.
     """
     body = b"\1" + b"\x011" + b"\x0266" + b"\0" + b"\0" + u(4, 0) + u(16, 10**8) + u(4, 0)
-    place = u(2, 0) + u(2, 1) + u(8, 32)
-    head = u(8, 33) + sha(b"\1" + applied + sha(b"\0" + place + body))
-    return (
-        b"\0"
-        + certificate(net, header, head)
-        + place
-        + u(4, 4 + len(body))
-        + u(4, len(body))
-        + body
-        + u(4, 1)
-        + applied
-        + u(4, 0)
-    )
+    heads = list(checkpoint.outbound)
+    heads[1] = Head(33, sha(b"\1" + applied + sha(b"\0" + u(2, 0) + u(2, 1) + u(8, 32) + body)))
+    excerpt = Excerpt(0, 1, 32, blob(body), [applied], [])
+    return delivery_submission(certificate(net, with_outbound(checkpoint, heads)), excerpt)
+
+
+def acknowledgement(net, checkpoint):
+    return enveloped(checkpoint, b"\1" + acknowledgement_bytes(certificate(net, checkpoint), 1))
 
 
 def play(net):
     net.init(
         ledgers=3,
         relayers=2,
-        top="rules = 1\nretention_s = 3\nkeep_bytes = 0",
+        top="retention_s = 3\nkeep_bytes = 0",
         parameters="snapshot_ms = 2000",
     )
     honest, other = tomllib.loads((net.dir / "network.toml").read_text())["relayers"]
@@ -131,7 +116,7 @@ def play(net):
         return (call(node, "Relay/HeaderAt", field(1, height)) or {1: [None]})[1][0]
 
     def newest():
-        return call("ledger-0-0", "Relay/Checkpoints")[2][0]
+        return checkpoint_of(read("finality", call("ledger-0-0", "Relay/Checkpoints")[2][0]))
 
     def pay(*flags):
         return net.run(
@@ -150,7 +135,7 @@ def play(net):
 
     def is_pruned():
         return not any(
-            header(int.from_bytes(last[34:42], "big"), it) for it in net.named("ledger-0-")
+            header(last.height, it) for it in net.named("ledger-0-")
         )
 
     for nonce in range(120):
@@ -188,7 +173,7 @@ def play(net):
     time.sleep(40)  # The ledgers close its connections, so no later report waits in its sockets.
     pay()
     time.sleep(1)
-    delivery = forged_delivery(net, newest(), last[255:287])
+    delivery = forged_delivery(net, newest(), last.outbound[1].root)
     pay()
 
     def submit(submission):
@@ -210,7 +195,7 @@ def play(net):
     )
     time.sleep(1)
     need(
-        submit(b"\1" + certificate(net, newest()))[0][2] == [1],
+        submit(acknowledgement(net, newest()))[0][2] == [1],
         "the acknowledgement was not accepted",
     )
     time.sleep(2)

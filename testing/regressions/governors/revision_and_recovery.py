@@ -24,6 +24,7 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
+import first_rules
 from load import Faults, Load
 from nacl.signing import SigningKey
 from ops import CONTROL, HARNESS, main, need, until
@@ -244,8 +245,8 @@ def receipt(net):
 
 def switched(net):
     """New keys sign a header of rules 1 again, whose form cannot name their revision."""
-    net.start("--rules", 1)
-    need(net.pays("frankfurt", "london", 120), "a payment")
+    first_rules.start(net, ["reference", "reference"])
+    need(first_rules.announce(net, 1, 0), "a message")
     net.change("--rules", 2, name="switch.toml")
     need(net.settled(), "the switch")
     revise(net, replicas=range(3))
