@@ -3,7 +3,7 @@
 //! The agent commits and signs nothing until n - f validators confirm that the store has every header
 //! that they know, and the store also has the last step of this agent's journal. If it lacks one, the
 //! owner's [replay](crate::replay) brings it forward. If nothing shows what the agent last signed, the
-//! operator's word can stand in.
+//! operator's word can stand in. A ledger that has [provably forked](Polls::is_forked) needs only its own branch.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -165,7 +165,11 @@ impl PollListener for RestoreGate {
         };
         let in_journal =
             self.own.journal.map(|it| HeaderId { era, height: Height(it.step), digest: it.digest });
-        let lacked = in_journal.filter(|it| !has(*it)).map(|it| it.height);
+        // A fork excuses only the other branch. The store must still have what this agent has signed.
+        let signed =
+            self.own.last_signed.as_ref().map(|it| HeaderId::from(&it.header().checkpoint()));
+        let own = in_journal.into_iter().chain(signed.filter(|it| it.era == era));
+        let lacked = own.filter(|it| !has(*it)).map(|it| it.height).max();
         let word_is_barred = !polls.permit_word(era, has);
         let is_whole = self.own.proof.shows_whole(lacked.is_some(), !word_is_barred);
         let has_passed = is_whole && matches!(check, RestoreCheck::Current);
