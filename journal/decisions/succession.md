@@ -57,6 +57,15 @@ So the advice is to pay back only what C refused, what has no recipient in C, an
 
 **The file names its successor.** A name is never used twice, so one file opens one ledger of a network. Only the peers' governors can prevent a second file, by opening no caps to it.
 
+**A claim's transfer is found by trying every count of remainders.** A pay-out names a claim's number, and the first version counted back from the lane's last. A claim that is paid in part makes another, so among equal amounts the wrong recipient lost its credit.
+Putting the first number into the page's event would change the execution of stored blocks. Giving up whenever an older claim was paid would send exact cases to suspense. Now the answer stands only if every numbering that the pay-outs allow agrees.
+
+**An owner's connector exports its books to a file.** A new call for balances would have left every existing connector without a successor. `Open` and `Load` give the relay's state, and the file names its step, so that both are of one moment.
+
+**A store with an earlier release's restore is read as far as it can be.** Any older state is a valid copy, so the blocks from the restore on are left out. A snapshot from the middle of a restore gives its balances, and no entries.
+
+**An extract has no totals.** With two peers, each could work out the other's position from them, and neither could check them.
+
 ## What cannot be done
 
 A second reading found three things that exact totals had hidden. Pruned payments in the two directions can cancel out, so each lane now says whether its entries may be incomplete. A payment whose refund may be pruned was listed as made, and is now in doubt. A database's refused return was credited although its owner may have assigned it by hand, which no sum could show, because a database declares no issued total. It is now only listed.
@@ -67,4 +76,4 @@ A peer that lies moves only the suspense account, and what it says it owes.
 ## How it is tested
 
 `state/succession.rs` plays random transfers, refunds, expiries and copies on three real state machines. The ended ledger's last state is the twin, and the file must give its balances. It also plays peers that disobey, prune or end.
-`regressions/succession` does it on real processes under load, for both kinds of ledger, with the commands that `ledger succeed` prints.
+`regressions/succession` does it on real processes under load, for a reference ledger and a database, with the commands that `ledger succeed` prints. It also plays a private network, an owner's connector and an earlier release's data.

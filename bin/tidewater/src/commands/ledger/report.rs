@@ -163,7 +163,7 @@ pub fn decimal(file: &Succession, asset: &str, minor: i128) -> String {
 
 /// The file's main figures, for `--json`.
 pub fn summary(file: &Succession) -> Value {
-    let totals = file.totals.iter().map(|(asset, it)| {
+    let totals = file.totals.iter().filter(|_| file.accounts.is_some()).map(|(asset, it)| {
         let [balances, suspense] = [it.balances, it.suspense].map(|it| decimal(file, asset, it));
         (asset.clone(), json!({ "balances": balances, "suspense": suspense }))
     });
@@ -196,7 +196,10 @@ pub fn figures(file: &Succession) -> String {
             positions.row([&lane.peer, asset, &entries.to_string(), &unexplained, &owed]);
         }
     }
-    let mut text = format!("{totals}\n{positions}");
+    let mut text = match file.accounts {
+        Some(_) => format!("{totals}\n{positions}"),
+        None => positions.to_string(),
+    };
     if !file.suspense.is_empty() {
         let mut lines = Table::new(["suspense", "of", "asset", "amount"]);
         for it in file.suspense.iter().take(MAX_ROWS) {

@@ -134,7 +134,7 @@ enum Subcommand {
         /// The claim's number, which `tidewater limits claims` lists
         #[arg(long, value_name = "NUMBER")]
         claim: u64,
-        /// The account to pay, on the lane's destination. One that a restore has lost is paid only its
+        /// The account to pay, on the lane's destination. One that an earlier release's restore has lost is paid only its
         /// debt, and the rest becomes a new claim [default: the claim's own]
         #[arg(long, value_name = "ADDRESS")]
         to: Option<String>,

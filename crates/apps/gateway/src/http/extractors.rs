@@ -133,7 +133,7 @@ impl MessagePath {
         let lane = find_lane(network, &self.source, &self.destination)?;
         MessageName::on(lane, &self.sequence).ok_or_else(|| {
             ProblemKind::Malformed
-                .because("`sequence` is a number, such as 17, or 17@1 after a restore")
+                .because("`sequence` is a number, such as 17, or 17@1 if its id has an era")
         })
     }
 }

@@ -29,7 +29,7 @@ impl Gone {
     /// What has happened to the `lane` with this name, and what its governors can do.
     pub fn explain(&self, lane: &str) -> String {
         format!(
-            "{self} of lane {lane} are gone: its destination was restored, and its source has pruned them. \
+            "{self} of lane {lane} are gone: an earlier release restored its destination, and its source has pruned them. \
              Start a replica of the source that has them. If there is none, the lane cannot go on: see \
              `tidewater limits close --help`"
         )

@@ -20,7 +20,7 @@ pub struct Succession {
     pub successor: String,
     /// The height of the copy.
     pub height: Height,
-    /// Each asset's totals.
+    /// Each asset's totals. A peer's [extract](Self::extract) has only their decimals.
     pub totals: BTreeMap<String, Total>,
     /// What each pair of lanes has changed since the copy.
     pub lanes: Vec<LaneStatement>,
@@ -254,15 +254,16 @@ impl Succession {
     /// The version that this release writes.
     pub const VERSION: u32 = 1;
 
-    /// The part that `peer` may read: the totals, and its own lanes.
+    /// The part that `peer` may read: its own lanes. The totals would give away the other peers' positions.
     pub fn extract(&self, peer: &str) -> Self {
+        let decimals = |it: &Total| Total { decimals: it.decimals, ..Total::default() };
         Self {
             version: self.version,
             network: self.network,
             ended: self.ended.clone(),
             successor: self.successor.clone(),
             height: self.height,
-            totals: self.totals.clone(),
+            totals: self.totals.iter().map(|(asset, it)| (asset.clone(), decimals(it))).collect(),
             lanes: self.lanes.iter().filter(|it| it.peer == peer).cloned().collect(),
             suspense: Vec::new(),
             returned: Vec::new(),

@@ -148,6 +148,15 @@ fn a_false_position_lands_in_suspense_and_debits_no_account() {
 }
 
 #[test]
+fn a_peers_extract_is_the_same_whatever_the_other_peers_have_got() {
+    let extract = |mut play: Play| {
+        let peers = play.end_ledgers(&[B], || false, 0).remove(0);
+        play.file(B, &peers).extract(&play.net.keys.genesis.register.ledger_name(A))
+    };
+    assert_eq!(extract(with_a_lost_payment()), extract(Play::new(&[])));
+}
+
+#[test]
 fn a_payment_without_a_valid_certificate_is_no_debit() {
     let play = with_a_lost_payment();
     let ((delivery, events), committee) = (&play.deliveries[0], &play.net.keys.genesis.committee);
