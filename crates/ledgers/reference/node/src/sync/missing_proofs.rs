@@ -5,10 +5,12 @@
 //! it stores that header, or has signed it. So a long chain is sent in pieces, newest first, each with
 //! the peer's signature from the piece before, and the peer keeps no state.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+use std::pin::pin;
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use tidewater_ledger_store::Store;
 use tidewater_protocol::{Header, Height, Signature, SignedHeader, SigningKey};
 use tidewater_server::rpc::MAX_SIGNED_AGAIN;
@@ -34,7 +36,7 @@ pub fn sign_ancestors(
     signed: Option<Signature>,
 ) -> Vec<Option<Signature>> {
     let headers = &headers[..headers.len().min(MAX_SIGNED_AGAIN)];
-    // Only a pruned header counts by its signature, so that none of an abandoned era does.
+    // A signature counts only at a height that the store has pruned. At any other, the store decides.
     let was_signed = headers.last().zip(signed).is_some_and(|(last, signature)| {
         last.height < store.oldest() && last.verify(&key.verifying_key(), &signature).is_ok()
     });
@@ -47,46 +49,72 @@ pub fn sign_ancestors(
     own.iter().filter(|_| is_chain).map(|it| Some(it.sign(key))).collect()
 }
 
+/// Each peer's last signatures by height, which are not verified yet.
+type Signatures = BTreeMap<u16, BTreeMap<u64, Signature>>;
+
 /// Proves the oldest blocks without a proof, whenever they have waited for a whole interval. It runs
 /// until the store fails.
+///
+/// Each peer is asked on its own, and each answer is used at once. So a slow or Byzantine peer, which can
+/// draw its answer out for hours, delays nothing.
 pub async fn run(replica: Replica, sealer: mpsc::Sender<SealerInput>) -> Result<(), FatalError> {
-    let (store, mut waited) = (replica.store(), None);
+    let (replica, peers, mut waited) = (&replica, &replica.peers, None);
+    let (mut asks, mut asked) = (FuturesUnordered::new(), BTreeSet::new());
+    let mut signed = Signatures::new();
     loop {
-        replica
-            .workers
-            .sleep(replica.peers.review_interval().max(TIMERS.maintenance_interval))
-            .await;
-        let first = Some(store.first_unsealed()).filter(|it| *it <= store.committed());
-        if let Some(first) = first.filter(|it| Some(*it) == waited) {
-            prove_from(&replica, first.0, &sealer).await?;
+        let pause = peers.review_interval().max(TIMERS.maintenance_interval);
+        let mut pause = pin!(replica.workers.sleep(pause));
+        loop {
+            let (peer, signatures) = tokio::select! {
+                biased;
+                Some(answer) = asks.next() => answer,
+                () = &mut pause => break,
+            };
+            asked.remove(&peer);
+            signed.insert(peer, signatures);
+            prove(replica, &signed, &sealer).await?;
         }
-        waited = Some(store.first_unsealed()).filter(|it| *it <= store.committed());
+        let Some(wanted) = wanted_heights(replica) else {
+            asks.clear();
+            (asked, signed, waited) = Default::default();
+            continue;
+        };
+        let (first, statuses) = (*wanted.start(), peers.statuses());
+        // Until some replica has a proof, the sealers still exchange their signatures.
+        let sealed = statuses.iter().map(|(_, it)| it.sealed);
+        let is_sealed = sealed.fold(replica.progress.sealed_height(), Height::max).0 >= first;
+        if waited.replace(first) != Some(first) || !is_sealed {
+            continue;
+        }
+        if peers.quorum() == 1 {
+            prove(replica, &signed, &sealer).await?;
+        }
+        for (peer, status) in statuses.into_iter().filter(|(peer, _)| asked.insert(*peer)) {
+            let newest = replica.store().committed().0.min(status.sealed.0.max(first + PIECE - 1));
+            let wanted = wanted.clone();
+            asks.push(async move { (peer, collect(replica, peer, &wanted, newest).await) });
+        }
     }
 }
 
-/// Collects signatures on the headers from `first` on, and stores each proof that is complete.
-async fn prove_from(
+/// The heights of one round, from the oldest block that has no proof.
+fn wanted_heights(replica: &Replica) -> Option<RangeInclusive<u64>> {
+    let (first, committed) = (replica.store().first_unsealed().0, replica.store().committed().0);
+    (first <= committed).then(|| first..=committed.min(first + ROUND - 1))
+}
+
+/// Stores each wanted proof that is complete with these signatures.
+async fn prove(
     replica: &Replica,
-    first: u64,
+    signed: &Signatures,
     sealer: &mpsc::Sender<SealerInput>,
 ) -> Result<(), FatalError> {
-    let (peers, committed) = (&replica.peers, replica.store().committed().0);
-    let wanted = first..=committed.min(first + ROUND - 1);
-    let statuses = peers.statuses();
-    // Until some replica has a proof, the sealers still exchange their signatures.
-    let sealed = statuses.iter().map(|(_, it)| it.sealed);
-    if sealed.fold(replica.progress.sealed_height(), Height::max).0 < first {
+    let Some(wanted) = wanted_heights(replica) else { return Ok(()) };
+    let signers = signed.values().filter(|it| it.range(wanted.clone()).next().is_some());
+    if signers.count() + 1 < replica.peers.quorum() {
         return Ok(());
     }
-    let asks = statuses.into_iter().map(async |(peer, status)| {
-        let newest = committed.min(status.sealed.0.max(first + PIECE - 1));
-        (peer, collect(replica, peer, &wanted, newest).await)
-    });
-    let signed = join_all(asks).await;
-    if signed.iter().filter(|(_, it)| !it.is_empty()).count() + 1 < peers.quorum() {
-        return Ok(());
-    }
-    let prover = replica.clone();
+    let (prover, signed) = (replica.clone(), signed.clone());
     let proofs = replica.workers.run(move || assemble(&prover, wanted, &signed)).await?;
     for proof in proofs {
         // The sealer publishes a block that still waits, and stores its proof then.
@@ -153,7 +181,7 @@ async fn ask(
 fn assemble(
     replica: &Replica,
     heights: RangeInclusive<u64>,
-    signed: &[(u16, BTreeMap<u64, Signature>)],
+    signed: &Signatures,
 ) -> Result<Vec<SignedHeader>, FatalError> {
     let (store, peers, mut proofs) = (replica.store(), &replica.peers, Vec::new());
     let keys = &replica.ledger.genesis().keys(replica.ledger.id())?.replicas;

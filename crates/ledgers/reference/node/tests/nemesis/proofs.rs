@@ -95,21 +95,56 @@ fn store_that_skipped(cluster: &Cluster, skipped: Range<u64>) -> MemoryDisk {
     disk
 }
 
+/// Stops the ledger once it has so many `blocks`, and gives the absentee a store without the proofs of
+/// the `skipped` heights. Returns the newest confirmed height.
+async fn stop_with_gap(cluster: &mut Cluster, blocks: u64, skipped: Range<u64>) -> Height {
+    cluster.begin().await;
+    while cluster.replica(0).store().committed().0 < blocks {
+        cluster.load(500, 0).await;
+    }
+    cluster.cut_off(Some(0));
+    cluster.sleep(100).await;
+    let skipped = store_that_skipped(cluster, skipped);
+    for index in 0..4 {
+        cluster.kill(index).await;
+    }
+    cluster.cut_off(None);
+    cluster.disks[usize::from(ABSENTEE)][0] = skipped;
+    cluster.world().confirmed.keys().last().copied().unwrap()
+}
+
+/// The Byzantine replica gives true signatures, but each piece only just before the request times out.
+#[test]
+fn a_peer_that_draws_out_its_answers_does_not_delay_the_missing_proofs() {
+    run_test(async |cluster| {
+        stop_with_gap(cluster, 400, 10..100).await;
+        let (hold, held) = std::sync::mpsc::channel();
+        cluster.tamper(move |from, to, frame| match (from, to, &frame) {
+            (BYZANTINE, ABSENTEE, Frame::Response(_, PeerResponse::Signatures(_))) => {
+                hold.send(frame).ok().and(None)
+            }
+            _ => Some(frame),
+        });
+        for index in 0..4 {
+            cluster.start(index).await;
+        }
+        let mut pieces = 0;
+        while cluster.running(ABSENTEE).is_none_or(|it| it.store().first_unsealed().0 < 100) {
+            cluster.sleep(1500).await;
+            for frame in held.try_iter() {
+                cluster.send(ABSENTEE, &frame);
+                pieces += 1;
+            }
+        }
+        assert!(pieces < 4, "the proofs waited for {pieces} of its pieces");
+    });
+}
+
 /// The gap is below the snapshot, so no replay reaches it. One peer sends only false signatures.
 #[test]
 fn the_proofs_that_an_earlier_release_skipped_are_made_again() {
     run_test(async |cluster| {
-        cluster.begin().await;
-        while cluster.replica(0).store().committed().0 < 120 {
-            cluster.load(500, 0).await;
-        }
-        cluster.cut_off(Some(0));
-        cluster.sleep(100).await;
-        let skipped = store_that_skipped(cluster, 10..100);
-        for index in 0..4 {
-            cluster.kill(index).await;
-        }
-        let newest = cluster.world().confirmed.keys().last().copied().unwrap();
+        let newest = stop_with_gap(cluster, 120, 10..100).await;
         let false_signature =
             cluster.world().confirmed[&newest].sign(&replica_key(HERE, BYZANTINE));
         cluster.tamper(move |from, _, frame| match (from, frame) {
@@ -119,8 +154,6 @@ fn the_proofs_that_an_earlier_release_skipped_are_made_again() {
             }
             (_, frame) => Some(frame),
         });
-        cluster.cut_off(None);
-        cluster.disks[usize::from(ABSENTEE)][0] = skipped;
         for index in 0..4 {
             cluster.start(index).await;
         }
