@@ -12,7 +12,8 @@ use prost::Message;
 use tidewater_connector::api::{CommitRequest, StepResult};
 use tidewater_host::{BlockEvents, Event, Host, HostConfig, UNFINISHED_RESTORE, Verifier};
 use tidewater_protocol::{
-    Decode, DecodeError, Delivery, Digest, Encode, Header, MessageId, Reader, Submission, canonical,
+    Decode, DecodeError, Delivery, Digest, Encode, Header, Height, MessageId, Reader, Submission,
+    canonical,
 };
 
 use crate::asset_names::AssetNames;
@@ -466,7 +467,7 @@ impl State {
             block.mark_dirty();
         }
         if flags.is_vouched {
-            block.record_operators_word();
+            block.record_operators_word(Height(step - 1));
         }
         let output = block.finish(digest, input.checkpoint_requested);
         self.owes_checkpoint =

@@ -114,9 +114,9 @@ pub enum Event<T> {
         sequences: Range<Sequence>,
     },
     /// The ledger went on by its operator's word that no later block was signed, since too few of its
-    /// own copies could prove that. Rules 1 have no such event.
+    /// own copies could prove that. A word under rules 1 gets its event in the first block of rules 2.
     Vouched {
-        /// The height of the previous block.
+        /// The height that the word called the ledger's newest.
         after: Height,
     },
 }

@@ -38,18 +38,23 @@ impl Config {
     /// Tells the running replica, which has lost its log of votes and waits, to vote all the same.
     /// Returns whether it took the word.
     pub fn tell_to_vote_without_log(&self, faulty: &[u16]) -> Result<bool, FatalError> {
-        self.give_word(VOTE_WITHOUT_LOG, &faulty.to_vec())
+        self.give_word(VOTE_WITHOUT_LOG, &faulty.to_vec(), || true)
     }
 
     /// Tells the running replica, whose store ends at `height` and is not known to be current, that its
-    /// ledger has signed no later block. Returns whether it took the word.
-    pub fn vouch(&self, height: Height) -> Result<bool, FatalError> {
-        self.give_word(VOUCH, &height)
+    /// ledger has signed no later block. Returns whether it took the word while that `is_needed`.
+    pub fn vouch(&self, height: Height, is_needed: impl Fn() -> bool) -> Result<bool, FatalError> {
+        self.give_word(VOUCH, &height, is_needed)
     }
 
     /// Offers a word in the file `name`. It counts only while this call holds the lock on the data
     /// folder, so a file that is left behind, or restored with a backup, says nothing.
-    fn give_word(&self, name: &str, content: &impl Encode) -> Result<bool, FatalError> {
+    fn give_word(
+        &self,
+        name: &str,
+        content: &impl Encode,
+        is_needed: impl Fn() -> bool,
+    ) -> Result<bool, FatalError> {
         let file = self.data.join(name);
         let tell = || {
             let lock = fs::File::open(&self.data)?;
@@ -65,7 +70,7 @@ impl Config {
             let mut word = fs::File::create_new(&file)?;
             let _ = word.set_permissions(Permissions::from_mode(READABLE));
             word.write_all(&content.to_bytes())?;
-            while file.exists() && Instant::now() < end {
+            while file.exists() && is_needed() && Instant::now() < end {
                 std::thread::sleep(TIMERS.status_poll);
             }
             take(&file)?;

@@ -132,6 +132,8 @@ struct State {
     operators_word: Option<Vec<u16>>,
     /// The height that an operator has called the ledger's newest, until a block records that word.
     vouched_height: Option<Height>,
+    /// The height of the last word that an executed block has recorded.
+    recorded_word: Option<Height>,
     is_ledger_stalled: bool,
     may_testify: bool,
     has_current_store: bool,
@@ -270,8 +272,14 @@ impl Progress {
         self.state.lock().vouched_height
     }
 
+    /// Takes a word, unless a block has recorded it meanwhile.
     pub fn set_vouched_height(&self, height: Option<Height>) {
-        self.state.lock().vouched_height = height;
+        let mut state = self.state.lock();
+        state.vouched_height = height.filter(|_| height != state.recorded_word);
+    }
+
+    pub fn has_recorded_word(&self, height: Height) -> bool {
+        self.state.lock().recorded_word == Some(height)
     }
 
     /// Whether this replica has no tip yet, but has all that its peers have, and nothing has been
@@ -328,7 +336,8 @@ impl Progress {
         }
         state.executed_view = block.view;
         // A block that turns up before this replica votes shows that the word was false, or is spent.
-        let is_spent = block.records_word || state.nonce.is_some();
+        let is_spent = block.word.is_some() || state.nonce.is_some();
+        state.recorded_word = block.word.or(state.recorded_word);
         state
             .vouched_height
             .take_if(|it| is_spent || header.height.0 > it.0 + BLOCKS_TO_RECORD_WORD);

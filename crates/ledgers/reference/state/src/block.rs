@@ -10,6 +10,7 @@ use tidewater_protocol::{
 };
 
 use crate::Transaction;
+use crate::nonces::RESERVED_NONCES;
 
 /// One item of a block.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -79,8 +80,8 @@ pub struct Block {
     /// Whether the last release with seeds and without windows made it. It is executed under that
     /// release's rules, and no replica votes for it.
     pub predates_windows: bool,
-    /// Whether it records that the ledger has gone on by its operator's word.
-    pub records_word: bool,
+    /// The height that an operator called the ledger's newest, if this block records that word.
+    pub word: Option<Height>,
     /// Random nonces from replicas that have just started. A replica that finds its own knows that
     /// the block is recent. Any nonce makes the next request for a checkpoint succeed.
     pub recovery_nonces: Vec<u64>,
@@ -136,7 +137,7 @@ impl Decode for Block {
             checkpoint_requested: flags & CHECKPOINT_REQUESTED != 0,
             seed: (flags & HAS_SEED != 0).then(|| reader.read()).transpose()?,
             predates_windows: release == HAS_SEED,
-            records_word: flags & RECORDS_WORD != 0,
+            word: (flags & RECORDS_WORD != 0).then(|| reader.read()).transpose()?,
             recovery_nonces: reader.list(MAX_MEMBERS)?,
             items: if flags & HAS_VOTE_TABLE != 0 {
                 read_table_and_items(reader)?
@@ -203,6 +204,12 @@ impl Block {
         })
     }
 
+    /// Whether it holds a transaction whose nonce only a ledger that an earlier release restored takes.
+    pub fn has_reserved_nonce(&self) -> bool {
+        let is_reserved = |it: &Transaction| RESERVED_NONCES.contains(&it.nonce());
+        self.items.iter().any(|item| matches!(item, Item::Transaction(it) if is_reserved(it)))
+    }
+
     /// Whether an item, if it is valid, takes the ledger to rules that this program lacks.
     pub fn leads_to_unsupported_rules(&self) -> bool {
         self.items
@@ -215,10 +222,11 @@ impl Block {
         let flags = u8::from(self.checkpoint_requested) * CHECKPOINT_REQUESTED
             + u8::from(self.seed.is_some()) * HAS_SEED
             + u8::from(!self.is_of_earlier_release()) * HAS_WINDOWS
-            + u8::from(self.records_word) * RECORDS_WORD
+            + u8::from(self.word.is_some()) * RECORDS_WORD
             + more_flags;
         (self.parent, self.height, self.view, self.time_ms, flags).encode(out);
         self.seed.inspect(|seed| seed.encode(out));
+        self.word.inspect(|height| height.encode(out));
         self.recovery_nonces.encode(out);
     }
 

@@ -22,9 +22,9 @@ pub enum InvalidTransaction {
     )]
     NonceInDoubt { nonce: u64 },
     #[error(
-        "nonce {nonce} is reserved for the time after a restore, and is not taken before one. Sign anything new with the account's next nonce"
+        "nonce {nonce} is reserved, and this ledger never takes it. Sign the transaction again with the account's next nonce"
     )]
-    NonceOfLaterEra { nonce: u64 },
+    NonceReserved { nonce: u64 },
     #[error("its account, a destination or an asset did not exist yet at its deadline")]
     AddedAfterDeadline,
     #[error("it sends no message")]

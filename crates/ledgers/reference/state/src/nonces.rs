@@ -15,17 +15,10 @@ pub(crate) const NONCES_PER_ERA: u64 = 1 << 40;
 /// Later eras share this one's nonces, so that all stay below 2^62.
 pub(crate) const LAST_ERA: u64 = 1 << 21;
 
-/// The nonces that belong to restored eras.
+/// The nonces of the eras that earlier releases' restores began. They stay reserved on every ledger: a
+/// receipt does not say whether its ledger was restored, so [`restored_era_of`] reads that from its nonce.
 pub(crate) const RESERVED_NONCES: Range<u64> =
     FIRST_NONCE + NONCES_PER_ERA..FIRST_NONCE + (LAST_ERA + 1) * NONCES_PER_ERA;
-
-/// The era that a restore must have begun before `nonce` is taken, or 0 if it needs none.
-pub(crate) fn era_needed_for(nonce: u64) -> Era {
-    match RESERVED_NONCES.contains(&nonce) {
-        true => restored_era_of(nonce, Era(LAST_ERA)),
-        false => Era(0),
-    }
-}
 
 /// The era of the last restore before a block of `block_era` that used `nonce`, or 0 if there was none.
 pub fn restored_era_of(nonce: u64, block_era: Era) -> Era {

@@ -13,7 +13,7 @@ use tidewater_protocol::{
 
 use crate::accounts::NUMBERS_PER_ERA;
 use crate::limits::{LaneSummary, Limits};
-use crate::nonces::era_needed_for;
+use crate::nonces::RESERVED_NONCES;
 use crate::{
     AccountId, Block, Contract, InvalidTransaction, Item, LedgerConfig, LedgerEvents, RateLimiter,
     RelayState, Totals, Transaction, TransactionVerifier,
@@ -106,8 +106,8 @@ impl LedgerState {
                 }
             }
         }
-        if block.records_word {
-            execution.record_operators_word();
+        if let Some(height) = block.word {
+            execution.record_operators_word(height);
         }
         // A replica that has just started may have no checkpoint to serve, so it is given one.
         if !block.recovery_nonces.is_empty() {
@@ -144,10 +144,10 @@ impl LedgerState {
     /// cheap, so call it before verifying the signature.
     pub fn check_transaction(&self, transaction: &Transaction) -> Result<(), InvalidTransaction> {
         self.application.validate(transaction, self.host.config())?;
-        // ledger.md, "After a restore": a restore could lose this nonce's block, and then take it again.
+        // ledger.md, "Transactions": readers would take the era of its messages' ids from such a nonce.
         let nonce = transaction.nonce();
-        if era_needed_for(nonce) > self.relay_state().restored_era() {
-            return Err(InvalidTransaction::NonceOfLaterEra { nonce });
+        if RESERVED_NONCES.contains(&nonce) && !self.takes_reserved_nonces() {
+            return Err(InvalidTransaction::NonceReserved { nonce });
         }
         let time_ms = self.header().time_ms;
         if transaction.is_late(time_ms) {
@@ -161,6 +161,12 @@ impl LedgerState {
         Ok(self.host.limiter().check_in_block_time(sponsor.0, transaction.costs_at(time_ms))?)
     }
 
+    /// Whether an earlier release has restored this ledger, which then takes only its own era's share of
+    /// the reserved nonces. On any other, no replica admits one or votes for a block with one.
+    pub fn takes_reserved_nonces(&self) -> bool {
+        self.application.restore.is_some()
+    }
+
     /// Whether a later state may accept `transaction`, which this one refuses with `error`: the
     /// account, destination or asset that is missing can still be added, and the deadline has not
     /// passed (ledger.md, "Transactions"). Such a refusal is not final, since another replica may
@@ -169,7 +175,6 @@ impl LedgerState {
         let can_be_added = match error {
             // It never becomes valid, but it may have been executed, whatever its deadline.
             InvalidTransaction::NonceInDoubt { .. } => return true,
-            InvalidTransaction::NonceOfLaterEra { .. } => true,
             InvalidTransaction::UnknownAccount { account } => {
                 let range = self.application.accounts.restores.last().map_or(0, |it| it.1);
                 let range = range.max(self.host.relay_state().restored_era().0);

@@ -1,7 +1,7 @@
 //! The end of a block: its header (protocol.md, section 4), and whether it is a checkpoint.
 
 use tidewater_protocol::{
-    Digest, Encode, Frontier, Header, LightClient, MessageBatch, TreeHead, Versioned,
+    Digest, Encode, Frontier, Header, Height, LightClient, MessageBatch, Rules, TreeHead, Versioned,
 };
 
 use super::BlockExecution;
@@ -26,9 +26,10 @@ impl<T: Encode> BlockExecution<'_, T> {
         self.host.dirty = true;
     }
 
-    /// Records that the ledger goes on by its operator's word, and makes the validators see that.
-    pub fn record_operators_word(&mut self) {
-        self.events.push(Event::Vouched { after: self.host.header.height });
+    /// Records that the ledger goes on by its operator's word that it signed nothing `after` that height,
+    /// and makes the validators see that. Under rules 1 the event waits for the switch.
+    pub fn record_operators_word(&mut self, after: Height) {
+        self.host.relay_state.unrecorded_words.push(after);
         self.mark_dirty();
     }
 
@@ -70,6 +71,10 @@ impl<T: Encode> BlockExecution<'_, T> {
             host.relay_state.note_leavers();
         }
         host.relay_state.commit_lane_states(&mut header, &mut events);
+        if header.rules() >= Rules::TWO {
+            let words = std::mem::take(&mut host.relay_state.unrecorded_words);
+            events.extend(words.into_iter().map(|after| Event::Vouched { after }));
+        }
         events.retain(|event| event.first_rules() <= header.rules());
         let events = BlockEvents::new(header.rules(), seed.unwrap_or_default(), events);
         commit_to_events(&mut header, &events);

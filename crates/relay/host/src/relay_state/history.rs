@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidewater_protocol::{AssetId, Decode, DecodeError, Encode, KeyRing, LedgerId, Reader};
+use tidewater_protocol::{AssetId, Decode, DecodeError, Encode, Height, KeyRing, LedgerId, Reader};
 
 use super::earlier_layouts::{self, Conversion};
 use super::{closures::Closure, epochs::Epochs, evidence_log::EvidenceLog, outcomes::LaneOutcomes};
@@ -26,6 +26,7 @@ pub struct History {
     pub(super) resolved_refunds: ResolvedRefunds,
     pub(super) successors: BTreeMap<AssetId, AssetId>,
     pub(super) past_restores: PastRestores,
+    pub(super) unrecorded_words: Vec<Height>,
     pub(super) disputed_ms: Option<u64>,
     pub(super) keys: (KeyRing, RevisionLog),
     pub(super) conversion: Conversion,
@@ -37,6 +38,7 @@ impl Encode for History {
         (&self.closures, &self.outcomes, &self.confirmations, &self.peer_logs).encode(out);
         (&self.resolved_refunds, &self.successors, &self.past_restores, self.disputed_ms)
             .encode(out);
+        self.unrecorded_words.encode(out);
     }
 }
 
@@ -58,6 +60,7 @@ impl Decode for History {
             resolved_refunds,
             successors,
             past_restores,
+            unrecorded_words: reader.read()?,
             disputed_ms,
             keys,
             conversion: Conversion::default(),

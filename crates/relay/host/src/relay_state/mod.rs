@@ -28,8 +28,8 @@ use std::sync::Arc;
 
 use tidewater_protocol::{
     Addresses, AssetId, Attestation, Certificate, Committee, DecodeError, Delivery, Epoch,
-    EpochState, Era, Evidence, Genesis, Header, LedgerId, LightClient, Revision, Rules, Submission,
-    VerifyError,
+    EpochState, Era, Evidence, Genesis, Header, Height, LedgerId, LightClient, Revision, Rules,
+    Submission, VerifyError,
 };
 
 use crate::{Applied, Event, HostConfig, Payload, SendRequest, Verifier};
@@ -70,6 +70,8 @@ pub struct RelayState {
     /// The retired assets whose balances a recovery has moved, each with its successor.
     successors: BTreeMap<AssetId, AssetId>,
     past_restores: PastRestores,
+    /// The heights of the operator's words that have no event yet, since rules 1 have none for them.
+    pub(crate) unrecorded_words: Vec<Height>,
     revision_log: RevisionLog,
     /// The time of the last block that held evidence for which old messages must be retained.
     disputed_ms: Option<u64>,
@@ -93,6 +95,7 @@ impl RelayState {
             resolved_refunds: ResolvedRefunds::default(),
             successors: BTreeMap::new(),
             past_restores: PastRestores::default(),
+            unrecorded_words: Vec::new(),
             revision_log: RevisionLog::default(),
             disputed_ms: None,
             extends_retention: false,
@@ -334,6 +337,7 @@ impl RelayState {
             resolved_refunds: self.resolved_refunds,
             successors: self.successors,
             past_restores: self.past_restores,
+            unrecorded_words: self.unrecorded_words,
             conversion: Default::default(),
             disputed_ms: self.disputed_ms,
             keys: (self.config.genesis.ring.clone(), self.revision_log),
@@ -355,6 +359,7 @@ impl RelayState {
             resolved_refunds,
             successors,
             past_restores,
+            unrecorded_words,
             disputed_ms,
             keys,
             conversion,
@@ -376,6 +381,7 @@ impl RelayState {
             resolved_refunds,
             successors,
             past_restores,
+            unrecorded_words,
             revision_log,
             disputed_ms,
             extends_retention: false,

@@ -159,3 +159,17 @@ fn a_ledger_keeps_the_addresses_that_a_step_does_not_repeat() {
     let addresses = net.of(A).relay_state().addresses();
     assert_eq!((addresses.validators.len(), addresses.replicas.len()), (4, 2));
 }
+
+#[test]
+fn an_operators_word_under_rules_1_is_recorded_once_after_the_switch() {
+    let mut net = Network::under(Rules::ONE);
+    let mut block = net.ledgers[A.index()].host.begin_block::<u8>(0, Some(Digest::default()));
+    block.record_operators_word(Height(0));
+    assert!(block.finish(Digest::default(), false).events.is_empty());
+    net.switch(A);
+    let mut words = || {
+        let events = net.execute_block(A, true, Vec::new()).events;
+        events.iter().filter(|it| matches!(it, Event::Vouched { after: Height(0) })).count()
+    };
+    assert_eq!([words(), words()], [1, 0]);
+}

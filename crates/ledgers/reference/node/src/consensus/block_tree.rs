@@ -27,7 +27,7 @@ pub struct Branch {
 impl Branch {
     /// Whether one of its blocks records an operator's word.
     pub fn records_word(&self) -> bool {
-        self.blocks.iter().any(|it| it.block.records_word)
+        self.blocks.iter().any(|it| it.block.word.is_some())
     }
 }
 

@@ -55,10 +55,7 @@ fn to_decline(id: Digest, declined: AdmissionError) -> pb::Decline {
         AdmissionError::Invalid(error @ InvalidTransaction::NonceUsed { .. }) => {
             decline(id, pb::Declined::NonceUsed, error)
         }
-        AdmissionError::NotYet(
-            error @ (InvalidTransaction::NonceInDoubt { .. }
-            | InvalidTransaction::NonceOfLaterEra { .. }),
-        ) => pb::Decline {
+        AdmissionError::NotYet(error @ InvalidTransaction::NonceInDoubt { .. }) => pb::Decline {
             retry_after_ms: NOT_YET_RETRY_MS,
             ..decline(id, pb::Declined::TryLater, error)
         },

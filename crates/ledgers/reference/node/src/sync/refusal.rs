@@ -12,24 +12,24 @@ pub fn refusal(observed: &Observations, check: RestoreCheck) -> Option<RestartRe
     let is_stalled = observed.stalled >= TIMERS.nonce_wait;
     let is_late = observed.waited >= 2 * TIMERS.nonce_wait;
     match check {
-        RestoreCheck::Lacks(Finality::Certificate(_)) if observed.are_peers_voting => {
+        RestoreCheck::Lacks(Finality::Certificate(_)) if observed.are_peers_voting() => {
             (observed.has_lost_votes && is_late).then_some(RestartRefusal::LostVotes)
         }
         RestoreCheck::Lacks(proof) => (is_stalled || (is_late && observed.is_caught_up))
             .then_some(RestartRefusal::Restored(proof)),
-        RestoreCheck::Undecided if !observed.are_peers_voting => {
+        RestoreCheck::Undecided if !observed.are_peers_voting() => {
             is_stalled.then_some(RestartRefusal::AwaitsValidators)
         }
         // The other ledgers may be waiting for this replica, so its lost votes come first.
         RestoreCheck::AwaitsLedgers(silent)
-            if !observed.are_peers_voting
+            if !observed.are_peers_voting()
                 && (observed.has_whole_history() || !observed.has_lost_votes || !is_late) =>
         {
             is_stalled.then_some(RestartRefusal::AwaitsLedgers(silent))
         }
         RestoreCheck::Current
             if !observed.is_current
-                && !observed.are_peers_voting
+                && !observed.are_peers_voting()
                 && observed.has_whole_history() =>
         {
             is_stalled.then_some(match observed.is_word_permitted {

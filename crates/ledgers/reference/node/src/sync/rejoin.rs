@@ -57,8 +57,7 @@ impl Rejoin {
         let unrecorded = wal.may_have_voted_through().unwrap_or(0);
         let abstains_through = doubtful_through.max(unrecorded);
         let limits = VotingLimits { abstains_through, lost_view: observed.lost_view };
-        let records_word = observed.relies_on_word();
-        self.progress.set_vouched_height(records_word.then_some(observed.height));
+        self.progress.set_vouched_height(observed.word_to_record());
         reporter.pacemaker.lock().enter(start.era());
         reporter.pacemaker.lock().on_start(reporter.clock.now());
         self.progress.on_joined(
@@ -210,6 +209,8 @@ impl Rejoin {
     }
 
     fn observe_peers(&self, statuses: &[(u16, Status)], observed: &mut Observations) {
+        let voting = statuses.iter().filter(|(_, it)| it.is_running);
+        observed.voting_peers = voting.map(|(peer, it)| (*peer, it.vouched_height)).collect();
         let statuses =
             Vec::from_iter(statuses.iter().filter(|(peer, _)| !observed.faulty.contains(peer)));
         let (peers, executed) = (&self.peers, self.progress.executed().height);
@@ -223,7 +224,6 @@ impl Rejoin {
             && peers.knows_eras()
             && voting_era(self.progress.executed_view()) >= peers.voting_era();
         observed.has_all_blocks = statuses.iter().all(|(_, status)| status.sealed <= executed);
-        observed.are_peers_voting = peers.vouched(|status| status.is_running) == Some(true);
         observed.is_new =
             observed.do_all_respond && statuses.iter().all(|(_, status)| status.is_new);
         observed.current_stores = usize::from(self.progress.has_current_store())

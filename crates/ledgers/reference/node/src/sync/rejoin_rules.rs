@@ -74,9 +74,8 @@ pub struct Observations {
     pub has_all_blocks: bool,
     /// Whether all peers respond, and none has a block yet.
     pub is_new: bool,
-    /// Whether f + 1 peers are voting, so that an honest one has checked that the ledger lost
-    /// nothing.
-    pub are_peers_voting: bool,
+    /// Each peer that votes, with the operator's word that it has yet to see recorded, if it has one.
+    pub voting_peers: Vec<(u16, Option<Height>)>,
     /// Whether the validators' reports show that this replica has every certified header, and
     /// the history is [proven](Self::is_history_proven) or vouched for.
     pub is_current: bool,
@@ -115,7 +114,7 @@ impl Observations {
         } else if let Some(view) = self.nonce_view.filter(|view| *view <= self.decided) {
             return RejoinDecision::VoteAfter(view);
         }
-        let is_confirmed = self.are_peers_voting || self.is_current;
+        let is_confirmed = self.are_peers_voting() || self.is_current;
         match (self.is_caught_up && is_confirmed, self.has_lost_votes) {
             (true, false) if self.has_waited_for_nonce() => RejoinDecision::Vote,
             (true, true)
@@ -126,6 +125,23 @@ impl Observations {
             }
             _ => RejoinDecision::Wait,
         }
+    }
+
+    /// Whether f + 1 peers are voting on the same ground, a proof or one word, so that an honest one has
+    /// checked that the ledger lost nothing. If their grounds could differ, one Byzantine peer could lead
+    /// the others to join a replica that has a word, and to refuse its record.
+    pub fn are_peers_voting(&self) -> bool {
+        self.agreed_grounds().next().is_some()
+    }
+
+    fn agreed_grounds(&self) -> impl Iterator<Item = Option<Height>> {
+        let words = || self.voting_peers.iter().map(|(_, word)| *word);
+        words().filter(move |word| words().filter(|it| it == word).count() > self.outside_quorum)
+    }
+
+    /// The word by which this replica goes on: that of the peers which it joins, or the one it relies on.
+    pub fn word_to_record(&self) -> Option<Height> {
+        self.agreed_grounds().flatten().next().or(self.relies_on_word().then_some(self.height))
     }
 
     /// The newest view that is known to have a decided block.
@@ -143,7 +159,11 @@ impl Observations {
     pub fn is_history_proven(&self) -> bool {
         let own =
             (!self.has_lost_votes).then(|| self.logged_view.unwrap_or(0).max(self.complete_after));
-        let logs = self.intact_peers.iter().map(|(_, view)| *view).chain(own);
+        // The log of a peer that has gone on by a word shows only what it has done since.
+        let has_word =
+            |peer: &u16| self.voting_peers.iter().any(|it| it.0 == *peer && it.1.is_some());
+        let logs = self.intact_peers.iter().filter(|(peer, _)| !has_word(peer));
+        let logs = logs.map(|(_, view)| *view).chain(own);
         // A log that an earlier release began for a recovery says nothing of the era before it.
         let logs = logs.filter(|view| voting_era(*view) <= voting_era(self.past()));
         // A log without a vote may be an empty disk beside a restored marker of the first start.

@@ -137,20 +137,33 @@ fn a_block_with_an_order_that_never_expires_gets_no_vote() {
             let lane = Lane { source: THERE, destination: HERE };
             let order = LimitOrder { deadline, ..LimitOrder::new(lane, 0, LimitChange::Pause) };
             let item = Item::from(Submission::LimitOrder(order));
-            // The test cannot know which replica leads, so it tries each.
-            let mut is_final = false;
-            for leader in 0..4 {
-                let added = item.clone();
-                cluster.edit(leader, move |block, _| block.items.push(added.clone()));
-                let mut sealed = cluster.replica(0).sealed();
-                cluster.pay_through(0).await;
-                for _ in 0..8 {
-                    is_final |= sealed.recv().await.unwrap().block.items.contains(&item);
-                }
-            }
-            assert_eq!(is_final, deadline != Deadline::NONE);
+            assert_eq!(becomes_final(cluster, item).await, deadline != Deadline::NONE);
         });
     }
+}
+
+#[test]
+fn a_block_with_a_reserved_nonce_gets_no_vote() {
+    let first_reserved = (1 << 52) + (1 << 40);
+    for nonce in [first_reserved - 1, first_reserved] {
+        run_test(async |cluster| {
+            let item = Item::from(cluster.transfer_under(nonce, Default::default()));
+            assert_eq!(becomes_final(cluster, item).await, nonce < first_reserved);
+        });
+    }
+}
+
+/// Whether a block with `item` becomes final if one leader adds it to its proposals.
+async fn becomes_final(cluster: &mut Cluster, item: Item) -> bool {
+    let added = item.clone();
+    cluster.edit(3, move |block, _| block.items.push(added.clone()));
+    let mut sealed = cluster.replica(0).sealed();
+    for _ in 0..16 {
+        if sealed.recv().await.unwrap().block.items.contains(&item) {
+            return true;
+        }
+    }
+    false
 }
 
 #[test]

@@ -250,6 +250,11 @@ impl Cluster {
         *self.edit.lock() = Some(Box::new(its_own));
     }
 
+    /// Passes every later proposal to `edit`.
+    pub fn edit_all(&self, mut edit: impl FnMut(&mut Block) + Send + 'static) {
+        *self.edit.lock() = Some(Box::new(move |_, block, _| edit(block)));
+    }
+
     /// Submits a transaction to every running replica, as a client does.
     pub fn submit(&self, transaction: &Transaction) {
         for (replica, _) in self.running.iter().flatten() {

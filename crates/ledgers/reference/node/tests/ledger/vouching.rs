@@ -2,6 +2,7 @@
 
 use tidewater_connector::pb::Memory;
 use tidewater_ledger_node::RestartRefusal;
+use tidewater_ledger_node::hooks::message::{Frame, PeerResponse};
 use tidewater_ledger_state::LedgerEvent;
 use tidewater_ledger_store::MemoryDisk;
 use tidewater_protocol::Height;
@@ -65,6 +66,43 @@ fn a_cold_backup_goes_on_by_a_word_for_two_stores_which_the_next_block_records_o
         assert!(cluster.replica(2).vouch(height));
         assert_eq!(recorded_words(cluster).await, [height]);
         cluster.pay_through(3).await;
+    });
+}
+
+/// Replica 3 tells replica 0 that its store is current, so that one word starts it. It tells the others
+/// that it votes without a word, and leaves the word out of its own blocks.
+#[test]
+fn a_byzantine_replica_cannot_keep_a_word_out_of_the_chain() {
+    run_test(async |cluster| {
+        pay_and_stop(cluster).await;
+        restore_all(cluster, cluster.backup(0));
+        let (height, _) = start_refused(cluster).await;
+        cluster.tamper(|from, to, mut frame| {
+            if let (3, Frame::Response(_, PeerResponse::Status(status))) = (from, &mut frame) {
+                (status.has_current_store, status.is_running) = (to == 0, true);
+                status.vouched_height = None;
+            }
+            Some(frame)
+        });
+        cluster.edit(3, |block, _| block.word = None);
+        assert!(cluster.replica(0).vouch(height));
+        cluster.sleep(10_000).await;
+        assert!(cluster.replica(1).vouch(height), "it has joined without the word");
+        assert_eq!(recorded_words(cluster).await, [height]);
+    });
+}
+
+#[test]
+fn a_word_is_recorded_with_its_own_height_although_the_first_blocks_leave_it_out() {
+    run_test(async |cluster| {
+        pay_and_stop(cluster).await;
+        restore_all(cluster, cluster.backup(0));
+        let (height, _) = start_refused(cluster).await;
+        cluster.edit_all(move |block| {
+            block.word = block.word.filter(|_| block.height > height.next())
+        });
+        assert!((0..2).all(|index| cluster.replica(index).vouch(height)));
+        assert_eq!(recorded_words(cluster).await, [height]);
     });
 }
 
@@ -145,7 +183,7 @@ fn restored_markers_of_the_first_start_do_not_make_empty_logs_a_proof() {
 fn a_leader_cannot_record_a_word_that_nobody_gave() {
     run_test(async |cluster| {
         cluster.pay_through(0).await;
-        cluster.edit(0, |block, _| block.records_word = true);
+        cluster.edit(0, |block, _| block.word = Some(Height(block.height.0 - 1)));
         assert_eq!(recorded_words(cluster).await, []);
     });
 }

@@ -7,14 +7,14 @@ use tidewater_protocol::{testing::finalize, testing::finalize_by, *};
 use crate::network::*;
 
 #[test]
-fn a_later_eras_nonce_is_refused_but_not_called_invalid_while_a_restore_could_let_it_pay() {
+fn a_reserved_nonce_is_refused_for_good() {
     let net = Network::new();
     let (state, first) = (net.of(A), (1 << 52) + (1 << 40));
     let sign = |nonce| net.sign(A, ALICE, nonce, Action::Send(vec![transfer(B, BOB, 10)]));
     for nonce in [first, 1 << 60, first + (1 << 61) - 1] {
         let error = state.check_transaction(&sign(nonce)).unwrap_err();
-        assert_eq!(error, InvalidTransaction::NonceOfLaterEra { nonce });
-        assert!(state.may_become_valid(&sign(nonce), error));
+        assert_eq!(error, InvalidTransaction::NonceReserved { nonce });
+        assert!(!state.may_become_valid(&sign(nonce), error));
     }
     for nonce in [first - 1, first + (1 << 61)] {
         assert_eq!(state.check_transaction(&sign(nonce)), Ok(()));
