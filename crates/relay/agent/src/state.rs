@@ -10,7 +10,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use prost::Message;
 use tidewater_connector::api::{CommitRequest, StepResult};
-use tidewater_host::{BlockEvents, Event, Host, HostConfig, UNFINISHED_RESTORE, Verifier};
+use tidewater_host::{
+    BlockEvents, Event, Host, HostConfig, UNFINISHED_RESTORE, Verifier, is_part_of_restore,
+};
 use tidewater_protocol::{
     Decode, DecodeError, Delivery, Digest, Encode, Header, Height, MessageId, Reader, Submission,
     canonical,
@@ -60,9 +62,11 @@ pub struct StepFlags {
     pub owes_checkpoint: bool,
     /// Whether the operator has vouched for the store before this step.
     pub is_vouched: bool,
+    /// Whether the step reports the sends whose outcomes the earlier steps have left hidden for good.
+    pub ends_hidden: bool,
 }
 
-canonical!(struct StepFlags { owes_checkpoint, is_vouched });
+canonical!(struct StepFlags { owes_checkpoint, is_vouched, ends_hidden });
 
 /// The byte that follows the seed of a step that has windows.
 const HAS_WINDOWS: u8 = 1;
@@ -288,10 +292,12 @@ impl State {
         // that other rules agree with it. An idle step tells it nothing.
         let is_idle = input.submissions.is_empty() && result.sends.is_empty();
         let has_other_rules = version < FIRST_VERSION_OF_THESE_RULES;
-        if (has_other_rules && !(is_idle && self.queues.is_empty()))
-            || input.submissions.iter().any(Submission::is_withdrawn)
-        {
+        if has_other_rules && !(is_idle && self.queues.is_empty()) {
             return Err(AgentError::EarlierStep(self.step() + 1));
+        }
+        // Only an earlier release's step has no flags.
+        if input.flags.is_none() && input.submissions.iter().any(is_part_of_restore) {
+            return Err(AgentError::UnfinishedRestore);
         }
         let planned = self.plan(&input, &mut CommitRequest::default(), records, verifier).await?;
         self.execute(&input, &planned, result, records, verifier)?;
@@ -310,12 +316,13 @@ impl State {
 
     /// The flags of a next step that follows no word of the operator.
     pub fn flags(&self) -> StepFlags {
-        StepFlags { owes_checkpoint: self.owes_checkpoint, is_vouched: false }
+        let ends_hidden = self.outcomes.has_hidden(&self.host);
+        StepFlags { owes_checkpoint: self.owes_checkpoint, is_vouched: false, ends_hidden }
     }
 
     /// Whether the application has yet to be told something that the last step found out.
     pub fn has_reports(&self) -> bool {
-        !self.next.numbered.is_empty() || self.is_settling()
+        !self.next.numbered.is_empty() || self.is_settling() || self.outcomes.has_hidden(&self.host)
     }
 
     /// Whether more sends are known to be delivered or returned than the steps so far could report.
@@ -425,9 +432,12 @@ impl State {
         request.effects = plan.effects;
         self.asset_names.translate(self.host.register(), &mut request.effects);
         request.returned = self.returns.take(input.max_returns());
-        self.outcomes
-            .report(&plan.settled, self.host.register(), &self.stored.outboxes, records, request)
-            .await?;
+        let (register, outboxes) = (self.host.register(), &self.stored.outboxes);
+        if input.flags.is_some_and(|it| it.ends_hidden) {
+            let passed_over = self.outcomes.end_hidden(&self.host, request);
+            self.outcomes.report(&passed_over, register, outboxes, records, request).await?;
+        }
+        self.outcomes.report(&plan.settled, register, outboxes, records, request).await?;
         let max_sends = SETTLED_PER_SEND * u64::from(input.takes.max_sends);
         self.unreported.limit(&mut request.settled, max_sends.min(MAX_SETTLED));
         Ok(plan.messages)
