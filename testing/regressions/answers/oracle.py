@@ -28,10 +28,10 @@ NEVER = 999_999_999  # No message, account or nonce gets this number.
 # The commands that tell nothing of a payment, a lane or a ledger's state.
 NOT_READING = """up, explorer, send transfer, send notice, send call, deploy, undeploy, init, backup, restore, vouch, upgrade, replica, agent, validator, relayer, database,
 bench, load, audit, completions, limits set, limits budget, limits queue, limits window, limits share, limits pause, limits resume, limits open, limits pay-out, limits dismiss,
-limits close, limits skip, limits debit, limits credit, limits approve, keys new, keys show, keys open, keys export, keys host, nodes stop, nodes start,
+limits close, limits approve, keys new, keys show, keys open, keys export, keys host, nodes stop, nodes start,
 committee candidate, committee propose, committee approve, ledger candidate, ledger succeed, ledger check, ledger post, evidence make, evidence halt, evidence verify, recovery propose,
 keys list, keys propose, keys review, keys sign, keys accept, keys submit,
-recovery show, recovery order, recovery adopt, recovery reconcile, recovery statement, recovery trust, postgres install, postgres agent, postgres prune,
+recovery show, recovery order, recovery adopt, recovery trust, postgres install, postgres agent, postgres prune,
 postgres replay, postgres open-gate, postgres journal, agent replay, agent open-gate, agent journal,
 evm deploy, evm show, evm actions, evm approve, evm upgrade, evm key, evm sealer, evm courier, evm chain,
 connector check"""

@@ -1,24 +1,26 @@
-# test: python_wait_takes_no_receipt_that_a_restore_lost
+# test: python_wait_takes_no_receipt_that_a_fork_lost
 #   bug: api-18
-"""Long after its destination's restore, a lying gateway makes Python's `wait` report a refunded
+"""Long after its destination's fork, a lying gateway makes Python's `wait` report a refunded
 payment as applied.
 
-The liar replays the receipt of a block that the restore lost, and passes all else on, the new era's
+The liar replays the receipt of a block that the fork lost, and passes all else on, the new era's
 headers too. `submit` guards against such receipts, and `wait` does not. `--control` keeps the
-restore, and leaves out the lie.
+fork, and leaves out the lie.
 """
 
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from common import CONTROL, Net, http, json, time, until, verdict
+from fixture import Disks
 from tidewater import Client, Key, VerifyError, reported_genesis
 
 with Net() as net:
     net.open(2)
+    frankfurt = Disks(net.root, 1)
     honest = Client(net.url, reported_genesis(net.url))
     alice = honest.faucet("london", Key.generate())
-    net.run("backup", "backup")
+    frankfurt.snapshot()
     config = net.host / "relayer-0.toml"
     usual = config.read_text()
 
@@ -29,7 +31,7 @@ with Net() as net:
 
     relay(
         "sources = [0]\n"
-    )  # London does not hear of the outcome before frankfurt loses its disks.
+    )  # London does not hear of the outcome before frankfurt forks.
     net.pay("london/1", "frankfurt/1")  # The relayer's start must not use up the expiry.
     expires_s = time.time() + 4
     message = honest.send(
@@ -38,7 +40,9 @@ with Net() as net:
     lost = http(f"{net.url}/v1/messages/{message.id}/receipt?wait_ms=10000")
     assert lost[1]["refusals"] == []
     time.sleep(max(0, expires_s + 1 - time.time()))
-    net.restore("backup", 1, "frankfurt", others=(0,), after_order=lambda: relay(""))
+    frankfurt.fork()
+    relay("")
+    frankfurt.be_adopted(0)
     assert until(lambda: honest.reported_status(message).stage == "refunded", 30), (
         honest.reported_status(message)
     )

@@ -1,17 +1,19 @@
-# test: a_lanes_pages_miss_no_payment_after_a_restore
+# test: a_lanes_pages_miss_no_payment_after_a_fork
 #   bug: api-2
-"""A reader who follows `next` through a lane's messages misses payments after the source's restore,
+"""A reader who follows `next` through a lane's messages misses payments after the source's fork,
 with no error.
 
-`--control` leaves out the restore.
+`--control` leaves out the fork.
 """
 
 from common import CONTROL, Net, http, verdict
+from fixture import Disks
 
 with Net() as net:
     net.open(2)
+    london = Disks(net.root, 0)
     net.pay("london/1", "frankfurt/1")
-    net.run("backup", "backup")
+    london.snapshot()
     for _ in range(12):
         net.pay("london/1", "frankfurt/1")
     read, cursor = [], None
@@ -34,7 +36,8 @@ with Net() as net:
 
     assert follow() is False and len(read) == 13, read
     if not CONTROL:
-        net.restore("backup")
+        london.fork()
+        london.be_adopted(1)
     paid, was_told = [], False
     for _ in range(12):
         paid.append(net.pay("london/2", "frankfurt/7", "100")["message"])

@@ -1,9 +1,9 @@
 # test: a_lying_gateway_cannot_make_follow_skip_payments
 #   bug: api-3
-"""After a restore, a lying gateway makes Python's `follow` pass over delivered payments with no
+"""After a fork, a lying gateway makes Python's `follow` pass over delivered payments with no
 error.
 
-The gateway that lies is a proxy before the real one. It breaks off the stream during the restore,
+The gateway that lies is a proxy before the real one. It breaks off the stream during the recovery,
 and drops `era` and `adopted` from the query. It forges nothing. `--control` leaves out the lie: the
 proxy passes the query on unchanged.
 """
@@ -12,10 +12,12 @@ import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from common import _OPENER, CONTROL, Net, contextlib, re, until, verdict
+from fixture import Disks
 from tidewater import Client, reported_genesis
 
 with Net() as net:
     net.open(2)
+    london = Disks(net.root, 0)
     is_away = threading.Event()
 
     class Proxy(BaseHTTPRequestHandler):
@@ -48,12 +50,13 @@ with Net() as net:
 
     threading.Thread(target=read, daemon=True).start()
     net.pay("london/1", "frankfurt/1")
-    net.run("backup", "backup")
+    london.snapshot()
     for _ in range(12):
         net.pay("london/1", "frankfurt/1")
     assert until(lambda: len(seen) == 13, 30), (seen, errors)
     is_away.set()
-    net.restore("backup")
+    london.fork()
+    london.be_adopted(1)
     paid = [net.pay("london/2", "frankfurt/7", "100")["message"] for _ in range(12)]
     is_away.clear()
     assert until(lambda: errors or paid[-1] in seen, 30)

@@ -1,20 +1,22 @@
-# test: a_new_stream_has_every_receipt_after_a_restore
+# test: a_new_stream_has_every_receipt_after_a_fork
 #   bug: api-6
-"""A stream that is opened AFTER a finished restore, on an honest gateway, leaves out the receipts
+"""A stream that is opened AFTER a fork's recovery, on an honest gateway, leaves out the receipts
 of new payments, and gives their numbers the outcomes of lost ones.
 
-The trigger is one delivery with payments from both sides of the backup, as under load. Here the
-relayer is down for a moment. `--control` keeps the restore, and lets the payment from before the
-backup be delivered by itself.
+The trigger is one delivery with payments from both sides of the fork, as under load. Here the
+relayer is down for a moment. `--control` keeps the fork, and lets the payment from before the
+fork be delivered by itself.
 """
 
 import itertools
 
 from common import _OPENER, CONTROL, Net, json, until, verdict
+from fixture import Disks
 from tidewater import Client, MessageId, reported_genesis
 
 with Net() as net:
     net.open(2)
+    london = Disks(net.root, 0)
 
     def send(to, *more):
         return net.json(
@@ -35,12 +37,13 @@ with Net() as net:
     net.run("nodes", "stop", "relayer/0")
     if not CONTROL:
         send("frankfurt/1")
-    net.run("backup", "backup")
+    london.snapshot()
     last = [send("frankfurt/1") for _ in range(12)][-1]["message"]
     assert until(lambda: net.json("status", last).get("stage") == "certified", 30)
     net.run("nodes", "start", "relayer/0")
     assert until(lambda: net.json("status", last).get("stage") == "applied", 30)
-    net.restore("backup")
+    london.fork()
+    london.be_adopted(1)
     new = [send(to, "--wait", "--timeout", 90) for to in ["frankfurt/nobody", "frankfurt/7"] * 5]
     end = MessageId.parse(new[-1]["message"]).sequence + 1
 

@@ -97,6 +97,8 @@ class Net:
             1,
             "--checkpoint-ms",
             100,
+            "--recovery-delay",
+            0,
             *args,
         )
 
@@ -151,27 +153,6 @@ class Net:
             90,
             *args,
         )
-
-    def restore(self, backup, ledger=0, name="london", others=(1,), after_order=lambda: None):
-        """A ledger loses all its disks, and is restored from `backup` by
-        docs/operating/after-a-restore.md.
-        """
-        self.run("nodes", "stop", f"ledger/{ledger}/0..3")
-        for folder in self.host.glob(f"data/ledger-{ledger}-*"):
-            shutil.rmtree(folder)
-        self.run("restore", backup, "--ledger", name)
-        self.run("nodes", "start", f"ledger/{ledger}/0..3")
-        assert until(lambda: "was restored" in self.run("health", check=False).stdout, 60)
-        plan = f"plan-{time.time_ns()}.toml"
-        self.run("recovery", "propose", plan)
-        for key in self.governors(ledger):
-            self.run("recovery", "order", plan, "--key", key)
-        assert until(lambda: self.run("balance", f"{name}/1", check=False).returncode == 0, 60)
-        after_order()
-        for key in self.governors(ledger):
-            self.run("recovery", "reconcile", plan, "--key", key)
-        for key in (key for other in others for key in self.governors(other)):
-            self.run("recovery", "adopt", plan, "--from", name, "--key", key)
 
 
 def is_ready(address):

@@ -2,28 +2,31 @@
 #   bug: api-18
 """A lying gateway gives Python's `follow` the old receipt of a number that an adoption reopened.
 
-The message that has the number now is thus left out. A restore reopens it here, as a recovery from
-a forgery would. --control: the gateway is honest, the backup has the payment, and london is down.
+The message that has the number now is thus left out. A fork's recovery reopens it here, as one from
+a forgery would. --control: the gateway is honest, the fork keeps the payment, and london is down.
 """
 
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from common import CONTROL, Net, http, json, verdict
+from fixture import Disks
 from tidewater import Client, Problem, VerifyError, reported_genesis
 
 with Net() as net:
     net.open(2)
+    london = Disks(net.root, 0)
     genesis = reported_genesis(net.url)
     if not CONTROL:
-        net.run("backup", "backup", "--ledger", "london")
+        london.snapshot()
     paid = net.pay("london/1", "frankfurt/1")["message"]
     status, receipt = http(f"{net.url}/v1/messages/{paid}/receipt?wait_ms=30000")
     assert status == 200, receipt
     if CONTROL:
-        net.run("backup", "backup", "--ledger", "london")
+        london.snapshot()
         net.pay("london/1", "frankfurt/1")
-    net.restore("backup")
+    london.fork()
+    london.be_adopted(1)
     net.pay("london/1", "frankfurt/1")
     if CONTROL:
         net.run("nodes", "stop", "ledger/0/0..3")

@@ -1,21 +1,23 @@
 # test: python_proof_takes_no_receipt_that_the_source_has_lost
 #   bug: api-18
-"""After its source's restore, a lying gateway gives Python's `proof` a receipt of a lost block.
+"""After its source's fork, a lying gateway gives Python's `proof` a receipt of a lost block.
 
-Two payments are refused. The backup has the first one's refund and outcome, and lacks the second
-one's. The liar replays the proofs from before the restore, of which only the first must pass.
+Two payments are refused. The new branch has the first one's refund and outcome, and lacks the second
+one's. The liar replays the proofs from before the fork, of which only the first must pass.
 """
 
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from common import Net, http, json, until, verdict
+from fixture import Disks
 from tidewater import Client, Key, OutcomeProof, VerifyError, decode, reported_genesis
 
 REFUNDED, REFUSED = "failed and refunded", "applied, and refused on its source's word"
 
 with Net() as net:
     net.open(2)
+    london = Disks(net.root, 0)
     honest = Client(net.url, reported_genesis(net.url))
     alice = honest.faucet("london", Key.generate())
 
@@ -40,10 +42,11 @@ with Net() as net:
     kept = proofs(refused_payment())
     net.run("nodes", "stop", "relayer/0")
     second = refused_payment()
-    net.run("backup", "backup", "--ledger", "london")
+    london.snapshot()
     net.run("nodes", "start", "relayer/0")
     lost = proofs(second)
-    net.restore("backup")
+    london.fork()
+    london.be_adopted(1)
     lies = []
 
     class Liar(BaseHTTPRequestHandler):

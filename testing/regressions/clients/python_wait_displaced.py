@@ -10,48 +10,36 @@ import traceback
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from common import SMALL, Cut, Net, shutil, sys, until, verdict
+from common import SMALL, Cut, Net, sys, until, verdict
+from fixture import Disks
 from tidewater import Client, Displaced, Key, reported_genesis
 
 sys.excepthook = lambda *error: (traceback.print_exception(*error), sys.stdout.flush(), os._exit(2))
 CONTROL = "--control" in sys.argv
 
 with Net() as net:
-    assert net.up(*SMALL)
+    assert net.up(*SMALL, "--recovery-delay", 0)
     genesis = reported_genesis(net.url)
     alice = Client(net.url, genesis).faucet("london", Key.generate())
+    london = Disks(net.root, 0)
+    london.snapshot()
     net.down()
-    data = sorted(net.host.glob("data/ledger-0-*"))
-    for folder in data:
-        shutil.copytree(folder, net.root / folder.name)
     link = Cut(net, ledger=1, replica=0)
 
-    # Ten payments are made, and then lost with london's disks.
+    # Ten payments are made, and then lost in london's fork.
     assert net.up()
     client = Client(net.url, genesis)
     for _ in range(10):
         client.wait(client.pay(alice, "frankfurt/1", "1", "EUR"))
     until(lambda: False, 2)
-    net.run("nodes", "stop", "ledger/0/0..3")
-    for folder in data:
-        shutil.rmtree(folder)
-        shutil.copytree(net.root / folder.name, folder)
-    net.run("nodes", "start", "ledger/0/0..3")
-    assert until(lambda: "was restored" in net.run("health", check=False).stdout, 60)
-    net.run("recovery", "propose", "plan.toml")
-    for key in net.governors(0)[1::2]:
-        net.run("recovery", "order", "plan.toml", "--key", key)
-    assert until(lambda: net.run("balance", "london/1", check=False).returncode == 0, 60)
-    net.reconcile(0)
+    london.fork()
 
     # A new payment takes the number of one of them. One replica of frankfurt is cut off, and the others credit it.
     credited = float(net.balance("frankfurt/9"))
     message = Client(net.url, genesis).pay(alice, "frankfurt/9", "50", "EUR")
     assert message.id.sequence < 10
     link.cut()
-    for ledger in (1, 2):
-        for key in net.governors(ledger)[1::2]:
-            net.run("recovery", "adopt", "plan.toml", "--from", "london", "--key", key)
+    london.be_adopted(1, 2)
     assert until(lambda: float(net.balance("frankfurt/9")) == credited + 50, 60)
     CONTROL or net.run("nodes", "stop", "ledger/0/0..3")
 

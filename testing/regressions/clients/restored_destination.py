@@ -1,6 +1,6 @@
-# test: no_receipt_of_a_restored_destinations_lost_history_counts
+# test: no_receipt_of_a_forked_destinations_lost_history_counts
 #   bug: clients-32
-"""After its destination was restored, a message's outcome is never read from the lost history. `--control` stops the stale replica."""
+"""After its destination has forked, a message's outcome is never read from the lost history. `--control` stops the stale replica."""
 
 import os
 import signal
@@ -8,14 +8,14 @@ import sys
 import time
 from collections import Counter
 
-from common import SMALL, Cut, Net, http, roll_back, snapshot, until, verdict
+from common import SMALL, Cut, Net, http, until, verdict
+from fixture import Disks
 
 with Net() as net:
-    assert net.up(*SMALL)
+    assert net.up(*SMALL, "--recovery-delay", 0)
+    frankfurt = Disks(net.root, 1, range(1, 4))
+    frankfurt.snapshot()
     net.down()
-    data = sorted(net.host.glob("data/ledger-1-*"))[1:]
-    for folder in data:
-        snapshot(folder, net.root / folder.name)
     link = Cut(net, ledger=1, replica=0)
     assert net.up()
     assert until(lambda: net.json("health", check=False)["ledgers"][1]["not_ready"] == [], 60)
@@ -24,7 +24,7 @@ with Net() as net:
     net.run("limits", "pause", "frankfurt/london", *net.governors(0))
     net.run("send", "notice", "--from", "frankfurt/2", "--to", "london/2", "--text", "held up")
 
-    # frankfurt credits a payment. Then replica 0 is cut off, and the other three go back to a backup.
+    # frankfurt credits a payment. Then replica 0 is cut off, and the other three go back to a snapshot.
     balances = lambda: [net.balance(it) for it in ("london/1", "frankfurt/1")]
     before, expiry = balances(), time.time() + 22
     net.run("send", "transfer", "--from", "london/1", "--to", "frankfurt/1", "--amount", "50", "--wait", "--expires-in", "20")
@@ -34,21 +34,10 @@ with Net() as net:
     stale = net.pid("ledger/1/0")
     os.kill(stale, signal.SIGSTOP)
     try:
-        net.run("nodes", "stop", "ledger/1/1..3")
-        for folder in data:
-            roll_back(net.root / folder.name, folder)
-        net.run("nodes", "start", "ledger/1/1..3")
-        assert until(lambda: "was restored" in net.run("health", check=False).stdout, 60)
         time.sleep(max(0, expiry - time.time()))
-        print(net.run("recovery", "propose", "plan.toml").stdout)
-        for key in net.governors(1)[1::2]:
-            net.run("recovery", "order", "plan.toml", "--key", key)
-        assert until(lambda: net.run("balance", "frankfurt/1", check=False).returncode == 0, 60)
-        net.reconcile(1)
+        frankfurt.fork()
         net.run("limits", "resume", "frankfurt/london", *net.governors(0))
-        for ledger in (0, 2):
-            for key in net.governors(ledger)[1::2]:
-                net.run("recovery", "adopt", "plan.toml", "--from", "frankfurt", "--key", key)
+        frankfurt.be_adopted(0, 2)
         stage = lambda: net.json("status", "london/frankfurt/0", check=False).get("stage")
         assert until(lambda: stage() == "refunded", 60), stage()
     finally:

@@ -9,39 +9,28 @@ Needs sdk/python on PYTHONPATH. With --control that replica stays paused.
 import os
 import traceback
 
-from common import SMALL, Net, http, roll_back, signal, snapshot, sys, until, verdict
+from common import SMALL, Net, http, signal, sys, until, verdict
+from fixture import Disks
 from tidewater import Client, Displaced, Key, reported_genesis
 
 sys.excepthook = lambda *error: (traceback.print_exception(*error), sys.stdout.flush(), os._exit(2))
 CONTROL = "--control" in sys.argv
 
 with Net() as net:
-    assert net.up(*SMALL)
+    assert net.up(*SMALL, "--recovery-delay", 0)
     genesis = reported_genesis(net.url)
     alice = Client(net.url, genesis).faucet("london", Key.generate())
-    net.down()
-    data = sorted(net.host.glob("data/ledger-0-*"))[:3]
-    for folder in data:
-        snapshot(folder, net.root / folder.name)
+    london = Disks(net.root, 0, range(3))
+    london.snapshot()
 
-    # Ten payments are made, and then lost with three of london's disks. The fourth replica is paused.
-    assert net.up()
+    # Ten payments are made, and then lost in a fork of three of london's replicas. The fourth replica is paused.
     client = Client(net.url, genesis)
     for _ in range(10):
         client.wait(client.pay(alice, "frankfurt/1", "1", "EUR"))
     until(lambda: False, 2)
     stale = net.pid("ledger/0/3")
     os.kill(stale, signal.SIGSTOP)
-    net.run("nodes", "stop", "ledger/0/0..2")
-    for folder in data:
-        roll_back(net.root / folder.name, folder)
-    net.run("nodes", "start", "ledger/0/0..2")
-    assert until(lambda: "was restored" in net.run("health", check=False).stdout, 60)
-    net.run("recovery", "propose", "plan.toml")
-    for key in net.governors(0)[1::2]:
-        net.run("recovery", "order", "plan.toml", "--key", key)
-    assert until(lambda: net.run("balance", "london/1", check=False).returncode == 0, 60)
-    net.reconcile(0)
+    london.fork()
 
     # A new payment takes the number of one of them. Then the three go down, and the fourth goes on.
     credited = float(net.balance("frankfurt/9"))
@@ -70,9 +59,7 @@ with Net() as net:
     net.run("nodes", "stop", "ledger/0/3", check=False)
     net.run("nodes", "start", "ledger/0/0..2")
     assert until(lambda: net.run("balance", "london/1", check=False).returncode == 0, 60)
-    for ledger in (1, 2):
-        for key in net.governors(ledger)[1::2]:
-            net.run("recovery", "adopt", "plan.toml", "--from", "london", "--key", key)
+    london.be_adopted(1, 2)
     assert until(lambda: float(net.balance("frankfurt/9")) == credited + 50, 60)
     print(f"frankfurt has credited {message.id}, and `wait` now gives", wait(net.url))
     verdict("displaced" not in answers, "a stale source replica made `wait` call a payment displaced that was then credited")

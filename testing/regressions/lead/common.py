@@ -234,35 +234,6 @@ class Net:
             in self.run("health", check=False).text
         )
 
-    def lose_and_restore(self, ledger, backup):
-        """Every replica of a ledger loses its data, and is restored by backups.md."""
-        self.run("nodes", "stop", self.nodes(ledger))
-        for it in range(self.replicas[ledger]):
-            shutil.rmtree(self.data(ledger, it))
-        self.run("restore", backup, "--ledger", ledger)
-        self.run("nodes", "start", self.nodes(ledger))
-        need(until(lambda: self.has_lost_blocks(ledger), 60), "health does not show the restore")
-
-    def sign(self, step, plan, ledger, *flags, run=None):
-        """Two governors run a step of a recovery. Returns the second's run."""
-        return [
-            (run or self.run)("recovery", step, plan, *flags, "--key", self.key(ledger, it))
-            for it in (0, 1)
-        ][-1]
-
-    def order(self, ledger, plan):
-        self.run("recovery", "propose", plan)
-        self.sign("order", plan, ledger)
-
-    def recover(self, ledger, plan, adopters):
-        """Steps 1, 3 and 4 of after-a-restore.md."""
-        self.order(ledger, plan)
-        done = self.sign("reconcile", plan, ledger)
-        need("is reconciled with" in done.text, done.text)
-        for other in adopters:
-            done = self.sign("adopt", plan, other, "--from", NAMES[ledger])
-            need("has adopted" in done.text, done.text)
-
     def ask(self, path):
         """The status and the JSON of one request to the gateway."""
         try:

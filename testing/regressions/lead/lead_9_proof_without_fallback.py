@@ -1,21 +1,23 @@
-# test: a_restored_source_proves_an_outcome_while_its_destination_is_down
+# test: a_recovered_source_proves_an_outcome_while_its_destination_is_down
 #   bug: lead-9
-"""After its source's restore, `proof` and /proof no longer show an outcome while the destination is
+"""After its source's fork, `proof` and /proof no longer show an outcome while the destination is
 down.
 
---control: there is no restore.
+--control: there is no fork.
 """
 
 from common import CONTROL, main, need, until
+from fixture import Disks
 
 
 def play(net):
-    net.start()
-    net.run("backup", "monday")
+    net.start(tables="recovery_delay_ms = 0")
+    london = Disks(net.root, 0)
+    london.snapshot()
     net.pay("london/1", "frankfurt/1", 1, "--wait")
     if not CONTROL:
-        net.lose_and_restore(0, "monday")
-        net.recover(0, "plan.toml", [1])
+        london.fork()
+        london.be_adopted(1)
     message = net.pay("london/2", "frankfurt/2", 5, "--wait")
 
     def from_source():

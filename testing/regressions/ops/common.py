@@ -238,35 +238,11 @@ class Net:
         ]
         return self.run("send", "transfer", *flags, check=False).returncode == 0
 
-    def offers_backlog(self, source, destination):
-        """Whether a restored `destination`, which has reconciled this lane, has been offered its
-        backlog: it has applied all of it, or has paused at a message that must wait.
-        """
-        lanes = self.json("limits")["lanes"]
-        lane = next(
-            it for it in lanes if (it["source"], it["destination"]) == (source, destination)
-        )
-        cause = (lane["paused"] or {}).get("cause")
-        return cause == "restored" or self.pays(NAMES[source], NAMES[destination], 3)
-
     def data(self, ledger, replica):
         return self.host / f"data/ledger-{ledger}-{replica}"
 
     def nodes(self, ledger):
         return f"ledger/{ledger}/0..{self.replicas[ledger] - 1}"
-
-    def lose_and_restore(self, ledger, *backups):
-        """Every replica of a ledger loses its data, and is restored by backups.md."""
-        self.run("nodes", "stop", self.nodes(ledger))
-        for it in range(self.replicas[ledger]):
-            shutil.rmtree(self.data(ledger, it))
-        self.run("restore", *backups, "--ledger", ledger)
-        self.run("nodes", "start", self.nodes(ledger))
-        words = f"Ledger {NAMES[ledger]} was restored from an old backup"
-        need(
-            until(lambda: words in self.run("health", check=False).text, 60),
-            "health does not show the restore",
-        )
 
     def sign(self, step, plan, ledger, *flags, run=None):
         """Two governors run a step of a recovery. Returns the second's run."""
@@ -274,17 +250,6 @@ class Net:
             (run or self.run)("recovery", step, plan, *flags, "--key", self.key(ledger, it))
             for it in (0, 1)
         ][-1]
-
-    def recover(self, ledger, plan, others, run=None):
-        """Steps 1, 3 and 4 of after-a-restore.md. Returns the run of `reconcile`."""
-        self.run("recovery", "propose", plan)
-        self.sign("order", plan, ledger)
-        done = self.sign("reconcile", plan, ledger, run=run)
-        need(done.text.count("is reconciled with") == len(others), done.text)
-        for other in others:
-            adopted = self.sign("adopt", plan, other, "--from", NAMES[ledger])
-            need("has adopted" in adopted.text, adopted.text)
-        return done
 
     def pay_batch(self, source, destination):
         """Account 18 makes 2,000 payments of one cent in one transaction. It needs pynacl."""

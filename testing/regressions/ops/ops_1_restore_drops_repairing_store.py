@@ -4,7 +4,7 @@ begun to repair it.
 
 Three of london's replicas lose their disks. The fourth has every block, and one flipped bit in
 an old block that the backup has too. It runs for a few seconds, finds the damage and renames
-its files to `damaged-1.*`. Then backups.md and after-a-restore.md are followed.
+its files to `damaged-1.*`. Then backups.md and damage.md are followed.
 
 --control: the fourth replica does not run between the damage and the restore.
 """
@@ -13,6 +13,7 @@ import shutil
 import time
 
 from common import CONTROL, main, need, until
+from fixture import Disks
 
 
 def play(net):
@@ -51,8 +52,8 @@ def play(net):
     if not is_lost():
         return []
     net.show("health")
-    net.recover(0, "plan.toml", [1])
-    need(net.pays("london", "frankfurt", 60), "a payment after the recovery")
+    Disks(net.root, 0).vouch()
+    need(net.pays("london", "frankfurt", 60), "a payment after the word")
     if net.money("frankfurt/3") == opening + 500:
         return []
     return [

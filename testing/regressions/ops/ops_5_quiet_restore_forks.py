@@ -3,15 +3,16 @@
 """A ledger that is restored by backups.md forks and is frozen, if no payment has crossed its lanes
 since the backup.
 
-Every validator and the relayer run throughout. The ledger must sign nothing until its recovery.
+Every validator and the relayer run throughout. The ledger must sign nothing until its operator has vouched for it.
 
---control: london makes one payment after the backup. It then signs nothing, and is recovered.
+--control: london makes one payment after the backup. The old backup is then refused.
 """
 
 import shutil
 import time
 
 from common import CONTROL, main, need, until
+from fixture import Disks
 
 
 def play(net):
@@ -23,6 +24,7 @@ def play(net):
     time.sleep(3)
 
     net.run("nodes", "stop", "ledger/0/0..3")
+    net.run("backup", "newest", "--ledger", "london")
     for replica in range(4):
         shutil.rmtree(net.data(0, replica))
     net.run("restore", "monday", "--ledger", "london")
@@ -36,9 +38,12 @@ def play(net):
         "london neither runs nor reports a loss",
     )
     if not is_lost():
-        return ["london signs in its old era, with nothing to show that it has lost no block"]
+        return ["london signs, with nothing to show that it has lost no block"]
     net.show("health")
-    net.recover(0, "plan.toml", [1])
+    london = Disks(net.root, 0)
+    CONTROL and london.expect_refusal()
+    london.restore("newest")
+    london.vouch()
     time.sleep(5)
     pays = net.pays("london", "frankfurt", 15)
     is_frozen = "by a fork of ledger london" in net.show("health").text

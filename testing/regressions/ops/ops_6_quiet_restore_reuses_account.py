@@ -15,6 +15,7 @@ import shutil
 import time
 
 from common import CONTROL, main, need, until
+from fixture import Disks
 
 
 def play(net):
@@ -33,6 +34,7 @@ def play(net):
     time.sleep(15)
 
     net.down()
+    net.run("backup", "newest", "--ledger", "london")
     for replica in range(4):
         shutil.rmtree(net.data(0, replica))
     net.run("restore", "monday", "--ledger", "london")
@@ -46,7 +48,10 @@ def play(net):
         "london neither runs nor reports a loss",
     )
     if is_lost():
-        net.recover(0, "plan.toml", [1])
+        london = Disks(net.root, 0)
+        london.expect_refusal()
+        london.restore("newest")
+        london.vouch()
     need(net.all_ready(), "the start")
     net.show("health")
     bob = open_account("bob")

@@ -1,8 +1,8 @@
 # test: heavy::the_backup_of_an_abandoned_era_does_not_succeed
 #   bug: tops-3
-"""Replica 3 is away while london is restored from an old backup and begins era 1. Its store is of
-era 0, at a greater height. The nightly `backup` on its host compares only heights: "copied and
-verified", blocks_behind 0, exit 0, for an abandoned branch that lacks every payment of era 1.
+"""Replica 3 is away while london goes on from an old backup, by a false word, and begins era 1. Its
+store is of era 0, at a greater height. The nightly `backup` on its host compares only heights:
+"copied and verified", exit 0, for an abandoned branch that lacks every payment of era 1.
 
 --control: its store is moved away and it catches up first.
 """
@@ -12,6 +12,7 @@ import shutil
 import time
 
 from common import CONTROL, main, need, until
+from fixture import Disks
 
 
 def play(net):
@@ -19,6 +20,7 @@ def play(net):
 single_copy = true
 [parameters]
 checkpoint_ms = 100
+recovery_delay_ms = 0
 [[host]]
 name = "local"
 address = "127.0.0.1"
@@ -37,9 +39,11 @@ nodes = ["ledger/0/3"]
     net.spawn("up", *here, "--http", "127.0.0.1:0")
     need(net.all_ready(), "up")
     net.pay("london/1", "frankfurt/1", 5, "--wait")
+    witnesses = "validator/0..3", "relayer/0", *here
+    net.run("nodes", "stop", *witnesses)
     net.run("backup", "monday", *north)
-    for _ in range(60):
-        net.pay("london/1", "frankfurt/1", 1, "--wait")
+    for _ in range(120):
+        net.pay("london/1", "frankfurt/1", 1)
     net.run("nodes", "stop", "ledger/0/3", *north)
     net.run("nodes", "stop", "ledger/0/0..2", *here)
     data.rename(net.root / "unmounted")  # north's volume is away for now
@@ -48,9 +52,11 @@ nodes = ["ledger/0/3"]
     net.run("restore", "monday", "--ledger", "london", *here)
     net.run("nodes", "start", "ledger/0/0..2", *here)
     net.run("nodes", "start", "ledger/0/3", *north)
-    need(until(lambda: "restored from an old" in net.run("health", check=False).text, 60), "health")
-    time.sleep(3)
-    net.recover(0, "plan.toml", [1])
+    net.run("nodes", "start", *witnesses)
+    need(until(lambda: net.show("vouch", "--ledger", 0, *here).returncode == 0, 90, 1), "the word")
+    london = Disks(net.root, 0)
+    london.begin_era()
+    london.be_adopted(1)
     paid = net.pay("london/2", "frankfurt/2", 500, "--wait")
     if not CONTROL:
         net.run("nodes", "stop", "ledger/0/3", *north)

@@ -39,7 +39,7 @@ def play(net):
         60,
     ):
         net.show("health")
-        bugs.append("after `restore` london neither runs nor asks for a recovery")
+        bugs.append("after `restore` london neither runs nor asks for a word")
     elif not net.pays("london", "frankfurt"):
         bugs.append("the two copies have every block between them, and london does not go on")
     return bugs

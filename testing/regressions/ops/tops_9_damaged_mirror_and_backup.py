@@ -8,6 +8,7 @@
 import shutil
 
 from common import CONTROL, main, need, until
+from fixture import Disks
 
 
 def play(net):
@@ -34,9 +35,9 @@ def play(net):
         return "too few replicas have their own data" in net.run("health", check=False).text
 
     if not until(lambda: net.is_ready("ledger/0/0") or is_unproven(), 60):
-        return ["after `restore` london neither runs nor asks for a recovery"]
+        return ["after `restore` london neither runs nor asks for a word"]
     if is_unproven():
-        net.recover(0, "plan.toml", [1])
+        Disks(net.root, 0).vouch()
     has_arrived = until(lambda: net.money("frankfurt/3") == opening + 500, 60)
     return ["the payment that only the mirror had is lost"] * (not has_arrived)
 

@@ -1,9 +1,9 @@
-# test: a_lone_replica_that_moves_twice_needs_no_order
+# test: a_lone_replica_that_moves_twice_needs_no_word
 #   bug: vops-2
-# test: a_lone_replica_that_was_restored_needs_an_order_after_a_move_too
+# test: a_lone_replica_that_was_restored_needs_a_word_after_a_move_too
 #   arguments: --restored
 #   bug: vops-2
-"""A ledger of one replica needs a recovery if it is moved again before it has voted.
+"""A ledger of one replica needs a word if it is moved again before it has voted.
 
 It is moved by moving.md, with its keys and marks, cannot reach the validators, and is moved again.
 The first start marked its log as incomplete, and a move required a complete one.
@@ -46,7 +46,7 @@ def play(net):
     net.run("nodes", "start", "validator/0..3")
     need(until(lambda: is_lost() or net.is_ready("ledger/0/0"), 90), "neither runs nor refuses")
     if is_lost():
-        return ["london has lost nothing, and yet its governors must order a recovery"]
+        return ["london has lost nothing, and yet its operator must vouch for it"]
     return ["london pays nobody"] * (not net.pays("london", "frankfurt", 60))
 
 

@@ -10,6 +10,7 @@ import re
 import subprocess
 
 from common import CONTROL, main, need, until
+from fixture import Disks
 
 FILES = "data/ledger-0-*" + " keys/ledger-0-*" * (not CONTROL)
 
@@ -46,8 +47,9 @@ def play(net):
     net.run("nodes", "start", "ledger/0/0", "relayer/0")
     need(until(lambda: net.is_ready("ledger/0/0") or is_lost(), 60), "neither runs nor refuses")
     if is_lost():
-        net.recover(0, "plan.toml", [1])
-    return [f"Alice and Bob were both given {alice}"] * (open_account("bob") == alice)
+        Disks(net.root, 0).expect_refusal()
+        return []
+    return [f"london goes on without Alice's {alice}, and gives Bob {open_account('bob')}"]
 
 
 main(play)

@@ -1,16 +1,17 @@
 #!/usr/bin/env python3
 # test: a_slow_download_is_not_taken_for_a_loss_of_its_blocks
 #   bug: ledger-16
-"""ledger-16: `health` says that a ledger has lost its blocks, and sends the governors to a recovery, while a running replica has them all.
+"""ledger-16: `health` says that a ledger has lost its blocks, and sends its operator to a succession, while a running replica has them all.
 
 Three of london's replicas lose their disks. The fourth keeps running, and they download its blocks over a slow link (a proxy that delays what it sends).
-Until they have them all, nothing may say that no running replica has the final block. One store cannot prove that there was no later one, so a recovery follows.
+Until they have them all, nothing may say that no running replica has the final block. One store cannot prove that there was no later one, so the operator's word follows.
 --control leaves the link fast.
 """
 
 import contextlib
 import shutil
 
+from fixture import Disks
 from lib import *
 
 
@@ -48,10 +49,10 @@ with Net() as net:
         if said:
             link.bytes_a_second = None
     link.bytes_a_second = None
-    net.recover()
+    Disks(net.root, 0).vouch()
     paid = net.run("send", "transfer", "--from", "0/9", "--to", "1/9", "--amount", "1", "--wait", "--timeout", "60", check=False)
     paid.returncode == 0 or failed(f"london did not go on: {paid.stdout}{paid.stderr}")
-    net.balance("0/8") == balance or verdict(False, "the recovery abandoned a block that ledger/0/3 had")
+    net.balance("0/8") == balance or verdict(False, "london went on without a block that ledger/0/3 had")
     if said:
         verdict(False, f"while ledger/0/3 ran with every block, health said: {min(said)}")
     verdict("no running replica has" not in since(), "it looked for a replica that logs that no running replica has a block, while ledger/0/3 runs with it")

@@ -5,6 +5,7 @@
 
 import shutil
 
+from fixture import Disks
 from lib import *
 
 LONDON, OTHERS = "ledger/0/0..3", ["validator/0..3", "relayer/0"]
@@ -34,5 +35,5 @@ with Net() as net:
         shutil.rmtree(it / "engine")
     nodes("start", LONDON)
     until(lambda: "and refuses to sign" in health(), 60) or verdict(False, f"`health` does not name the next step:\n{health()}")
-    net.recover()
+    Disks(net.root, 0).vouch()
     verdict(bool(until(lambda: monitor(net, "ledger/0/0", "/readyz"), 60)), "it looked for a ledger that stands after its operator did what `health` says")

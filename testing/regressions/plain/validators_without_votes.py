@@ -10,7 +10,7 @@
 """promises-15: validators that have lost their votes must not tell a restored ledger that it has lost nothing.
 
 london pays frankfurt, and is then restored from a backup. Every validator gets an empty disk, or with --old the disk that it had at the backup. No node lies.
-london must sign nothing, and its governors must be able to recover it, although only frankfurt's certificate shows the loss. --postgres makes london a PostgreSQL ledger.
+london must sign nothing, and take no word, although only frankfurt's certificate shows the loss. --postgres makes london a PostgreSQL ledger.
 With --intact nothing is restored: london must wait while frankfurt is down, and both must then go on unaided.
 """
 
@@ -87,13 +87,7 @@ with Net() as net:
     start()
     until(lambda: "and refuses to sign" in health(), 30) or verdict(False, f"on the word of validators without their votes, a restored ledger signed again:\n{health()}")
 
-    net.run("recovery", "propose", "plan.toml")
-    for key in net.governors(0)[1::2]:
-        net.run("recovery", "order", "plan.toml", "--key", key)
-    net.reconcile(0)
-    for key in net.governors(1)[1::2]:
-        net.run("recovery", "adopt", "plan.toml", "--from", "london", "--key", key)
-    pays(8, 300) or verdict(False, f"no payment arrived after the recovery:\n{health()}")
-    # A PostgreSQL ledger lists the lost payment for its owner to debit.
-    is_debited = IS_SQL or float(net.balance("1/7")) - float(net.balance("0/7")) == 1000
-    verdict(is_debited and "validator/" not in net.run("evidence", "list").stdout, "it looked for doubled money, and for evidence against a validator")
+    word = net.run("vouch", "--ledger", "london", check=False)
+    word.returncode != 0 or verdict(False, f"a false word was taken: {word.stdout}")
+    is_named = "validator/" in net.run("evidence", "list", check=False).stdout
+    verdict("and refuses to sign" in health() and not is_named, "it looked for a restored ledger that signs, and for evidence against a validator")

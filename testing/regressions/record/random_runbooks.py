@@ -1,7 +1,7 @@
 """A seeded random play of the operator's runbooks, on the real programs.
 
 Users pay, open accounts and repeat their sends. Operators take backups, lose ledgers, restore them
-by after-a-restore.md and postgres.md, and change the committee, the keys and the set of ledgers.
+by backups.md and restore-a-database.md, and change the committee, the keys and the set of ledgers.
 After each round every lane must move, and the users' payments must explain every balance.
 
 A seed fixes the choices, but not the timing. The first line of output names the network.
@@ -28,6 +28,7 @@ from dataclasses import dataclass, field
 from decimal import Decimal
 from functools import partial
 
+from fixture import Bug, Disks
 from lib import BIN, NAMES, main, need, say, short, until
 from nacl.signing import SigningKey
 from runbooks import Runbooks
@@ -41,13 +42,9 @@ PATIENCE_S = 90
 MAX_UNSETTLED = 10
 
 
-class BrokenPromise(Exception):
-    """The system, and not the set-up, has failed."""
-
-
 def promise(holds, what):
     if not holds:
-        raise BrokenPromise(what)
+        raise Bug(what)
 
 
 def cents(amount):
@@ -63,16 +60,12 @@ class Payment:
     payee: int | str
     amount: int
     key: str
-    expires: bool = False
     # How often it may have taken effect.
     counts: set = field(default_factory=lambda: {0, 1})
-    # The tick from which the source's backups have it, if its present history does.
-    sent_at: int | None = None
-    # By ledger, the tick from which its backups have the outcome.
-    settled_at: dict = field(default_factory=dict)
+    is_accepted: bool = False
+    is_settled: bool = False
     message: str | None = None
     transaction: str | None = field(default=None, repr=False)
-    may_repeat: bool = field(default=False, repr=False)
 
 
 class Users:
@@ -81,22 +74,19 @@ class Users:
     def __init__(self, net, draw, clock):
         self.net, self.draw, self.clock = net, draw, clock
         self.payments, self.opening = [], {}
-        # By ledger and number, the user and the tick of each account that was opened.
-        self.opened, self.lost_accounts = {}, set()
-        # The users whom the documents allow a debt: they may have spent value that no ledger has.
-        self.may_owe = set()
+        # By ledger and number, the user of each account that was opened.
+        self.opened = {}
         for ledger in range(len(net.kinds)):
             self.opening[ledger] = self.balance(ledger, USERS[0])
 
     def is_database(self, ledger):
         return self.net.kinds[ledger] == "p"
 
-    def accounts(self, ledger, user, lost=False):
-        own = [at for at, it in self.opened.items() if at[0] == ledger and it[0] == user]
-        return [user] * (not lost) + [at[1] for at in own if (at in self.lost_accounts) == lost]
+    def accounts(self, ledger, user):
+        return [user] + [at[1] for at, it in self.opened.items() if at[0] == ledger and it == user]
 
     def owner(self, ledger, account):
-        return self.opened.get((ledger, account), [account])[0]
+        return self.opened.get((ledger, account), account)
 
     def balance(self, ledger, account):
         if self.is_database(ledger):
@@ -105,13 +95,6 @@ class Users:
         balances = self.net.get(f"/v1/ledgers/{ledger}/accounts/{account}")["balances"]
         return cents(balances.get("EUR", "0"))
 
-    def debt(self, ledger, account):
-        if self.is_database(ledger):
-            return 0
-        done = self.net.run("balance", f"{NAMES[ledger]}/{account}", check=False)
-        owed = re.search(r"owes ([\d,.]+) EUR", done.stdout + done.stderr)
-        return cents(owed[1]) if owed else 0
-
     def open_account(self, ledger, user):
         key = SigningKey(self.draw.randbytes(32))
         sponsor = f"{NAMES[ledger]}/{user}"
@@ -119,13 +102,13 @@ class Users:
         account = int(re.search(rf"{NAMES[ledger]}/(\d+)", done.stdout)[1])
         say(f"user {user} opens {NAMES[ledger]}/{account}")
         promise((ledger, account) not in self.opened, f"account {account} was given out twice")
-        self.opened[ledger, account] = user, next(self.clock)
+        self.opened[ledger, account] = user
         self.net.keys[ledger, account] = key
         return account
 
     def pay(self, source, destination, user, payee=None, amount=None):
         """Makes one payment. If it gets no final answer, it may or may not take effect."""
-        if sum(it.user == user and not it.settled_at for it in self.payments) >= MAX_UNSETTLED:
+        if sum(it.user == user and not it.is_settled for it in self.payments) >= MAX_UNSETTLED:
             return
         sender = user if amount else self.draw.choice(self.accounts(source, user)[-2:])
         payee = payee or self.draw.choice([*self.accounts(destination, user)[-2:] * 3, "nobody"])
@@ -144,9 +127,9 @@ class Users:
             ).hex()
         answer = self.submit(payment)
         if answer == "accepted":
-            payment.counts, payment.sent_at, payment.may_repeat = {1}, next(self.clock), True
+            payment.counts, payment.is_accepted = {1}, True
         if expires:
-            payment.counts, payment.expires = {0, 1}, True
+            payment.counts = {0, 1}
         if answer == "failed" or payee == "nobody":
             payment.counts = {0}
         say(answer, payment)
@@ -172,63 +155,39 @@ class Users:
         return "accepted"
 
     def repeat(self, source):
-        """Sends a payment again. A database's application never repeats a lost one."""
-        if own := [it for it in self.payments if it.source == source and it.may_repeat]:
+        if own := [it for it in self.payments if it.source == source and it.is_accepted]:
             payment = self.draw.choice(own)
             say(f"{payment.key} is repeated: {self.submit(payment)}")
-
-    def on_loss(self, ledger, backup):
-        """Forgets what `ledger` has learnt since the tick `backup`."""
-        opened = self.opened.items()
-        self.lost_accounts |= {at for at, it in opened if at[0] == ledger and it[1] > backup}
-        for it in self.payments:
-            if it.settled_at.get(ledger, 0) > backup:
-                del it.settled_at[ledger]
-            if it.source == ledger and (it.sent_at or 0) > backup:
-                it.sent_at = None
-                it.may_repeat &= not self.is_database(ledger)
-            if it.settled_at or it.payee == "nobody":
-                continue
-            # Neither end has its outcome, so it is gone with its debit, or is decided again.
-            if it.sent_at is None or it.expires or (it.destination, it.payee) in self.lost_accounts:
-                it.counts = {0, 1}
 
     def check(self, ledgers):
         """Checks each user's balances in a network at rest, and notes each payment's fate."""
         for user in USERS:
             own = [it for it in self.payments if it.user == user]
-            gains, debts = {}, {}
-            for ledger in ledgers:
-                live, lost = (self.accounts(ledger, user, it) for it in (False, True))
-                balances = {it: self.balance(ledger, it) for it in live}
-                owed = {it: self.debt(ledger, it) for it in live + lost if not balances.get(it)}
-                gains[ledger] = sum(balances.values()) - sum(owed.values()) - self.opening[ledger]
-                debts |= {(ledger, it): debt for it, debt in owed.items() if debt}
+            gains = {
+                ledger: sum(self.balance(ledger, it) for it in self.accounts(ledger, user))
+                - self.opening[ledger]
+                for ledger in ledgers
+            }
             choices = itertools.product(*(sorted(it.counts) for it in own))
             fitting = [it for it in choices if self.explains(own, it, gains)]
             promise(fitting, f"no payments explain the gains of user {user}: {gains}")
             # Equal payments there and back cancel out, so only their statuses tell their fate.
             counts = next((it for it in fitting[:-1] if self.fits_statuses(own, it)), fitting[-1])
-            now = next(self.clock)
             for it, count in zip(own, counts, strict=True):
-                if len(it.counts) > 1 and count == 0:
-                    self.may_owe.add(user)
-                it.counts = {count}
-                it.settled_at = {it.source: now, it.destination: now} | it.settled_at
+                it.counts, it.is_settled = {count}, True
                 self.check_status(it, count)
-            promise(not debts or user in self.may_owe, f"user {user} has spent twice: {debts}")
 
     def fits_statuses(self, payments, counts):
         try:
             for payment, count in zip(payments, counts, strict=True):
                 self.check_status(payment, count)
-        except BrokenPromise:
+        except Bug:
             return False
         return True
 
     def check_status(self, payment, count):
         """A payment's id names no other payment, and its stage agrees with the balances."""
-        if payment.sent_at and self.is_database(payment.source):
+        if payment.is_accepted and self.is_database(payment.source):
             query = f"select status from tidewater.sends where key = '{payment.key}'"
             [[status]] = self.net.sql(payment.source, query)
             untrue = ("refused", "returned") if count else ("delivered",)
@@ -241,7 +200,7 @@ class Users:
             is_own = not status["body"] or status["body"]["data"] == payment.key.encode().hex()
             promise(is_own and status["stage"] not in untrue, f"{payment} is {short(status)}")
         else:
-            promise(code == 503 or not payment.sent_at, f"{payment} is denied: {short(status)}")
+            promise(code == 503 or not payment.is_accepted, f"{payment} is denied: {short(status)}")
 
     @staticmethod
     def explains(payments, counts, gains):
@@ -255,20 +214,14 @@ class Users:
 class Operators:
     """The operators and governors of every ledger, who follow the runbooks in a random order."""
 
-    def __init__(self, net, draw, kinds, rules):
-        # Release 5a7d5a61 has only rules 1, and no setting for them.
-        top = f"rules = {rules}" if net.program == BIN else ""
-        self.runbooks, self.rules = Runbooks(net, kinds, top), rules
+    def __init__(self, net, draw, kinds):
+        self.runbooks = Runbooks(net, kinds)
         self.net, self.draw, self.clock = net, draw, itertools.count(1)
         self.users, self.ledgers = Users(net, draw, self.clock), list(range(len(kinds)))
-        # By ledger, the ticks of its usable backups, and the plan of its last recovery.
-        self.backups, self.plans = {it: [] for it in self.ledgers}, {}
-        # The restored ledgers whose runbook is not finished, and the steps that are left.
-        self.restored, self.steps = set(), []
-        # The lanes that have had a limit order, and the ledgers that have deferred a lane.
-        self.ordered, self.deferred = set(), set()
-        # The account to which each claim was last paid.
-        self.payees = {}
+        # By ledger, the ticks of its backups.
+        self.backups = {it: [] for it in self.ledgers}
+        # The ledgers that have had a recovery, and those that are lost now.
+        self.recovered, self.lost = set(), set()
         self.is_relaying, self.last_error = True, ""
         for ledger in self.ledgers:
             self.back_up(ledger)
@@ -291,7 +244,6 @@ class Operators:
         return self.attempt("limits", verb, lane, *flags, *self.net.governors(destination))
 
     def limit(self, verb, source, destination, *flags):
-        self.ordered.add((source, destination))
         order = partial(self.order, verb, source, destination, *flags)
         promise(until(order, PATIENCE_S, 1), f"`limits {verb}` fails on {source}/{destination}")
 
@@ -308,14 +260,12 @@ class Operators:
     # What happens at any time.
 
     def traffic(self):
-        """A busy spell. A restored ledger's users wait for its runbook, or for a deferral."""
+        """A busy spell. A lost ledger's users wait until it is restored."""
         for _ in range(self.draw.choice([2, 6, 15])):
             source, destination = self.draw.sample(self.ledgers, 2)
-            if source not in self.restored - self.deferred:
+            if source not in self.lost:
                 user = self.draw.choice(self.draw.choice([USERS, USERS[:3]]))
                 self.users.pay(source, destination, user)
-                if source in self.deferred:
-                    self.users.may_owe.add(user)
 
     def rest(self):
         time.sleep(self.draw.choice([0.3, 1.5]))
@@ -408,7 +358,13 @@ class Operators:
 
     def pay_claims(self):
         self.drain()
-        self.resolve_claims()
+        for source, ledger, claim in list(self.claims()):
+            user = self.users.owner(ledger, int(claim["account"]))
+            if not self.users.is_database(ledger) and self.draw.random() < 0.4:
+                self.users.open_account(ledger, user)
+            payee = self.users.accounts(ledger, user)[-1]
+            self.limit("pay-out", source, ledger, "--claim", claim["claim"], "--to", payee)
+            self.spend(ledger, user)
 
     def replace_validator(self):
         self.drain()
@@ -433,7 +389,6 @@ class Operators:
 
     def replace_key(self):
         """keys.md, for one replica or an agent."""
-        self.switch_rules()
         self.drain()
         ledger = self.draw.choice(self.ledgers)
         index = self.draw.randrange(len(self.node_names(ledger)))
@@ -446,7 +401,6 @@ class Operators:
         self.revise(ledger, change)
 
     def replace_governor(self):
-        self.switch_rules()
         self.drain()
         ledger, key = self.draw.choice(self.ledgers), self.net.root / "governor.key"
         say(f"a governor of {NAMES[ledger]} is replaced")
@@ -482,11 +436,11 @@ class Operators:
         self.runbooks.do("ledger", "candidate", NAMES[new], "--accounts", 100)
         self.runbooks.change("--add-ledger", f"{NAMES[new]}.ledger")
         promise(until(lambda: self.runbooks.is_ready(new), PATIENCE_S), "a newcomer never starts")
-        self.steps += [(self.adopt, new, it) for it in self.plans]
         self.net.kinds += "r"
         self.ledgers.append(new)
         self.backups[new], self.users.opening[new] = [], 0
-        self.take_steps([])
+        for source in sorted(self.recovered):
+            promise(until(partial(self.adopt, new, source), PATIENCE_S, 1), "no adoption")
         self.runbooks.settle()
         for other in self.others(new):
             self.open_lane(other, new)
@@ -499,7 +453,7 @@ class Operators:
         ledger, plan = self.draw.choice(self.ledgers), f"plan-{next(self.clock)}.toml"
         self.runbooks.do("recovery", "propose", plan)
         promise(until(partial(self.sign, ledger, "order", plan), PATIENCE_S, 1), "no recovery")
-        self.plans[ledger] = plan
+        self.recovered.add(ledger)
 
         def is_adopted(other):
             answer = self.sign(other, "adopt", plan, "--from", NAMES[ledger])
@@ -507,14 +461,6 @@ class Operators:
 
         for other in self.others(ledger):
             promise(until(partial(is_adopted, other), PATIENCE_S, 1), f"{other} cannot adopt")
-
-    def switch_rules(self):
-        if self.rules == 1:
-            self.drain()
-            say("the network switches to rules 2")
-            self.runbooks.change("--rules", 2)
-            self.runbooks.settle()
-            self.rules = 2
 
     def upgrade(self):
         """Uses the network under release 5a7d5a61, and then follows upgrade.md."""
@@ -526,6 +472,8 @@ class Operators:
         self.net.program = BIN
         promise(self.attempt("upgrade", "--check") and self.attempt("upgrade"), "no upgrade")
         self.net.up()
+        self.runbooks.change("--rules", 2)
+        self.runbooks.settle()
         need(self.attempt("nodes", "start" if self.is_relaying else "stop", "relayer/0"), "nodes")
         # A database's earlier backups would have to be upgraded too.
         for ledger in filter(self.users.is_database, self.ledgers):
@@ -552,72 +500,9 @@ class Operators:
             self.kill: 1,
             self.empty_disk: 1,
             self.recover: 0.6,
-            self.switch_rules: 1,
         }
         for move in self.draw.choices([*weights], weights.values(), k=self.draw.choice([1, 5, 10])):
             move()
-
-    # A restore.
-
-    def lose(self, ledger):
-        """Every disk of `ledger` is lost, and it starts from one of its backups (backups.md)."""
-        backups = self.backups[ledger]
-        tick = self.draw.choice(backups[-3:])
-        # after-a-restore.md: the later backups have blocks that the ledger abandons.
-        del backups[backups.index(tick) + 1 :]
-        say(f"{NAMES[ledger]} is lost, and restored from backup-{tick}")
-        if self.users.is_database(ledger):
-            # A database that has made no step since its backup needs no recovery.
-            header = partial(self.net.get, f"/v1/ledgers/{ledger}/header")
-            first = header()
-            promise(until(lambda: header() != first, PATIENCE_S), "an agent makes no step")
-            self.net.lose_and_restore(ledger, f"backup-{tick}")
-        else:
-            self.net.run("nodes", "stop", *self.node_names(ledger))
-            for folder in self.net.host.glob(f"data/ledger-{ledger}-*"):
-                shutil.rmtree(folder)
-            promise(self.attempt("restore", f"backup-{tick}", "--ledger", ledger), "no restore")
-            self.net.run("nodes", "start", *self.node_names(ledger))
-        self.users.on_loss(ledger, tick)
-        self.restored.add(ledger)
-        self.deferred.discard(ledger)
-
-    def begin_era(self, ledger):
-        """Steps 1 and 2 of after-a-restore.md. It leaves the next two in `steps`."""
-        health = partial(self.net.run, "health", check=False)
-        words = f"Ledger ({NAMES[ledger]}|{ledger}) was restored"
-        is_shown = until(lambda: re.search(words, health().stdout), PATIENCE_S, 1)
-        promise(is_shown, f"`health` does not show the restore of {NAMES[ledger]}")
-        if self.users.is_database(ledger):
-            self.release_doubts(ledger)
-
-        def order():
-            plan = self.plans[ledger] = f"plan-{next(self.clock)}.toml"
-            return self.attempt("recovery", "propose", plan) and self.sign(ledger, "order", plan)
-
-        promise(until(order, PATIENCE_S, 1), f"{NAMES[ledger]} begins no new era")
-        for lane in sorted(it for it in self.ordered if it[1] == ledger):
-            self.open_lane(*lane)
-        self.steps = [it for it in self.steps if it[1] != ledger]
-        self.steps = [it for it in self.steps if (it[0], it[2]) != (self.adopt, ledger)]
-        self.steps += [(self.reconcile, ledger, it) for it in self.others(ledger)]
-
-    def reconcile(self, ledger, other):
-        command = ["reconcile", self.plans[ledger], "--with", NAMES[other]]
-        answer = self.attempt("recovery", *command, "--key", self.net.key(ledger, 0))
-        if answer is None or (answer["lanes"][0].get("report") or {}).get("claimed"):
-            # limits.md, "Lost transfers": the other ledger may have made claims of lost payments.
-            lane, file = f"{NAMES[ledger]}/{NAMES[other]}", f"claims-{next(self.clock)}.csv"
-            if not self.attempt("recovery", "statement", lane, file):
-                return False
-            answer = self.sign(ledger, *command, "--statement", file)
-        else:
-            answer = self.attempt("recovery", *command, "--key", self.net.key(ledger, 1))
-        if not (answer and answer["in_effect"]):
-            return False
-        self.steps.append((self.adopt, other, ledger))
-        self.steps += [(self.adopt, ledger, it) for it in answer["unadopted"]]
-        return True
 
     def adopt(self, ledger, source):
         plan = f"plan-{next(self.clock)}.toml"
@@ -630,65 +515,64 @@ class Operators:
             answer = adopt("--override")
         return answer and answer["lanes"][0]["stage"].startswith("adopted")
 
-    def defer(self):
-        """A ledger's governors go on without the last ledger that they have to reconcile."""
-        for ledger in self.references():
-            left = [it[2] for it in self.steps if it[:2] == (self.reconcile, ledger)]
-            if len(left) == 1 and len(self.ledgers) > 2:
-                self.sign(ledger, "reconcile", self.plans[ledger], "--without", NAMES[left[0]])
-                self.deferred.add(ledger)
+    # A restore.
 
-    def restore(self, count=1):
-        lost = self.draw.sample(self.ledgers, count)
-        for ledger in lost:
+    def restore(self, count):
+        """Several ledgers lose their disks, and get old backups. Each must return whole."""
+        self.lost = set(self.draw.sample(self.ledgers, count))
+        for ledger in sorted(self.lost):
             self.lose(ledger)
-        if not self.steps and self.draw.random() < 0.2:
-            self.decide_change()
-        for ledger in lost:
-            self.begin_era(ledger)
+        for move in self.draw.sample([self.traffic, self.rest, self.kill, self.toggle_relayer], 2):
+            move()
+        for ledger in self.draw.sample(sorted(self.lost), count):
+            if self.users.is_database(ledger):
+                self.replay(ledger)
+            else:
+                Disks(self.net.root, ledger).restore(f"newest-{ledger}")
+                Disks(self.net.root, ledger).vouch()
+                shutil.rmtree(self.net.root / f"newest-{ledger}")
+            self.lost.remove(ledger)
 
-    def take_steps(self, interruptions):
-        """Takes the steps that are left in a random order, with `interruptions` between them."""
-        deadline = time.time() + PATIENCE_S
-        while self.steps:
-            if interruptions and self.draw.random() < 0.6:
-                interruptions.pop()()
-                deadline = time.time() + PATIENCE_S
-            step, ledger, other = chosen = self.draw.choice(self.steps)
-            while not step(ledger, other):
-                promise(time.time() < deadline, f"{ledger} cannot {step.__name__} ledger {other}")
-                # committee.md: only a relayer brings a change of committee to the ledgers.
-                if not self.is_relaying:
-                    self.toggle_relayer()
-                time.sleep(1)
-            self.steps.remove(chosen)
-            deadline = time.time() + PATIENCE_S
+    def lose(self, ledger):
+        backup = f"backup-{self.draw.choice(self.backups[ledger][-3:])}"
+        say(f"{NAMES[ledger]} is lost, and restored from {backup}")
+        if self.users.is_database(ledger):
+            # A send that has not left would be gone with its debit.
+            self.await_sends(ledger)
+            header = partial(self.net.get, f"/v1/ledgers/{ledger}/header")
+            first = header()
+            promise(until(lambda: header() != first, PATIENCE_S), "an agent makes no step")
+            self.net.lose_and_restore(ledger, backup)
+        else:
+            self.net.run("nodes", "stop", *self.node_names(ledger))
+            self.net.run("backup", f"newest-{ledger}", "--ledger", ledger)
+            Disks(self.net.root, ledger).restore(backup)
+        health = partial(self.net.run, "health", check=False)
+        words = f"Ledger ({NAMES[ledger]}|{ledger}) was restored"
+        is_shown = until(lambda: re.search(words, health().stdout), PATIENCE_S, 1)
+        promise(is_shown, f"`health` does not show the restore of {NAMES[ledger]}")
 
-    def finish_restores(self):
-        moves = [self.traffic, self.rest, self.back_up, self.defer] * 2
-        moves += [self.restart, self.kill, self.empty_disk, self.toggle_relayer, self.restore]
-        self.take_steps(self.draw.sample(moves, self.draw.choice([0, 3, 6])))
-        self.drain()
-        # Step 6 of postgres.md.
-        for ledger in filter(self.users.is_database, sorted(self.restored)):
-            self.release_doubts(ledger)
-            debited = self.net.sql(ledger, "select ledger.debit_lost_payments()")
-            say(f"{NAMES[ledger]} debits {debited[0][0]} lost payments")
-        self.restored, self.deferred = set(), set()
+    def replay(self, ledger):
+        """restore-a-database.md"""
+        host, server = self.net.host, re.search(r"@([^?]*)", self.net.database(ledger))[1]
+        flags = ["--config", host / f"ledger-{ledger}-0.toml", "--server", server]
+        flags += ["--url-file", host / f"keys/ledger-{ledger}-0.url"]
+        for verb in "replay", "open-gate":
+            command = partial(self.attempt, "postgres", verb, *flags)
+            promise(until(command, PATIENCE_S, 1), f"`{verb}` fails: {self.last_error}")
+        agent = self.net.nodes()[f"ledger/{ledger}/0"]
+        promise(until(partial(self.net.is_ready, agent), PATIENCE_S), "a replayed ledger stands")
 
-    def release_doubts(self, ledger):
-        """Lets every send that is in doubt wait again. No application has made one anew."""
-        query = "select key, tidewater_private.resolve(id, false) from tidewater.sends"
-        released = self.net.sql(ledger, f"{query} where status = 'in_doubt'")
-        say(f"{NAMES[ledger]} releases {[it[0] for it in released]}")
+    def await_sends(self, ledger):
+        query = "select key from tidewater.sends where status = 'waiting'"
+        has_sent = until(lambda: not self.net.sql(ledger, query), PATIENCE_S)
+        promise(has_sent, f"the sends of {NAMES[ledger]} wait for good")
 
     def drain(self):
         if not self.is_relaying:
             self.toggle_relayer()
-        query = "select key from tidewater.sends where status = 'waiting'"
         for ledger in filter(self.users.is_database, self.ledgers):
-            has_sent = until(lambda it=ledger: not self.net.sql(it, query), PATIENCE_S)
-            promise(has_sent, f"the sends of {NAMES[ledger]} wait for good")
+            self.await_sends(ledger)
         # A refusal may be sent between the readings of a lane's two ends, so look twice.
         promise(self.net.drained(PATIENCE_S) and self.net.drained(PATIENCE_S), "a lane stands")
 
@@ -697,33 +581,6 @@ class Operators:
             read = partial(self.runbooks.attempt, "limits", "claims", f"{source}/{destination}")
             for claim in need(until(read, PATIENCE_S), "`limits claims`")["claims"]:
                 yield source, destination, claim
-
-    def resolve_claims(self):
-        """Step 5 of after-a-restore.md. One claim may have to wait for another."""
-        while claims := list(self.claims()):
-            self.draw.shuffle(claims)
-            resolved = sum(self.resolve(*it) for it in claims)
-            promise(resolved, f"{len(claims)} claims cannot be paid: {short(self.last_error, 300)}")
-
-    def resolve(self, source, ledger, claim):
-        say(f"lane {source}/{ledger} has {claim}")
-        account, number = int(claim["account"]), ("--claim", claim["claim"])
-        if claim["cause"] == "lost_refund":
-            return bool(self.order("dismiss", source, ledger, *number))
-        user, is_credit = self.users.owner(ledger, account), claim["cause"] != "refund"
-        if not self.users.is_database(ledger) and self.draw.random() < 0.4:
-            self.users.open_account(ledger, user)
-        live, lost = (self.users.accounts(ledger, user, it) for it in (False, True))
-        # A lost pay-out is repeated to the same payee, unless that account is lost too.
-        name = ledger, source, claim["account"], claim["amount"]
-        if self.payees.get(name) not in live:
-            self.payees[name] = account if account in live and is_credit else live[-1]
-        # limits.md, "Lost transfers": a lost account that has spent the claim is paid instead.
-        for payee in [self.payees[name], *(it for it in lost if self.users.debt(ledger, it))]:
-            if self.order("pay-out", source, ledger, *number, "--to", payee, "--timeout", 4):
-                self.spend(ledger, user)
-                return True
-        return False
 
     def check(self):
         self.pay_claims()
@@ -748,13 +605,13 @@ def play(net):
     parser.add_argument("--upgrade", action="store_true")
     options = parser.parse_args()
     draw = random.Random(options.seed)
-    kinds, rules = draw.choice(["rr", "rrr", "rrr", "rp", "rrp", "rpp"]), draw.choice([1, 2, 2, 2])
+    kinds = draw.choice(["rr", "rrr", "rrr", "rp", "rrp", "rpp"])
     kinds = options.kinds or kinds
     net.replicas = draw.choice([1, 1, 1, 1, 1, 4])
     if options.upgrade:
-        net.program, net.replicas, rules = os.environ["TIDEWATER_OLD_BIN"], 4, 1
-    say(f"seed {options.seed}: ledgers {kinds}, {net.replicas} replicas, rules {rules}")
-    operators = Operators(net, draw, kinds, rules)
+        net.program, net.replicas = os.environ["TIDEWATER_OLD_BIN"], 4
+    say(f"seed {options.seed}: ledgers {kinds}, {net.replicas} replicas")
+    operators = Operators(net, draw, kinds)
     try:
         if options.upgrade:
             operators.upgrade()
@@ -762,9 +619,8 @@ def play(net):
             operators.act()
             if not options.control:
                 operators.restore(draw.choice([1, 1, 1, 2, 2, len(operators.ledgers)]))
-                operators.finish_restores()
             operators.check()
-    except BrokenPromise as broken:
+    except Bug as broken:
         for command in ("health", "lanes", "positions"):
             net.show(command)
         return [str(broken)]

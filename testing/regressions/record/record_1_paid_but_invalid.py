@@ -1,10 +1,10 @@
-# test: heavy::a_lost_payment_that_is_posted_again_is_never_invalid
+# test: heavy::a_payment_that_is_posted_again_across_a_restore_is_never_invalid
 #   bug: record-1
 """A payment that was delivered and debited is answered with 422 `invalid`.
 
 Senders repeat their POSTs, as those do that have missed the first answer. Just then london fails,
-and is restored from a backup. They go on posting the same bytes. --control: their first repeats
-come after the failure. --long: london is down for 70 s.
+and is restored from an old backup, and later from its newest. They go on posting the same bytes.
+--control: their first repeats come after the failure. --long: london is down for 70 s.
 """
 
 import os
@@ -13,6 +13,7 @@ import sys
 import threading
 import time
 
+from fixture import Disks
 from lib import CONTROL, main, need, say, until
 
 
@@ -36,7 +37,7 @@ def play(net):
     )
 
     def repeat(n):
-        """Keeps the first answer that is not 503, or else one asked for after the recovery."""
+        """Keeps the first answer that is not 503, or else one asked for after the restore."""
         while n not in answers:
             is_last = stop.is_set()
             answer = net.ask("/v1/transactions", posts[n])
@@ -74,16 +75,12 @@ def play(net):
         threading.Thread(target=other_user, daemon=True).start(),
         time.sleep(70),
     )
-    net.lose_and_restore(0, "backup")
-    said = net.recover(0)
+    with Disks(net.root, 0).refusing("backup"):
+        code, _ = net.ask("/v1/transactions", posts[0])
+        need(code == 503, f"a ledger that refuses to sign answers {code}")
     stop.set()
     need(until(lambda: len(answers) == 20, 120), "some senders got no answer")
-    say(
-        "`reconcile` lists",
-        sum(it["is_delivered"] for it in said["lanes"][0]["report"]["lost"]),
-        "of the 20 as delivered. The last answers:",
-        [answers[n][0] for n in sorted(answers)],
-    )
+    say("The last answers:", [answers[n][0] for n in sorted(answers)])
 
     def balance(account):
         return net.json("balance", account)["balances"]["EUR"]

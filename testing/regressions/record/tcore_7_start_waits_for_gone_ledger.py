@@ -3,14 +3,10 @@
 # test: heavy::a_founder_starts_without_a_gone_ledger_that_it_never_opened
 #   arguments: --founder
 #   bug: tcore-7
-# test: heavy::a_restored_founder_starts_without_a_gone_ledger_that_it_never_opened
-#   arguments: --founder --restored
-#   bug: xfix-3
 """tcore-7: no starting ledger may wait for a gone one, even if their lanes were never opened.
 
 frankfurt leaves, new-york joins, and then restarts while two validators have new disks.
 --founder: new-york joins and is gone, and london restarts.
---restored: london has first been restored, so its lanes with new-york await a reconciliation.
 --control: london restarts, whose lanes with the gone frankfurt are closed.
 """
 
@@ -18,7 +14,7 @@ import shutil
 import sys
 import time
 
-from lib import CONTROL, main, need, until
+from lib import CONTROL, main, until
 from runbooks import Runbooks
 
 FOUNDER = "--founder" in sys.argv
@@ -35,13 +31,6 @@ def play(net):
         books.stop_for_good(1)
         books.join(2)
     ledger = 0 if CONTROL or FOUNDER else 2
-    if "--restored" in sys.argv:
-        net.backup(0, "monday")
-        books.deliver(0, 1)
-        net.lose_and_restore(0, "monday")
-        need(until(lambda: "old backup" in net.run("health", check=False).stdout, 60), "the loss")
-        net.run("recovery", "propose", "plan.toml")
-        net.both(0, "order", "plan.toml")
     books.nodes("stop", ledger)
     for it in 0, 1:
         net.run("nodes", "stop", f"validator/{it}")

@@ -2,11 +2,12 @@
 #   bug: ycore-3
 """ycore-3: a ledger that is gone must not keep a restored one from refunding (P26, P27, P327).
 
-new-york joins, opens no lane, and is marked as gone. frankfurt is later backed up and restored.
-It can never reconcile with new-york, so it goes on without, and closes those lanes. london then
-pays a mistyped account. --control: new-york goes on running.
+new-york joins, opens no lane, and is marked as gone. frankfurt is later backed up and restored,
+and goes on by its operator's word. london then pays a mistyped account.
+--control: new-york goes on running.
 """
 
+from fixture import Disks
 from lib import CONTROL, main, need, say, until
 from runbooks import Runbooks
 
@@ -19,18 +20,8 @@ def play(net):
     books.deliver(0, 1)
     net.backup(1, "backup")
     books.deliver(0, 1)
-    net.lose_and_restore(1, "backup")
-    need(until(lambda: "backup" in net.run("health", check=False).stdout, 60), "no loss was seen")
-    books.do("recovery", "propose", "plan.toml")
-    net.both(1, "order", "plan.toml")
-    if not CONTROL:
-        net.both(1, "reconcile", "plan.toml", "--without", "new-york")
-    for governor in 0, 1:
-        done = net.show("recovery", "reconcile", "plan.toml", "--key", net.key(1, governor))
-    if done.returncode != 0:
-        yield "`reconcile` fails for a gone ledger, although the governors went on without it"
-        return
-    net.both(0, "adopt", "plan.toml", "--from", "frankfurt")
+    with Disks(net.root, 1).refusing("backup"):
+        pass
     books.do("limits", "close", "new-york/frankfurt", *net.governors(1))
     books.deliver(0, 1)
 

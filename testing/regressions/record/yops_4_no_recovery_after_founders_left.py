@@ -1,6 +1,6 @@
 # test: heavy::every_ledger_can_be_restored_after_the_founding_validators_have_left
 #   bug: yops-4
-"""A recovery can be ordered if every ledger is restored after the founding validators have left.
+"""`health` and `vouch` work if every ledger is restored after the founding validators have left.
 
 The backups have every change of committee, and all the sitting validators run. The commands
 know only the validators of genesis.
@@ -10,6 +10,7 @@ know only the validators of genesis.
 
 import re
 
+from fixture import Disks
 from lib import CONTROL, main, need, until
 from runbooks import Runbooks
 
@@ -21,8 +22,11 @@ def play(net):
     for ledger in 0, 1:
         net.backup(ledger, f"backup-{ledger}")
     books.deliver(0, 1)
-    for ledger in 0, 1:
-        net.lose_and_restore(ledger, f"backup-{ledger}")
+    ledgers = [Disks(net.root, it) for it in (0, 1)]
+    net.run("nodes", "stop", "ledger/0..1/0..3")
+    net.run("backup", "newest")
+    for it in ledgers:
+        it.restore(f"backup-{it.ledger}")
 
     def are_restored():
         return len(re.findall("was restored", net.run("health", check=False).stdout)) == 2
@@ -38,13 +42,12 @@ def play(net):
     net.show("health")
     if not is_current:
         return ["`health` lists the founding validators, who have left"]
-    if net.show("recovery", "propose", "plan.toml").returncode != 0:
-        return ["no recovery can be ordered: `recovery propose` cannot find the committee"]
-    for step in "order", "reconcile":
-        for ledger in 0, 1:
-            net.both(ledger, step, "plan.toml")
-    for ledger in 0, 1:
-        net.both(ledger, "adopt", "plan.toml", "--from", 1 - ledger)
+    for it in ledgers:
+        it.expect_refusal()
+    for it in ledgers:
+        it.restore("newest")
+    for it in ledgers:
+        it.vouch()
     before = books.balance(1, 2)
     books.send(0, 1)
     need(until(lambda: books.balance(1, 2) > before, 60), "a payment after the restore")

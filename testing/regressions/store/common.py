@@ -155,21 +155,6 @@ class Net:
     def json(self, *args, check=True):
         return json.loads(self.run(*args, "--json", check=check).stdout)
 
-    def recover(self):
-        """Follows after-a-restore.md for london."""
-
-        def asks_for_recovery():
-            # `health` speaks at the first replica's word, but the order needs a quorum's.
-            lost = (self.metric(f"ledger/0/{index}", "ledger_blocks_lost") for index in range(4))
-            return all(lost) and "old backup" in self.run("health", check=False).stdout
-
-        until(asks_for_recovery, 90) or failed("london asks for no recovery")
-        self.run("recovery", "propose", "plan.toml")
-        for ledger, *step in ((0, "order"), (0, "reconcile"), (1, "adopt", "--from", "london")):
-            for governor in (0, 1):
-                key = self.dir / f"faucet/governor-{ledger}-{governor}.key"
-                self.run("recovery", step[0], "plan.toml", *step[1:], "--key", key)
-
     def config(self, name):
         return self.host / f"{name.replace('/', '-')}.toml"
 
