@@ -11,7 +11,6 @@ import json
 import os
 import shutil
 import signal
-import struct
 import sys
 from decimal import Decimal
 from functools import partial
@@ -19,38 +18,9 @@ from pathlib import Path
 
 import answers
 from fixture import Network, Server, execute, expect, main, need, within
+from saved_network import unpack
 
 HERE, MOMENT = Path(__file__).resolve().parent, sys.argv[1]
-sys.path.append(str(HERE.parent / "governors"))
-from reseal import reseal  # noqa: E402
-
-ROLES = """
-create role tidewater_sender; create role tidewater_agent; create role tidewater_app;
-create role ledger_agent login in role tidewater_agent; create role ledger_app in role tidewater_app
-"""
-
-
-def unpack(net, server):
-    """frankfurt's database becomes one of its owner's own."""
-    execute("tar", "-xJf", HERE / "network_of_2fe935e7.tar.xz", "-C", net.root, MOMENT)
-    (net.root / MOMENT).rename(net.dir)
-    server.sql(ROLES, "postgres")
-    server.tool(
-        "psql", "-qv", "ON_ERROR_STOP=1", "-f", net.dir / "dump.sql", server.url("postgres")
-    )
-    (net.host / "keys/ledger-1-0.url").write_text(server.url("ledger_agent"))
-    reseal(net.host)
-    reseal_last_signed(net.host / "ledger-1-0.last-signed")
-
-
-def reseal_last_signed(file):
-    """Each of its four slots ends with the file's inode and birth time, which no archive keeps."""
-    born_ns = int("".join(filter(str.isdigit, execute("stat", "--format=%.9W", file).stdout)))
-    stamp, slot = struct.pack(">QQ", file.stat().st_ino, born_ns), file.stat().st_size // 4
-    with open(file, "r+b") as slots:
-        for index in range(1, 5):
-            slots.seek(index * slot - len(stamp))
-            slots.write(stamp)
 
 
 def upgrade_under_kills(net):
@@ -104,7 +74,7 @@ def is_applied(net, message):
 
 def check():
     net, server = Network(), Server()
-    unpack(net, server)
+    unpack(net, server, MOMENT)
     upgrade_under_kills(net)
     net.run("postgres", "install", "--database", server.url(), "--checked")
     net.up()

@@ -56,7 +56,7 @@ def check():
     last, middle = deploy(net, LONDON, PROBE), deploy(net, FRANKFURT, PROBE)
     clock = deploy(net, FRANKFURT, "clock.wat")
     onward = bytes([7, LONDON]) + int(last).to_bytes(8, "little") + b"\1"
-    fates = {call(net, middle, onward, "--expires-at", "@1"): "refused"}
+    fates = {call(net, middle, onward, "--expires-in", "0.001"): "refused"}
     for contract, data in (middle, onward), (middle, b"\2first"), (clock, onward):
         fates[call(net, contract, data)] = "applied"
     until("the onward calls", lambda: stored(net, LONDON, last) == 2)
