@@ -24,7 +24,6 @@ from pathlib import Path
 
 BIN = os.path.abspath(os.environ["TIDEWATER_BIN"])
 CONTROL = "--control" in sys.argv
-NAMES = ["london", "frankfurt", "new-york"]
 BEGAN = time.time()
 # A network that prunes within seconds.
 FORGETFUL = dict(

@@ -1,4 +1,4 @@
-"""The runbooks of joining, leaving and restoring, for a network of reference ledgers."""
+"""The runbooks of joining and leaving, for a network of reference ledgers."""
 
 import itertools
 import json

@@ -11,8 +11,7 @@ from contextlib import suppress
 
 from fixture import Bug, Network, Server, expect, http, main, need, until
 from saved_network import unpack
-from tidewater import Displaced, Order, Transfer, VerifyError, encode
-from tidewater.errors import GatewayError
+from tidewater import Displaced, Order, Problem, Transfer, encode
 from tidewater.transaction import Send
 
 LANE = "london/frankfurt"
@@ -69,7 +68,7 @@ def check_readers(net):
         expect([it.rpartition("/")[2] for it in refused] == ["10@1"], f"`follow` refuses {refused}")
         expect(client.wait(LATER).refused is None, "`wait` refuses a payment of the new era")
         expect(client.wait(KEPT).refused is None, "`wait` refuses a receipt that both backups had")
-        with suppress(GatewayError, VerifyError):
+        with suppress(Problem):
             try:
                 outcome = client.wait(LOST)
             except Displaced as error:
