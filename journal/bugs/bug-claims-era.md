@@ -8,4 +8,6 @@
 
 **Tests.** In `testing/regressions`, `api/claims_name_their_era.py`.
 
-**Cost.** A silent source delays the list by 10 s. A claim whose transfer a later restore has lost still gets the id that reuses its number: that needs the era in the stored claim.
+**Cost.** A silent source delays the list by 10 s.
+
+**Later.** A claim whose transfer a later restore had lost still got the id that reuses its number. A restore's claim now ends in `@?` if any later era of its source may have used that number. The test is in `governance/src/claims.rs`.
