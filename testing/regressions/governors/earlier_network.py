@@ -6,23 +6,28 @@
 #   bug: safety-23, safety-26
 # test: a_network_of_488b43de_is_upgraded_and_switched_with_payments_in_its_lanes
 #   arguments: unprepared earlier_network_488b43de.tar.xz
+# test: a_network_of_488b43de_with_no_snapshot_since_its_restore_is_refused_and_left_as_it_was
+#   arguments: eventful earlier_network_488b43de_eventful.tar.xz refused
 # test: a_network_of_488b43de_with_a_join_and_a_restore_survives_a_killed_upgrade
-#   arguments: eventful earlier_network_488b43de_eventful.tar.xz
+#   arguments: snapshotted earlier_network_488b43de_eventful.tar.xz
 # test: a_network_of_3dea7f5b_with_a_join_and_restores_survives_a_killed_upgrade
 #   arguments: eventful earlier_network_3dea7f5b_eventful.tar.xz
+# test: a_network_of_5a7d5a61_with_no_snapshot_since_its_restore_is_refused_and_left_as_it_was
+#   arguments: eventful earlier_network_5a7d5a61_eventful.tar.xz refused
 # test: a_network_of_5a7d5a61_with_a_join_and_a_restore_survives_a_killed_upgrade
-#   arguments: eventful earlier_network_5a7d5a61_eventful.tar.xz
+#   arguments: snapshotted earlier_network_5a7d5a61_eventful.tar.xz
 #   bug: upgrade-1
 # test: a_network_of_5a7d5a61_with_a_mirror_and_a_full_lane_is_upgraded_and_its_backup_restores
 #   arguments: loaded earlier_network_5a7d5a61_loaded.tar.xz
 #   bug: upgrade-1
-"""Upgrades the data that 3dea7f5b, 488b43de or 5a7d5a61 left: `earlier_network.py busy|quiet|unprepared|loaded|eventful [ARCHIVE]`. `make_earlier_network.py` describes it.
+"""Upgrades the data that 3dea7f5b, 488b43de or 5a7d5a61 left: `earlier_network.py busy|quiet|unprepared|loaded|eventful|snapshotted [ARCHIVE [refused]]`. `make_earlier_network.py` describes it.
 
 busy: every node and `upgrade` refuse, and change nothing. quiet: the network goes on, with its balances, its proof and its laggard.
 unprepared: blocks and steps that sent the old bodies are replayed, and the bodies in the lanes keep their outcomes.
 loaded: the same with a mirror, and with more calls in a lane than this release would admit. The earlier release's backup is then restored.
 eventful: the same after a join, a restore and evidence, and the upgrade is killed again and again.
-The last four then switch to rules 2, with payments in both lanes."""
+snapshotted: the same, once `../upgrade/take_snapshots.py` has done what the refusal of `eventful` asks for.
+All that are not refused then switch to rules 2, with payments in both lanes."""
 import hashlib, itertools, os, re, shutil, signal, subprocess, sys, tomllib
 from decimal import Decimal
 from pathlib import Path
@@ -74,6 +79,13 @@ def busy(net, url, expect):
     # An operator who gives a false word still gets no replay under other rules.
     net.run("postgres", "install", "--database", url, "--checked")
     expect("an earlier release made step" in net.show(*agent, "--config", net.host / "ledger-1-0.toml", timeout=60).stderr, "the agent ran")
+
+
+def refused(net, url, expect):
+    before = fingerprint(net, url)
+    done = net.show("upgrade")
+    expect(done.returncode != 0 and "ledger/0/0: it has no snapshot from after the end of a restore" in done.stderr, "london's restore passed the check")
+    expect(fingerprint(net, url) == before, "the data has changed")
 
 
 def quiet(net, url, expect):
@@ -193,7 +205,7 @@ def play(net):
     net.servers, bugs = [], []
     server = Server(net, "postgres")
     try:
-        {"busy": busy, "quiet": quiet, "unprepared": unprepared, "loaded": loaded, "eventful": eventful}[MOMENT](net, unpack(net, server), lambda holds, words: holds or bugs.append(words))
+        {"busy": busy, "quiet": quiet, "unprepared": unprepared, "loaded": loaded, "eventful": refused if "refused" in sys.argv else eventful, "snapshotted": eventful}[MOMENT](net, unpack(net, server), lambda holds, words: holds or bugs.append(words))
     finally:
         server.crash()
     return bugs

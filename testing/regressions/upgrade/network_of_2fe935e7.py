@@ -1,56 +1,30 @@
 # test: a_network_of_2fe935e7_with_finished_restores_survives_a_killed_upgrade
 #   arguments: quiet
+# test: a_network_of_2fe935e7_with_no_snapshot_since_its_restores_is_refused_and_left_as_it_was
+#   arguments: busy
 """Upgrades the network that `save_2fe935e7.py` describes, at the moment that the argument names.
 
-The upgrade is killed again and again. Afterwards every answer must be as it was, but for the three
-payments that waited, and the old proofs, the open claim and the old backup must still be of use.
+busy: the upgrade is refused. quiet: it is killed again and again. Afterwards every answer must be as
+it was, but for the three payments that waited, and the old proofs, the open claim and the old
+backup must still be of use.
 """
 
 import itertools
 import json
 import os
+import re
 import shutil
 import signal
-import struct
 import sys
 from decimal import Decimal
 from functools import partial
 from pathlib import Path
 
 import answers
+import archives
 from fixture import Network, Server, execute, expect, main, need, within
 
 HERE, MOMENT = Path(__file__).resolve().parent, sys.argv[1]
-sys.path.append(str(HERE.parent / "governors"))
-from reseal import reseal  # noqa: E402
-
-ROLES = """
-create role tidewater_sender; create role tidewater_agent; create role tidewater_app;
-create role ledger_agent login in role tidewater_agent; create role ledger_app in role tidewater_app
-"""
-
-
-def unpack(net, server):
-    """frankfurt's database becomes one of its owner's own."""
-    execute("tar", "-xJf", HERE / "network_of_2fe935e7.tar.xz", "-C", net.root, MOMENT)
-    (net.root / MOMENT).rename(net.dir)
-    server.sql(ROLES, "postgres")
-    server.tool(
-        "psql", "-qv", "ON_ERROR_STOP=1", "-f", net.dir / "dump.sql", server.url("postgres")
-    )
-    (net.host / "keys/ledger-1-0.url").write_text(server.url("ledger_agent"))
-    reseal(net.host)
-    reseal_last_signed(net.host / "ledger-1-0.last-signed")
-
-
-def reseal_last_signed(file):
-    """Each of its four slots ends with the file's inode and birth time, which no archive keeps."""
-    born_ns = int("".join(filter(str.isdigit, execute("stat", "--format=%.9W", file).stdout)))
-    stamp, slot = struct.pack(">QQ", file.stat().st_ino, born_ns), file.stat().st_size // 4
-    with open(file, "r+b") as slots:
-        for index in range(1, 5):
-            slots.seek(index * slot - len(stamp))
-            slots.write(stamp)
 
 
 def upgrade_under_kills(net):
@@ -102,9 +76,22 @@ def is_applied(net, message):
     return net.json("status", message, check=False).get("stage") == "applied"
 
 
-def check():
-    net, server = Network(), Server()
-    unpack(net, server)
+def busy(net, server):
+    def contents():
+        records = server.sql("select md5(it::text) from tidewater_private.records it order by 1")
+        version = server.sql("select tidewater_private.schema_version()")
+        return archives.fingerprint(net), records, version
+
+    before = contents()
+    for flags in (["--check"], []):
+        done = net.run("upgrade", *flags, check=False)
+        refused = re.findall(r"(ledger/\d/\d): .* no snapshot from after the end", done.text)
+        restored = [*(f"ledger/0/{it}" for it in range(4)), "ledger/1/0"]
+        expect(done.code == 1 and refused == restored, done.text)
+    expect(contents() == before, "a refused upgrade has changed the data")
+
+
+def quiet(net, server):
     upgrade_under_kills(net)
     net.run("postgres", "install", "--database", server.url(), "--checked")
     net.up()
@@ -132,7 +119,16 @@ def check():
     for data in (net.host / "mirror", *net.host.glob("data/ledger-0-?")):
         shutil.rmtree(data)
     done = net.run("restore", net.dir / "backup", check=False)
+    expect("Give a later copy" in done.text, f"a backup from before the snapshot: {done.text}")
+    done = net.run("restore", net.dir / "backup", net.dir / "later-backup", check=False)
     expect(done.code == 0, f"the backup of 2fe935e7 is refused: {done.text}")
+
+
+def check():
+    net, server = Network(), Server()
+    archives.unpack(net, HERE / "network_of_2fe935e7.tar.xz", MOMENT, server)
+    archives.reseal_last_signed(net.host / "ledger-1-0.last-signed")
+    {"busy": busy, "quiet": quiet}[MOMENT](net, server)
 
 
 main(check)

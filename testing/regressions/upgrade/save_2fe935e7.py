@@ -9,7 +9,7 @@ has been paid out, and another is open. london has replaced a governor's key. Th
 stopped network at two moments, with frankfurt's database as a dump:
 
 busy: the blocks and steps of those restores follow the newest snapshots.
-quiet: london and frankfurt have taken a snapshot since.
+quiet: london and frankfurt have taken a snapshot since, and london has a later backup.
 
 At both, `answers.json` has what the network said before three more payments entered its lanes.
 """
@@ -22,8 +22,8 @@ import time
 from pathlib import Path
 
 import answers
+import archives
 from fixture import Network, execute, main, need, say, until, within
-from fixture.postgres import _program
 
 
 def run(net: Network, *arguments: object) -> str:
@@ -151,19 +151,7 @@ def replace_a_governor(net: Network) -> None:
 
 
 def await_snapshots(net: Network) -> None:
-    """Makes work that fills no lane: late notices for london, and sends for frankfurt."""
-
-    def snapshots():
-        return sorted(net.data("ledger/0/0").glob("store/snapshot*[0-9]"))
-
-    (net.root / "text").write_bytes(b"x" * 1_000_000)
-    before = snapshots()
-    notice = ["send", "notice", "--to", "frankfurt/1", "--file", "text", "--deadline", "@1"]
-    for count in range(200):
-        net.run(*notice, "--from", f"london/{20 + count % 20}", check=False)
-        if within(2 * (count >= 45), lambda: snapshots() != before):
-            break
-    need(snapshots() != before, "london took no snapshot")
+    archives.hurry_snapshot(net, 0, "london")
     count = "select count(*) from tidewater_private.records where log = 0"
 
     def steps():
@@ -183,13 +171,10 @@ def save(net: Network, moment: str, messages: list[str]) -> None:
     pay_from_frankfurt(net, f"waits-{moment}", "7", 2, waits=False)
     time.sleep(2)
     net.stop("ledger/1/0")
-    dump = execute(_program("pg_dump"), net.database(1).url("postgres")).stdout
+    dump = archives.dump_of(net.database(1))
     net.down()
-    folder = net.root / moment
-    left_out = shutil.ignore_patterns("database-1*", "logs", "run", "relayer-0")
-    shutil.copytree(net.dir, folder, ignore=left_out)
-    (folder / "hosts/local/logs").mkdir()
-    (folder / "dump.sql").write_text(re.sub(r"(?m)^\\(un)?restrict .*\n", "", dump))
+    folder = archives.set_aside(net, moment)
+    (folder / "dump.sql").write_text(dump)
     (folder / "answers.json").write_text(json.dumps(said, indent=1))
 
 
@@ -221,13 +206,8 @@ def check() -> None:
     net.up()
     await_snapshots(net)
     save(net, "quiet", messages)
-
-    # The replicas' copies of a file compress to one if they are neighbours.
-    paths = [it for moment in ("busy", "quiet") for it in (net.root / moment).rglob("*")]
-    paths.sort(key=lambda it: (it.name * it.is_file(), it))
-    flags = ["-I", "xz -9", "--owner=0", "--group=0", "--no-recursion", "-C", net.root]
-    names = [it.relative_to(net.root) for it in paths]
-    execute("tar", "-cf", Path(sys.argv[1]).resolve(), *flags, *names, timeout=900)
+    net.run("backup", net.root / "quiet/later-backup", "--ledger", "london")
+    archives.pack(net, Path(sys.argv[1]), "busy", "quiet")
 
 
 main(check)
