@@ -2,13 +2,12 @@
 //! advice on each claim, and the product's planner makes the successor's file from the old copy.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::slice;
 
 use anyhow::{Context, Result, bail, ensure};
 use tidewater_connector::api::Outgoing;
 use tidewater_governance::succession::{
-    self, Account, AppliedPayments, EndedCopy, LaneEnd, Payment, Peer, PeerRecords, Plan,
-    Succession, SuspenseCause, Unsent, Waiting, paid_back, plan_succession,
+    self, Account, AppliedPayments, ClaimEvent, EndedCopy, LaneEnd, Payment, Peer, PeerRecords,
+    Plan, Succession, SuspenseCause, Unsent, Waiting, paid_back, plan_succession,
 };
 use tidewater_host::AccountId;
 use tidewater_protocol::{
@@ -37,8 +36,8 @@ struct Closing {
     pruned: usize,
     /// The first of its messages that its page has listed.
     listed: Sequence,
-    /// The amount of each claim that it has paid, by number.
-    paid: BTreeMap<u64, u128>,
+    /// Its pay-outs.
+    paid: Vec<ClaimEvent>,
 }
 
 /// Follows the runbook for ledger `ended`, whose present store is the copy. The others are at rest.
@@ -50,7 +49,7 @@ pub fn succeed(net: &mut Network, ended: LedgerId) -> Result<Successor> {
         let pruned = if net.rng.percent(15) { net.rng.within(0..blocks) as usize } else { 0 };
         governors::close(net, Lane { source: ended, destination: peer }, listed)?;
         mark_gone(net, peer, ended)?;
-        closings.insert(peer, Closing { pruned, listed, paid: BTreeMap::new() });
+        closings.insert(peer, Closing { pruned, listed, paid: Vec::new() });
     }
     if let Plan::Waits(waiting) = plan(net, ended, &closings)? {
         for (peer, closing) in &mut closings {
@@ -92,7 +91,8 @@ fn follow_advice(
     let claims = LaneEnd::in_host(net[lane.destination].host(), lane.source).claims;
     for (advice, (number, claim)) in advice.iter().zip(claims) {
         let (event, change) = if advice.is_to_pay() {
-            closing.paid.insert(number, claim.amount);
+            let (to, amount) = (claim.account, claim.amount);
+            closing.paid.push(ClaimEvent::Paid { claim: number, to, amount });
             ("claims that a succession had paid back", governors::pay_out(number, &claim))
         } else {
             (
@@ -112,8 +112,8 @@ fn plan(net: &Network, ended: LedgerId, closings: &BTreeMap<LedgerId, Closing>) 
     for (&id, closing) in closings {
         let (host, end) = (net[id].host(), lane_end(&net[id], copy));
         let next_claim = host.limits().inbound(ended).context("no lane")?.claims().page(0).next;
-        let listed = closing.listed..end.sent;
-        let paid_back = paid_back(&end, slice::from_ref(&listed), &closing.paid, next_claim);
+        let events = [&[ClaimEvent::Listed(closing.listed..end.sent)][..], &closing.paid].concat();
+        let paid_back = paid_back(&end, &events, next_claim);
         let applied = applied_payments(net, Lane { source: ended, destination: id }, closing)?;
         let awaits_page = host.relay_state().awaited_pages().count() > 0;
         peers.insert(
