@@ -50,14 +50,14 @@ def unfinished():
 def finished():
     net = upgraded("finished")
     saved = json.loads((net.dir / "answers.json").read_text())
-    need(saved["london/2"]["debts"]["EUR"] == "500.00", "the archive has no debt")
-    for account, said in saved.items():
-        now = net.json("balance", account, check=False)
-        for key in ("balances", "debts", "next_nonce"):
-            expect(now.get(key) == said.get(key), f"{account} was {said}, and is {now}")
-    expect(int(saved["london/3"]["next_nonce"]) in NONCES_OF_ERA_1, "the nonces have no era")
-    carol = list(saved)[-1]
-    expect("owes 100.00 EUR" in net.run("balance", carol, check=False).text, "a debt is gone")
+    need(saved["accounts"]["london/2"]["debts"]["EUR"] == "500.00", "the archive has no debt")
+    for account, said in saved["accounts"].items():
+        now = net.json("balance", account)
+        expect(now == said, f"{said} has become {now}")
+    lost = net.run("balance", saved["lost"], check=False).text
+    expect("owes 100.00 EUR" in lost, f"the lost account's debt is gone: {lost}")
+    nonce = int(net.get("/v1/ledgers/0/accounts/3")[1]["next_nonce"])
+    expect(nonce in NONCES_OF_ERA_1, f"the next nonce is {nonce}")
 
     # The lost blocks may have used any earlier nonce.
     opening = net.balance("london/3")

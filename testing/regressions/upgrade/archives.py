@@ -3,7 +3,6 @@
 import hashlib
 import re
 import shutil
-import struct
 import sys
 from pathlib import Path
 
@@ -29,16 +28,6 @@ def unpack(net: Network, archive: Path, moment: str, server: Server | None = Non
         dump = ["-qv", "ON_ERROR_STOP=1", "-f", net.dir / "dump.sql"]
         server.tool("psql", *dump, server.url("postgres"))
         (net.host / "keys/ledger-1-0.url").write_text(server.url("ledger_agent"))
-
-
-def reseal_last_signed(file: Path) -> None:
-    """Each of its four slots ends with the file's inode and birth time, which no archive keeps."""
-    born_ns = int("".join(filter(str.isdigit, execute("stat", "--format=%.9W", file).stdout)))
-    stamp, slot = struct.pack(">QQ", file.stat().st_ino, born_ns), file.stat().st_size // 4
-    with open(file, "r+b") as slots:
-        for index in range(1, 5):
-            slots.seek(index * slot - len(stamp))
-            slots.write(stamp)
 
 
 def fingerprint(net: Network) -> dict[Path, bytes]:

@@ -23,6 +23,7 @@ from pathlib import Path
 import answers
 import archives
 from fixture import Network, Server, execute, expect, main, need, within
+from saved_network import unpack
 
 HERE, MOMENT = Path(__file__).resolve().parent, sys.argv[1]
 
@@ -126,8 +127,7 @@ def quiet(net, server):
 
 def check():
     net, server = Network(), Server()
-    archives.unpack(net, HERE / "network_of_2fe935e7.tar.xz", MOMENT, server)
-    archives.reseal_last_signed(net.host / "ledger-1-0.last-signed")
+    unpack(net, server, MOMENT)
     {"busy": busy, "quiet": quiet}[MOMENT](net, server)
 
 

@@ -100,8 +100,8 @@ def check() -> None:
     save(net, "unadopted")
     govern(net, 1, "recovery", "adopt", "plan.toml", "--from", "london")
     net.pay("london/1", "frankfurt/1", 1, "--wait")
-    accounts = [*(f"{it}/{number}" for it in ("london", "frankfurt") for number in range(5)), carol]
-    said = {it: net.json("balance", it, check=False) for it in accounts}
+    accounts = [f"{it}/{number}" for it in ("london", "frankfurt") for number in range(5)]
+    said = {"lost": carol, "accounts": {it: net.json("balance", it) for it in accounts}}
     (net.dir / "answers.json").write_text(json.dumps(said, indent=1))
     save(net, "finished")
     archives.pack(net, Path(sys.argv[1]), *MOMENTS)

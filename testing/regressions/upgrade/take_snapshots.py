@@ -10,24 +10,21 @@ import time
 from pathlib import Path
 
 import archives
-from fixture import Network, Server, execute, main, until
+from fixture import Network, Server, execute, main
 
 ARCHIVE = Path(sys.argv[1])
 
 
 def hurry_agent(server: Server) -> None:
-    def steps() -> int:
-        return int(server.sql("select count(*) from tidewater_private.records where log = 0"))
-
     def snapshot() -> str:
         query = "select max(position) from tidewater_private.records where log = 1"
         return server.sql(query, "postgres")
 
     before = snapshot()
-    while steps() < 490:
+    while snapshot() == before:
         pay = f"select ledger.pay('hurry-{time.time()}', '0', 'london', '8', 'EUR', 1, '')"
         server.sql(pay, "ledger_app")
-    until("frankfurt's snapshot", lambda: snapshot() != before)
+        time.sleep(0.05)
 
 
 def check() -> None:
