@@ -53,8 +53,8 @@ pub enum Content<'a> {
     Call { fuel: u32, hops: u8, input: &'a [u8] },
     /// The refusal of message `of` on the reverse lane. `root` is the root of that lane's applied
     /// messages, up to and including that one. A transfer's refusal is also its `refund`.
-    /// Only a ledger that an earlier release had restored named what it had `refunded` before. That has
-    /// no effect.
+    /// Only a ledger that an earlier release had restored named what it had `refunded` before. That is
+    /// never credited, and becomes a claim only on a ledger that has lost the refund.
     Refusal {
         of: Sequence,
         root: Digest,

@@ -43,6 +43,9 @@ pub(super) struct Conversion {
     restored_lanes: Vec<(LedgerId, Option<Sequence>)>,
     /// Whether no resolved refund has been recorded so far.
     lacks_refunds: bool,
+    /// Whether its release gave no message a stamp. A new one could then equal a lost one, and only that
+    /// release lets the announcement of the restore tell them apart.
+    lacks_stamps: bool,
 }
 
 impl Conversion {
@@ -55,7 +58,14 @@ impl Conversion {
             let cursor = state.light_client(peer).map(|it| it.cursor());
             state.is_closed(peer) || end.zip(cursor).is_some_and(|(end, cursor)| end <= cursor)
         };
-        self.restored_lanes.into_iter().all(is_finished).then_some(()).ok_or(UNFINISHED_RESTORE)
+        // The announcement was the first message after the backup's.
+        let is_announced = |(peer, sent): (&LedgerId, &Sequence)| {
+            let acknowledged = state.light_client(*peer).map(|it| it.acknowledged());
+            !self.lacks_stamps || state.is_closed(*peer) || acknowledged > Some(sent.0)
+        };
+        let is_over = self.restored_lanes.iter().copied().all(is_finished)
+            && state.past_restores.sent.iter().all(is_announced);
+        is_over.then_some(()).ok_or(UNFINISHED_RESTORE)
     }
 }
 
@@ -64,6 +74,7 @@ impl History {
     /// from it may be read, but must execute no block.
     pub fn without_unfinished_restore(mut self) -> Self {
         self.conversion.restored_lanes.clear();
+        self.conversion.lacks_stamps = false;
         self
     }
 }
@@ -96,6 +107,7 @@ pub(super) fn convert(reader: &mut Reader) -> Result<History, DecodeError> {
         LAYOUT_WITH_HOLDS => {
             (history.outcomes, history.confirmations) = reader.read()?;
             history.past_restores.skipped = read_skips_beside_holds(reader)?;
+            history.conversion.lacks_stamps = true;
         }
         lanes => {
             for _ in 0..lanes {
@@ -114,7 +126,8 @@ fn read_restores(reader: &mut Reader, history: &mut History) -> Result<(), Decod
         (Position, Position, Vec<LostTransfer>, (u64, Option<Position>), BTreeSet<Position>);
     let (waiting, records): (ByLedger<Waiting>, ByLedger<Vec<Record>>);
     (history.past_restores.era, waiting, records, history.peer_logs) = reader.read()?;
-    reader.read::<ByLedger<Transfers>>()?;
+    let transfers: ByLedger<Transfers> = reader.read()?;
+    history.past_restores.sent = transfers.into_iter().map(|(peer, it)| (peer, it.1.1)).collect();
     let lanes = &mut history.conversion.restored_lanes;
     lanes.extend(waiting.into_keys().map(|peer| (peer, None)));
     for (peer, records) in records {

@@ -9,6 +9,7 @@ use tidewater_protocol::{Digest, Era, LedgerId, MessageId, Sequence, canonical};
 
 use super::RelayState;
 use crate::Body;
+use crate::limits::Cause;
 
 /// What may be pruned and what was lost between this ledger and another, as a ledger reports it to clients.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,12 +33,14 @@ pub(super) struct PastRestores {
     pub skipped: BTreeMap<LedgerId, Vec<Range<Sequence>>>,
     /// By source, how many claims its lost history may have had. A lane without an entry may have had any.
     pub claims: Vec<u64>,
+    /// By destination, how many messages the backup had sent.
+    pub sent: BTreeMap<LedgerId, Sequence>,
     /// By restored source, the reopened leaves that count only for a body with a stamp, and a bound on
     /// their numbers.
     pub stamped_only: BTreeMap<LedgerId, (Arc<BTreeSet<Digest>>, Sequence)>,
 }
 
-canonical!(struct PastRestores { era, skipped, claims, stamped_only });
+canonical!(struct PastRestores { era, skipped, claims, sent, stamped_only });
 
 impl RelayState {
     /// The era that this ledger began when it last abandoned lost blocks. It is 0 if it never has.
@@ -52,8 +55,15 @@ impl RelayState {
     }
 
     /// Whether the last restore's lost history may have had this claim, and paid it out.
-    pub fn is_restored_claim(&self, source: LedgerId, claim: u64) -> bool {
-        self.past_restores.claims.get(source.index()).is_none_or(|it| claim < *it)
+    pub fn is_restored_claim(&self, source: LedgerId, claim: u64, cause: Cause) -> bool {
+        let PastRestores { claims, sent, .. } = &self.past_restores;
+        let may_repeat_one = match cause {
+            Cause::Refund(of) | Cause::Closed(of) => sent.get(&source).is_some_and(|it| of < *it),
+            // The governors' statement may have named a refund, of which the lost history had made a claim.
+            Cause::LostCredit(_) => true,
+            _ => false,
+        };
+        may_repeat_one || claims.get(source.index()).is_none_or(|it| claim < *it)
     }
 
     /// Whether the inbound message `id`, whose body is `bytes`, was applied before an adoption reopened

@@ -20,6 +20,7 @@ mod limits;
 #[allow(dead_code, reason = "the tests in `trusted_host` use the rest")]
 mod network;
 mod outcomes;
+mod past_restores;
 mod recovery;
 mod revisions;
 mod rotation;

@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-use tidewater_host::Host;
+use tidewater_host::{Host, limits::Claim};
 use tidewater_protocol::{Era, LimitChange, LimitOrder, VerifyError, canonical};
 
 use super::Application;
@@ -81,7 +81,10 @@ impl Application {
     pub fn check_restored_claim(&self, order: &LimitOrder, host: &Host) -> Result<(), VerifyError> {
         let (source, relay) = (order.lane.source, host.relay_state());
         let LimitChange::PayOut { claim, asset, to, .. } = order.change else { return Ok(()) };
-        if self.restore.is_none() || !relay.is_restored_claim(source, claim) {
+        let is_restored = |(lane, number, open): (_, _, &Claim)| {
+            (lane, number) == (source, claim) && relay.is_restored_claim(source, claim, open.cause)
+        };
+        if self.restore.is_none() || !host.limits().open_claims().any(is_restored) {
             return Ok(());
         }
         let mut uncovered = BTreeMap::from_iter(self.lost_debts(asset));
