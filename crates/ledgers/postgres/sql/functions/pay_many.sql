@@ -49,50 +49,6 @@ begin
     return failures || tidewater_private.debit_each(payments, true);
 end $$;
 
--- Like `debit_new`, for a set in which a later row may take over the key of a row that fails. It deletes the sends
--- that fail, and returns those that it has `added`. Such a row has its turn in the one order of all debits, so it
--- must have the first row's asset. A row that equals the first would fail too, and gets no turn.
-create or replace function tidewater_private.debit_in_turn(requests tidewater.request[], ids bigint[], payments tidewater_private.payment[],
-                                                           unnamed text[], out added tidewater_private.payment[], out failures tidewater.result[])
-language plpgsql as $$
-declare
-    turn record;
-    batch tidewater_private.payment[];
-    failed tidewater.result[];
-begin
-    failures := '{}';
-    for turn in
-        with given as (
-            select index, r, p, first_value(r) over same_key as first, bool_or((p).send is not null) over same_key as is_stored
-            from (select unnest(requests) as r, generate_series(1, cardinality(requests)) as index) numbered
-            left join (select index, p from unnest(payments) p) stored using (index)
-            window same_key as (partition by (r).sender, (r).key order by (p).send is null, index)
-        ), ordered as (
-            select *, count(*) filter (where (p).send is null) over (order by (r).sender, (r).asset, index) as later_rows
-            from given
-            where (p).send is not null or is_stored and r is distinct from first and (r).asset is not distinct from (first).asset)
-        -- A turn is one later row, or all the stored sends between two of those.
-        select array_agg(p order by (r).sender, (r).asset, index) filter (where (p).send is not null) as stored, min(index) as index,
-               array_agg(r) filter (where (p).send is null) as later
-        from ordered group by later_rows, (p).send is not null order by later_rows, (p).send is not null
-    loop
-        batch := turn.stored;
-        if batch is null then
-            continue when not tidewater_private.is_valid(turn.later[1]);
-            batch := tidewater_private.store_sends(turn.later, array[ids[turn.index]]);
-            continue when batch = '{}';
-            batch[1].index := turn.index;
-        end if;
-        failed := tidewater_private.debit_new(batch, unnamed);
-        if failed <> '{}' then
-            delete from tidewater_private.sends where id = any (array(select ids[index] from unnest(failed)));
-            failures := failures || failed;
-        elsif turn.stored is null then
-            added := added || batch;
-        end if;
-    end loop;
-end $$;
-
 -- The result of a request that was not stored: the id of the send that it repeats, or its error.
 create or replace function tidewater_private.unstored_result(index integer, r tidewater.request, was_open boolean)
 returns tidewater.result
@@ -173,8 +129,8 @@ begin
         if cardinality(payments) = cardinality(requests) then
             failures := tidewater_private.debit_new(payments, unnamed);
         else
-            debited := tidewater_private.debit_in_turn(requests, ids, payments, unnamed);
-            payments := payments || debited.added;
+            debited := tidewater_private.debit_set(requests, ids, payments, unnamed);
+            payments := debited.payments;
             failures := debited.failures;
         end if;
     end if;

@@ -192,6 +192,66 @@ async fn the_key_of_a_failed_row_goes_to_a_later_row_as_it_would_among_single_pa
     assert_eq!(ledger.balance("alice").await, "0.00");
 }
 
+/// A row of alice's in any asset. Its reference is its asset and amount.
+fn row_in(key: &str, asset: &str, amount: u32) -> String {
+    format!(
+        "tidewater.request('{key}', 'alice', 'paris', 'c', '{asset}', {amount}, '{asset}{amount}')"
+    )
+}
+
+#[tokio::test]
+async fn the_key_of_a_failed_row_goes_to_a_later_row_of_any_asset() {
+    let mut ledger = Ledger::start().await;
+    run(&ledger.owner, "select ledger.deposit('{alice}', 'JPY', 1000)").await;
+    let rows = [
+        ("a", "JPY", 2000),
+        ("a", "EUR", 2000),
+        ("a", "XXX", 1),
+        ("a", "EUR", 600),
+        ("a", "JPY", 1),
+        ("b", "EUR", 500),
+        ("b", "JPY", 700),
+        ("b", "EUR", 1),
+        ("c", "JPY", 400),
+        ("c", "EUR", 400),
+        ("d", "EUR", 2),
+    ];
+    let set = pay_many(rows.map(|(key, asset, amount)| row_in(key, asset, amount)));
+    let results = run(&ledger.app, &set).await;
+    assert_eq!(column(&results, 1), ["", "", "", "4", "", "", "7", "", "", "10", ""]);
+    let errors =
+        ["23514", "23514", "22023", "", "23505", "23514", "", "23505", "23514", "", "23514"];
+    assert_eq!(column(&results, 2), errors);
+    assert_eq!(references(&ledger.agent.take(9).await), ["EUR600", "JPY700", "EUR400"]);
+    assert_eq!(ledger.balance("alice").await, "0.00");
+    assert_eq!(column(&run(&ledger.app, &set).await, 1), column(&results, 1));
+}
+
+/// The owner's function locks one row for each asset, and holds it for a moment.
+#[tokio::test]
+async fn sets_whose_keys_go_to_other_assets_do_not_deadlock() {
+    let ledger = Ledger::start().await;
+    let books = "create table public.paid as select unnest('{EUR,JPY}'::text[]) as asset, 0 as count;
+        create or replace function tidewater_private.debit(payments tidewater_private.payment[])
+        returns table (index integer, account text, refusal text) language sql as $$
+            select from public.paid where asset in (select asset from unnest(payments)) order by asset for update;
+            update public.paid p set count = count + (select count(*) from unnest(payments) where asset = p.asset)
+            where asset in (select asset from unnest(payments));
+            select pg_sleep(0.002);
+            select index, sender, case when amount > 1 then 'too much' end from unnest(payments) $$";
+    run(&ledger.owner, books).await;
+    let caller = async |[first, second]: [&str; 2]| {
+        let client = ledger.connect(Login::App).await;
+        for round in 0..20 {
+            let [a, b] = ["a", "b"].map(|it| format!("{first}-{round}-{it}"));
+            let rows = [row_in(&a, first, 1), row_in(&b, first, 2), row_in(&b, second, 1)];
+            assert_eq!(column(&run(&client, &pay_many(rows)).await, 2), ["", "23514", ""]);
+        }
+    };
+    tokio::join!(caller(["EUR", "JPY"]), caller(["JPY", "EUR"]));
+    assert_eq!(run(&ledger.owner, "select count from public.paid").await, "40\n40");
+}
+
 #[tokio::test]
 async fn sets_whose_rows_take_over_keys_do_not_deadlock() {
     let ledger = Ledger::start().await;
