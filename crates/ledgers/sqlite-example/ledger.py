@@ -94,7 +94,7 @@ def address(text):
 def send(sender, destination, recipient, asset, amount, data="", key=""):
     """Debits the sender and stores a waiting send in one transaction. A notice has no asset or amount.
 
-    A repeat of the sender's `key` returns the first send's id, and debits nothing."""
+    A repeat of the sender's `key` returns the first send's id, and debits nothing. With other contents it fails."""
     fields = [sender, destination, recipient, asset, amount, key]
     if len(data.encode()) > 2**20 or any(len(field.encode()) > 255 for field in fields):
         sys.exit("The send is too large.")
@@ -104,12 +104,13 @@ def send(sender, destination, recipient, asset, amount, data="", key=""):
     with transaction() as db:
         if db.execute("SELECT 1 FROM gate WHERE run IS NOT checked_run OR replayed_from > 0").fetchone():
             sys.exit("The ledger takes no send until its agent has checked it, and its gate is open after a replay.")
-        if repeated := db.execute("SELECT send FROM keys WHERE sender = ? AND key = ?", [sender, key.encode()]).fetchone():
-            return repeated[0]
-        if not has_account(db, sender) or get_balance(db, sender, asset) < int(amount or 0):
-            sys.exit("The sender has no account, or too small a balance.")
         new = pb.Outgoing(destination=destination, sender=sender, recipient=address(recipient), asset=asset)
         new.amount, new.data, new.key = amount, data.encode(), key.encode()
+        if row := db.execute(SELECT_SENDS + " WHERE keys.sender = ? AND key = ?", [sender, new.key]).fetchone():
+            new.id = row[0]
+            return new.id if new == outgoing(row) else sys.exit(f"The key belongs to send {new.id}, which differs.")
+        if not has_account(db, sender) or get_balance(db, sender, asset) < int(amount or 0):
+            sys.exit("The sender has no account, or too small a balance.")
         return insert_send(db, new, "waiting")
 
 
@@ -160,8 +161,9 @@ def check_lease(db, lease, context):
         context.abort(grpc.StatusCode.ABORTED, "another agent has the lease")
 
 
-def skip_ids(db: sqlite3.Connection, last: int) -> None:
-    """Numbers new sends above `last`."""
+def skip_ids(db: sqlite3.Connection) -> None:
+    """Numbers new sends above any that a lost copy has given. That made fewer than one in a microsecond."""
+    last = time.time_ns() // 1000
     if not db.execute("SELECT 1 FROM sqlite_sequence WHERE name = 'sends' AND seq >= ?", [last]).fetchone():
         db.execute("DELETE FROM sqlite_sequence WHERE name = 'sends'")
         db.execute("INSERT INTO sqlite_sequence VALUES ('sends', ?)", [last])
@@ -266,7 +268,10 @@ class Connector(connector_pb2_grpc.ConnectorServicer):
                 for row in list(up_to_bytes(db.execute(query, [take.destination, take.max_sends]), take.max_bytes)):
                     db.execute("UPDATE sends SET state = 'taken' WHERE id = ?", [row[0]])
                     result.sends.append(outgoing(row))
-            db.execute("UPDATE gate SET checked_run = run")  # The agent commits only once it has checked the store.
+            # The agent commits only once it has checked the store. One that lacks no step may still lack waiting sends.
+            is_new_run = db.execute("UPDATE gate SET checked_run = run WHERE checked_run IS NOT run").rowcount
+            if is_new_run and request.step > 1:
+                skip_ids(db)
             db.execute("UPDATE agent SET last_result = ?", [result.SerializeToString()])
             return result
 
@@ -277,8 +282,6 @@ class Connector(connector_pb2_grpc.ConnectorServicer):
             refused = {it.index for it in request.recorded_refusals}
             post(db, [effect for index, effect in enumerate(request.effects) if index not in refused])
             reply = put_back(db, request, context)
-            # The lost copy gave ids to sends that it never took. It made fewer than one in a microsecond.
-            skip_ids(db, time.time_ns() // 1000)
             shut = "UPDATE gate SET checked_run = NULL, replayed_from = iif(replayed_from, replayed_from, ?)"
             db.execute(shut, [request.step])
             result = pb.StepResult(step=request.step, refusals=request.recorded_refusals, sends=request.recorded_sends)

@@ -1,8 +1,10 @@
 """A restored ledger takes no send until it is whole, and gives no id or key twice."""
 
 import os
+import sqlite3
 import tempfile
 import unittest
+from contextlib import closing
 
 import connector_pb2 as pb
 import ledger
@@ -70,3 +72,22 @@ class RestoreTest(unittest.TestCase):
         self.assertEqual(ledger.send("alice", "frankfurt", "7", "EUR", "30", "", "rent"), 5)
         self.assertEqual(ledger.balance("alice", "EUR"), 70)
         self.assertGreater(ledger.send("alice", "frankfurt", "7", "", "", "a notice"), 10**12)
+
+    def test_a_key_with_other_contents_is_no_repeat(self):
+        self.funded()
+        rent = ["alice", "frankfurt", "7", "EUR", "30", "May", "rent"]
+        send = ledger.send(*rent)
+        for place, other in [(1, "paris"), (2, "8"), (3, "USD"), (4, "5"), (5, "June")]:
+            with self.assertRaisesRegex(SystemExit, f"belongs to send {send}"):
+                ledger.send(*rent[:place], other, *rent[place + 1 :])
+        self.assertEqual((ledger.send(*rent), ledger.balance("alice", "EUR")), (send, 70))
+
+    def test_a_backup_that_lacks_no_step_gives_no_lost_sends_id_again(self):
+        connector = self.funded()
+        with ledger.connect() as db, closing(sqlite3.connect(":memory:")) as backup:
+            db.backup(backup)
+            lost = ledger.send("alice", "frankfurt", "7", "EUR", "30")
+            backup.backup(db)
+            db.execute("UPDATE gate SET run = 'after a restart'")
+        connector.Commit(pb.CommitRequest(lease=7, step=2), None)
+        self.assertGreater(ledger.send("alice", "frankfurt", "8", "EUR", "5"), lost)
