@@ -3,7 +3,8 @@
 //! The agent commits and signs nothing until n - f validators confirm that the store has every header
 //! that they know, and the store also has the last step of this agent's journal. If it lacks one, the
 //! owner's [replay](crate::replay) brings it forward. If nothing shows what the agent last signed, the
-//! operator's word can stand in. A ledger that has [provably forked](Polls::is_forked) needs only its own branch.
+//! operator's word can stand in.
+//! A ledger that has [provably forked](Polls::is_forked) needs only its own branch.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use tidewater_connector::LedgerError;
 use tidewater_connector::pb::{self, Memory, diagnostics_server::Diagnostics};
 use tidewater_net::async_trait;
 use tidewater_net::tonic::{Request, Response, Status};
-use tidewater_protocol::{Digest, Height, VerifiedHeader};
+use tidewater_protocol::{Digest, Height, SignedHeader, VerifiedHeader};
 use tidewater_server::restore_check::{HeaderId, Polls, Report, RestoreCheck};
 use tidewater_server::{FinalChain, LiveState, NeededSizes, PollListener, report_loss, testify};
 use tokio::sync::watch;
@@ -141,6 +142,11 @@ impl PollListener for RestoreGate {
         let least =
             sizes.iter().map(|ranges| ranges.iter().map(|it| *it.start()).min().unwrap_or(0));
         *self.ledger.agent.signed_from.lock() = least.collect();
+    }
+
+    fn own_proof(&self, height: Height) -> Option<SignedHeader> {
+        let signed = self.own.last_signed.as_ref().filter(|it| it.header().height == height);
+        signed.map(|it| it.proof().clone())
     }
 
     fn on_reports(&self, polls: &Polls) {

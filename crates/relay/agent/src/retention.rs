@@ -115,7 +115,29 @@ mod tests {
     };
 
     use super::*;
-    use crate::effects;
+    use crate::effects::{self, NoEvent};
+
+    #[test]
+    fn no_block_within_the_newest_bytes_is_released() {
+        let mut host = effects::tests::host(&Testnet::new(4, 2), LedgerId(0));
+        let config = Config::new("".into(), LedgerId(0), "".into(), ([127, 0, 0, 1], 0).into());
+        let config = Config { retention_s: Some(0), ..config };
+        let mut usage = StorageUsage { lanes: vec![Vec::new(); 2], ..StorageUsage::default() };
+        for height in 1..=10 {
+            host.begin_block::<NoEvent>(1000, Some(Digest::default()))
+                .finish(Digest::default(), true);
+            crate::usage::count(&mut usage.blocks, height, 100_000, 0);
+        }
+        let released = [u64::MAX, 500_000, 0].map(|keep_bytes| {
+            let mut retention = Retention::default();
+            retention.release(&host, &Outcomes::default(), &usage, &config, (keep_bytes, &[]));
+            retention.released(Log::Headers)
+        });
+        assert!(
+            released[0] <= 1 && (2..=8).contains(&released[1]) && released[2] == 10,
+            "{released:?}"
+        );
+    }
 
     /// The captured ledger acknowledges truly, but always withholds its own last messages, so none of
     /// its certificates settles anything. Each message that it does deliver causes a refusal.

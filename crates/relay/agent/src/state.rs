@@ -520,3 +520,6 @@ impl State {
         self.queues.check(&input.takes, &result.sends)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -122,6 +122,18 @@ impl Workspace {
         self.wait_for(&format!("vouch --ledger {ledger}"), "/missing", 0);
     }
 
+    /// Runs `postgres replay` or `postgres open-gate` on the server that `up` has for a ledger.
+    pub fn run_on_database(&self, command: &str, ledger: u16) {
+        let host = self.host();
+        let url_file = host.folder().join(format!("keys/ledger-{ledger}-0.url"));
+        let url = std::fs::read_to_string(&url_file).unwrap();
+        let server = url.trim().split(['@', '?']).nth(1).unwrap();
+        let mut command = self.command(&format!("postgres {command} --server {server} --config"));
+        command.arg(host.folder().join(format!("ledger-{ledger}-0.toml")));
+        let output = command.arg("--url-file").arg(url_file).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    }
+
     /// Sends something, and waits until it is applied.
     pub fn send(&self, what: &str) -> Value {
         self.run(&format!("send {what} --wait {LONG_TIMEOUT}"))

@@ -1,10 +1,10 @@
-//! A database that is restored to an earlier time, and the runbook in docs/building/postgres.md.
+//! A database that is restored to an earlier time, and docs/operating/restore-a-database.md.
 
 use std::fs;
 
 use tidewater_postgres::Login;
 
-use crate::driver::{LONG_TIMEOUT, eventually};
+use crate::driver::eventually;
 use crate::{rows, standby, start};
 
 #[test]
@@ -45,25 +45,12 @@ fn after_a_restore_the_agent_refuses_to_sign_until_the_runbook_is_followed() {
     assert_eq!(try_new(), "");
     assert!(!workspace.attempt("health").0);
 
-    workspace.run("recovery propose plan.toml");
     assert_eq!((last_step(), status(&london, "new")), (step, String::new()));
-    (0..2).for_each(|governor| _ = workspace.govern("order", 0, governor));
-    assert_eq!(try_new(), "");
-    (0..2).for_each(|governor| _ = workspace.govern("reconcile", 0, governor));
-    let adopt = |governor| {
-        let key = format!(".tidewater/faucet/governor-1-{governor}.key");
-        workspace.run(&format!("recovery adopt plan.toml --from 0 --key {key} {LONG_TIMEOUT}"))
-    };
-    let [_, adopted] = [0, 1].map(adopt);
-    assert_eq!(adopted["in_effect"], true);
-    let differences = adopted["lanes"][0]["report"]["differences"].as_array().unwrap();
-    let forged = Vec::from_iter(differences.iter().map(|it| &it["forged"]["body"]["data"]));
-    assert_eq!(forged, [&hex::encode("forgotten")]);
 
-    let owner = servers[0].url(Login::Owner);
-    eventually(|| rows(&owner, "select sender from tidewater_private.lost_payments") == "0");
+    workspace.run_on_database("replay", 0);
     assert_eq!(try_new(), "");
-    assert_eq!(rows(&owner, "select ledger.debit_lost_payments()"), "1");
+    workspace.run_on_database("open-gate", 0);
+    deliver(&london, "frankfurt", "forgotten");
     deliver(&london, "frankfurt", "new");
     deliver(&frankfurt, "london", "later");
     let received = "select string_agg(reference, ' ' order by step, index) from tidewater.received";
