@@ -93,10 +93,14 @@ def busy(net, server):
 
 
 def quiet(net, server):
+    # This replica begins at genesis, and must execute none of the restore's blocks.
+    shutil.rmtree(net.data("ledger/0/3") / "store")
     upgrade_under_kills(net)
     net.run("postgres", "install", "--database", server.url(), "--checked")
     net.up()
     saved = compare(net, server)
+    has_synced = within(120, lambda: net.is_ready("ledger/0/3"))
+    expect(has_synced and "peers' snapshot" in net.log("ledger/0/3"), "a laggard has no snapshot")
     for proof in need(list(net.dir.glob("*.proof")), "the archive has no proofs"):
         is_refunded = saved.get(f"status {proof.stem.replace('-', '/')}") == "refunded"
         found = net.json("verify", proof, check=False)

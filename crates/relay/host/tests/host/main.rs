@@ -7,6 +7,7 @@ mod closed_claims;
 mod closing;
 mod copied_payments;
 mod deadlines;
+mod earlier_snapshots;
 mod evidence;
 mod joins;
 mod jumped;
