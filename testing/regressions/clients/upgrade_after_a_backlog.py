@@ -34,4 +34,4 @@ with Net() as net:
         print(done.stdout + done.stderr, flush=True)
         # A refusal must leave the network to the old release. `governors/upgrade_by_the_changelog.py` goes on from there.
         common.BIN = new if done.returncode == 0 else old
-    verdict(net.up(wait_s=70) and pay(), "after the upgrade, neither release runs the network")
+    verdict(net.up(wait_s=70) and (common.BIN == old or net.leave_rules_1()) and pay(), "after the upgrade, neither release runs the network")

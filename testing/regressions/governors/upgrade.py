@@ -39,7 +39,7 @@ def upgrade(net):
         net.down(), use(NEW)
         if net.show("upgrade").returncode != 0:
             return ["the upgrade is refused after a quiet snapshot"]
-    if net.up(wait_s=60):
+    if net.up(wait_s=60) and net.leave_rules_1():
         return []
     say(net.errors()[-800:])
     return ["the upgraded network does not start"]

@@ -34,7 +34,7 @@ def play(net):
         use(OLD), need(net.up(), "the old release")
     else:
         return ["the upgrade is refused after three quiet snapshots"]
-    if not expect(net.up(), "the upgraded network starts"):
+    if not expect(net.up() and net.leave_rules_1(), "the upgraded network starts"):
         say(net.errors()[-1500:])
         return bugs
     expect(before == [net.money(it) for it in ("london/1", "london/99", "frankfurt/1", "frankfurt/99")], "the same balances")

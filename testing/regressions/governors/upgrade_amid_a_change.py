@@ -29,7 +29,7 @@ def play(net):
     net.down(), use(NEW)
     if net.show("upgrade", "--check").returncode != 0 or net.show("upgrade").returncode != 0:
         return []
-    bugs = [] if net.up(wait_s=40) else ["the upgraded network does not start: " + net.errors()[-1500:]]
+    bugs = [] if net.up(wait_s=40) and net.settled() and net.leave_rules_1() else ["the upgraded network does not start: " + net.errors()[-1500:]]
     if not bugs and not until(lambda: net.pays("london", "frankfurt", 10), 30):
         bugs.append("no payment arrives after the upgrade")
     net.show("committee", "show"), net.show("health")

@@ -64,7 +64,7 @@ def play(net):
         need(net.show("upgrade", "--check").returncode == 0, "the second check")
     need(net.show("upgrade").returncode == 0, "the upgrade")
     need(tomllib.loads((net.dir / "network.toml").read_text()).get("earlier_changes"), "no change was decided after attempt 0")
-    if not net.up():
+    if not (net.up() and net.leave_rules_1()):
         return bugs + ["the upgraded network does not start: " + net.errors()]
 
     before[2] += 2

@@ -78,7 +78,7 @@ def play(net):
 
     if net.show("upgrade", "--check").returncode != 0 or net.show("upgrade").returncode != 0:
         return ["the upgrade is refused"]
-    if not net.up():
+    if not (net.up() and net.leave_rules_1()):
         return ["the upgraded network does not start: " + net.errors()]
     net.run("limits", "resume", "frankfurt/new-york", *net.governors(2))
     bugs = [

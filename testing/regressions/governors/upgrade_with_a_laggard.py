@@ -34,7 +34,7 @@ def play(net):
     need(net.show("upgrade").returncode == 0, "the check")
     need(net.up(wait_s=60), "the upgrade")
     net.run("nodes", "start", "ledger/0/3", check=False)
-    time.sleep(8)
+    need(net.leave_rules_1(), "the switch")
     say("snapshots:", [snapshots(it) for it in range(4)])
     pay(20)
     time.sleep(5)

@@ -9,4 +9,4 @@ with Lab() as net:
     net.start(*SMALL), net.pay() or failed("a payment"), net.down()
     common.BIN = old if os.environ.get("CONTROL") else new
     os.environ.get("CONTROL") or net.run("upgrade")
-    verdict([] if net.up() and net.pay() else ["the upgraded network does not start: " + read(net.root / "up.out").partition("engine: ")[2][:110]])
+    verdict([] if net.up() and (common.BIN == old or net.leave_rules_1()) and net.pay() else ["the upgraded network does not start: " + read(net.root / "up.out").partition("engine: ")[2][:110]])

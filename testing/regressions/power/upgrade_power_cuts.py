@@ -64,7 +64,9 @@ def play(net):
             seen.add(files)
             if not (net.up(wait_s=60) and common.all_have_started(net.host)):
                 yield f"after a cut at {cut}, a node does not start: {net.errors()[-400:]}"
-            elif not until(lambda: books(net) == expected, 60) or not net.pay():
+            elif not (
+                until(lambda: books(net) == expected, 60) and net.leave_rules_1() and net.pay()
+            ):
                 yield f"after a cut at {cut}, the books are {books(net)}, or no payment arrives"
             net.kill()
     print(len(seen), "different sets of files were started")
