@@ -20,7 +20,7 @@ An operator's word makes one store count as current. It needs a stricter first p
 | --- | --- | --- |
 | How many replicas need the word? | One, which tells its peers. All. f + 1. | f + 1. With one, a Byzantine replica could speak for the operator. With all, four operators must act. Counting it as a current store adds no new rule, and one command reaches all replicas of a host. |
 | How is it given? | A setting or a file. A command to the running replica. | The command, which holds a lock while the replica takes the word. A setting stays, and a file comes back with the next backup. The word names the height, and lapses when a later block turns up. |
-| How is it recorded? | A reserved recovery nonce. A flag of the block. | The flag, which gives the event `Vouched`. Any peer can have a nonce of its choice put into a block. A replica votes for the flag only if it or f + 1 peers hold a word. |
+| How is it recorded? | A reserved recovery nonce. A flag of the block. | The flag, which gives the event `Vouched`. Any peer can have a nonce of its choice put into a block. It names the vouched height, and a replica votes for it only if it or f + 1 peers hold that word. Under rules 1 the state keeps the height, and the event follows the switch. |
 | Must the first block have the flag? | Refuse any other. Propose it until one has. | Propose it. Refusing deadlocks if one replica went on by a word and the others by a proof that arrived a moment later. A faulty leader delays the record by one block. No store is sealed as current before it, so a restart before the record asks for the word again. A replica gives up after 64 blocks, which happens only if its peers went on by a proof. |
 | What is left of `skip_validator_checks`? | Nothing. All. Only the wait. | Only the wait. A ledger that missed a handover needs it. It now asks all the same, and waives silence, unproved claims and certificates, which a guilty committee can forge. |
 
@@ -48,9 +48,13 @@ We considered asking for a word after every move, which would put that case on t
 
 ## A ledger that has forked
 
-Its validators may hold a header of the other branch, which it will never have. `skip_validator_checks` used to start it, and no longer overrides a header. So a replica whose state has evidence of two of its own
+Its validators may hold a header of the other branch, which it will never have. `skip_validator_checks` used to start it, and no longer overrides a header. So a ledger that has evidence of two of its own
 headers in the present era passes over that era's headers. It still needs its own proof, and no word counts. Evidence against the committee does not do that, since the ledger's own headers are then true.
 We found this when a test's forked ledger did not come back from a restart.
+
+At first only evidence in the state counted, and only for replicas. A ledger that stopped before a block had recorded the fork passed through the governors' order to abandon blocks, which is gone.
+So evidence in the mempool counts too, for every kind of ledger, and a replica makes it when a shown header differs from its own at that height. Letting a waiting recovery pass the check was the other option.
+It would have let governors start an old backup again. A longer branch without evidence cannot be told from a loss, and is treated as one.
 
 ## Validators see every effect
 

@@ -1,6 +1,7 @@
 # test: an_old_backup_is_refused_and_a_cold_one_goes_on_by_its_operators_word
 """london loses every data folder under load. Its old backup is refused, whatever the operator says.
-The backup from after it had stopped goes on by the operator's word, with exact balances."""
+The backup from after it had stopped goes on by the operator's word, with exact balances.
+It has lost nothing, so an id that it has never seen is not too old to know."""
 
 import shutil
 
@@ -43,6 +44,8 @@ def check():
     with traffic.flowing():
         again = net.run("vouch", "--ledger", "london", check=False)
         expect("it needs no word" in again.text, f"a running ledger says: {again.text}")
+    ask = ("status", f"london/{'ab' * 32}")
+    until("an answer", lambda: "not final yet" in net.run(*ask, check=False).text)
     traffic.expect_exact_balances()
     expect(net.json("evidence", "list")["evidence"] == [], "somebody is accused")
 
