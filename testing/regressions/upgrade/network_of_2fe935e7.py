@@ -1,14 +1,18 @@
 # test: a_network_of_2fe935e7_with_finished_restores_survives_a_killed_upgrade
 #   arguments: quiet
+# test: a_network_of_2fe935e7_with_no_snapshot_since_its_restores_is_refused_and_left_as_it_was
+#   arguments: busy
 """Upgrades the network that `save_2fe935e7.py` describes, at the moment that the argument names.
 
-The upgrade is killed again and again. Afterwards every answer must be as it was, but for the three
-payments that waited, and the old proofs, the open claim and the old backup must still be of use.
+busy: the upgrade is refused. quiet: it is killed again and again. Afterwards every answer must be as
+it was, but for the three payments that waited, and the old proofs, the open claim and the old
+backup must still be of use.
 """
 
 import itertools
 import json
 import os
+import re
 import shutil
 import signal
 import sys
@@ -17,6 +21,7 @@ from functools import partial
 from pathlib import Path
 
 import answers
+import archives
 from fixture import Network, Server, execute, expect, main, need, within
 from saved_network import unpack
 
@@ -72,9 +77,22 @@ def is_applied(net, message):
     return net.json("status", message, check=False).get("stage") == "applied"
 
 
-def check():
-    net, server = Network(), Server()
-    unpack(net, server, MOMENT)
+def busy(net, server):
+    def contents():
+        records = server.sql("select md5(it::text) from tidewater_private.records it order by 1")
+        version = server.sql("select tidewater_private.schema_version()")
+        return archives.fingerprint(net), records, version
+
+    before = contents()
+    for flags in (["--check"], []):
+        done = net.run("upgrade", *flags, check=False)
+        refused = re.findall(r"(ledger/\d/\d): .* no snapshot from after the end", done.text)
+        restored = [*(f"ledger/0/{it}" for it in range(4)), "ledger/1/0"]
+        expect(done.code == 1 and refused == restored, done.text)
+    expect(contents() == before, "a refused upgrade has changed the data")
+
+
+def quiet(net, server):
     upgrade_under_kills(net)
     net.run("postgres", "install", "--database", server.url(), "--checked")
     net.up()
@@ -102,7 +120,15 @@ def check():
     for data in (net.host / "mirror", *net.host.glob("data/ledger-0-?")):
         shutil.rmtree(data)
     done = net.run("restore", net.dir / "backup", check=False)
+    expect("Give a later copy" in done.text, f"a backup from before the snapshot: {done.text}")
+    done = net.run("restore", net.dir / "backup", net.dir / "later-backup", check=False)
     expect(done.code == 0, f"the backup of 2fe935e7 is refused: {done.text}")
+
+
+def check():
+    net, server = Network(), Server()
+    unpack(net, server, MOMENT)
+    {"busy": busy, "quiet": quiet}[MOMENT](net, server)
 
 
 main(check)
