@@ -30,7 +30,14 @@ impl CheckedAgent {
         if in_flight.map_err(io::Error::other)? {
             return Err(AgentError::UnfinishedRestore);
         }
-        let own = host.relay_state().epoch_changes();
+        // The earlier release put a send for a closed lane in doubt, if a restore may have lost its
+        // payment. Unless it has reported that, this release would return the send.
+        let relay = host.relay_state();
+        let has_closed_lane = host.register().ledger_ids().any(|it| relay.is_closed(it));
+        if relay.restored_era().0 > 0 && has_closed_lane && state.is_settling() {
+            return Err(AgentError::EarlierStep(state.step()));
+        }
+        let own = relay.epoch_changes();
         let changes = host.config().admission.0.iter().chain(own.iter().map(|it| &it.change));
         let headers = own.iter().map(|it| &it.header).chain([host.header()]);
         let heights = headers.filter(|it| it.rules().is_first()).map(|it| it.height);

@@ -7,6 +7,7 @@ mod closed_claims;
 mod closing;
 mod copied_payments;
 mod deadlines;
+mod earlier_snapshots;
 mod evidence;
 mod joins;
 mod jumped;
@@ -20,6 +21,7 @@ mod limits;
 #[allow(dead_code, reason = "the tests in `trusted_host` use the rest")]
 mod network;
 mod outcomes;
+mod past_restores;
 mod recovery;
 mod revisions;
 mod rotation;
