@@ -1,6 +1,7 @@
 -- The function with which the owner's code makes a set of sends.
 --
--- It takes all keys in one order, and then all accounts in one order, so concurrent calls cannot deadlock.
+-- It takes all keys in one order, then `lock_senders`, and then the accounts in the order of their senders. So
+-- concurrent calls cannot deadlock.
 
 -- Stores each valid request whose key no stored send has, under the id at its place in `ids`, which ascend.
 -- It returns them in the order of their senders and assets.
@@ -47,6 +48,62 @@ begin
         payments := array(select p from unnest(payments) p where index not in (select index from unnest(failures)));
     end if;
     return failures || tidewater_private.debit_each(payments, true);
+end $$;
+
+-- Excludes other sets from each sender that has several assets in this one, so that its assets may be debited in any order.
+create or replace function tidewater_private.lock_senders(requests tidewater.request[], payments tidewater_private.payment[]) returns void
+language sql as $$
+    insert into tidewater_private.sender_locks
+    select distinct hashtextextended(sender, 0)
+    from (select sender collate "C" from unnest(requests) group by 1
+          having min(coalesce(asset, '') collate "C") <> max(coalesce(asset, '') collate "C")) several
+    where sender in (select sender collate "C" from unnest(payments)) order by 1
+    -- This locks a row that exists, and writes no new version of it.
+    on conflict (hash) do update set hash = excluded.hash where false
+$$;
+
+-- Like `debit_new`, for a set in which a later row may take over the key of a row that fails. It deletes the sends
+-- that fail, and returns those that it has `added`. Such a row has its turn after its sender's earlier rows.
+-- A row that equals the first would fail too, and gets no turn.
+create or replace function tidewater_private.debit_in_turn(requests tidewater.request[], ids bigint[], payments tidewater_private.payment[],
+                                                           unnamed text[], out added tidewater_private.payment[], out failures tidewater.result[])
+language plpgsql as $$
+declare
+    turn record;
+    batch tidewater_private.payment[];
+    failed tidewater.result[];
+begin
+    failures := '{}';
+    for turn in
+        with given as (
+            select index, r, p, first_value(r) over same_key as first, bool_or((p).send is not null) over same_key as is_stored
+            from (select unnest(requests) as r, generate_series(1, cardinality(requests)) as index) numbered
+            left join (select index, p from unnest(payments) p) stored using (index)
+            window same_key as (partition by (r).sender, (r).key order by (p).send is null, index)
+        ), ordered as (
+            select *, count(*) filter (where (p).send is null) over (order by (r).sender, index) as later_rows
+            from given
+            where (p).send is not null or is_stored and r is distinct from first)
+        -- A turn is one later row, or all the stored sends between two of those.
+        select array_agg(p order by (r).sender, (r).asset, index) filter (where (p).send is not null) as stored, min(index) as index,
+               array_agg(r) filter (where (p).send is null) as later
+        from ordered group by later_rows, (p).send is not null order by later_rows, (p).send is not null
+    loop
+        batch := turn.stored;
+        if batch is null then
+            continue when not tidewater_private.is_valid(turn.later[1]);
+            batch := tidewater_private.store_sends(turn.later, array[ids[turn.index]]);
+            continue when batch = '{}';
+            batch[1].index := turn.index;
+        end if;
+        failed := tidewater_private.debit_new(batch, unnamed);
+        if failed <> '{}' then
+            delete from tidewater_private.sends where id = any (array(select ids[index] from unnest(failed)));
+            failures := failures || failed;
+        elsif turn.stored is null then
+            added := added || batch;
+        end if;
+    end loop;
 end $$;
 
 -- The result of a request that was not stored: the id of the send that it repeats, or its error.
@@ -126,11 +183,12 @@ begin
     end if;
     if payments <> '{}' then
         has_passed := tidewater_private.require_first_send(ids[1], had_written);
+        perform tidewater_private.lock_senders(requests, payments);
         if cardinality(payments) = cardinality(requests) then
             failures := tidewater_private.debit_new(payments, unnamed);
         else
-            debited := tidewater_private.debit_set(requests, ids, payments, unnamed);
-            payments := debited.payments;
+            debited := tidewater_private.debit_in_turn(requests, ids, payments, unnamed);
+            payments := payments || debited.added;
             failures := debited.failures;
         end if;
     end if;

@@ -63,6 +63,12 @@ create table tidewater_private.corrections (
 create index on tidewater_private.corrections (step);
 alter table tidewater_private.corrections alter detail set statistics 0;
 
+-- A row for each sender that has had several assets in one set, which only serves as a lock (pay_many.sql).
+create unlogged table tidewater_private.sender_locks (
+    hash bigint primary key
+) with (vacuum_truncate = off);
+alter table tidewater_private.sender_locks alter hash set statistics 0;
+
 -- The source's era under which a message was applied. It is null in the rows of earlier versions, which did not record it.
 alter table tidewater_private.received add era numeric;
 -- By an effect's index, its era unless that is 0.
