@@ -31,3 +31,5 @@ We tried to have `follow` demand, for a receipt from before an adoption, a proof
 By reading, it would also fail once the source has pruned that head, and for a true message that shares a receipt with forged ones. So we left it out.
 
 **Left to try.** The destination signs where each adoption reopened the lane, in its entry `Adopted`. If its nodes and the gateway served that entry's receipt, Python could refuse an older receipt of any number from there on.
+
+**Since then** [a restore abandons no step](../decisions/one-history.md), and the tests that needed one to do so have gone.

@@ -13,3 +13,5 @@
 **Cost.** One copy of each refused message stays until the owner prunes, so known-18 is open again, with an expected failure. A full disk loses no money, and a missing record could.
 
 **What failed on the way.** Nothing else was built. [The open bugs](open-bugs.md) list the fix that is left to try.
+
+**Since then** [a restore abandons no step](../decisions/one-history.md), and the tests that needed one to do so have gone.

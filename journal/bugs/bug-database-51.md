@@ -12,3 +12,5 @@ The runbook now also tells listeners to lower their stored `last` after a restor
 **Tests.** `database/resolve_missed.py`, and one more assertion in `after_a_restore_the_owner_resolves_each_doubt_and_each_lost_payment_once`.
 
 **Cost.** No step is made while the owner's transaction with a `resolve` is open. The row of `tidewater.outcomes` appears with the next step, up to a second later.
+
+**Since then** [a restore abandons no step](../decisions/one-history.md), and the tests that needed one to do so have gone.

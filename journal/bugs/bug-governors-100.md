@@ -15,3 +15,5 @@ The send was in doubt again, and its payment was listed as lost too. An owner wh
 **Test.** `database/doubt_in_a_backup.py` runs whatever statements that step of the guide has. It fails with the earlier guide.
 
 **Cost.** The owner has one more statement to run. Nothing checks that it was run.
+
+**Since then** [a restore abandons no step](../decisions/one-history.md), and the tests that needed one to do so have gone.

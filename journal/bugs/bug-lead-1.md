@@ -11,3 +11,5 @@
 **Tests.** `lead_1_stated_send_debited_twice.py` and `closed_before_reconciliation.py`.
 
 **Cost and limits.** The owner must ask the destination for a number. A send that was resolved as credited before its payment was listed is no longer in doubt, and can still be debited twice.
+
+**Since then** [a restore abandons no step](../decisions/one-history.md), and the tests that needed one to do so have gone.

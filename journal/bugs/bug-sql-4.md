@@ -13,3 +13,5 @@
 **Cost and limits.** A recovery waits for the coordinator. New sends on a deferred lane cause a step at each checkpoint. Other connectors still go by the time, and sends are still matched by their contents.
 
 **What failed.** Recording the id in every step while the gate is closed left sql-1 open. The gate closes again at a deferred lane's reconciliation, which moved the id past the new sends. The restriction of takes also applied only to a lane that was closing.
+
+**Since then** [a restore abandons no step](../decisions/one-history.md), and the tests that needed one to do so have gone.

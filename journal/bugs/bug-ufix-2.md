@@ -11,3 +11,5 @@
 **Tests.** `ufix_2_listener_misses_step_2.py` and `a_send_that_is_returned_before_the_recovery_is_shown_in_the_new_era`.
 
 **Cost.** They come one step later.
+
+**Since then** [a restore abandons no step](../decisions/one-history.md), and the tests that needed one to do so have gone.
