@@ -69,16 +69,27 @@ def play(net):
     bugs += ["restore gave the wrong verdict"] * (restored["nothing_lost"] != (SURVIVORS >= 2))
     net.run("nodes", "start", "ledger/0/0..3")
 
-    def is_refused():
+    def is_waiting():
         return "backup" in net.run("health", check=False).stdout
 
-    if not until(lambda: is_refused() or net.pays("london", "frankfurt", 3), 90):
+    if not until(lambda: is_waiting() or net.pays("london", "frankfurt", 3), 90):
         net.show("health")
         return ["london neither goes on nor says why"]
-    if not is_refused():
+    if not is_waiting():
+        return bugs + load.check()
+    bugs += ["restore said that nothing was lost"] * restored["nothing_lost"]
+
+    def takes_a_word():
+        """Gives [whether it does] once that is known. A survivor may have had the last block."""
+        done = net.run("vouch", "--ledger", 0, check=False)
+        is_refused = "no word overrides that" in done.stderr
+        return [True] if done.returncode == 0 else [False] if is_refused else None
+
+    [is_taken] = until(takes_a_word, 120) or [None]
+    if is_taken and SURVIVORS:
         return bugs + load.check()
     load.stop()
-    return bugs + ["restore said that nothing was lost"] * restored["nothing_lost"]
+    return bugs + ["london neither takes the word nor refuses it, or takes a false one"] * (is_taken is not False)
 
 
 main(play)

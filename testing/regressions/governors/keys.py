@@ -16,6 +16,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from pathlib import Path
 
+from fixture import Disks
 from load import Load
 from nacl.signing import SigningKey
 from ops import HARNESS, NAMES, Ops, main, need, until
@@ -247,8 +248,7 @@ def restored(net: Ops) -> Bugs:
             yield "a new proof does not rest on the newest keys"
 
     net.restore(LONDON, "backup")
-    if not until(lambda: "old backup" in net.run("health", check=False).stdout, 120):
-        yield "a backup from before the revisions is not refused"
+    Disks(net.root, LONDON).expect_refusal()
 
 
 if __name__ == "__main__":

@@ -8,6 +8,7 @@ import shutil
 import time
 
 import psycopg
+from fixture import Disks
 from ops import main, need, until
 from upgrade import NEW, OLD, use
 
@@ -103,8 +104,7 @@ def play(net):
     if net.show("restore", "backup").returncode != 0:
         return [*bugs, "the earlier release's backup is refused"]
     net.run("nodes", "start", "ledger/0/0..3")
-    if not until(lambda: "old backup" in net.run("health", check=False).stdout, 60):
-        bugs.append("the ledger goes on from a backup that lacks blocks")
+    Disks(net.root, 0).expect_refusal()
     return bugs
 
 
