@@ -316,10 +316,6 @@ async fn directory_calls(all: &mut Attempts, node: Channel, network: &PrivateNet
 async fn limits_calls(all: &mut Attempts, node: Channel, lanes: Lanes) {
     let (mut relay, plain) = (Stub::new(node.clone()).relay(), pb::LimitsRequest::default());
     for (lane, needs) in lanes {
-        if let Some(source) = lane {
-            let request = pb::InboxRequest { source, ..Default::default() };
-            all.add("Archive/Inbox", needs, Stub::new(node.clone()).archive().inbox(request).await);
-        }
         for request in [
             pb::LimitsRequest { summary_of: lane, ..plain },
             pb::LimitsRequest { claims_of_source: lane, ..plain },

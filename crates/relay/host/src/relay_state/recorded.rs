@@ -20,7 +20,7 @@ impl RelayState {
     pub(crate) fn advance_unchecked(&mut self, end: Sequence, proven: &ProvenDelivery) {
         let client = &mut self.clients[proven.messages().lane().source.index()];
         let start = client.cursor();
-        client.skip_to(proven.head_at(end).expect("the end is within the delivery"));
+        client.move_cursor_to(proven.head_at(end).expect("the end is within the delivery"));
         self.keep_leaves(proven, start..end);
     }
 
@@ -31,7 +31,7 @@ impl RelayState {
         from: TreeHead,
     ) -> Option<Event<T>> {
         let era = self.light_client(source)?.era();
-        self.clients[source.index()].skip_to(from);
+        self.clients[source.index()].move_cursor_to(from);
         self.on_resumed(source, false);
         self.reset_refusals(source, true);
         Some(Event::Adopted { source, era, from })
