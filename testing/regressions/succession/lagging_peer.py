@@ -13,8 +13,9 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from ending import cents, flood, succeed
 from fixture import Disks, Network, at_exit, expect, main, need, until, within
+from floods import flood
+from steps import euros, write_file
 from tidewater import Notice
 
 LONDON, FRANKFURT, RETENTION_S = 0, 1, 2
@@ -102,11 +103,11 @@ def check():
     expect(within(120, lambda: net.is_ready("ledger/1/3")), "a new disk is never ready")
 
     net.stop("ledger/0/0")
-    file, said = succeed(net, LONDON, "london", [FRANKFURT])
+    file = write_file(net, "london", "madrid", {"frankfurt": FRANKFURT}, "--copy", "london")
     need(net.balance("frankfurt/9") == opening + 100 * count, "not every payment has arrived")
-    expect(len(file["made"]) == count, f"{len(file['made'])} of {count} are listed: {said}")
-    excess = cents(file, 7) / 100 - float(opening - 100 * count)
-    expect(not excess and not file["suspense"], f"the payer holds {excess} EUR too much: {said}")
+    expect(len(file["made"]) == count, f"{len(file['made'])} of {count} are listed")
+    excess = euros(file)["7"] - 100 * (opening - 100 * count)
+    expect(not excess and not file["suspense"], f"{excess} cents too much, {file['suspense']}")
 
 
 main(check)

@@ -7,8 +7,9 @@ reach their accounts, although it has had a recovery. New-york has none and has 
 successor says that, and has their exact sum in suspense.
 """
 
-from ending import cents, flood, succeed
 from fixture import Disks, Network, expect, main, until
+from floods import flood
+from steps import euros, write_file
 from tidewater import Notice
 
 LONDON, FRANKFURT, NEW_YORK = range(3)
@@ -50,11 +51,12 @@ def check():
     frankfurt.restore("monday")
     frankfurt.expect_refusal()
     net.stop("ledger/1/0")
-    file, said = succeed(net, FRANKFURT, "monday", [LONDON, NEW_YORK])
-    gains = [cents(file, it) - opening for it in (1, 5, 3, 7)]
+    peers = {"london": LONDON, "new-york": NEW_YORK}
+    file = write_file(net, "frankfurt", "madrid", peers, "--copy", "monday")
+    gains = [euros(file)[it] - opening for it in "1537"]
     expect(gains == [50000, -7000, 0, 0], f"the accounts have gained {gains}")
     lacks = {it["peer"]: (it["may_lack_sent"], it["may_lack_received"]) for it in file["lanes"]}
-    expect(lacks == {"london": (False, False), "new-york": (True, True)}, f"{lacks}: {said}")
+    expect(lacks == {"london": (False, False), "new-york": (True, True)}, f"may lack: {lacks}")
     suspense = [(it["cause"], it["asset"], it["amount"]) for it in file["suspense"]]
     expect(suspense == [("unexplained", "EUR", 3700)], f"the suspense account has {suspense}")
 
