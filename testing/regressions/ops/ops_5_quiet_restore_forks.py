@@ -3,7 +3,8 @@
 """A ledger that is restored by backups.md forks and is frozen, if no payment has crossed its lanes
 since the backup.
 
-Every validator and the relayer run throughout. The ledger must sign nothing until its operator has vouched for it.
+Every validator and the relayer run throughout. The ledger must sign nothing without its operator's
+word. It must then refuse that word, or go on without a fork.
 
 --control: london makes one payment after the backup. The old backup is then refused.
 """
@@ -41,9 +42,14 @@ def play(net):
         return ["london signs, with nothing to show that it has lost no block"]
     net.show("health")
     london = Disks(net.root, 0)
-    CONTROL and london.expect_refusal()
-    london.restore("newest")
-    london.vouch()
+
+    def answer():
+        done = net.run("vouch", "--ledger", "london", check=False)
+        return (done.returncode == 0 or "no word overrides that" in done.text) and done
+
+    if need(until(answer, 60), "an answer to the word").returncode != 0:
+        london.restore("newest")
+        london.vouch()
     time.sleep(5)
     pays = net.pays("london", "frankfurt", 15)
     is_frozen = "by a fork of ledger london" in net.show("health").text

@@ -19,6 +19,7 @@ import shutil
 
 import psycopg
 
+from fixture import Disks
 from lib import *
 
 IS_SQL, IS_OLD = "--postgres" in sys.argv, "--old" in sys.argv
@@ -87,7 +88,6 @@ with Net() as net:
     start()
     until(lambda: "and refuses to sign" in health(), 30) or verdict(False, f"on the word of validators without their votes, a restored ledger signed again:\n{health()}")
 
-    word = net.run("vouch", "--ledger", "london", check=False)
-    word.returncode != 0 or verdict(False, f"a false word was taken: {word.stdout}")
+    IS_SQL or Disks(net.root, 0).expect_refusal()
     is_named = "validator/" in net.run("evidence", "list", check=False).stdout
     verdict("and refuses to sign" in health() and not is_named, "it looked for a restored ledger that signs, and for evidence against a validator")

@@ -1,18 +1,24 @@
-# test: heavy::a_backup_from_before_three_committees_is_refused_and_its_successor_has_every_payment
-#   bug: governors-51, governors-56
-"""London's only backup is older than a change of committee, a recovery that replaced the next
-committee, and a revision of its own replica's key. It has paid and been paid under each.
+# test: a_backup_from_before_a_new_committee_and_key_is_refused_and_its_successor_has_every_payment
+# test: a_successor_has_the_exact_sum_of_the_payments_that_a_recovery_leaves_in_doubt
+#   arguments: --recovered
+#   bug: governors-51, governors-56, ops-11
+"""London's only backup is older than a change of committee, and than a revision of its replica's
+key. It has paid and been paid before and after each. The backup is refused, and london succeeded.
 
-The backup is refused, and its successor has all of those payments.
+--recovered: in place of the revision, both ledgers are recovered with a third committee.
 """
+
+import sys
 
 from fixture import Disks, Network, expect, main, until
 from steps import change_committee, euros, governors, insist, write_file
 
+IS_RECOVERED = "--recovered" in sys.argv
+
 
 def exchange(net, amount):
     net.pay("london/1", "frankfurt/1", amount, "--wait", "--timeout", 120)
-    net.pay("frankfurt/2", "london/2", amount, "--wait", "--timeout", 120)
+    net.pay("frankfurt/2", "london/2", 3 * amount, "--wait", "--timeout", 120)
 
 
 def settle(net):
@@ -50,12 +56,9 @@ def check():
     change_committee(net, "next.toml", "--remove", "validator/3", "--add", "validator-4.member")
     settle(net)
     exchange(net, 20)
-    replace_by_a_recovery(net)
+    (replace_by_a_recovery if IS_RECOVERED else replace_the_replicas_key)(net)
     settle(net)
     exchange(net, 300)
-    replace_the_replicas_key(net)
-    settle(net)
-    exchange(net, 4000)
 
     london = Disks(net.root, 0)
     london.restore("monday")
@@ -63,8 +66,12 @@ def check():
     net.stop("ledger/0/0")
     file = write_file(net, "london", "madrid", {"frankfurt": 1}, "--copy", "monday")
     gains = [euros(file)[it] - opening for it in "12"]
-    expect(gains == [-432100, 432100], f"the accounts have gained {gains}: {file['suspense']}")
-    expect(not file["suspense"] and not file["in_doubt"], f"not all is explained: {file['lanes']}")
+    [lane] = file["lanes"]
+    suspense = [(it["cause"], it["amount"]) for it in file["suspense"]]
+    found = gains, suspense, lane["may_lack_sent"], lane["may_lack_received"]
+    in_doubt = [0, 0], [("unexplained", 64200)], True, True
+    expected = in_doubt if IS_RECOVERED else ([-32100, 96300], [], False, False)
+    expect(found == expected, f"the successor has {found}, and not {expected}")
 
 
 main(check)

@@ -1,10 +1,10 @@
 # test: heavy::a_successor_gets_what_its_peers_have_kept_and_the_rest_is_in_suspense
-#   bug: agent-3, safety-38, ops-4, ops-9, ops-11
+#   bug: agent-3, safety-38, ops-4, ops-9
 """Frankfurt has only a backup that is older than its peers' retention.
 
 Each peer has paid it and been paid since. London has the default `keep_bytes`, so its payments
-reach their accounts, although it has had a recovery. New-york has none and has pruned, so the
-successor says that, and has their exact sum in suspense.
+reach their accounts. New-york has none and has pruned, so the successor says that, and has their
+exact sum in suspense.
 """
 
 from fixture import Disks, Network, expect, main, until
@@ -13,7 +13,7 @@ from steps import euros, write_file
 from tidewater import Notice
 
 LONDON, FRANKFURT, NEW_YORK = range(3)
-TABLES = "snapshot_ms = 500\nrecovery_delay_ms = 0\n[parameters.limits]\nbytes_per_s = 64_000_000"
+TABLES = "snapshot_ms = 500\n[parameters.limits]\nbytes_per_s = 64_000_000"
 
 
 def fill(net, source, destination):
@@ -43,9 +43,6 @@ def check():
     until("new-york to prune", has_pruned, 300)
     reach = net.json("health", check=False)["reach"][LONDON]["height"]
     expect(reach == 1, f"london has pruned up to height {reach}, within its `keep_bytes`")
-    london = Disks(net.root, LONDON)
-    london.begin_era()
-    london.be_adopted(FRANKFURT, NEW_YORK)
 
     frankfurt = Disks(net.root, FRANKFURT)
     frankfurt.restore("monday")
