@@ -18,7 +18,7 @@ A backup cannot take a snapshot. One from between a restore and the next snapsho
 
 ## The other blocks of earlier releases
 
-The plan was that execution never asks which release wrote a block. That deleted about 90 lines, in eleven files. It also refused two more saved networks, which have no restore at all, and a backup of one of them for good. Any network of `488b43de` or `5a7d5a61` whose agent had paid in its last ten minutes would have needed a second stop.
+The plan was that execution never asks which release wrote a block. That deleted 88 lines, in eleven files. It also refused two more saved networks, which have no restore at all, and a backup of one of them for good. Any network of `488b43de` or `5a7d5a61` whose agent had paid in its last ten minutes would have needed a second stop.
 
 So that change was taken back, and the flag stays. It can go once no backup of those two releases needs to open.
 

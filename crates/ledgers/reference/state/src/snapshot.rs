@@ -79,7 +79,7 @@ impl LedgerState {
         if reader.remaining() > 0 {
             (restore, accounts.restores) = (Some(reader.read()?), reader.read()?);
         }
-        // Version 9 listed who was liable for a lost account's later debts, of which there are no more.
+        // Versions 9 and 10 listed who was liable for a lost account's later debts, of which there are no more.
         if upgraded_at.is_none() && reader.remaining() > 0 {
             reader.read::<BTreeMap<(AccountId, AssetId), Vec<(AccountId, u128)>>>()?;
         }
