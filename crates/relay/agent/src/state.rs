@@ -357,6 +357,11 @@ impl State {
         ) = saved;
     }
 
+    /// Under rules 1 a ledger only delivers what is in flight, and new sends wait for its switch.
+    pub fn takes_sends(&self) -> bool {
+        !self.host.relay_state().committee().rules().is_first()
+    }
+
     /// The sends that the next step asks for: a share of each lane whose queue is empty, and of each `unknown`
     /// destination.
     pub fn takes(
@@ -369,8 +374,7 @@ impl State {
         let is_open = |id| id != own && self.queues.waiting(id) == 0;
         let open = register.ledger_ids().zip(register.ledgers()).filter(|(id, _)| is_open(*id));
         // A send gains nothing from leaving before the checkpoint that covers it.
-        // Under rules 1 a ledger only delivers what is in flight, and the others wait for its switch.
-        let takes_any = is_checkpoint && !self.host.relay_state().committee().rules().is_first();
+        let takes_any = is_checkpoint && self.takes_sends();
         let destinations = open.map(|(_, it)| it.name.clone()).chain(unknown).filter(|_| takes_any);
         Takes {
             destinations: destinations.collect(),
