@@ -39,7 +39,7 @@ pub struct Args {
     #[arg(long, value_name = "NAME")]
     host: Option<String>,
 
-    /// Leave out a ledger that cannot be upgraded. It never runs again: see docs/operating/succession.md
+    /// Leave out a ledger that cannot be upgraded. Its data stays as it is: see docs/operating/succession.md
     #[arg(long, value_name = "LEDGER", num_args = 1..)]
     without: Vec<String>,
 
@@ -67,6 +67,12 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let (mut passed, mut problems) = (Vec::new(), Vec::new());
     let ended = args.without.iter().map(|it| parse_ledger(dir.network(), it));
     let ended = ended.collect::<Result<Vec<_>>>()?;
+    for id in &ended {
+        ensure!(
+            host.holds_ledger(*id),
+            "this host has no node of ledger {id}, which --without names"
+        );
+    }
     let has_ended = |name: &NodeName| match name {
         NodeName::Replica(id, _) | NodeName::Database(id) | NodeName::Chain(id) => {
             ended.contains(id)
@@ -107,11 +113,6 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         for file in [dir.network_path(), host.network_path()] {
             list_changes(&file, &earlier_changes)?;
         }
-        for name in host.nodes().into_iter().filter(has_ended) {
-            host.retire(name)?;
-            lines.push(format!("{name}: is left out, and will not be started again"));
-        }
-        failure_domains::declare_local_network(&host)?;
         // A database's conversion is the likeliest to fail, so it precedes the others.
         passed.sort_by_key(|(_, it)| !matches!(it, Checked::Database(_)));
         for (name, checked) in passed {
@@ -119,6 +120,12 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
                 .convert(&host)
                 .with_context(|| format!("cannot convert {name}: run this again"))?;
         }
+        // These come last, so that the earlier release still runs if the first database fails.
+        for name in host.nodes().into_iter().filter(has_ended) {
+            host.retire(name)?;
+            lines.push(format!("{name}: is left out, and its file now ends in `.ended`"));
+        }
+        failure_domains::declare_local_network(&host)?;
         lines.push("This host is upgraded. Start it once every host is.".into());
         lines.extend(
             steps.iter().map(|it| format!("{}:\n  {}", it.reason, it.commands.join("\n  "))),
