@@ -4,14 +4,16 @@
 `succession.py open FILE` gives a new store the balances of a succession's `opening.json`.
 """
 
+# mypy: allow-untyped-calls
+
 import json
 import sys
 from collections import Counter
 from pathlib import Path
 from typing import Any
 
+import connector_pb2 as pb  # type: ignore[import-not-found]
 import ledger
-from ledger import pb
 
 
 def export() -> dict[str, Any]:
@@ -52,16 +54,17 @@ def describe(send: pb.Outgoing) -> dict[str, Any]:
 
 def open_books(file: Path) -> None:
     opening = json.loads(file.read_text(encoding="utf-8-sig"))
-    suspense = {asset: total["suspense"] for asset, total in opening["totals"].items()}
+    accounts = [(it["address"], it["balances"]) for it in opening["accounts"]]
+    accounts.append(("suspense", {name: it["suspense"] for name, it in opening["totals"].items()}))
     with ledger.connect() as db:
         db.executescript(ledger.SCHEMA)
     with ledger.transaction() as db:
         if ledger.last_result(db).step or db.execute("SELECT 1 FROM accounts").fetchone():
             sys.exit("A successor needs a new store, and this one is in use.")
-        for account in [*opening["accounts"], {"address": "suspense", "balances": suspense}]:
-            name = ledger.address(account["address"])
+        for address, balances in accounts:
+            name = ledger.address(address)
             db.execute("INSERT OR IGNORE INTO accounts VALUES (?)", [name])
-            for asset, amount in account["balances"].items():
+            for asset, amount in balances.items():
                 ledger.add_to_balance(db, name, asset, amount)
 
 

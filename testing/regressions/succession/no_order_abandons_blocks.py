@@ -1,6 +1,6 @@
 # test: no_order_of_its_governors_makes_a_ledger_go_on_without_a_final_block
 #   bug: governors-16, governors-17, governors-34
-"""Three of london's replicas return from a backup, while the fourth, which has every block, is down.
+"""Three of london's replicas return from a backup. The fourth has every block, and is down.
 Its governors try each plan that they have. Then the fourth returns, and no payment is missing."""
 
 import shutil

@@ -1,6 +1,6 @@
 # test: heavy::a_successor_gets_its_payments_with_a_peer_that_has_left_since_the_backup
-"""After frankfurt's backup, new-york pays it, is paid by it, leaves and is gone. Then frankfurt ends.
-New-york's records give the same balances while it runs, and from its data folder once it is stopped."""
+"""After frankfurt's backup, new-york pays it, is paid by it, leaves and is gone. Frankfurt ends.
+New-york's records give the same balances while it runs, and from its data once it is stopped."""
 
 import json
 
@@ -26,13 +26,22 @@ def check():
 
     running = write_file(net, "frankfurt", "madrid", {"london": 0}, "--copy", "backup")
     net.stop("ledger/2/0")
-    flags = "--copy", "backup", "--peer-copy", f"new-york={net.data('ledger/2/0')}", "--out", "second"
+    flags = (
+        "--copy",
+        "backup",
+        "--peer-copy",
+        f"new-york={net.data('ledger/2/0')}",
+        "--out",
+        "second",
+    )
     net.run("ledger", "succeed", "frankfurt", "--as", "madrid", *flags)
     for file in running, json.loads((net.root / "second/opening.json").read_text()):
         gains = [euros(file)[it] - opening for it in "123"]
         expect(gains == [-500, 700, -100], f"the accounts have gained {gains}")
         has_gap = any(it["may_lack_sent"] or it["may_lack_received"] for it in file["lanes"])
-        expect(not file["suspense"] and not has_gap, f"not every cent is explained: {file['lanes']}")
+        expect(
+            not file["suspense"] and not has_gap, f"not every cent is explained: {file['lanes']}"
+        )
 
 
 main(check)

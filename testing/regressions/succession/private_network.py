@@ -84,7 +84,9 @@ def check():
         expect(path.stat().st_mode & 0o077 == 0, f"other users can read {path}")
     words = "--copy", "madrid-backup", "--key", net.key(3), "--dir", public_folder(net, "madrid")
     done = net.run("ledger", "succeed", "madrid", "--as", "paris", *words, check=False)
-    expect(done.code == 3, f"a successor's backup is not enough for its own succession: {done.text}")
+    expect(
+        done.code == 3, f"a successor's backup is not enough for its own succession: {done.text}"
+    )
 
 
 main(check)
