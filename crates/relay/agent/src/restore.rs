@@ -224,7 +224,7 @@ impl Diagnostics for RestoreGate {
             clock_error_ms: self.ledger.clock_error_ms(),
             unproven: findings.is_unproven(),
             voting: self.ledger.is_ready(),
-            ..report_loss(lost)
+            ..report_loss(&self.ledger, lost)
         };
         Ok(Response::new(alerts::add_to(reply, &self.ledger.agent)))
     }

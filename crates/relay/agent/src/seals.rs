@@ -15,7 +15,7 @@ use tidewater_connector::pb::{SealRequest, sealing_client::SealingClient};
 use tidewater_net::tonic::Code;
 use tidewater_net::{Channel, Contact, Dialer};
 use tidewater_protocol::{
-    Decode, Digest, Header, Narrow, Signature, SignedHeader, SigningKey, VerifyingKey, quorum,
+    Decode, Digest, Header, Signature, SignedHeader, SigningKey, VerifyingKey, quorum,
 };
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};

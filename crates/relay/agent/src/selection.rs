@@ -129,7 +129,8 @@ mod tests {
             while host.header().cursor(honest) == 0 {
                 assert!(host.header().height.0 < 3, "the honest lane waits for ever");
                 let submissions = for_step(&host, waiting.clone(), 100);
-                let planned = plan(&host, 1000, &submissions, &mut UncachedVerifier).messages;
+                let planned =
+                    plan(&host, 1000, false, &submissions, &mut UncachedVerifier).messages;
                 let refused =
                     (0..).zip(&planned).filter(|(_, id)| id.unwrap().lane.source == captured);
                 let reason = RefusalReason::UnknownRecipient.into();

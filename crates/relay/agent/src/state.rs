@@ -304,6 +304,11 @@ impl State {
         Ok(self.host.header().clone())
     }
 
+    /// The records and reports that the last step has left for the next one.
+    pub fn pending(&self) -> &CommitRequest {
+        &self.next
+    }
+
     /// The number of the last step.
     pub fn step(&self) -> u64 {
         self.host.header().height.0

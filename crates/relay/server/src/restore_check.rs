@@ -217,7 +217,6 @@ impl Polls {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_protocol::Header;
     use tidewater_protocol::testing::{Testnet, certify, finalize};
 
     use super::*;

@@ -102,7 +102,7 @@ impl Caller {
         let replica = self.world.replicas.lock().get(&name).filter(|_| is_stale).cloned();
         if let Some(replica) = replica {
             self.world.note("headers signed again", signed.header.height);
-            replica.sign_again(vec![&mut signed], None).await;
+            replica.sign_again(vec![&mut signed]).await;
         }
         verify(&signed)
     }

@@ -142,7 +142,7 @@ fn lane_end(own: &Ledger, other: &Ledger) -> LaneEnd {
 fn applied_payments(net: &Network, lane: Lane, closing: &Closing) -> Result<AppliedPayments> {
     let known = net[lane.source].host().header().lane_head(lane.destination).size;
     let (mut applied, committees) =
-        (AppliedPayments::default(), slice::from_ref(&net.keys.genesis.committee));
+        (AppliedPayments::default(), std::slice::from_ref(&net.keys.genesis.committee));
     for block in &net[lane.destination].chain[closing.pruned..] {
         let events = block.applied.iter().filter(|it| it.source == lane.source);
         for event in events.filter(|it| it.sequences.end.0 > known) {

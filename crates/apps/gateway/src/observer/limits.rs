@@ -105,6 +105,7 @@ impl From<Pause> for Paused {
             Pause::OverBudget => "over_budget",
             Pause::TooManyClaims => "too_many_claims",
             Pause::Unconfirmed => "unconfirmed",
+            Pause::Restored => "restored",
             Pause::Closed => "closed",
         };
         Self { cause, reason: pause.to_string() }

@@ -90,12 +90,7 @@ impl ReplicaDiagnostics {
         Self { network: network.clone(), replicas: network.ledgers().flat_map(of).collect() }
     }
 
-    /// Returns the replicas that answer and report a problem.
-    pub async fn read(&self) -> Vec<ReplicaCondition> {
-        self.read_with_hosts().await.0
-    }
-
-    /// Like [`Self::read`], with the ledgers whose copies are all on one machine.
+    /// Returns the replicas that answer and report a problem, and the ledgers whose copies are all on one machine.
     pub async fn read_with_hosts(&self) -> (Vec<ReplicaCondition>, Vec<OneHostLedger>) {
         let ask = async |(ledger, channel): &(LedgerId, Channel)| {
             let mut client = DiagnosticsClient::new(channel.clone());

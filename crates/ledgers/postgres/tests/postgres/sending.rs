@@ -7,9 +7,7 @@ use tidewater_connector::api::{
 };
 use tidewater_postgres::Login;
 
-use crate::fixture::{
-    Ledger, assert_fails, pay, pay_many, references, request, run, taking, transfer,
-};
+use crate::fixture::{Ledger, assert_fails, pay, pay_many, references, request, run, transfer};
 
 #[tokio::test]
 async fn the_debit_and_the_send_commit_together_and_a_repeat_is_harmless() {

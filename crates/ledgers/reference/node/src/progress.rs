@@ -101,6 +101,8 @@ pub struct Wakeups {
 pub struct VotingLimits {
     /// The replica neither proposes nor notarizes up to this view: its previous run may have.
     pub abstains_through: View,
+    /// The voting era of the replica's engine.
+    pub voting_era: Era,
     /// The view of a block that the replica voted to finalize, and that its store lacked at the start.
     pub lost_view: Option<View>,
 }

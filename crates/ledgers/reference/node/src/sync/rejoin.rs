@@ -56,7 +56,11 @@ impl Rejoin {
         tracing::info!(view = observed.decided, height = %self.progress.sealed_height(), "caught up; voting");
         let unrecorded = wal.may_have_voted_through().unwrap_or(0);
         let abstains_through = doubtful_through.max(unrecorded);
-        let limits = VotingLimits { abstains_through, lost_view: observed.lost_view };
+        let limits = VotingLimits {
+            abstains_through,
+            voting_era: start.era(),
+            lost_view: observed.lost_view,
+        };
         self.progress.set_vouched_height(observed.word_to_record());
         reporter.pacemaker.lock().enter(start.era());
         reporter.pacemaker.lock().on_start(reporter.clock.now());

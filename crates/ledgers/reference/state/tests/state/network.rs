@@ -108,16 +108,6 @@ impl Network {
         &self.state[ledger.index()]
     }
 
-    /// The tree of all that `source` has sent to `destination`.
-    pub fn leaves(&self, source: LedgerId, destination: LedgerId) -> MemoryTree {
-        let size = self.sent(source, destination);
-        self.outboxes[source.index()]
-            .batch(destination, 0..size, size)
-            .messages
-            .leaf_hashes()
-            .collect()
-    }
-
     pub fn verifier(&self) -> UncachedVerifier {
         UncachedVerifier
     }

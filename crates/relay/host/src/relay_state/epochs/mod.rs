@@ -8,9 +8,9 @@ mod recovery;
 
 use tidewater_protocol::{
     Addresses, AppliedChange, Certificate, Checkpoint, Committee, CommitteeChange, DecodeError,
-    Epoch, Era, Genesis, Handover, Header, Height, JumpedEpoch, LedgerId, MAX_MEMBERS, Reader,
-    Recovery, RecoveryOrder, RecoveryProof, Revision, SignedHeader, VerifiedEvidence, VerifyError,
-    canonical,
+    Encode, Epoch, Era, Genesis, Handover, Header, Height, JumpedEpoch, LedgerId, MAX_MEMBERS,
+    Reader, Recovery, RecoveryOrder, RecoveryProof, Revision, SignedHeader, VerifiedEvidence,
+    VerifyError, canonical,
 };
 
 use crate::{HostConfig, Verifier};
