@@ -18,6 +18,7 @@ Header = namedtuple(
     defaults=[None] * 6,
 )
 Finality = namedtuple("Finality", "header approvals")
+Halt = namedtuple("Halt", "network source era height until_ms approvals")
 
 
 class Checkpoint(
@@ -59,7 +60,6 @@ Chain = namedtuple("Chain", "recovery handovers admission", defaults=[()])
 # `receipt` is the source's if there is an `inclusion`, and otherwise the destination's.
 Proof = namedtuple("Proof", "kind admission chain signed excerpt receipt refund inclusion", defaults=[None] * 3)
 Adoption = namedtuple("Adoption", "destination proof resumption approvals")
-Reconciliation = namedtuple("Reconciliation", "peer approvals index refusals sends")
 Evidence = namedtuple("Evidence", "first second clash details committee")
 Report = namedtuple("Report", "epoch committee proposals wanted_attempt prepare precommit commit")
 Order = namedtuple("Order", "destination to expires_ms kind asset amount data")
@@ -92,13 +92,8 @@ MARKER, MAGIC = b"\xffTWRULES\0\2", b"\xffTWPROOF\0\2"
 PAGE = 16384  # the most leaves in one adoption
 
 
-def first_nonce(era):
-    """The first that a ledger takes once a restore has begun this era."""
-    return (1 << 52) + (era << 40) if era else 0
-
-
-def message_id(source, destination, sequence, era):
-    return f"{source}/{destination}/{sequence}" + (f"@{era}" if era else "")
+def message_id(source, destination, sequence):
+    return f"{source}/{destination}/{sequence}"
 
 
 def flip(data, at=-1):
@@ -446,7 +441,7 @@ class Reader:
 
     def evidence(self):
         conflict = self.under(2, self.conflict)
-        rules = max(rows.rules_of(attestation[0]) for attestation in conflict[:2])
+        rules = max(2 if isinstance(it, Halt) else rows.rules_of(it[0]) for it in conflict[:2])
         return Evidence(*conflict, self.under(rules, lambda: self.maybe(lambda: self.any(self.signers))))
 
     def offline_evidence(self):
@@ -455,8 +450,10 @@ class Reader:
 
     def attestation(self):
         is_new, kind = divmod(self.u8(), 4)
-        if is_new >= self.rules or kind == 3:
+        if is_new >= self.rules or (is_new, kind) == (0, 3):
             raise ValueError("an unknown kind of attestation")
+        if kind == 3:
+            return Halt(self.hash(), self.u16(), self.u64(), self.u64(), self.u64(), self.approvals())
         signed = self.part(1 + is_new, (self.vote, self.certificate, self.finality)[kind])
         return self.perhaps_opened(signed) if is_new else signed
 
@@ -513,7 +510,7 @@ class Reader:
             limit_order if self.rules == 1 else self.rest,
             self.recovery_proof,
             self.confirmation if self.rules == 1 else self.rest,
-            self.reconciliation,
+            self.rest,  # An earlier release's reconciliation.
             *([self.rest] if self.rules == 2 else []),
         )
 
@@ -522,13 +519,6 @@ class Reader:
         if self.rules == 2:
             proof = proof._replace(finality=self.perhaps_opened(proof.finality))
         return Adoption(destination, proof, self.resumption(), self.approvals())
-
-    def reconciliation(self):
-        """The peer that a restored ledger's order names, and the number and the two lists of one of its pages."""
-        peer, *_ = self.u16(), self.u16(), [self.u64() for _ in range(5)], self.u8(), self.many(self.hash)
-        approvals, index, refusals = self.approvals(), self.number(4), self.many(lambda: (self.u64(), self.u8()))
-        send = lambda: (self.u64(), self.hash(), self.address(), self.maybe(self.value), self.maybe(self.u8))
-        return Reconciliation(peer, approvals, index, refusals, self.many(send))
 
     def confirmation(self):
         return self.u16(), self.u16(), self.finality(), self.head(), self.many(self.hash)
@@ -684,8 +674,9 @@ def bodies(excerpt):
 
 
 def checkpoint_of(proof):
-    h = proof[0] if not isinstance(proof, Header) else proof
-    if isinstance(h, Checkpoint):
+    """A halt stands for itself, since it too names a network, a source, an era and a height."""
+    h = proof[0] if not isinstance(proof, Header | Halt) else proof
+    if isinstance(h, Checkpoint | Halt):
         return h
     rest = h.outbound, h.applied, h.adopted, h.next, h.rows, h.path
     return Checkpoint(h.network, h.ledger, h.height, h.time_ms, h.digest, h.era, h.epoch, h.committee, *rest)

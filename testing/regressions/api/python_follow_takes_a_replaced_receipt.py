@@ -2,29 +2,31 @@
 #   bug: api-18
 """A lying gateway gives Python's `follow` the old receipt of a number that an adoption reopened.
 
-The message that has the number now is thus left out. A restore reopens it here, as a recovery from
-a forgery would. --control: the gateway is honest, the backup has the payment, and london is down.
+The message that has the number now is thus left out. A fork's recovery reopens it here, as one from
+a forgery would. --control: the gateway is honest, the fork keeps the payment, and london is down.
 """
 
 import threading
-from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from common import CONTROL, Net, http, json, verdict
-from tidewater import Client, VerifyError, reported_genesis
+from fixture import Disks
+from tidewater import Client, Problem, VerifyError, reported_genesis
 
 with Net() as net:
     net.open(2)
+    london = Disks(net.root, 0)
     genesis = reported_genesis(net.url)
     if not CONTROL:
-        net.run("backup", "backup", "--ledger", "london")
+        london.snapshot()
     paid = net.pay("london/1", "frankfurt/1")["message"]
     status, receipt = http(f"{net.url}/v1/messages/{paid}/receipt?wait_ms=30000")
     assert status == 200, receipt
     if CONTROL:
-        net.run("backup", "backup", "--ledger", "london")
+        london.snapshot()
         net.pay("london/1", "frankfurt/1")
-    net.restore("backup")
+    london.fork()
+    london.be_adopted(1)
     net.pay("london/1", "frankfurt/1")
     if CONTROL:
         net.run("nodes", "stop", "ledger/0/0..3")
@@ -53,8 +55,10 @@ with Net() as net:
     except VerifyError as error:
         told = error.reason
     if not CONTROL:
-        with suppress(VerifyError):
+        try:
             Client(url, genesis, patience_s=30).wait(paid)
             verdict(False, "`wait` gave an id a replaced receipt")
+        except Problem as problem:
+            assert problem.kind == "recovered", problem
     is_old = told == paid
     verdict(is_old == CONTROL, f"`follow` gave {'no kept' if CONTROL else 'a replaced'} receipt")

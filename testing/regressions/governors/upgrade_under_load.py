@@ -8,6 +8,7 @@ import shutil
 import time
 
 import psycopg
+from fixture import Disks
 from ops import main, need, until
 from upgrade import NEW, OLD, use
 
@@ -29,9 +30,6 @@ def prove_delivery(net, source, to):
 
 
 def play(net):
-    def insist(*args):
-        return until(lambda: net.run(*args, check=False).returncode == 0, 90) or net.run(*args)
-
     def statuses():
         return dict(
             frankfurt(
@@ -81,7 +79,7 @@ def play(net):
 
     if net.show("upgrade", "--check").returncode != 0 or net.show("upgrade").returncode != 0:
         return ["the upgrade is refused"]
-    if not net.up():
+    if not (net.up() and net.leave_rules_1()):
         return ["the upgraded network does not start: " + net.errors()]
     net.run("limits", "resume", "frankfurt/new-york", *net.governors(2))
     bugs = [
@@ -106,16 +104,7 @@ def play(net):
     if net.show("restore", "backup").returncode != 0:
         return [*bugs, "the earlier release's backup is refused"]
     net.run("nodes", "start", "ledger/0/0..3")
-    need(
-        until(lambda: "backup" in net.run("health", check=False).stdout, 60),
-        "the report of the restore",
-    )
-    insist("recovery", "propose", "plan.toml")
-    net.order("plan.toml", 0, run=insist), net.reconcile("plan.toml", 0, run=insist)
-    for ledger in (1, 2):
-        net.adopt("plan.toml", ledger, "london", run=insist)
-    if not until(lambda: net.pays("london", "frankfurt"), 90) or not until(agrees, 90):
-        bugs.append("the restored ledger does not go on with exact books")
+    Disks(net.root, 0).expect_refusal()
     return bugs
 
 

@@ -57,6 +57,13 @@ pub enum AgentError {
          earlier release for ten minutes without sends or relayers, and then `tidewater upgrade`"
     )]
     EarlierStep(u64),
+    #[error(
+        "this ledger has no snapshot from after the end of an earlier release's restore. Nothing was \
+         changed. Run that release until the restore is reconciled and adopted, its lanes have drained, \
+         and ten more minutes have passed. If that cannot be done, leave the ledger out with `tidewater \
+         upgrade --without`: see docs/operating/upgrade.md"
+    )]
+    UnfinishedRestore,
     #[error("another agent or a replay is using the journal in {}", .0.display())]
     JournalInUse(PathBuf),
     #[error("{} belongs to the journal of another ledger or network", .0.display())]

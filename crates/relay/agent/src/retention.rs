@@ -14,7 +14,6 @@ use tidewater_host::{Host, StorageUsage};
 use tidewater_protocol::{LedgerId, canonical};
 
 use crate::Config;
-use crate::inbox_archive::InboxArchive;
 use crate::outcomes::Outcomes;
 use crate::records::Log;
 
@@ -58,7 +57,6 @@ impl Retention {
         host: &Host,
         outcomes: &Outcomes,
         usage: &StorageUsage,
-        inbox: &mut InboxArchive,
         config: &Config,
         (keep_bytes, signed_from): (u64, &[u64]),
     ) -> Vec<LogPrefix> {
@@ -87,11 +85,11 @@ impl Retention {
         if let Some(mark) =
             expired(&mut self.messages, config.retention_s.unwrap_or(DEFAULT_RETENTION_S))
         {
-            inbox.due = mark.height.min(usage.first_kept_block(keep_bytes));
+            let blocks = mark.height.min(usage.first_kept_block(keep_bytes));
+            prefixes.extend([Log::Headers, Log::Deliveries].map(|it| it.before(blocks)));
             prefixes
                 .extend(lanes(&mark).into_iter().map(|(to, end)| Log::Messages(to).before(end)));
         }
-        prefixes.extend(inbox.releases(keep_bytes));
         let week_s = 7 * 24 * 60 * 60;
         if let Some(mark) = expired(&mut self.leaves, config.proof_retention_s.unwrap_or(week_s)) {
             // A consistency proof from a size needs the page of the last leaf within that size.
@@ -117,7 +115,29 @@ mod tests {
     };
 
     use super::*;
-    use crate::effects;
+    use crate::effects::{self, NoEvent};
+
+    #[test]
+    fn no_block_within_the_newest_bytes_is_released() {
+        let mut host = effects::tests::host(&Testnet::new(4, 2), LedgerId(0));
+        let config = Config::new("".into(), LedgerId(0), "".into(), ([127, 0, 0, 1], 0).into());
+        let config = Config { retention_s: Some(0), ..config };
+        let mut usage = StorageUsage { lanes: vec![Vec::new(); 2], ..StorageUsage::default() };
+        for height in 1..=10 {
+            host.begin_block::<NoEvent>(1000, Some(Digest::default()))
+                .finish(Digest::default(), true);
+            crate::usage::count(&mut usage.blocks, height, 100_000, 0);
+        }
+        let released = [u64::MAX, 500_000, 0].map(|keep_bytes| {
+            let mut retention = Retention::default();
+            retention.release(&host, &Outcomes::default(), &usage, &config, (keep_bytes, &[]));
+            retention.released(Log::Headers)
+        });
+        assert!(
+            released[0] <= 1 && (2..=8).contains(&released[1]) && released[2] == 10,
+            "{released:?}"
+        );
+    }
 
     /// The captured ledger acknowledges truly, but always withholds its own last messages, so none of
     /// its certificates settles anything. Each message that it does deliver causes a refusal.
@@ -144,14 +164,7 @@ mod tests {
             let mut block = host.begin_block(1000, Some(Default::default()));
             effects::execute(&mut block, &submissions, &[], &[], &mut UncachedVerifier);
             block.finish(Digest::default(), true);
-            retention.release(
-                &host,
-                &Outcomes::default(),
-                &usage,
-                &mut InboxArchive::default(),
-                &config,
-                (0, &[]),
-            );
+            retention.release(&host, &Outcomes::default(), &usage, &config, (0, &[]));
         }
         let released = retention.released.get(&Log::Messages(other).before(0).log);
         let stored = host.header().lane_head(other).size - released.unwrap_or(&0);

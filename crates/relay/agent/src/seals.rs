@@ -15,7 +15,7 @@ use tidewater_connector::pb::{SealRequest, sealing_client::SealingClient};
 use tidewater_net::tonic::Code;
 use tidewater_net::{Channel, Contact, Dialer};
 use tidewater_protocol::{
-    Decode, Digest, Header, Narrow, Signature, SignedHeader, SigningKey, VerifyingKey, quorum,
+    Decode, Digest, Header, Signature, SignedHeader, SigningKey, VerifyingKey, quorum,
 };
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
@@ -107,8 +107,7 @@ impl Seals {
     /// Returns `header` with the signatures of a quorum.
     pub async fn gather(&self, header: Header) -> Result<SignedHeader, LedgerError> {
         let (peers, digest) = (&self.0.peers, header.digest());
-        let archived_for = header.opening().map(|it| it.row.peer.0.into());
-        let request = SealRequest { height: header.height.0, archived_for };
+        let request = SealRequest { height: header.height.0 };
         let (needed, mut signed) = (quorum(peers.len() + 1), self.sign(header));
         let mut asked =
             FuturesUnordered::from_iter(peers.iter().map(|it| it.signature(request, digest)));

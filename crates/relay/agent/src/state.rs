@@ -10,22 +10,23 @@ use std::sync::Arc;
 use bytes::Bytes;
 use prost::Message;
 use tidewater_connector::api::{CommitRequest, StepResult};
-use tidewater_host::{BlockEvents, Event, Host, HostConfig, HostSnapshot, StorageUsage, Verifier};
+use tidewater_host::{
+    BlockEvents, Event, Host, HostConfig, UNFINISHED_RESTORE, Verifier, is_part_of_restore,
+};
 use tidewater_protocol::{
-    Decode, DecodeError, Delivery, Digest, Encode, Header, MessageId, Reader, Submission, canonical,
+    Decode, DecodeError, Delivery, Digest, Encode, Header, Height, MessageId, Reader, Submission,
+    canonical,
 };
 
 use crate::asset_names::AssetNames;
 use crate::effects::{self, NoEvent};
-use crate::inbox_archive::InboxArchive;
-use crate::outbox::Outbox;
 use crate::outcomes::{Outcomes, Unreported};
-use crate::recall::Recall;
-use crate::records::{Log, Records};
+use crate::records::{Encoded, Log, Records};
 use crate::retention::Retention;
 use crate::returns::Returns;
-use crate::sends::{Doubted, SendQueues, Takes};
-use crate::stored_history::StoredHistory;
+use crate::sends::{SendQueues, Takes};
+use crate::snapshot::Snapshot;
+use crate::stored_history::{Parts, StoredHistory};
 use crate::{AgentError, Config};
 
 /// A snapshot is stored after this many steps, or after [`SNAPSHOT_BYTES`] of their records. That
@@ -61,12 +62,16 @@ pub struct StepFlags {
     pub owes_checkpoint: bool,
     /// Whether the operator has vouched for the store before this step.
     pub is_vouched: bool,
+    /// Whether the step reports the sends whose outcomes the earlier steps have left hidden for good.
+    pub ends_hidden: bool,
 }
 
-canonical!(struct StepFlags { owes_checkpoint, is_vouched });
+canonical!(struct StepFlags { owes_checkpoint, is_vouched, ends_hidden });
 
 /// The byte that follows the seed of a step that has windows.
 const HAS_WINDOWS: u8 = 1;
+/// The steps of earlier versions told the connector other things.
+const FIRST_VERSION_OF_THESE_RULES: u8 = 2;
 
 impl Encode for StepInput {
     fn encode(&self, out: &mut Vec<u8>) {
@@ -132,11 +137,6 @@ impl StepInput {
     }
 }
 
-/// Reads a step's deliveries. There are none if they have been pruned. It may block.
-pub fn read_deliveries(records: &Records, step: u64) -> Result<Vec<Delivery>, AgentError> {
-    Ok(deliveries_of(step, records.load_blocking(Log::Deliveries, step, 1)?.pop()))
-}
-
 /// A step's deliveries, given the first record of [`Log::Deliveries`] from that step on.
 pub fn deliveries_of(step: u64, stored: Option<(u64, StepInput)>) -> Vec<Delivery> {
     let input = stored.into_iter().filter(|(position, _)| *position == step);
@@ -154,28 +154,6 @@ fn digest_of(result: &StepResult) -> Digest {
     Digest::of(&result.encode_to_vec())
 }
 
-type Snapshot = (HostSnapshot, SendQueues, Vec<Outbox>, (Outcomes, Retention, Tail));
-
-/// The end of a snapshot. Earlier releases left out the last fields, or all.
-#[derive(Default)]
-struct Tail(Unreported, Recall, StorageUsage, Returns, Arc<InboxArchive>, AssetNames);
-
-impl Decode for Tail {
-    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        fn read_or_default<T: Decode + Default>(reader: &mut Reader) -> Result<T, DecodeError> {
-            if reader.remaining() == 0 { Ok(T::default()) } else { reader.read() }
-        }
-        Ok(Self(
-            read_or_default(reader)?,
-            read_or_default(reader)?,
-            read_or_default(reader)?,
-            read_or_default(reader)?,
-            read_or_default(reader)?,
-            read_or_default(reader)?,
-        ))
-    }
-}
-
 /// The state after some step. The step's number is the height of the host's header.
 pub struct State {
     pub host: Host,
@@ -184,13 +162,10 @@ pub struct State {
     pub asset_names: AssetNames,
     outcomes: Outcomes,
     unreported: Unreported,
-    recall: Recall,
     returns: Returns,
 
     /// The records and reports that the last step left for the next one.
     next: CommitRequest,
-    /// The sends that those reports put in doubt.
-    doubted: Doubted,
     /// The last step's encoded result.
     result: Bytes,
     /// The number of steps since the snapshot, and the size of their records.
@@ -200,21 +175,54 @@ pub struct State {
 }
 
 /// Everything that [`State::request`] and [`State::plan`] change.
-pub struct Savepoint(
-    Outcomes,
-    Unreported,
-    Returns,
-    Retention,
-    CommitRequest,
-    Bytes,
-    (u64, usize),
-    Arc<InboxArchive>,
-);
+pub struct Savepoint(Outcomes, Unreported, Returns, Retention, CommitRequest, Bytes, (u64, usize));
 
 impl State {
     /// Fails if the store's first step was not written by this ledger. It needs no lease.
     pub async fn check_owner(records: &Records) -> Result<(), AgentError> {
         records.load::<(Bytes, Option<StepInput>)>(Log::Steps, 0, 1).await.map(drop)
+    }
+
+    /// The state in the store's snapshot, or at genesis if it has none.
+    async fn from_snapshot(config: Arc<HostConfig>, records: &Records) -> Result<Self, AgentError> {
+        let Some((step, version, Encoded(bytes))) =
+            records.load_with_versions(Log::Snapshots, 0, 1).await?.pop()
+        else {
+            return Ok(Self::new(Host::new(config), Parts::default()));
+        };
+        let invalid = |error| match error == UNFINISHED_RESTORE {
+            true => AgentError::UnfinishedRestore,
+            false => Log::Snapshots.error(step, format!("has an {error}")),
+        };
+        let snapshot = Snapshot::decode(version, Reader::new(bytes)).map_err(invalid)?;
+        let Snapshot { outboxes, retention, usage, leftovers, .. } = snapshot;
+        let host = Host::restore(config, snapshot.host).map_err(invalid)?;
+        Ok(Self {
+            queues: snapshot.queues,
+            asset_names: snapshot.asset_names,
+            outcomes: snapshot.outcomes,
+            unreported: snapshot.unreported,
+            returns: snapshot.returns,
+            ..Self::new(host, Parts { outboxes, retention, usage, leftovers })
+        })
+    }
+
+    fn new(host: Host, parts: Parts) -> Self {
+        let (queues, asset_names, outcomes, unreported, returns) = Default::default();
+        let (next, result, since_snapshot, owes_checkpoint) = Default::default();
+        Self {
+            stored: StoredHistory::new(&host, parts),
+            host,
+            queues,
+            asset_names,
+            outcomes,
+            unreported,
+            returns,
+            next,
+            result,
+            since_snapshot,
+            owes_checkpoint,
+        }
     }
 
     /// Replays the store, whose `last` step is known. Returns the replayed headers too.
@@ -224,45 +232,17 @@ impl State {
         last: StepResult,
         verifier: &mut impl Verifier,
     ) -> Result<(Self, VecDeque<Header>), AgentError> {
-        let (
-            host,
-            queues,
-            outboxes,
-            (outcomes, retention, Tail(unreported, recall, usage, returns, inbox, asset_names)),
-        ) = match records.load::<Snapshot>(Log::Snapshots, 0, 1).await?.pop() {
-            None => (Host::new(config), SendQueues::default(), Vec::new(), Default::default()),
-            Some((step, (host, queues, outboxes, rest))) => {
-                let invalid = |error| Log::Snapshots.error(step, format!("has an {error}"));
-                (Host::restore(config, host).map_err(invalid)?, queues, outboxes, rest)
-            }
-        };
-        let (next, doubted, result, since_snapshot) = Default::default();
-        let stored = StoredHistory::new(&host, (outboxes, retention, usage, inbox));
-        let mut state = Self {
-            host,
-            queues,
-            stored,
-            asset_names,
-            outcomes,
-            unreported,
-            recall,
-            returns,
-            next,
-            doubted,
-            result,
-            since_snapshot,
-            owes_checkpoint: false,
-        };
+        let mut state = Self::from_snapshot(config, records).await?;
         let mut headers = VecDeque::from([state.host.header().clone()]);
         let (mut step, mut unexecuted) = (state.step() + 1, None);
         loop {
             let steps =
-                records.load_with_releases::<(Bytes, Option<StepInput>)>(Log::Steps, step, 64);
+                records.load_with_versions::<(Bytes, Option<StepInput>)>(Log::Steps, step, 64);
             let steps = steps.await?;
             if steps.is_empty() {
                 break;
             }
-            for (position, is_earlier, (previous, input)) in steps {
+            for (position, version, (previous, input)) in steps {
                 if position != step {
                     return Err(Log::Steps.error(step, "is missing"));
                 }
@@ -279,12 +259,12 @@ impl State {
                     headers.push_back(state.replay(unexecuted, previous, records, verifier).await?);
                 }
                 if input.parent != state.host.header().digest() {
-                    return Err(match input.is_of_earlier_release() {
+                    return Err(match input.flags.is_none() {
                         true => AgentError::EarlierStep(step),
                         false => Log::Steps.error(step, "belongs to another history"),
                     });
                 }
-                (step, unexecuted) = (step + 1, Some((input, is_earlier)));
+                (step, unexecuted) = (step + 1, Some((input, version)));
             }
         }
         match unexecuted {
@@ -303,7 +283,7 @@ impl State {
     /// Executes a stored step, and returns its header.
     async fn replay(
         &mut self,
-        (input, is_earlier): (StepInput, bool),
+        (input, version): (StepInput, u8),
         result: StepResult,
         records: &Records,
         verifier: &mut impl Verifier,
@@ -311,26 +291,17 @@ impl State {
         // agent.md, "Upgrades": what a step told the connector is in no header, so nothing could show
         // that other rules agree with it. An idle step tells it nothing.
         let is_idle = input.submissions.is_empty() && result.sends.is_empty();
-        if is_earlier && !(is_idle && self.queues.is_empty()) {
+        let has_other_rules = version < FIRST_VERSION_OF_THESE_RULES;
+        if has_other_rules && !(is_idle && self.queues.is_empty()) {
             return Err(AgentError::EarlierStep(self.step() + 1));
         }
-        self.requeue_doubts_if_restored(&input);
+        // Only an earlier release's step has no flags.
+        if input.flags.is_none() && input.submissions.iter().any(is_part_of_restore) {
+            return Err(AgentError::UnfinishedRestore);
+        }
         let planned = self.plan(&input, &mut CommitRequest::default(), records, verifier).await?;
         self.execute(&input, &planned, result, records, verifier)?;
         Ok(self.host.header().clone())
-    }
-
-    /// Has the sends that a backup's last step put in doubt compared again, if `input` abandons the steps
-    /// after it. Those may have sent them, and the owner, who lets the backup's other doubts wait again,
-    /// cannot see them there. An earlier release reported them.
-    fn requeue_doubts_if_restored(&mut self, input: &StepInput) {
-        let abandons = |it: &Submission| matches!(it, Submission::Recovery { lost: Some(_), .. });
-        if input.is_first
-            && !input.is_of_earlier_release()
-            && input.submissions.iter().any(abandons)
-        {
-            self.queues.requeue(std::mem::take(&mut self.doubted), &mut self.next);
-        }
     }
 
     /// The records and reports that the last step has left for the next one.
@@ -350,15 +321,13 @@ impl State {
 
     /// The flags of a next step that follows no word of the operator.
     pub fn flags(&self) -> StepFlags {
-        StepFlags { owes_checkpoint: self.owes_checkpoint, is_vouched: false }
+        let ends_hidden = self.outcomes.has_hidden(&self.host);
+        StepFlags { owes_checkpoint: self.owes_checkpoint, is_vouched: false, ends_hidden }
     }
 
     /// Whether the application has yet to be told something that the last step found out.
     pub fn has_reports(&self) -> bool {
-        let CommitRequest { numbered, recalled, lost, .. } = &self.next;
-        numbered.len() + recalled.len() + lost.len() > 0
-            || self.is_settling()
-            || !self.recall.is_empty()
+        !self.next.numbered.is_empty() || self.is_settling() || self.outcomes.has_hidden(&self.host)
     }
 
     /// Whether more sends are known to be delivered or returned than the steps so far could report.
@@ -377,7 +346,6 @@ impl State {
             next.clone(),
             result.clone(),
             *since_snapshot,
-            self.stored.inbox.clone(),
         )
     }
 
@@ -391,8 +359,12 @@ impl State {
             self.next,
             self.result,
             self.since_snapshot,
-            self.stored.inbox,
         ) = saved;
+    }
+
+    /// Under rules 1 a ledger only delivers what is in flight, and new sends wait for its switch.
+    pub fn takes_sends(&self) -> bool {
+        !self.host.relay_state().committee().rules().is_first()
     }
 
     /// The sends that the next step asks for: a share of each lane whose queue is empty, and of each `unknown`
@@ -407,8 +379,8 @@ impl State {
         let is_open = |id| id != own && self.queues.waiting(id) == 0;
         let open = register.ledger_ids().zip(register.ledgers()).filter(|(id, _)| is_open(*id));
         // A send gains nothing from leaving before the checkpoint that covers it.
-        let destinations =
-            open.map(|(_, it)| it.name.clone()).chain(unknown).filter(|_| is_checkpoint);
+        let takes_any = is_checkpoint && self.takes_sends();
+        let destinations = open.map(|(_, it)| it.name.clone()).chain(unknown).filter(|_| takes_any);
         Takes {
             destinations: destinations.collect(),
             max_sends: max_sends as u32,
@@ -425,34 +397,16 @@ impl State {
         keep_bytes: u64,
         signed_from: &[u64],
     ) -> CommitRequest {
-        self.requeue_doubts_if_restored(input);
         let (step, takes) = (self.step() + 1, input.takes.to_request());
         let mut request = CommitRequest { step, takes, ..std::mem::take(&mut self.next) };
-        self.recall.restrict(&self.host, &mut request);
-        // A first step has submissions only if they are a recovery, which is executed after the commit.
-        request.is_restoring = (input.is_first && !input.submissions.is_empty())
-            || self.recall.awaits_lost_payments(&self.host);
         if self.since_snapshot.0 >= SNAPSHOT_STEPS || self.since_snapshot.1 >= SNAPSHOT_BYTES {
-            self.stored.archive_and_release(
-                (&self.host, &self.outcomes),
-                &mut request,
-                records,
-                config,
-                (keep_bytes, signed_from),
-                read_deliveries,
-            );
+            request.releases =
+                self.stored.release(&self.host, &self.outcomes, config, (keep_bytes, signed_from));
+            // This is the layout that [`Snapshot::decode`] reads.
+            let StoredHistory { outboxes, retention, usage, .. } = &self.stored;
             let snapshot = (
-                self.host.snapshot(),
-                &self.queues,
-                &self.stored.outboxes,
-                (
-                    &self.outcomes,
-                    &self.stored.retention,
-                    &self.unreported,
-                    &self.recall,
-                    &self.stored.usage,
-                ),
-                (&self.returns, &self.stored.inbox, &self.asset_names),
+                (self.host.snapshot(), &self.queues, outboxes, &self.outcomes, retention),
+                (&self.unreported, usage, &self.returns, &self.asset_names),
             );
             request.records.push(records.encode(Log::Snapshots, step - 1, &snapshot));
             // The steps since the previous snapshot stay, so that a standby has time to copy them.
@@ -487,9 +441,12 @@ impl State {
         request.effects = plan.effects;
         self.asset_names.translate(self.host.register(), &mut request.effects);
         request.returned = self.returns.take(input.max_returns());
-        self.outcomes
-            .report(&plan.settled, self.host.register(), &self.stored.outboxes, records, request)
-            .await?;
+        let (register, outboxes) = (self.host.register(), &self.stored.outboxes);
+        if input.flags.is_some_and(|it| it.ends_hidden) {
+            let passed_over = self.outcomes.end_hidden(&self.host, request);
+            self.outcomes.report(&passed_over, register, outboxes, records, request).await?;
+        }
+        self.outcomes.report(&plan.settled, register, outboxes, records, request).await?;
         let max_sends = SETTLED_PER_SEND * u64::from(input.takes.max_sends);
         self.unreported.limit(&mut request.settled, max_sends.min(MAX_SETTLED));
         Ok(plan.messages)
@@ -516,26 +473,20 @@ impl State {
             None => Digest::tagged("tidewater/agent-block/1", &contents.to_bytes()),
         };
 
-        let (host, names) = (&self.host, &self.asset_names);
-        self.recall.on_taken(host, names, &input.takes.destinations, &result.sends, &mut self.next);
-        self.queues.enqueue(host, names, result.sends, &mut self.next);
+        self.queues.enqueue(&self.host, &self.asset_names, result.sends, &mut self.next);
+        self.next.numbered_era = self.host.relay_state().restored_era().0;
         let register = self.host.register().clone();
         let mut block =
             self.host.begin_stored_block(input.time_ms, input.seed, input.predates_windows);
         effects::execute(&mut block, &input.submissions, planned, &result.refusals, verifier);
-        for mut lost in block.take_lost_sends() {
-            // Earlier releases matched the waiting sends even with a list that lacks its beginning.
-            lost.incomplete_from.take_if(|_| input.is_of_earlier_release());
-            self.recall.begin(lost);
-        }
-        self.doubted = self.queues.send(&mut block, &register, &mut self.recall, &mut self.next);
+        self.queues.send(&mut block, &register, &mut self.next);
         self.returns.extend(std::mem::take(&mut self.next.returned));
         let flags = input.flags.unwrap_or_default();
         if input.is_first || flags.owes_checkpoint {
             block.mark_dirty();
         }
         if flags.is_vouched {
-            block.record_operators_word();
+            block.record_operators_word(Height(step - 1));
         }
         let output = block.finish(digest, input.checkpoint_requested);
         self.owes_checkpoint =
@@ -578,3 +529,6 @@ impl State {
         self.queues.check(&input.takes, &result.sends)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -114,9 +114,9 @@ pub enum Event<T> {
         sequences: Range<Sequence>,
     },
     /// The ledger went on by its operator's word that no later block was signed, since too few of its
-    /// own copies could prove that. Rules 1 have no such event.
+    /// own copies could prove that. A word under rules 1 gets its event in the first block of rules 2.
     Vouched {
-        /// The height of the previous block.
+        /// The height that the word called the ledger's newest.
         after: Height,
     },
 }
@@ -331,11 +331,6 @@ pub struct MessageFailure {
 canonical!(struct MessageFailure { sequence, reason, refusal, is_refunded });
 
 impl MessageFailure {
-    /// The failure of a message for which no refusal is sent.
-    pub(crate) fn unanswered(sequence: Sequence, reason: MessageError) -> Self {
-        Self { sequence, reason, refusal: None, is_refunded: false }
-    }
-
     /// For a transfer, the sequence number of its refund on the reverse lane.
     pub fn refund(&self) -> Option<Sequence> {
         self.refusal.filter(|_| self.is_refunded)

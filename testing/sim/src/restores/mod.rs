@@ -1,25 +1,38 @@
-//! The restore scenario. Three ledgers pay each other, and go back to their backups again and again, also
-//! while another's restore is under way. Their governors and owners follow the runbooks in any order.
+//! The restore scenario. Three ledgers pay and call each other, while their stores, journals and mirrors
+//! are lost or rolled back, also during a replay. Their owners do the steps of the runbooks in any order,
+//! and their governors order and adopt recoveries. At the end, a ledger that is still refused may be succeeded.
 //!
 //! A ledger is the reference ledger's state machine, or the agent's over a model of a `database`. The
-//! `governors` sign what the product's planners make. A seed picks one action after another, so there are
-//! no tasks. Consensus, validators and the restore check are not played here: every block is final and
-//! certified, and every loss is found.
+//! product's own rules replay a journal and decide whether a ledger may sign. A seed picks one action
+//! after another, so there are no tasks, and consensus is not played.
+//!
+//! | promise | checked in |
+//! | --- | --- |
+//! | All headers that a ledger signs form one chain. | `history` |
+//! | An outcome that was shown stays true, and a key or a nonce pays once. | `payments` |
+//! | A restored ledger signs nothing, or has the state that it had without the fault. | `ledger` |
+//! | Balances, suspense accounts and value in flight add up, also with a successor in place of an ended ledger. | `payments` |
+//! | A signed block vanishes only by a false word or a rollback of a whole disk, and only if no validator that answers has seen it. | `owner` |
 
+mod copies;
 mod database;
 mod governors;
 mod history;
 mod ledger;
 mod network;
+mod owner;
 mod payments;
-mod records;
+mod recoveries;
 mod relayer;
+mod succession;
+mod validators;
 
 use anyhow::{Result, bail};
 use tidewater_protocol::{Digest, Encode, Lane, LedgerId};
 
 use crate::Counters;
 use crate::rng::SimRng;
+use crate::world::{SimRules, rules};
 use network::{LEDGERS, Network, lanes};
 use payments::{CAP, Payments};
 
@@ -35,88 +48,118 @@ pub fn play(rng: SimRng) -> Result<(Counters, Digest)> {
     let (mut net, mut payments) = (Network::new(rng)?, Payments::default());
     for _ in 0..losses {
         act_at_random(&mut net, &mut payments)?;
-        if !may_overlap && payments.has_unchecked_loss() {
-            settle(&mut net, &mut payments)?;
+        if !may_overlap {
+            settle(&mut net, &mut payments, false)?;
             act_at_random(&mut net, &mut payments)?;
         }
         let ledger = net.any_lane().source;
-        governors::recover_from_loss(&mut net, ledger)?;
-        net.make_block(ledger)?;
-        payments.on_loss(&net[ledger]);
-        net.restore(ledger)?;
+        copies::lose(&mut net, ledger)?;
     }
     act_at_random(&mut net, &mut payments)?;
-    settle(&mut net, &mut payments)?;
+    // Only rules 2 can close a lane.
+    let may_end = rules() == SimRules::Two && net.rng.percent(80);
+    settle(&mut net, &mut payments, may_end)?;
     let headers = LEDGERS.map(|it| net[it].host().header().digest());
     Ok((net.counters, Digest::of(&headers.to_vec().to_bytes())))
 }
 
 fn act_at_random(net: &mut Network, payments: &mut Payments) -> Result<()> {
-    // Slow governors leave a runbook half done when the next backup is made, or the next loss comes.
+    // Slow owners leave a runbook half done when the next backup is made, or the next loss comes.
     let diligence = net.rng.one_of([20, 100, 100]);
     for _ in 0..net.rng.one_of([10, 60, 150, 150]) {
-        let lane @ Lane { source, destination } = net.any_lane();
-        match net.rng.within(0..200) {
+        if net.has_forked {
+            break;
+        }
+        let lane @ Lane { source, .. } = net.any_lane();
+        match net.rng.within(0..232) {
             0..30 => payments.pay(net, lane)?,
-            30..80 => net.make_block(source)?,
-            80..115 => relayer::deliver_some(net, lane),
-            115..123 => relayer::acknowledge(net, lane),
-            123..130 => relayer::confirm(net, lane),
-            130..138 => relayer::deliver_lost(net, lane),
-            138..146 => relayer::replay(net, source),
-            146..153 => {
+            30..35 => payments.call(net, lane)?,
+            35..38 => payments.open_account(net, source)?,
+            38..42 => payments.change_books(net, source),
+            42..85 => net.make_block(source)?,
+            85..110 => net.vote(source, false),
+            110..140 => relayer::deliver_some(net, lane),
+            140..148 => relayer::acknowledge(net, lane),
+            148..154 => relayer::confirm(net, lane),
+            154..160 => relayer::replay(net, source),
+            160..167 => {
                 // In a database, these wait in the backup.
                 (0..net.rng.within(0..3)).try_for_each(|_| payments.pay(net, lane))?;
-                net.back_up(source);
+                copies::back_up(net, source);
             }
-            153..156 => net.restart(source)?,
-            156..160 => payments.block_or_unblock(net, source),
+            167..169 => copies::prune_journal(net, source),
+            169..173 => copies::crash(net, source)?,
+            173 => net.validators.lose_logs(&net.rng),
             _ if !net.rng.percent(diligence) => {}
-            160..168 => governors::recover_from_loss(net, source)?,
-            168..178 => governors::reconcile(net, lane)?,
-            178..188 => governors::adopt(net, lane)?,
-            188..192 => payments.resolve_doubts(net, source),
-            192..195 => governors::resolve_claims(net, lane, false)?,
-            195..198 => governors::set_cap(net, lane, net.rng.one_of([0, 500, CAP]))?,
-            198 if governors::defer(net, lane)? => payments.on_deferral(destination),
-            199 => governors::recover(net, source)?,
-            _ => {}
+            174..190 => owner::start(net, source, false)?,
+            190..204 => owner::replay(net, source, net.rng.one_of([1, 3, 20, u64::MAX]))?,
+            204..207 => owner::vouch(net, source),
+            207..212 => owner::open_gate(net, source),
+            212..216 => governors::pay_claims(net, lane)?,
+            216 => recoveries::recover(net, source)?,
+            217..228 => recoveries::adopt(net, lane)?,
+            _ => governors::set_cap(net, lane, net.rng.one_of([0, 500, CAP]))?,
         }
+        payments.check_outcomes(net, source)?;
     }
     Ok(())
 }
 
-/// Lets everybody finish, and then checks every payment.
-fn settle(net: &mut Network, payments: &mut Payments) -> Result<()> {
-    for _ in 0..SETTLING_ROUNDS {
-        for ledger in LEDGERS {
-            governors::recover_from_loss(net, ledger)?;
-            net[ledger].with_database(|it| it.blocked.clear());
-            payments.resolve_doubts(net, ledger);
-            net.make_block(ledger)?;
-        }
-        for lane in net.rng.shuffled(lanes()) {
-            governors::reconcile(net, lane)?;
-            governors::adopt(net, lane)?;
-            governors::set_cap(net, lane, CAP)?;
-            governors::resolve_claims(net, lane, true)?;
-            relayer::deliver_all(net, lane);
-            relayer::acknowledge(net, lane);
-        }
-        if LEDGERS.iter().all(|it| unfinished(net, *it).is_none()) {
-            return payments.check(net);
+/// Lets everybody finish, and then checks every payment. A ledger that is refused `may_end`.
+fn settle(net: &mut Network, payments: &mut Payments, may_end: bool) -> Result<()> {
+    let mut ended = None;
+    for id in LEDGERS {
+        owner::follow_runbook(net, id)?;
+        if may_end && ended.is_none() && !net[id].is_up {
+            ended = Some(id);
+        } else {
+            owner::find_newest_copy(net, id)?;
         }
     }
-    bail!("the ledgers never come to rest: {:?}", LEDGERS.map(|it| unfinished(net, it)))
+    if net.has_forked {
+        return Ok(());
+    }
+    come_to_rest(net, payments)?;
+    let successor = ended.map(|it| succession::succeed(net, it)).transpose()?;
+    payments.check_balances(net, successor.as_ref())
 }
 
-/// Something that ledger `id` still waits for.
+/// Has the ledgers that run do all that is due.
+fn come_to_rest(net: &mut Network, payments: &mut Payments) -> Result<()> {
+    let running = Vec::from_iter(LEDGERS.into_iter().filter(|it| net[*it].is_up));
+    let mut left = Vec::new();
+    for _ in 0..SETTLING_ROUNDS {
+        for &ledger in &running {
+            let scheduled = net[ledger].host().relay_state().scheduled_recovery();
+            net.now_ms = net.now_ms.max(scheduled.map_or(0, |it| it.due_ms));
+            net[ledger].with_database(database::Tables::mend_books);
+            net.make_block(ledger)?;
+            net.vote(ledger, true);
+            payments.check_outcomes(net, ledger)?;
+        }
+        for lane in net.rng.shuffled(lanes()) {
+            governors::set_cap(net, lane, CAP)?;
+            if running.contains(&lane.source) && running.contains(&lane.destination) {
+                recoveries::adopt(net, lane)?;
+                governors::pay_claims(net, lane)?;
+                relayer::deliver_all(net, lane);
+                relayer::acknowledge(net, lane);
+            }
+        }
+        left = running.iter().filter_map(|it| unfinished(net, *it)).collect();
+        if left.is_empty() {
+            return Ok(());
+        }
+    }
+    bail!("the ledgers never come to rest: {left:?}")
+}
+
+/// Something that ledger `id` still waits for from itself, or from a ledger that runs.
 fn unfinished(net: &Network, id: LedgerId) -> Option<String> {
-    let (ledger, relay) = (&net[id], net[id].host().relay_state());
+    let ledger = &net[id];
     let on_lane = |lane @ Lane { source, .. }: Lane| {
         let (sent, applied) = (net[source].host().header(), ledger.host().header());
         let awaited = match () {
-            () if relay.loss(source).is_some() => "a reconciliation",
             () if applied.adopted[source.index()] != sent.era => "an adoption",
             () if applied.applied[source.index()] != sent.lane_head(id) => "messages",
             () if !ledger.claims(source).is_empty() => "a claim's resolution",
@@ -124,7 +167,8 @@ fn unfinished(net: &Network, id: LedgerId) -> Option<String> {
         };
         Some(format!("lane {lane} waits for {awaited}"))
     };
-    let is_busy = ledger.is_busy() || relay.scheduled_recovery().is_some();
-    let inbound = lanes().filter(|it| it.destination == id).find_map(on_lane);
+    let inbound =
+        lanes().filter(|it| it.destination == id && net[it.source].is_up).find_map(on_lane);
+    let is_busy = ledger.is_busy() || ledger.host().relay_state().scheduled_recovery().is_some();
     inbound.or_else(|| is_busy.then(|| format!("ledger {id} has work left")))
 }

@@ -9,7 +9,8 @@ use tidewater_cli::Output;
 use tidewater_governance::succession::{Advice, Succession, Waiting, Witness};
 use tidewater_protocol::{Digest, LedgerId};
 
-use super::succession_file::extract_path;
+use super::copy::LedgerCopy;
+use super::succession_file::{extract_path, opening_path};
 use crate::names;
 use crate::table::{MAX_ROWS, Table, comma_separated};
 
@@ -106,18 +107,23 @@ pub fn written(
     file: &Succession,
     digest: Digest,
     folder: &Path,
-    is_database: bool,
+    copy: &LedgerCopy,
     out: Output,
 ) -> Result<()> {
     let Succession { ended, successor, .. } = file;
     let (place, extract) = (folder.display(), extract_path(folder, "PEER"));
-    let create = match is_database {
-        true => format!(
+    let create = match copy {
+        LedgerCopy::Connector(_) => format!(
+            "Make a store whose books have the accounts of {}, and one named `suspense`. Then:\n  \
+             tidewater ledger candidate {successor} --kind connector --socket SOCKET --succeeds {place}",
+            opening_path(folder).display()
+        ),
+        LedgerCopy::Database(..) => format!(
             "Make a database whose books are empty, and open its accounts, with one named `suspense`. Then:\n  \
              tidewater ledger candidate {successor} --kind postgres --database AGENT_URL --succeeds {place}\n  \
              tidewater ledger post {place} --database OWNER_URL"
         ),
-        false => format!(
+        LedgerCopy::Reference(_) => format!(
             "Create the successor:\n  tidewater ledger candidate {successor} --succeeds {place} --suspense-key PUBLIC_KEY"
         ),
     };
@@ -157,7 +163,7 @@ pub fn decimal(file: &Succession, asset: &str, minor: i128) -> String {
 
 /// The file's main figures, for `--json`.
 pub fn summary(file: &Succession) -> Value {
-    let totals = file.totals.iter().map(|(asset, it)| {
+    let totals = file.totals.iter().filter(|_| file.accounts.is_some()).map(|(asset, it)| {
         let [balances, suspense] = [it.balances, it.suspense].map(|it| decimal(file, asset, it));
         (asset.clone(), json!({ "balances": balances, "suspense": suspense }))
     });
@@ -165,6 +171,8 @@ pub fn summary(file: &Succession) -> Value {
         "ended": file.ended, "successor": file.successor, "totals": Value::from_iter(totals),
         "entries": file.lanes.iter().map(|it| it.entries.len()).sum::<usize>(),
         "returned": file.returned.len(), "made": file.made.len(),
+        "in_doubt": file.in_doubt.len(), "refused_returns": file.refused_returns.len(),
+        "is_complete": file.lanes.iter().all(|it| !it.may_lack_sent && !it.may_lack_received),
     })
 }
 
@@ -188,7 +196,10 @@ pub fn figures(file: &Succession) -> String {
             positions.row([&lane.peer, asset, &entries.to_string(), &unexplained, &owed]);
         }
     }
-    let mut text = format!("{totals}\n{positions}");
+    let mut text = match file.accounts {
+        Some(_) => format!("{totals}\n{positions}"),
+        None => positions.to_string(),
+    };
     if !file.suspense.is_empty() {
         let mut lines = Table::new(["suspense", "of", "asset", "amount"]);
         for it in file.suspense.iter().take(MAX_ROWS) {
@@ -212,6 +223,25 @@ pub fn figures(file: &Succession) -> String {
     text += &format!(
         "\nUnder `made`, the file lists {made} payments that the copy has no outcome of, and that must not be repeated.\n"
     );
+    let lacking = file.lanes.iter().filter(|it| it.may_lack_sent).map(|it| &it.peer);
+    if let lacking @ [_, ..] = &Vec::from_iter(lacking)[..] {
+        text += &format!(
+            "That list may be INCOMPLETE for {}, whose records have a gap. The senders of the missing payments are not debited, even if nothing is unexplained. Repeat no payment there before its payee has been asked.\n",
+            comma_separated(lacking)
+        );
+    }
+    let lacking = file.lanes.iter().filter(|it| it.may_lack_received).map(|it| &it.peer);
+    if let lacking @ [_, ..] = &Vec::from_iter(lacking)[..] {
+        text += &format!(
+            "Payments and refunds from {} may be missing from their payees' balances, even if nothing is unexplained.\n",
+            comma_separated(lacking)
+        );
+    }
+    if let refused @ 1.. = file.refused_returns.len() {
+        text += &format!(
+            "Under `refused_returns`, it lists {refused} returned sends that the books had refused. Nobody is credited for them: assign those that you had not.\n"
+        );
+    }
     if returned > 0 {
         text += &format!(
             "Under `returned`, it lists {returned} sends that had no number. {twice} of them may have been made since, and are marked.\n"

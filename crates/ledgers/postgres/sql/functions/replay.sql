@@ -37,6 +37,15 @@ begin
     order by r.place;
 end $$;
 
+-- The quoted names of the prepared transactions that have made a send, or null.
+create or replace function tidewater_private.prepared_sends() returns text
+language sql as $$
+    with locks as materialized (select * from pg_locks where pid is null)
+    select string_agg(distinct quote_literal(p.gid), ', ')
+    from pg_prepared_xacts p join locks own on own.transactionid = p.transaction join locks other using (virtualtransaction)
+    where p.database = current_database() and other.relation = 'tidewater_private.queue'::regclass
+$$;
+
 -- Removes sends from the queue, and returns those that were in it. The queue has no index of ids, and `is true`
 -- makes this one pass over it, with a hash table of the ids.
 create or replace function tidewater_private.dequeue(ids bigint[]) returns bigint[]
@@ -80,7 +89,6 @@ declare
 begin
     if waiting <> '{}' then
         perform tidewater_private.dequeue(waiting);
-        delete from tidewater_private.doubts where send = any (waiting);
         -- An application may have repeated a lost send before the replay, and have got the same id.
         update tidewater_private.sends s set (sent_at, login, recipient, reference) = (r.sent_at, r.login, r.recipient, r.reference)
         from tidewater_private.recorded_sends(request) r where s.id = r.id and s.id = any (waiting) and s.sent_at <> r.sent_at;
@@ -163,8 +171,15 @@ begin
 end $$;
 
 -- `Describe`. It counts unposted entries up to a million, so that it stays quick.
-create or replace function tidewater_private.describe(out run text, out replayed_from bigint, out unposted bigint)
+--
+-- A promoted server keeps the last position that it has received, until it restarts. A dump may have been restored into
+-- it since, so the gate must also show that only the server's start has changed since the last step.
+create or replace function tidewater_private.describe(out run text, out replayed_from bigint, out unposted bigint,
+                                                      out promoted_uptime_ms bigint)
 language sql stable security definer set search_path = pg_catalog, pg_temp set jit = off as $$
-    select tidewater_private.this_run(), g.replayed_from, (select count(*) from (select from tidewater_private.unposted limit 1000000) u)
+    select tidewater_private.this_run(), g.replayed_from, (select count(*) from (select from tidewater_private.unposted limit 1000000) u),
+           case when pg_last_wal_receive_lsn() is not null and not pg_is_in_recovery()
+                     and substring(g.written_as from '/.*') = substring(tidewater_private.written_as(g.tableoid, g.xmin) from '/.*')
+                then greatest(extract(epoch from now() - pg_postmaster_start_time()) * 1000, 0)::bigint else 0 end
     from tidewater_private.send_gate g
 $$;

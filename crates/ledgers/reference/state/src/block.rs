@@ -5,12 +5,12 @@
 //! accepts a block as matching a digest.
 
 use tidewater_protocol::{
-    Decode, DecodeError, Delivery, Digest, Encode, Era, Height, MAX_MEMBERS, Reader, Recovery,
+    Deadline, Decode, DecodeError, Delivery, Digest, Encode, Height, MAX_MEMBERS, Reader, Recovery,
     Rules, SignedHeader, Submission, VoteTableReader, VoteTableWriter, canonical,
 };
 
 use crate::Transaction;
-use crate::nonces::era_needed_for;
+use crate::nonces::RESERVED_NONCES;
 
 /// One item of a block.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -80,8 +80,8 @@ pub struct Block {
     /// Whether the last release with seeds and without windows made it. It is executed under that
     /// release's rules, and no replica votes for it.
     pub predates_windows: bool,
-    /// Whether it records that the ledger has gone on by its operator's word.
-    pub records_word: bool,
+    /// The height that an operator called the ledger's newest, if this block records that word.
+    pub word: Option<Height>,
     /// Random nonces from replicas that have just started. A replica that finds its own knows that
     /// the block is recent. Any nonce makes the next request for a checkpoint succeed.
     pub recovery_nonces: Vec<u64>,
@@ -137,7 +137,7 @@ impl Decode for Block {
             checkpoint_requested: flags & CHECKPOINT_REQUESTED != 0,
             seed: (flags & HAS_SEED != 0).then(|| reader.read()).transpose()?,
             predates_windows: release == HAS_SEED,
-            records_word: flags & RECORDS_WORD != 0,
+            word: (flags & RECORDS_WORD != 0).then(|| reader.read()).transpose()?,
             recovery_nonces: reader.list(MAX_MEMBERS)?,
             items: if flags & HAS_VOTE_TABLE != 0 {
                 read_table_and_items(reader)?
@@ -192,6 +192,24 @@ impl Block {
         self.seed.is_none() || self.predates_windows
     }
 
+    /// Whether it holds a governors' order that never expires, as an earlier release's could be.
+    pub fn has_order_without_deadline(&self) -> bool {
+        self.items.iter().any(|item| match item {
+            Item::Submission(submission) => match &**submission {
+                Submission::LimitOrder(order) => order.deadline == Deadline::NONE,
+                Submission::LaneOrder(order) => order.deadline == Deadline::NONE,
+                _ => false,
+            },
+            Item::Transaction(_) => false,
+        })
+    }
+
+    /// Whether it holds a transaction whose nonce only a ledger that an earlier release restored takes.
+    pub fn has_reserved_nonce(&self) -> bool {
+        let is_reserved = |it: &Transaction| RESERVED_NONCES.contains(&it.nonce());
+        self.items.iter().any(|item| matches!(item, Item::Transaction(it) if is_reserved(it)))
+    }
+
     /// Whether an item, if it is valid, takes the ledger to rules that this program lacks.
     pub fn leads_to_unsupported_rules(&self) -> bool {
         self.items
@@ -199,24 +217,16 @@ impl Block {
             .any(|item| matches!(item, Item::Submission(it) if it.leads_to_unsupported_rules()))
     }
 
-    /// The latest era that a restore must have begun before one of its transactions' nonces is taken.
-    pub fn era_of_nonces(&self) -> Era {
-        let eras = self.items.iter().map(|item| match item {
-            Item::Transaction(it) => era_needed_for(it.nonce()),
-            Item::Submission(_) => Era(0),
-        });
-        eras.max().unwrap_or_default()
-    }
-
     /// Encodes the fields before the items.
     fn encode_head(&self, more_flags: u8, out: &mut Vec<u8>) {
         let flags = u8::from(self.checkpoint_requested) * CHECKPOINT_REQUESTED
             + u8::from(self.seed.is_some()) * HAS_SEED
             + u8::from(!self.is_of_earlier_release()) * HAS_WINDOWS
-            + u8::from(self.records_word) * RECORDS_WORD
+            + u8::from(self.word.is_some()) * RECORDS_WORD
             + more_flags;
         (self.parent, self.height, self.view, self.time_ms, flags).encode(out);
         self.seed.inspect(|seed| seed.encode(out));
+        self.word.inspect(|height| height.encode(out));
         self.recovery_nonces.encode(out);
     }
 

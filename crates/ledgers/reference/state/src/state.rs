@@ -13,7 +13,7 @@ use tidewater_protocol::{
 
 use crate::accounts::NUMBERS_PER_ERA;
 use crate::limits::{LaneSummary, Limits};
-use crate::nonces::era_needed_for;
+use crate::nonces::RESERVED_NONCES;
 use crate::{
     AccountId, Block, Contract, InvalidTransaction, Item, LedgerConfig, LedgerEvents, RateLimiter,
     RelayState, Totals, Transaction, TransactionVerifier,
@@ -94,21 +94,6 @@ impl LedgerState {
         for proof in block.items.iter().filter_map(Item::submission).filter(|it| is_key_proof(it)) {
             _ = execution.apply(proof, application, verifier);
         }
-        // protocol.md, section 6, "After a restore": no other item may come before the order, or a leader
-        // could have the lost history's transactions and deliveries executed again.
-        let abandoning = |item: &Item| match item {
-            Item::Submission(it) => matches!(**it, Submission::Recovery { lost: Some(_), .. }),
-            Item::Transaction(_) => false,
-        };
-        for item in block.items.iter().filter(|it| abandoning(it)) {
-            let Item::Submission(order) = item else { continue };
-            _ = execution.apply(order, application, verifier);
-            let keeps_payees = matches!(
-                &**order,
-                Submission::Recovery { lost: Some(lost), .. } if lost.until_ms.is_some()
-            );
-            application.on_restored_era(execution.restored_era(), keeps_payees);
-        }
         for items in block.items.chunks(PREFETCH_MESSAGES) {
             application.prefetch_senders(items);
             for item in items {
@@ -116,17 +101,13 @@ impl LedgerState {
                     Item::Transaction(it) => {
                         application.execute(it, &mut execution, verifier);
                     }
-                    Item::Submission(it) if abandoning(item) || is_key_proof(it) => {}
-                    Item::Submission(it) => {
-                        _ = execution.apply(it, application, verifier);
-                        let lost = execution.take_lost_sends();
-                        lost.iter().for_each(|it| application.debit_lost_sends(it));
-                    }
+                    Item::Submission(it) if is_key_proof(it) => {}
+                    Item::Submission(it) => _ = execution.apply(it, application, verifier),
                 }
             }
         }
-        if block.records_word {
-            execution.record_operators_word();
+        if let Some(height) = block.word {
+            execution.record_operators_word(height);
         }
         // A replica that has just started may have no checkpoint to serve, so it is given one.
         if !block.recovery_nonces.is_empty() {
@@ -163,22 +144,27 @@ impl LedgerState {
     /// cheap, so call it before verifying the signature.
     pub fn check_transaction(&self, transaction: &Transaction) -> Result<(), InvalidTransaction> {
         self.application.validate(transaction, self.host.config())?;
-        // ledger.md, "After a restore": a restore could lose this nonce's block, and then take it again.
+        // ledger.md, "Transactions": readers would take the era of its messages' ids from such a nonce.
         let nonce = transaction.nonce();
-        if era_needed_for(nonce) > self.relay_state().restored_era() {
-            return Err(InvalidTransaction::NonceOfLaterEra { nonce });
+        if RESERVED_NONCES.contains(&nonce) && !self.takes_reserved_nonces() {
+            return Err(InvalidTransaction::NonceReserved { nonce });
         }
         let time_ms = self.header().time_ms;
         if transaction.is_late(time_ms) {
             self.application.validate_late(transaction, self.relay_state())?;
         } else {
             self.host.check_backlogs(transaction.costs())?;
-            self.host.check_reconciled(transaction.requests())?;
             self.host.check_room(transaction.requests())?;
         }
         self.application.check_gaps(transaction, time_ms)?;
         let sponsor = self.application.sponsors.of(transaction.account());
         Ok(self.host.limiter().check_in_block_time(sponsor.0, transaction.costs_at(time_ms))?)
+    }
+
+    /// Whether an earlier release has restored this ledger, which then takes only its own era's share of
+    /// the reserved nonces. On any other, no replica admits one or votes for a block with one.
+    pub fn takes_reserved_nonces(&self) -> bool {
+        self.application.restore.is_some()
     }
 
     /// Whether a later state may accept `transaction`, which this one refuses with `error`: the
@@ -189,7 +175,6 @@ impl LedgerState {
         let can_be_added = match error {
             // It never becomes valid, but it may have been executed, whatever its deadline.
             InvalidTransaction::NonceInDoubt { .. } => return true,
-            InvalidTransaction::NonceOfLaterEra { .. } => true,
             InvalidTransaction::UnknownAccount { account } => {
                 let range = self.application.accounts.restores.last().map_or(0, |it| it.1);
                 let range = range.max(self.host.relay_state().restored_era().0);

@@ -11,16 +11,16 @@ mod advice;
 mod books;
 mod file;
 mod lanes;
+mod pay_outs;
 mod plan;
 mod records;
 mod stand_in;
 
 pub use advice::{Advice, Reason as AdviceReason};
 pub use file::{
-    Account, Entry, EntryKind, LanePosition, LaneStatement, MadePayment, Succession, SuspenseCause,
-    SuspenseLine, Total, Unsent, Witness,
+    Account, Entry, EntryKind, LanePosition, LaneStatement, MadePayment, RefusedReturn, Succession,
+    SuspenseCause, SuspenseLine, Total, Unsent, Witness,
 };
+pub use pay_outs::{ClaimEvent, paid_back};
 pub use plan::{Plan, Waiting, plan_succession};
-pub use records::{
-    AppliedPayments, Books, EndedCopy, LaneEnd, Payment, Peer, PeerRecords, paid_back,
-};
+pub use records::{AppliedPayments, Books, EndedCopy, LaneEnd, Payment, Peer, PeerRecords};

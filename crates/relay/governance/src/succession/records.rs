@@ -10,7 +10,7 @@ use tidewater_protocol::{
     LedgerId, MAX_AMOUNT, MessageBatch, Sequence,
 };
 
-use super::file::{Account, Unsent};
+use super::file::{Account, RefusedReturn, Unsent};
 
 /// A message that carries value: a transfer, or the refund of one.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -67,6 +67,8 @@ pub struct LaneEnd {
     pub is_closed: bool,
     /// Whether evidence shows that some of what it has applied may be forged.
     pub is_frozen: bool,
+    /// Whether it is from the middle of an earlier release's restore, which gave numbers out again.
+    pub has_unfinished_restore: bool,
     /// How many messages it has sent.
     pub sent: Sequence,
     /// How many of those the other is certified to have applied.
@@ -75,6 +77,8 @@ pub struct LaneEnd {
     pub outcomes: OutcomeLog,
     /// The payments that it has sent and still keeps, from [`Self::first_needed`] on.
     pub payments: BTreeMap<Sequence, Payment>,
+    /// The first message that was read for `payments`. It has pruned any that are needed before that.
+    pub kept_from: Sequence,
     /// How many of the other's messages it has applied.
     pub applied: Sequence,
     /// It may have applied any message before this one, before an adoption moved its cursor back.
@@ -107,6 +111,7 @@ impl LaneEnd {
         };
         let claims = host.limits().open_claims().filter(|it| it.0 == other);
         Self {
+            is_closed: end.is_closed || host.has_never_dealt_with(other),
             is_frozen: client.is_frozen(),
             reopened_end: client.reopened_end(),
             acknowledged: Sequence(client.acknowledged()),
@@ -128,6 +133,12 @@ impl LaneEnd {
         limits.map_or(0, |it| it.position.saturating_add_unsigned(it.suspense))
     }
 
+    /// Whether a number means the same message to this end and to the `other`.
+    pub(super) fn shares_numbers(&self, other: &Self) -> bool {
+        self.eras == (other.eras.1, other.eras.0)
+            && !(self.has_unfinished_restore || other.has_unfinished_restore)
+    }
+
     pub(super) fn transfers(&self) -> impl Iterator<Item = (Sequence, &Payment)> {
         self.payments.iter().filter(|it| it.1.refund_of.is_none()).map(|(at, it)| (*at, it))
     }
@@ -146,6 +157,8 @@ pub struct Books {
     pub issued: Option<BTreeMap<String, i128>>,
     /// The sends that were debited and have no number.
     pub unsent: Vec<Unsent>,
+    /// The returned sends that its owner's books have refused.
+    pub refused_returns: Vec<RefusedReturn>,
 }
 
 /// The ended ledger's newest copy.
@@ -173,6 +186,11 @@ pub struct AppliedPayments {
 }
 
 impl AppliedPayments {
+    /// The numbers of the payments' messages, in order.
+    pub fn sequences(&self) -> impl Iterator<Item = Sequence> + '_ {
+        self.payments.keys().copied()
+    }
+
     /// Adds what `event` applied of `lane`. An account will be debited for it, so the peer's word is not
     /// enough: returns false and adds nothing unless one of `deliveries`, whose range proofs are valid,
     /// carries it under a certificate of one of the `committees`.
@@ -263,28 +281,4 @@ impl Peer {
             Self::Unheard | Self::Silent => None,
         }
     }
-}
-
-/// The transfers of a closed lane whose claims were paid. `listed` are the messages that its pages have
-/// covered, `paid` the amounts of all claims that were paid, by number, and `next_claim` the number after its last.
-///
-/// A page makes claims in the order of the lane, so the numbers are counted back from the last. That also
-/// works if the oldest messages are pruned. A claim that is paid in part makes another and shifts the
-/// numbers, so the result is `None` if an amount does not match.
-pub fn paid_back(
-    end: &LaneEnd,
-    listed: &[Range<Sequence>],
-    paid: &BTreeMap<u64, u128>,
-    next_claim: u64,
-) -> Option<BTreeSet<Sequence>> {
-    let refused = end.refusals();
-    let is_claimed =
-        |it: &Sequence| !refused.contains(it) && listed.iter().any(|of| of.contains(it));
-    let claimed = Vec::from_iter(end.transfers().map(|it| it.0).filter(is_claimed));
-    let numbered = (0..next_claim).rev().zip(claimed.into_iter().rev());
-    let transfer = |(number, transfer)| {
-        let is_match = *paid.get(&number)? == end.payments[&transfer].amount.unsigned_abs();
-        Some(is_match.then_some(transfer))
-    };
-    numbered.filter_map(transfer).collect()
 }

@@ -59,8 +59,7 @@ impl<L: FinalChain> Frontend<L> {
             (ledger(request.claims_of_source)?, ledger(request.unconfirmed_of_source)?);
         let (backups, outcomes) = (ledger(request.backups_of)?, ledger(request.outcomes_to)?);
         let chain = self.ledger.clone();
-        let eras = ledger(request.eras_of)?;
-        let lost = ledger(request.lost_transfers_of)?;
+        let (eras, starts) = (ledger(request.eras_of)?, ledger(request.era_starts_of)?);
         let read = self.query_host(connection, move |host| {
             Some(Ok(if let Some((source, of)) = claims.zip(request.resolved_refund_of) {
                 let is_resolved = host.relay_state().was_refund_resolved(source, Sequence(of));
@@ -73,11 +72,12 @@ impl<L: FinalChain> Frontend<L> {
                     .to_bytes()
             } else if let Some(source) = eras {
                 host.relay_state().era_log(source).to_bytes()
+            } else if let Some(destination) = starts {
+                let headers = host.relay_state().recoveries().iter().map(|it| &it.header);
+                Vec::from_iter(headers.map(|it| (it.era, it.lane_head(destination)))).to_bytes()
             } else if let Some(other) = backups {
                 let released = chain.released(other);
                 BackupSummary { released, ..host.relay_state().backup_summary(other) }.to_bytes()
-            } else if let Some(other) = lost {
-                host.relay_state().lost_transfers_page(other, request.first_transfer).to_bytes()
             } else if let Some(destination) = outcomes {
                 host.relay_state().outcome_log(destination, host.header()).to_bytes()
             } else {

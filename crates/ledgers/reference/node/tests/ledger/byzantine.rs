@@ -3,7 +3,7 @@
 use tidewater_ledger_node::hooks::leader_of;
 use tidewater_ledger_node::hooks::message::{Frame, PeerRequest};
 use tidewater_ledger_state::{Block, Item, Transaction};
-use tidewater_protocol::{Decode, Submission};
+use tidewater_protocol::{Deadline, Decode, Lane, LimitChange, LimitOrder, Submission};
 use tidewater_server::Reputation;
 
 use crate::cluster::{Cluster, HERE, THERE, run_test};
@@ -128,6 +128,42 @@ fn a_block_under_the_rules_without_windows_gets_no_vote() {
             assert!(!sealed.recv().await.unwrap().block.predates_windows);
         }
     });
+}
+
+#[test]
+fn a_block_with_an_order_that_never_expires_gets_no_vote() {
+    for deadline in [Deadline::NONE, Deadline::LATEST] {
+        run_test(async |cluster| {
+            let lane = Lane { source: THERE, destination: HERE };
+            let order = LimitOrder { deadline, ..LimitOrder::new(lane, 0, LimitChange::Pause) };
+            let item = Item::from(Submission::LimitOrder(order));
+            assert_eq!(becomes_final(cluster, item).await, deadline != Deadline::NONE);
+        });
+    }
+}
+
+#[test]
+fn a_block_with_a_reserved_nonce_gets_no_vote() {
+    let first_reserved = (1 << 52) + (1 << 40);
+    for nonce in [first_reserved - 1, first_reserved] {
+        run_test(async |cluster| {
+            let item = Item::from(cluster.transfer_under(nonce, Default::default()));
+            assert_eq!(becomes_final(cluster, item).await, nonce < first_reserved);
+        });
+    }
+}
+
+/// Whether a block with `item` becomes final if one leader adds it to its proposals.
+async fn becomes_final(cluster: &mut Cluster, item: Item) -> bool {
+    let added = item.clone();
+    cluster.edit(3, move |block, _| block.items.push(added.clone()));
+    let mut sealed = cluster.replica(0).sealed();
+    for _ in 0..16 {
+        if sealed.recv().await.unwrap().block.items.contains(&item) {
+            return true;
+        }
+    }
+    false
 }
 
 #[test]

@@ -147,7 +147,8 @@ impl Play {
         let [own, others] = [state, other].map(|it| it.config().ledger);
         let mut end = LaneEnd::in_host(state.host(), others);
         let first = end.first_needed(&LaneEnd::in_host(other.host(), own)).0;
-        end.payments = self.payments(state, others, first.max(pruned));
+        end.kept_from = Sequence(first.max(pruned)).min(end.sent);
+        end.payments = self.payments(state, others, end.kept_from.0);
         end
     }
 
@@ -196,7 +197,12 @@ impl Play {
         let copy = EndedCopy {
             ledger: ended,
             height: copy.header().height,
-            books: Books { accounts, issued: Some(issued), unsent: self.unsent.clone() },
+            books: Books {
+                accounts,
+                issued: Some(issued),
+                unsent: self.unsent.clone(),
+                ..Books::default()
+            },
             lanes: peers.iter().map(lane).collect(),
             moved_assets: BTreeMap::new(),
         };
@@ -324,7 +330,8 @@ impl Play {
                 let advice =
                     if let Some(Waiting::Claims(it)) = waiting.get(&peer) { &it[..] } else { &[] };
                 assert_eq!(advice.len(), claims.len(), "each claim has its advice");
-                let (mut paid, mut transfers) = (BTreeMap::new(), BTreeSet::new());
+                let mut events = vec![ClaimEvent::Listed(listed[&(peer, own)].clone())];
+                let mut transfers = BTreeSet::new();
                 for (advice, (claim, it)) in advice.iter().zip(claims) {
                     // An asset's home pays out only what is locked.
                     let can_pay = self
@@ -343,7 +350,7 @@ impl Play {
                                 amount: it.amount,
                             },
                         );
-                        paid.insert(claim, it.amount);
+                        events.push(ClaimEvent::Paid { claim, to: it.account, amount: it.amount });
                         transfers.extend(if let Cause::Closed(it) = it.cause {
                             Some(it)
                         } else {
@@ -357,18 +364,15 @@ impl Play {
                     unreachable!()
                 };
                 let next = self.net.of(peer).limits().inbound(own).unwrap().claims().page(0).next;
-                let found = paid_back(
-                    &records.end,
-                    std::slice::from_ref(&listed[&(peer, own)]),
-                    &paid,
-                    next,
-                )
-                .unwrap();
+                let found = paid_back(&records.end, &events, next);
+                // The pay-out of a pruned transfer's claim can look like one that has left a remainder.
+                let may_be_unknown = transfers.first().is_some_and(|it| it.0 < pruned);
+                let kept = BTreeSet::from_iter(transfers.range(Sequence(pruned)..).copied());
                 assert!(
-                    found.iter().eq(transfers.range(Sequence(pruned)..)),
+                    found.as_ref().map_or(may_be_unknown, |it| *it == kept),
                     "the claims are matched with their transfers"
                 );
-                peers.insert(peer, self.running(peer, own, Some(found), pruned));
+                peers.insert(peer, self.running(peer, own, found, pruned));
             }
             peers
         };
