@@ -13,4 +13,4 @@ any, and the `replay` and `misroute` relayers aborted once a ledger had joined. 
 
 `forged_acknowledgement.rs` passed without its guard, which was mended with [safety-4](bug-safety-4.md).
 
-**What remains.** A scenario's load does not wait for its Byzantine nodes to start. Hostile users [deploy their contracts before it](bug-checks-on-busy-cores.md).
+A scenario's load now waits for the nodes that are Byzantine from the start. Hostile users [deploy their contracts before it](bug-checks-on-busy-cores.md).
