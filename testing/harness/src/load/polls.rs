@@ -18,7 +18,7 @@ use tidewater_net::{Channel, Dialer, Network};
 use tidewater_protocol::{LedgerId, LedgerKind, MessageId};
 use tokio::{sync::Semaphore, time::timeout};
 
-use super::http::Pool;
+use super::{Share, http::Pool};
 
 pub(super) const IN_FLIGHT: usize = 4096;
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -37,7 +37,12 @@ pub(super) struct Polls {
 }
 
 impl Polls {
-    pub(super) fn new(network: &Network, dialer: &Dialer, gateways: Option<&[SocketAddr]>) -> Self {
+    pub(super) fn new(
+        network: &Network,
+        dialer: &Dialer,
+        gateways: Option<&[SocketAddr]>,
+        share: Share,
+    ) -> Self {
         let clients = |ledger| {
             let mut contacts = network.replica_contacts(ledger);
             contacts.retain(|_| {
@@ -47,7 +52,7 @@ impl Polls {
         };
         Self {
             replicas: network.ledgers().map(clients).collect(),
-            gateways: gateways.map(|it| Pool::new(it, IN_FLIGHT)),
+            gateways: gateways.map(|it| Pool::new(it, share.part_of(IN_FLIGHT))),
             slots: Arc::new(Semaphore::new(IN_FLIGHT)),
             owed: 0.0,
             turn: 0,

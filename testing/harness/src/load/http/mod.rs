@@ -36,11 +36,13 @@ use gateways::{Lease, retry_after};
 pub use gateways::{Pool, addresses, list_gateways};
 use pairing::Pairing;
 
+use super::Share;
+
 /// How long a ledger's transactions are gathered for one request, and the most that it takes.
 const GATHERING: Duration = Duration::from_millis(4);
 const MAX_BATCH: usize = 256;
 const MAX_BATCH_BYTES: usize = 256 << 10;
-/// The batches that are in flight for each ledger. Full ones are all that a gateway admits for it.
+/// The batches that all shares of a load have in flight for each ledger. Full ones are all that a gateway admits for it.
 const BATCHES: usize = 64;
 /// The wait after a connection has failed.
 const RETRY_AFTER_FAILURE: Duration = Duration::from_millis(100);
@@ -95,6 +97,7 @@ impl HttpClient {
     pub fn start(
         gateways: &[SocketAddr],
         lanes: &BTreeSet<Lane>,
+        share: Share,
         tasks: &mut JoinSet<()>,
     ) -> (Arc<Self>, mpsc::Receiver<Events>) {
         let (events, reader) = mpsc::channel(4096);
@@ -107,7 +110,11 @@ impl HttpClient {
             .unzip();
         let client = Arc::new(Self { queues, pairing: Mutex::default(), events, resent: 0.into() });
         for (source, inbox) in inboxes {
-            tasks.spawn(client.clone().gather(source, Pool::new(gateways, BATCHES), inbox));
+            tasks.spawn(client.clone().gather(
+                source,
+                Pool::new(gateways, share.part_of(BATCHES)),
+                inbox,
+            ));
         }
         // A stream that opens again must not wait for the end of another, so each gateway has room for all.
         let streams = Arc::new(Pool::new(gateways, lanes.len() * gateways.len()));
@@ -118,8 +125,8 @@ impl HttpClient {
     }
 
     /// The most connections that such a client has open.
-    pub fn most_connections(gateways: usize, lanes: &BTreeSet<Lane>) -> usize {
-        lanes.len() + sources(lanes).len() * BATCHES.next_multiple_of(gateways)
+    pub fn most_connections(gateways: usize, lanes: &BTreeSet<Lane>, share: Share) -> usize {
+        lanes.len() + sources(lanes).len() * share.part_of(BATCHES).next_multiple_of(gateways)
     }
 
     pub fn submit(&self, ledger: LedgerId, submission: Submission) {

@@ -11,6 +11,7 @@ use tokio::{net::TcpListener, sync::oneshot};
 use super::*;
 
 const LANE: Lane = Lane { source: LedgerId(0), destination: LedgerId(1) };
+const WHOLE: Share = Share { index: 0, of: 1 };
 
 /// A batch that has reached the gateway.
 struct Posted {
@@ -39,7 +40,7 @@ impl Fixture {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (mut tasks, (posts, posted)) = (JoinSet::new(), mpsc::unbounded_channel());
         let gateways = [listener.local_addr().unwrap()];
-        let (client, events) = HttpClient::start(&gateways, &[LANE].into(), &mut tasks);
+        let (client, events) = HttpClient::start(&gateways, &[LANE].into(), WHOLE, &mut tasks);
         let connections = Arc::new(AtomicUsize::new(0));
         let accepted = connections.clone();
         tasks.spawn(async move {
@@ -99,7 +100,9 @@ async fn a_gateway_that_hangs_gets_no_more_connections_and_then_every_transactio
     while answered.len() < total as usize {
         answered.extend(fixture.events.recv().await.unwrap().events.iter().filter_map(Event::tag));
     }
-    assert!(fixture.connections.load(Relaxed) <= HttpClient::most_connections(1, &[LANE].into()));
+    assert!(
+        fixture.connections.load(Relaxed) <= HttpClient::most_connections(1, &[LANE].into(), WHOLE)
+    );
 }
 
 #[tokio::test]
