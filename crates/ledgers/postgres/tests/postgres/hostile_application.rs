@@ -54,8 +54,8 @@ async fn an_application_can_neither_mint_nor_change_a_message_or_an_outcome() {
     };
     for (role, expected) in [
         ("public", ""),
-        ("tidewater_app", "notify pay pay_many"),
-        ("tidewater_sender", "pay pay_many"),
+        ("tidewater_app", "flush newest_step notify outcomes_after pay pay_many received_after"),
+        ("tidewater_sender", "flush newest_step outcomes_after pay pay_many received_after"),
         (
             "tidewater_agent",
             "close_gate commit confirm decimals describe end_blocking_sessions has_lease load open open_gate poll
