@@ -64,7 +64,11 @@ def leave_traces_of_a_restore(copy):
 
 def leave_entries_outside_the_books(copy):
     """A return that the books refused, whose value the owner has long since assigned, and a credit
-    to an account that the copy lacks."""
+    to an account that the copy lacks, for which the guide's function `account` gives null."""
+    copy.sql(
+        "create or replace function tidewater_private.account(address text) returns text "
+        "language sql stable as 'select address from ledger_private.accounts where address = $1'"
+    )
     columns = "step, index, kind, recipient, asset, amount, send"
     refused = "-1, 0, 'return', '1', 'EUR', 100, 1, 'declined'"
     copy.sql(f"insert into tidewater_private.received ({columns}, refusal) values ({refused})")
