@@ -6,8 +6,9 @@ Its successor's balances stay in that host's folder and in its backups.
 """
 
 import shutil
+from decimal import Decimal
 
-from fixture import Network, expect, main, need, until
+from fixture import Network, expect, main, need
 from steps import change_committee, euros, governors, insist, write_file
 
 PEERS = {"london": 0, "new-york": 2}
@@ -73,16 +74,17 @@ def check():
 
     net.run("ledger", "candidate", "madrid", "--succeeds", "madrid.succession")
     change_committee(net, "next.toml", "--add-ledger", "madrid.ledger")
-    insist(net, "limits", "close", "frankfurt/madrid", *governors(net, 3))
-    until("madrid", lambda: net.run("balance", "madrid/2", check=False).code == 0)
-    expect(net.balance("madrid/2") == opening + 27, "madrid has other balances")
+    shutil.copy(net.key(3), (madrid := public_folder(net, "madrid")) / "client.key")
+    insist(net, "limits", "close", "frankfurt/madrid", *governors(net, 3), "--dir", madrid)
+    balance = net.json("balance", "madrid/2", "--dir", madrid)["balances"]["EUR"]
+    expect(Decimal(balance) == opening + 27, f"madrid's account has {balance}")
 
     insist(net, "backup", "madrid-backup", "--ledger", "madrid")
     copies = sorted(net.root.rglob("ledger-3.opening"))
     expect(net.dir not in [it.parent for it in copies], "the balances lie beside the public files")
     for path in copies:
         expect(path.stat().st_mode & 0o077 == 0, f"other users can read {path}")
-    words = "--copy", "madrid-backup", "--key", net.key(3), "--dir", public_folder(net, "madrid")
+    words = "--copy", "madrid-backup", "--dir", madrid
     done = net.run("ledger", "succeed", "madrid", "--as", "paris", *words, check=False)
     expect(
         done.code == 3, f"a successor's backup is not enough for its own succession: {done.text}"

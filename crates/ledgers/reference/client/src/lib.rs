@@ -17,6 +17,7 @@ mod adoption_receipt;
 mod blocks;
 mod client;
 mod displacement;
+mod era_starts;
 mod error;
 mod fate;
 mod lane_blocks;

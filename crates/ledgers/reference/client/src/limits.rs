@@ -1,12 +1,12 @@
 //! Reads a ledger's limits, as f + 1 replicas report them.
 
-use tidewater_connector::replicas::{Replicas, Stub};
-use tidewater_connector::{AssetRoom, LedgerError, pb};
+use tidewater_connector::{AssetRoom, pb, replicas::Stub};
 use tidewater_ledger_state::limits::{ClaimsPage, LaneSummary};
 use tidewater_ledger_state::{EraLog, LeafRun, OutcomeLog};
 use tidewater_net::MAX_FRAME;
 use tidewater_protocol::{Decode, Era, Height, Lane, LedgerId, Sequence, TreeHead};
 
+use crate::era_starts::era_starts;
 use crate::{Client, Error};
 
 impl Client {
@@ -124,18 +124,4 @@ impl Client {
         };
         Ok(self.ledger(lane.destination)?.agree(request_fn).await?)
     }
-}
-
-/// Like [`Client::era_starts`], for the lane from the ledger of these `replicas`.
-pub async fn era_starts(
-    replicas: &Replicas,
-    destination: LedgerId,
-) -> Result<Vec<(Era, TreeHead)>, LedgerError> {
-    let era_starts_of = Some(destination.0.into());
-    let request_fn = |stub: Stub| async move {
-        let request = pb::LimitsRequest { era_starts_of, ..Default::default() };
-        let reply = stub.relay().limits(request).await?.into_inner();
-        Ok((Height(reply.height), Vec::from_bytes(reply.answer)?))
-    };
-    replicas.agree(request_fn).await
 }
