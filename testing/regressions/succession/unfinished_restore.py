@@ -1,41 +1,63 @@
-# test: heavy::a_ledger_that_cannot_be_upgraded_after_a_restore_is_succeeded
-"""At the moment `busy` of the saved network of 2fe935e7, london's and frankfurt's restores follow
-their newest snapshots. The rest is upgraded without them, and london's data is read as it lies."""
+# test: heavy::a_ledger_whose_snapshot_is_from_the_middle_of_a_restore_is_succeeded
+#   arguments: snapshot
+# test: heavy::a_store_whose_blocks_hold_a_restore_is_read_up_to_it
+#   arguments: blocks
+"""An earlier release has restored london, which is left out of the upgrade. Its data is read as it
+lies. The scripts `save_*.py` in ../upgrade describe the networks."""
 
 import sys
 from decimal import Decimal
 from pathlib import Path
 
-from fixture import Network, execute, expect, main, need, until
+from fixture import Network, Server, execute, expect, main, until
 from steps import change_committee, euros, write_file
 
-REGRESSIONS = Path(__file__).resolve().parent.parent
-sys.path.append(str(REGRESSIONS / "governors"))
-from reseal import reseal  # noqa: E402
+UPGRADE = Path(__file__).resolve().parents[1] / "upgrade"
+sys.path.append(str(UPGRADE))
+import archives  # noqa: E402
+import saved_network  # noqa: E402
 
 
-def check():
+def lane(file, peer):
+    [found] = [it for it in file["lanes"] if it["peer"] == peer]
+    has_gaps = found["may_lack_sent"] and found["may_lack_received"]
+    expect(has_gaps and not found["entries"], f"numbers that were used again are trusted: {found}")
+    return found["positions"]["EUR"]
+
+
+def snapshot():
+    """The lost payment of 500 and the lost account's 100 are debited, and no credit has come."""
     net = Network()
-    archive = REGRESSIONS / "upgrade/network_of_2fe935e7.tar.xz"
-    execute("tar", "-xJf", archive, "-C", net.root, "busy")
-    (net.root / "busy").rename(net.dir)
-    reseal(net.host)
-    need(net.run("upgrade", "--without", "frankfurt", check=False).code, "london can be upgraded")
-    net.run("upgrade", "--without", "london", "frankfurt")
+    archives.unpack(net, UPGRADE / "restore_of_2fe935e7.tar.xz", "undelivered")
+    net.run("upgrade", "--without", "london")
     net.up()
-
-    flags = "--copy", net.data("ledger/0/0"), "--without", "frankfurt"
-    file = write_file(net, "london", "leeds", {"madrid": 2}, *flags)
-    [madrid] = [it for it in file["lanes"] if it["peer"] == "madrid"]
-    # London has paid madrid 50 before its restore and 2 after it, and has got 2 back.
-    expect(madrid["positions"]["EUR"]["at_end"] == -5000, f"the lanes with madrid are {madrid}")
-    expect(madrid["may_lack_sent"] and madrid["may_lack_received"], "the later payments are denied")
-    expect(euros(file)["1"] == euros(file)["20"] - 10000, "a payment before the restore is undone")
+    file = write_file(net, "london", "leeds", {"frankfurt": 1}, "--copy", net.data("ledger/0/0"))
+    position = lane(file, "frankfurt")
+    expect(position["at_end"] == 100 * (911 - 2600), f"the position is {position}")
+    gains = [euros(file)[it] - euros(file)["5"] for it in "123"], file["totals"]["EUR"]["suspense"]
+    expect(gains == ([-200000, -50000, 0], 81100), f"the accounts and suspense have {gains}")
 
     net.run("ledger", "candidate", "leeds", "--succeeds", "leeds.succession")
     change_committee(net, "next.toml", "--add-ledger", "leeds.ledger")
     until("leeds", lambda: net.run("balance", "leeds/1", check=False).code == 0)
     expect(net.balance("leeds/1") == Decimal(euros(file)["1"]) / 100, "leeds has other balances")
+    expect(net.balance("leeds/suspense") == 811, "its suspense account has another balance")
 
 
-main(check)
+def blocks():
+    """London has paid madrid 50 before its restore and 2 after it, and has got 2 back."""
+    net, server = Network(), Server()
+    saved_network.unpack(net, server, "quiet")
+    copy = "busy/hosts/local/data/ledger-0-0"
+    execute("tar", "-xJf", UPGRADE / "network_of_2fe935e7.tar.xz", "-C", net.root, copy)
+    net.run("upgrade", "--without", "london")
+    net.run("postgres", "install", "--database", server.url(), "--checked")
+    net.up()
+    file = write_file(net, "london", "leeds", {"frankfurt": 1, "madrid": 2}, "--copy", copy)
+    position = lane(file, "madrid")
+    expect(position["at_end"] == -5000, f"the position is {position}")
+    gains = [euros(file)[it] - euros(file)["20"] for it in "18"]
+    expect(gains == [-10000, 0], f"the accounts have gained {gains}")
+
+
+main({"snapshot": snapshot, "blocks": blocks}[sys.argv[1]])
