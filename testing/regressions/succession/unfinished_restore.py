@@ -30,6 +30,9 @@ def snapshot():
     net = Network()
     archives.unpack(net, UPGRADE / "restore_of_2fe935e7.tar.xz", "undelivered")
     net.run("upgrade", "--without", "london")
+    # Unpacked logs of votes count as lost, so frankfurt would wait for london's word.
+    config = net.config("ledger/1/0")
+    config.write_text("skip_validator_checks = true\n" + config.read_text())
     net.up()
     file = write_file(net, "london", "leeds", {"frankfurt": 1}, "--copy", net.data("ledger/0/0"))
     position = lane(file, "frankfurt")
