@@ -63,7 +63,7 @@ The converter refuses a snapshot in which an open lane waits for a reconciliatio
 | --- | --- | --- |
 | A restored ledger's `RepeatedRefusal` still waits in a lane to another restored one, which has lost the refund. | The sender is never refunded. | We kept the rule that makes it a claim. Refusing the upgrade would have meant reading every kind of outbox. Test: `a_repeated_refusal_from_before_the_upgrade_is_a_claim_only_if_its_refund_was_lost`. |
 | A claim is made after the upgrade for a transfer from before the backup, or an old statement made one. The lost history may have paid it to a lost account. | It is paid while that account's debt shows the first pay-out. | The converter keeps how many messages the backup had sent, and such claims wait like the backup's own. Test: `a_claim_that_the_lost_history_may_have_paid_is_guarded_whenever_it_was_made`. |
-| `488b43de` gave no message a stamp, and its announcement of a restore is still in a lane. | A new payment with a lost one's bytes and number is passed over. | The converter refuses that release's snapshot until each open lane has acknowledged the announcement. No test has such a snapshot. |
+| `488b43de` gave no message a stamp, and its announcement of a restore is still in a lane. | A new payment with a lost one's bytes and number is passed over. | The converter refuses such a ledger until each open lane has acknowledged the announcement. Test: `an_old_restore_is_converted_only_once_it_is_announced_and_its_lanes_are_delivered_again`. |
 
 ## What provably remains
 

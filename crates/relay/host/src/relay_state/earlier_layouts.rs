@@ -43,8 +43,8 @@ pub(super) struct Conversion {
     restored_lanes: Vec<(LedgerId, Option<Sequence>)>,
     /// Whether no resolved refund has been recorded so far.
     lacks_refunds: bool,
-    /// Whether its release gave no message a stamp. A new one could then equal a lost one, and only that
-    /// release lets the announcement of the restore tell them apart.
+    /// Whether the release of its last restore gave no message a stamp. A new one could then equal a lost
+    /// one, and only earlier releases let the announcement of the restore tell them apart.
     lacks_stamps: bool,
 }
 
@@ -107,7 +107,6 @@ pub(super) fn convert(reader: &mut Reader) -> Result<History, DecodeError> {
         LAYOUT_WITH_HOLDS => {
             (history.outcomes, history.confirmations) = reader.read()?;
             history.past_restores.skipped = read_skips_beside_holds(reader)?;
-            history.conversion.lacks_stamps = true;
         }
         lanes => {
             for _ in 0..lanes {
@@ -117,6 +116,8 @@ pub(super) fn convert(reader: &mut Reader) -> Result<History, DecodeError> {
             }
         }
     }
+    // The release that added stamps also began to count the claims of a restore.
+    history.conversion.lacks_stamps = history.past_restores.claims.is_empty();
     history.disputed_ms = reader.read()?;
     Ok(history)
 }
@@ -154,7 +155,8 @@ fn read_skips_beside_holds(
 ) -> Result<ByLedger<Vec<Range<Sequence>>>, DecodeError> {
     type Hold = (Option<Sequence>, u64, u64, Vec<(u64, u64)>, Vec<(u64, u64, u64)>);
     type Pending = (Option<(Sequence, Option<Sequence>)>, Option<Sequence>, Sequence);
-    let lanes: ByLedger<(Hold, Vec<Range<Sequence>>, Option<Sequence>, Pending)> = reader.read()?;
+    type Lane = (Hold, Vec<Range<Sequence>>, Option<Sequence>, Pending);
+    let lanes: ByLedger<Lane> = reader.read()?;
     let skips = lanes.into_iter().map(|(source, (_, skipped, ..))| (source, skipped));
     Ok(skips.filter(|(_, skipped)| !skipped.is_empty()).collect())
 }

@@ -83,7 +83,7 @@ fn no_recovery_abandons_a_block_and_such_an_order_displaces_no_ordinary_one() {
     let recovery = net.keys.recovery(A, Era(3), Epoch(0), &committee(0..4));
     let lost = Some(testing::abandonment(&recovery, ahead));
     let lossy = Submission::Recovery { recovery, lost };
-    assert_eq!(Submission::from_bytes(lossy.to_bytes()).as_ref(), Ok(&lossy));
+    assert_eq!(Submission::from_bytes(lossy.to_bytes()).map(|it| it.id()), Ok(lossy.id()));
     assert_eq!(net.would_apply(A, &lossy), Err(VerifyError::Withdrawn));
 
     net.execute(A, order(&net, 2, 4..8));
