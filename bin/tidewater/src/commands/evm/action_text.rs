@@ -13,6 +13,9 @@ pub fn describe_call(register: &Register, call: &ActionCall) -> String {
         format!("committee {committee} of era {era} and epoch {epoch}")
     };
     match *call {
+        ActionCall::CheckDeadline { deadline_ms } => {
+            format!("fail after the Unix time {deadline_ms} ms")
+        }
         ActionCall::OpenLane { peer, ref terms } => {
             format!("open the lanes with {}, under {}", name(peer), trust(terms.epoch))
         }

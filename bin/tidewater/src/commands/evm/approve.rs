@@ -14,10 +14,11 @@ use tidewater_evm::AccountKey;
 use tidewater_evm::abi::{Council, Gateway};
 use tidewater_evm_sealer::RpcChain;
 use tidewater_net::NodeName;
-use tidewater_protocol::{LedgerId, quorum};
+use tidewater_protocol::{Deadline, LedgerId, quorum};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::action_text::describe_call;
+use crate::commands::limits::describe_deadline;
 use crate::connection::{POLL_INTERVAL, with_client};
 use crate::consent::ask_to_sign;
 use crate::governance::TimeoutArg;
@@ -163,6 +164,7 @@ impl Waiting {
     fn fields(&self) -> Value {
         json!({
             "hash": self.hash(), "peers": self.action.lanes, "nonce": self.action.nonce, "calls": self.calls,
+            "deadline_ms": self.action.split_deadline().0,
             "sealers": self.votes.sealers, "needed": self.needed, "approved": self.votes.has_owner,
         })
     }
@@ -172,7 +174,8 @@ fn describe(waiting: &[Waiting]) -> String {
     let each = waiting.iter().map(|it| {
         let (hash, sealers, needed, calls) = (it.hash(), it.votes.sealers, it.needed, it.calls.join("\n  "));
         let approved = format!("The owner has approved it. It has {sealers} of the {needed} sealers' votes that it needs.\n");
-        format!("Action {hash} will:\n  {calls}\n{}", if it.votes.has_owner { &approved } else { "" })
+        let deadline = it.action.split_deadline().0.map(|it| describe_deadline(Deadline(Some(it))) + "\n");
+        format!("Action {hash} will:\n  {calls}\n{}{}", deadline.unwrap_or_default(), if it.votes.has_owner { &approved } else { "" })
     });
     Vec::from_iter(each).join("\n")
 }
@@ -215,8 +218,14 @@ impl Reviewer {
         _ = self.review.save(&self.cache);
         let register = self.review.host().register();
         for action in due.into_iter().filter(Action::needs_owner) {
-            let mut calls =
-                Vec::from_iter(action.calls.iter().map(|it| describe_call(register, it)));
+            let (deadline, calls) = action.split_deadline();
+            if deadline.is_some() {
+                let ledger = names::ledger(self.review.host().config().ledger);
+                self.chain.gateway_version().await.with_context(|| {
+                    format!("an order waits, and needs this release's gateway. If you have not yet, run `tidewater evm upgrade {ledger}`")
+                })?;
+            }
+            let mut calls = Vec::from_iter(calls.iter().map(|it| describe_call(register, it)));
             if calls.is_empty() {
                 calls.push("pass over messages of a closed lane that make no claim".into());
             }

@@ -9,6 +9,8 @@ mod order;
 mod order_file;
 mod show;
 
+pub use order::describe_deadline;
+
 use std::{path::Path, process::ExitCode};
 
 use anyhow::{Result, ensure};

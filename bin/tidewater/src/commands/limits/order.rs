@@ -258,7 +258,7 @@ fn summary(order: &Order) -> String {
     format!("Order {lanes}: {changes}.\n{}", describe_deadline(order.deadline()))
 }
 
-fn describe_deadline(Deadline(deadline_ms): Deadline) -> String {
+pub fn describe_deadline(Deadline(deadline_ms): Deadline) -> String {
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
     match deadline_ms.map(|it| Duration::from_millis(it).checked_sub(now)) {
         Some(Some(left)) => format!("Its deadline is in {}.", HumanDuration(left)),

@@ -3,6 +3,7 @@ pragma solidity ^0.8.30;
 
 import {Actions} from "./gateway/Actions.sol";
 import {Inbox} from "./gateway/Inbox.sol";
+import {IActions} from "./interfaces/IActions.sol";
 import {ICouncil} from "./interfaces/ICouncil.sol";
 import {Action} from "./interfaces/Types.sol";
 import {Checkpoints} from "./protocol/Checkpoints.sol";
@@ -14,6 +15,10 @@ import {Address} from "@openzeppelin/contracts/utils/Address.sol";
 /// the sealers. The lanes are in `gateway/`.
 contract Gateway is Inbox, Initializable, UUPSUpgradeable {
     uint256 private constant MAX_NOTES_IN_BLOCK = 64;
+    /// The tag of a limit order, and that of the envelope of rules 2, which the rules and a length follow.
+    bytes1 private constant ORDER = 0x08;
+    bytes1 private constant ENVELOPE = 0xff;
+    uint256 private constant ENVELOPE_BYTES = 7;
 
     address private immutable _actions = address(new Actions());
 
@@ -46,6 +51,8 @@ contract Gateway is Inbox, Initializable, UUPSUpgradeable {
 
     function act(Action calldata action) external exclusive {
         _requireCaller(council);
+        // No vote can be withdrawn, so this also voids those that an earlier release cast without a deadline.
+        require(!_isOrder(action.submission) || _hasDeadline(action.calls), NoDeadline());
         _callAll(action.calls);
         emit Acted(_nextEvent(), action);
     }
@@ -67,6 +74,10 @@ contract Gateway is Inbox, Initializable, UUPSUpgradeable {
         }
     }
 
+    function version() external pure returns (uint16) {
+        return 2;
+    }
+
     /// Only an action makes the gateway call itself in this way.
     function _authorizeUpgrade(address) internal view override {
         _requireCaller(address(this));
@@ -80,6 +91,15 @@ contract Gateway is Inbox, Initializable, UUPSUpgradeable {
         for (uint256 i; i < calls.length; ++i) {
             Address.functionDelegateCall(_actions, calls[i]);
         }
+    }
+
+    function _isOrder(bytes calldata submission) private pure returns (bool) {
+        uint256 tag = bytes1(submission) == ENVELOPE ? ENVELOPE_BYTES : 0;
+        return tag < submission.length && submission[tag] == ORDER;
+    }
+
+    function _hasDeadline(bytes[] calldata calls) private pure returns (bool) {
+        return calls.length > 0 && bytes4(calls[0]) == IActions.checkDeadline.selector;
     }
 
     /// Whether the escrow or the council at `part` serves this gateway.

@@ -36,6 +36,9 @@ fn encode(call: &ActionCall) -> Bytes {
     // The host takes no greater amount.
     let short = U96::saturating_from::<u128>;
     Bytes::from(match call.clone() {
+        ActionCall::CheckDeadline { deadline_ms } => {
+            Actions::checkDeadlineCall::new((deadline_ms,)).abi_encode()
+        }
         ActionCall::OpenLane { peer, terms } => {
             let terms = Actions::LaneTerms {
                 epoch: encode_epoch(terms.epoch),
@@ -112,6 +115,10 @@ fn encode(call: &ActionCall) -> Bytes {
 
 fn decode(calldata: &[u8]) -> Option<ActionCall> {
     Some(match ActionsCalls::abi_decode(calldata).ok()? {
+        ActionsCalls::checkDeadline(it) => {
+            let (deadline_ms,) = it.into();
+            ActionCall::CheckDeadline { deadline_ms }
+        }
         ActionsCalls::openLane(Actions::openLaneCall { peer, terms }) => {
             let terms = LaneTerms {
                 epoch: decode_epoch(terms.epoch),
@@ -252,6 +259,7 @@ mod tests {
             Listing { asset, name: "EUR".into(), decimals: 15, is_home: true, opening_locked: 16 };
         let from = TreeHead { size: 17, root: Digest([18; 32]) };
         let calls = vec![
+            ActionCall::CheckDeadline { deadline_ms: 34 },
             ActionCall::OpenLane { peer, terms },
             ActionCall::ListAsset(listing),
             ActionCall::RetireAsset(asset),

@@ -39,6 +39,11 @@ impl RpcChain {
         Ok(Self { account: key.map(|key| Account::start(node.clone(), key)), node, contracts })
     }
 
+    /// The version of the gateway's code. It fails for version 1, which cannot execute an order.
+    pub async fn gateway_version(&self) -> Result<u16> {
+        self.gateway(None, Gateway::versionCall {}).await
+    }
+
     async fn gateway<C: SolCall>(&self, at: Option<BlockId>, call: C) -> Result<C::Return> {
         self.node.view_at(at.map(|it| it.number), self.contracts.gateway, call).await
     }

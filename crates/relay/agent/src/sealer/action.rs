@@ -29,6 +29,14 @@ impl Action {
         !(only_announces && self.submission.is_empty())
     }
 
+    /// The deadline of its limit order, if it has one, and its other calls.
+    pub fn split_deadline(&self) -> (Option<u64>, &[ActionCall]) {
+        match &self.calls[..] {
+            [ActionCall::CheckDeadline { deadline_ms }, rest @ ..] => (Some(*deadline_ms), rest),
+            calls => (None, calls),
+        }
+    }
+
     /// Whether at most one of the two can be executed, because they concern the same lane.
     pub fn is_rival_of(&self, other: &Self) -> bool {
         other.lanes.iter().any(|it| self.lanes.contains(it))
@@ -45,6 +53,9 @@ impl Action {
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "`IActions.sol` describes the function of each name")]
 pub enum ActionCall {
+    CheckDeadline {
+        deadline_ms: u64,
+    },
     OpenLane {
         peer: LedgerId,
         terms: LaneTerms,

@@ -148,9 +148,13 @@ fn order_calls(
     order: &Submission,
 ) -> Option<(Vec<LedgerId>, Vec<ActionCall>)> {
     let after = try_order(host, order)?;
-    let (peers, changes) = match order {
-        Submission::LimitOrder(it) => (vec![it.lane.source], std::slice::from_ref(&it.change)),
-        Submission::LaneOrder(it) => (it.lanes.iter().map(|it| it.0).collect(), &it.changes[..]),
+    let (peers, deadline, changes) = match order {
+        Submission::LimitOrder(it) => {
+            (vec![it.lane.source], it.deadline, std::slice::from_ref(&it.change))
+        }
+        Submission::LaneOrder(it) => {
+            (it.lanes.iter().map(|it| it.0).collect(), it.deadline, &it.changes[..])
+        }
         Submission::Adoption(it) => {
             let peer = it.proof.recovery.source;
             return Some((
@@ -168,7 +172,10 @@ fn order_calls(
         .listed
         .iter()
         .filter(|(asset, is_listed)| !**is_listed && sets_cap(order, **asset));
-    let mut calls = Vec::from_iter(unlisted.filter_map(|(asset, _)| list_asset(host, *asset)));
+    // limits.md, "Orders": votes never expire, so the contracts check the deadline. An order without one is on
+    // the agenda so that the chain's history replays, and gets no vote.
+    let mut calls = vec![ActionCall::CheckDeadline { deadline_ms: deadline.0? }];
+    calls.extend(unlisted.filter_map(|(asset, _)| list_asset(host, *asset)));
     for &peer in &peers {
         calls.extend(opening(replay, peer, contracts.lanes.get(&peer)?)?);
         for change in changes {

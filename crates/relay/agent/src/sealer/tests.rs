@@ -85,12 +85,12 @@ impl Sealer {
         self.log(Recorded::Acted(action));
     }
 
-    /// Executes the one action that is due, and returns its calls.
+    /// Executes the one action that is due, and returns its calls after any deadline.
     #[track_caller]
     fn approve(&mut self) -> Vec<ActionCall> {
         let [action] = self.due();
         self.act(action.clone());
-        action.calls
+        action.split_deadline().1.into()
     }
 
     fn stop(&mut self, source: LedgerId) {
@@ -104,9 +104,19 @@ impl Sealer {
     }
 
     fn order_cap(&mut self, peers: &[LedgerId], asset: AssetId, cap: u128) {
+        self.note(self.cap_order(peers, asset, cap, Deadline::LATEST));
+    }
+
+    fn cap_order(
+        &self,
+        peers: &[LedgerId],
+        asset: AssetId,
+        cap: u128,
+        deadline: Deadline,
+    ) -> Submission {
         let next = |peer| self.replay.host.limits().inbound(peer).unwrap().next_order();
         let mut order = LaneOrder {
-            deadline: tidewater_protocol::Deadline::LATEST,
+            deadline,
             destination: OWN,
             lanes: peers.iter().map(|it| (*it, next(*it))).collect(),
             changes: vec![LimitChange::SetCap { asset, cap }],
@@ -115,7 +125,7 @@ impl Sealer {
         };
         let digest = order.digest(self.keys.genesis.network);
         order.approvals.extend((0..2).map(|it| (it, governor_key(OWN, it).sign_digest(&digest))));
-        self.note(Submission::LaneOrder(order));
+        Submission::LaneOrder(order)
     }
 
     fn limits(&self, peer: LedgerId, asset: AssetId) -> AssetLimits {
@@ -139,6 +149,29 @@ impl Sealer {
         self.log(Recorded::Noted(Bytes::new()));
         self.replay.host.header().era
     }
+}
+
+#[test]
+fn an_orders_action_checks_its_deadline_first_and_is_not_due_after_it() {
+    let mut sealer = Sealer::new();
+    let deadline_ms = sealer.keys.genesis.recovery_delay_ms + 1000;
+    sealer.note(sealer.cap_order(&[B], FIRST, 7, Deadline(Some(deadline_ms))));
+    let [action] = sealer.due();
+    let change = ActionCall::SetCap { peer: B, asset: FIRST, cap: 7 };
+    assert_eq!(action.calls, [ActionCall::CheckDeadline { deadline_ms }, change]);
+    sealer.log(Recorded::Noted(Bytes::new()));
+    let [] = sealer.due();
+}
+
+#[test]
+fn an_order_without_a_deadline_gets_no_vote_and_replays_if_it_was_executed() {
+    let mut sealer = Sealer::new();
+    let order = sealer.cap_order(&[B], FIRST, 7, Deadline::NONE);
+    sealer.note(order.clone());
+    let [] = sealer.due();
+    let calls = vec![ActionCall::SetCap { peer: B, asset: FIRST, cap: 7 }];
+    sealer.act(Action { lanes: vec![B], nonce: 0, submission: order.to_bytes(), calls });
+    assert_eq!(sealer.limits(B, FIRST).cap, 7);
 }
 
 #[test]
@@ -308,7 +341,7 @@ fn an_era_is_not_said_to_have_ended_while_an_action_could_still_resume_its_lane(
         }
         let [voted] = sealer.due();
         assert!(matches!(
-            voted.calls[0],
+            voted.split_deadline().1[0],
             ActionCall::LiftStop { .. } | ActionCall::OpenLane { .. }
         ));
 

@@ -20,6 +20,10 @@ contract Actions is Outbox, IActions {
     uint256 private constant MAX_PAYLOAD = 2 ** 20;
     uint256 private constant MAX_REOPENED = 256;
 
+    function checkDeadline(uint64 deadlineMs) external view {
+        require(block.timestamp * 1000 <= deadlineMs, OrderExpired(deadlineMs));
+    }
+
     function openLane(uint16 peer, LaneTerms calldata terms) external {
         require(peer != ledger && peer < Checkpoints.MAX_LEDGERS && terms.maxPayload <= MAX_PAYLOAD, InvalidArgument());
         Lane storage lane = _lanes[peer];

@@ -7,6 +7,9 @@ import {Budget, EpochState, LaneTerms, Listing, TreeHead} from "./Types.sol";
 ///
 /// `setCap`, `setBudget` and `setWindow` each send their announcement, if the lanes' state is open.
 interface IActions {
+    /// Reverts once the block's time has passed the deadline. It is the first call of every limit order's action.
+    function checkDeadline(uint64 deadlineMs) external view;
+
     /// Opens the lanes with `peer`, and sends nothing. After a recovery has replaced the peer's entry, it
     /// begins stopped lanes again with these terms, and keeps their heads, reopened leaves, positions and claims.
     function openLane(uint16 peer, LaneTerms calldata terms) external;

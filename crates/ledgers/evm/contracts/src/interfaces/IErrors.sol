@@ -30,6 +30,8 @@ interface IErrors {
     error Leaving(uint16 peer);
     error Closed(uint16 peer);
     error TooManyClaims(uint16 peer);
+    error NoDeadline();
+    error OrderExpired(uint64 deadlineMs);
 
     /// The chain lacks the precompiles of EIP-2537.
     error NoBlsPrecompiles();

@@ -71,7 +71,10 @@ interface IGateway is IERC7786GatewaySource, IGatewayState {
     /// Logs each of `notes`. A sealer's account may log 64 in a block.
     function note(bytes[] calldata notes) external;
 
-    /// For the council: carries out an action that has its votes.
+    /// The version of the gateway's code. Version 1 lacks this function, and cannot check an order's deadline.
+    function version() external pure returns (uint16);
+
+    /// For the council: carries out an action that has its votes. That of a limit order must check a deadline first.
     function act(Action calldata action) external;
 
     /// For the council: stops the lane from `source`.
