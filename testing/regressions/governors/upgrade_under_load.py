@@ -8,6 +8,7 @@ import shutil
 import time
 
 import psycopg
+from fixture import Disks
 from ops import main, need, until
 from upgrade import NEW, OLD, use
 
@@ -78,7 +79,7 @@ def play(net):
 
     if net.show("upgrade", "--check").returncode != 0 or net.show("upgrade").returncode != 0:
         return ["the upgrade is refused"]
-    if not net.up():
+    if not (net.up() and net.leave_rules_1()):
         return ["the upgraded network does not start: " + net.errors()]
     net.run("limits", "resume", "frankfurt/new-york", *net.governors(2))
     bugs = [
@@ -103,8 +104,7 @@ def play(net):
     if net.show("restore", "backup").returncode != 0:
         return [*bugs, "the earlier release's backup is refused"]
     net.run("nodes", "start", "ledger/0/0..3")
-    if not until(lambda: "old backup" in net.run("health", check=False).stdout, 60):
-        bugs.append("the ledger goes on from a backup that lacks blocks")
+    Disks(net.root, 0).expect_refusal()
     return bugs
 
 

@@ -1,9 +1,8 @@
 """`health` says that a ledger's history reaches back to block 1, although it has pruned messages
-that a later backup needs.
+that a successor needs.
 
-damage.md: "A backup is of use only while the other ledgers still have the messages that it lacks
-... `health` shows how far back that reaches." It shows the blocks' reach, and a small payment takes
-far more room in its lane than in its block. Needs pynacl.
+It shows the blocks' reach, and a small payment takes far more room in its lane than in its block.
+Needs pynacl.
 
 --control: `keep_bytes` has its default, which this traffic does not outgrow.
 """
@@ -18,7 +17,6 @@ def play(net):
         parameters=FORGETFUL["parameters"],
     )
     net.pay("london/1", "frankfurt/1", 1, "--wait")
-    net.run("backup", "monday", "--ledger", "frankfurt")
     for _ in range(300):
         net.pay_batch(0, 1)
     # A lane is pruned only up to the end of a file of headers, so these payments fill one.
@@ -35,13 +33,10 @@ def play(net):
     )
     reaches = net.json("health", check=False)["reach"][0]["height"] == 1
     net.show("health")
-    net.lose_and_restore(1, "monday")
-    net.recover(1, "plan.toml", [0])
-    is_gone = "are gone" in net.show("health").text
-    return [
-        "london's history was said to reach back to block 1, and payments from after the backup "
-        "are gone"
-    ] * (reaches and is_gone)
+    is_gone = bool(net.json("health", "--lane", "london/frankfurt")["oldest"])
+    return ["london's history is said to reach back to block 1, and payments are gone"] * (
+        reaches and is_gone
+    )
 
 
 main(play)

@@ -4,6 +4,7 @@
 //! that they know, and the store also has the last step of this agent's journal. If it lacks one, the
 //! owner's [replay](crate::replay) brings it forward. If nothing shows what the agent last signed, the
 //! operator's word can stand in.
+//! A ledger that has [provably forked](Polls::is_forked) needs only its own branch.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use tidewater_connector::LedgerError;
 use tidewater_connector::pb::{self, Memory, diagnostics_server::Diagnostics};
 use tidewater_net::async_trait;
 use tidewater_net::tonic::{Request, Response, Status};
-use tidewater_protocol::{Digest, Height, VerifiedHeader};
+use tidewater_protocol::{Digest, Height, SignedHeader, VerifiedHeader};
 use tidewater_server::restore_check::{HeaderId, Polls, Report, RestoreCheck};
 use tidewater_server::{FinalChain, LiveState, NeededSizes, PollListener, report_loss, testify};
 use tokio::sync::watch;
@@ -143,6 +144,11 @@ impl PollListener for RestoreGate {
         *self.ledger.agent.signed_from.lock() = least.collect();
     }
 
+    fn own_proof(&self, height: Height) -> Option<SignedHeader> {
+        let signed = self.own.last_signed.as_ref().filter(|it| it.header().height == height);
+        signed.map(|it| it.proof().clone())
+    }
+
     fn on_reports(&self, polls: &Polls) {
         // The agent's own report can prove a loss, but does not count towards the quorum.
         let own = Report {
@@ -165,7 +171,11 @@ impl PollListener for RestoreGate {
         };
         let in_journal =
             self.own.journal.map(|it| HeaderId { era, height: Height(it.step), digest: it.digest });
-        let lacked = in_journal.filter(|it| !has(*it)).map(|it| it.height);
+        // A fork excuses only the other branch. The store must still have what this agent has signed.
+        let signed =
+            self.own.last_signed.as_ref().map(|it| HeaderId::from(&it.header().checkpoint()));
+        let own = in_journal.into_iter().chain(signed.filter(|it| it.era == era));
+        let lacked = own.filter(|it| !has(*it)).map(|it| it.height).max();
         let word_is_barred = !polls.permit_word(era, has);
         let is_whole = self.own.proof.shows_whole(lacked.is_some(), !word_is_barred);
         let has_passed = is_whole && matches!(check, RestoreCheck::Current);
@@ -214,7 +224,7 @@ impl Diagnostics for RestoreGate {
             clock_error_ms: self.ledger.clock_error_ms(),
             unproven: findings.is_unproven(),
             voting: self.ledger.is_ready(),
-            ..report_loss(lost)
+            ..report_loss(&self.ledger, lost)
         };
         Ok(Response::new(alerts::add_to(reply, &self.ledger.agent)))
     }

@@ -10,9 +10,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use prost::Message;
 use tidewater_connector::api::{CommitRequest, StepResult};
-use tidewater_host::{BlockEvents, Event, Host, HostConfig, UNFINISHED_RESTORE, Verifier};
+use tidewater_host::{
+    BlockEvents, Event, Host, HostConfig, UNFINISHED_RESTORE, Verifier, is_part_of_restore,
+};
 use tidewater_protocol::{
-    Decode, DecodeError, Delivery, Digest, Encode, Header, MessageId, Reader, Submission, canonical,
+    Decode, DecodeError, Delivery, Digest, Encode, Header, Height, MessageId, Reader, Submission,
+    canonical,
 };
 
 use crate::asset_names::AssetNames;
@@ -47,6 +50,8 @@ pub struct StepInput {
     pub takes: Takes,
     /// Random bytes that salt the step's messages. The first releases' steps have none.
     pub seed: Option<Digest>,
+    /// Whether the last release with seeds and without windows made the step.
+    pub predates_windows: bool,
     /// The steps from before the journal have none, which means the same as the default.
     pub flags: Option<StepFlags>,
 }
@@ -57,20 +62,23 @@ pub struct StepFlags {
     pub owes_checkpoint: bool,
     /// Whether the operator has vouched for the store before this step.
     pub is_vouched: bool,
+    /// Whether the step reports the sends whose outcomes the earlier steps have left hidden for good.
+    pub ends_hidden: bool,
 }
 
-canonical!(struct StepFlags { owes_checkpoint, is_vouched });
+canonical!(struct StepFlags { owes_checkpoint, is_vouched, ends_hidden });
 
-/// The byte that follows a seed, from version 4 of the records on.
-const AFTER_SEED: u8 = 1;
-/// The steps of earlier versions had other limits, or told the connector other things.
-const FIRST_VERSION_OF_THESE_RULES: u8 = 4;
+/// The byte that follows the seed of a step that has windows.
+const HAS_WINDOWS: u8 = 1;
+/// The steps of earlier versions told the connector other things.
+const FIRST_VERSION_OF_THESE_RULES: u8 = 2;
 
 impl Encode for StepInput {
     fn encode(&self, out: &mut Vec<u8>) {
         (self.parent, self.time_ms, self.is_first, self.checkpoint_requested).encode(out);
         (&self.submissions, &self.takes).encode(out);
-        self.seed.inspect(|seed| (seed, AFTER_SEED).encode(out));
+        self.seed.inspect(|seed| seed.encode(out));
+        out.extend((!self.is_of_earlier_release()).then_some(HAS_WINDOWS));
         self.flags.inspect(|flags| flags.encode(out));
     }
 }
@@ -81,7 +89,7 @@ impl Decode for StepInput {
         let (parent, time_ms, is_first, checkpoint_requested, submissions, takes) =
             reader.read()?;
         let seed = (reader.remaining() > 0).then(|| reader.read()).transpose()?;
-        reader.skip_prefix(&[AFTER_SEED]);
+        let predates_windows = seed.is_some() && !reader.skip_prefix(&[HAS_WINDOWS]);
         let flags = (reader.remaining() > 0).then(|| reader.read()).transpose()?;
         Ok(Self {
             parent,
@@ -91,12 +99,17 @@ impl Decode for StepInput {
             submissions,
             takes,
             seed,
+            predates_windows,
             flags,
         })
     }
 }
 
 impl StepInput {
+    fn is_of_earlier_release(&self) -> bool {
+        self.seed.is_none() || self.predates_windows
+    }
+
     /// The number of messages that the step delivers.
     pub fn delivered(&self) -> usize {
         let messages = |submission: &Submission| match submission {
@@ -108,7 +121,10 @@ impl StepInput {
 
     /// The most returns that the step reports. It is as many as it can take, so none pile up.
     fn max_returns(&self) -> usize {
-        self.takes.max_sends as usize * self.takes.destinations.len().max(1)
+        match self.seed {
+            Some(_) => self.takes.max_sends as usize * self.takes.destinations.len().max(1),
+            None => usize::MAX,
+        }
     }
 
     pub fn has_certificate(&self) -> bool {
@@ -276,14 +292,21 @@ impl State {
         // that other rules agree with it. An idle step tells it nothing.
         let is_idle = input.submissions.is_empty() && result.sends.is_empty();
         let has_other_rules = version < FIRST_VERSION_OF_THESE_RULES;
-        if (has_other_rules && !(is_idle && self.queues.is_empty()))
-            || input.submissions.iter().any(Submission::is_withdrawn)
-        {
+        if has_other_rules && !(is_idle && self.queues.is_empty()) {
             return Err(AgentError::EarlierStep(self.step() + 1));
+        }
+        // Only an earlier release's step has no flags.
+        if input.flags.is_none() && input.submissions.iter().any(is_part_of_restore) {
+            return Err(AgentError::UnfinishedRestore);
         }
         let planned = self.plan(&input, &mut CommitRequest::default(), records, verifier).await?;
         self.execute(&input, &planned, result, records, verifier)?;
         Ok(self.host.header().clone())
+    }
+
+    /// The records and reports that the last step has left for the next one.
+    pub fn pending(&self) -> &CommitRequest {
+        &self.next
     }
 
     /// The number of the last step.
@@ -298,12 +321,13 @@ impl State {
 
     /// The flags of a next step that follows no word of the operator.
     pub fn flags(&self) -> StepFlags {
-        StepFlags { owes_checkpoint: self.owes_checkpoint, is_vouched: false }
+        let ends_hidden = self.outcomes.has_hidden(&self.host);
+        StepFlags { owes_checkpoint: self.owes_checkpoint, is_vouched: false, ends_hidden }
     }
 
     /// Whether the application has yet to be told something that the last step found out.
     pub fn has_reports(&self) -> bool {
-        !self.next.numbered.is_empty() || self.is_settling()
+        !self.next.numbered.is_empty() || self.is_settling() || self.outcomes.has_hidden(&self.host)
     }
 
     /// Whether more sends are known to be delivered or returned than the steps so far could report.
@@ -338,6 +362,11 @@ impl State {
         ) = saved;
     }
 
+    /// Under rules 1 a ledger only delivers what is in flight, and new sends wait for its switch.
+    pub fn takes_sends(&self) -> bool {
+        !self.host.relay_state().committee().rules().is_first()
+    }
+
     /// The sends that the next step asks for: a share of each lane whose queue is empty, and of each `unknown`
     /// destination.
     pub fn takes(
@@ -350,8 +379,7 @@ impl State {
         let is_open = |id| id != own && self.queues.waiting(id) == 0;
         let open = register.ledger_ids().zip(register.ledgers()).filter(|(id, _)| is_open(*id));
         // A send gains nothing from leaving before the checkpoint that covers it.
-        // Under rules 1 a ledger only delivers what is in flight, and the others wait for its switch.
-        let takes_any = is_checkpoint && !self.host.relay_state().committee().rules().is_first();
+        let takes_any = is_checkpoint && self.takes_sends();
         let destinations = open.map(|(_, it)| it.name.clone()).chain(unknown).filter(|_| takes_any);
         Takes {
             destinations: destinations.collect(),
@@ -403,13 +431,22 @@ impl State {
         records: &Records,
         verifier: &mut impl Verifier,
     ) -> Result<Vec<Option<MessageId>>, AgentError> {
-        let plan = effects::plan(&self.host, input.time_ms, &input.submissions, verifier);
+        let plan = effects::plan(
+            &self.host,
+            input.time_ms,
+            input.is_of_earlier_release(),
+            &input.submissions,
+            verifier,
+        );
         request.effects = plan.effects;
         self.asset_names.translate(self.host.register(), &mut request.effects);
         request.returned = self.returns.take(input.max_returns());
-        self.outcomes
-            .report(&plan.settled, self.host.register(), &self.stored.outboxes, records, request)
-            .await?;
+        let (register, outboxes) = (self.host.register(), &self.stored.outboxes);
+        if input.flags.is_some_and(|it| it.ends_hidden) {
+            let passed_over = self.outcomes.end_hidden(&self.host, request);
+            self.outcomes.report(&passed_over, register, outboxes, records, request).await?;
+        }
+        self.outcomes.report(&plan.settled, register, outboxes, records, request).await?;
         let max_sends = SETTLED_PER_SEND * u64::from(input.takes.max_sends);
         self.unreported.limit(&mut request.settled, max_sends.min(MAX_SETTLED));
         Ok(plan.messages)
@@ -439,7 +476,8 @@ impl State {
         self.queues.enqueue(&self.host, &self.asset_names, result.sends, &mut self.next);
         self.next.numbered_era = self.host.relay_state().restored_era().0;
         let register = self.host.register().clone();
-        let mut block = self.host.begin_block(input.time_ms, input.seed);
+        let mut block =
+            self.host.begin_stored_block(input.time_ms, input.seed, input.predates_windows);
         effects::execute(&mut block, &input.submissions, planned, &result.refusals, verifier);
         self.queues.send(&mut block, &register, &mut self.next);
         self.returns.extend(std::mem::take(&mut self.next.returned));
@@ -448,13 +486,16 @@ impl State {
             block.mark_dirty();
         }
         if flags.is_vouched {
-            block.record_operators_word();
+            block.record_operators_word(Height(step - 1));
         }
         let output = block.finish(digest, input.checkpoint_requested);
         self.owes_checkpoint =
             !output.header.is_checkpoint && output.events.iter().any(Event::needs_checkpoint);
 
-        self.asset_names.on_block(register.assets(), &self.host);
+        // A step of an earlier release used the register's names.
+        if !input.is_of_earlier_release() {
+            self.asset_names.on_block(register.assets(), &self.host);
+        }
         self.next.records.extend(self.stored.add(&self.host, &output, input.kept_bytes(), records));
         self.next
             .deletions
@@ -488,3 +529,6 @@ impl State {
         self.queues.check(&input.takes, &result.sends)
     }
 }
+
+#[cfg(test)]
+mod tests;
