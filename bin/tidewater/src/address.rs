@@ -3,6 +3,7 @@
 use std::fmt;
 
 use anyhow::{Context, Result, ensure};
+use tidewater_gateway::explain_unknown_name;
 use tidewater_ledger_client::Error;
 use tidewater_ledger_state::AccountId;
 use tidewater_net::Network;
@@ -28,8 +29,7 @@ impl Address {
 
     /// The account that `address` names on the reference ledger `ledger`.
     pub fn resolve(ledger: LedgerId, address: &AccountAddress, network: &Network) -> Result<Self> {
-        let unknown =
-            || format!("there is no account {address} on ledger {}", names::ledger(ledger));
+        let unknown = || explain_unknown_name(network, ledger, address, &names::ledger(ledger));
         let number = network.account_number(ledger, address).with_context(unknown)?;
         Ok(Self { ledger, account: AccountId(number) })
     }

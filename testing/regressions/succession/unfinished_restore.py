@@ -5,6 +5,7 @@
 """An earlier release has restored london, which is left out of the upgrade. Its data is read as it
 lies. The scripts `save_*.py` in ../upgrade describe the networks."""
 
+import re
 import sys
 from decimal import Decimal
 from pathlib import Path
@@ -40,11 +41,14 @@ def snapshot():
     gains = [euros(file)[it] - euros(file)["5"] for it in "123"], file["totals"]["EUR"]["suspense"]
     expect(gains == ([-200000, -50000, 0], 81100), f"the accounts and suspense have {gains}")
 
-    net.run("ledger", "candidate", "leeds", "--succeeds", "leeds.succession")
+    said = net.run("ledger", "candidate", "leeds", "--succeeds", "leeds.succession").stdout
+    suspense = re.search(r"leeds/\d+", said)[0]
     change_committee(net, "next.toml", "--add-ledger", "leeds.ledger")
     until("leeds", lambda: net.run("balance", "leeds/1", check=False).code == 0)
     expect(net.balance("leeds/1") == Decimal(euros(file)["1"]) / 100, "leeds has other balances")
-    expect(net.balance("leeds/suspense") == 811, "its suspense account has another balance")
+    expect(net.balance(suspense) == 811, "its suspense account has another balance")
+    by_name = net.run("balance", "leeds/suspense", check=False).text
+    expect("no account" not in by_name, f"a successor's account is denied: {by_name}")
 
 
 def blocks():

@@ -4,6 +4,7 @@
 //! for [`serve`] alike. Nothing runs in the background, and readings are cached briefly: an
 //! unwatched network is asked nothing, and many readers cost as much as one.
 
+mod account_names;
 mod body;
 mod evidence_summary;
 mod http;
@@ -11,6 +12,7 @@ mod lists;
 mod observer;
 mod receipts;
 
+pub use account_names::explain_unknown_name;
 pub use body::{Contents, Kind, MessageBody};
 pub use evidence_summary::{EvidenceSummary, Guilty};
 pub use http::{Audience, Token, serve};

@@ -13,6 +13,7 @@ use tidewater_protocol::{Lane, LedgerId, MessageName, TextError};
 use utoipa::IntoParams;
 
 use super::problem::{HttpResult, Problem, ProblemKind};
+use crate::account_names::explain_unknown_name;
 
 pub struct Path<T>(pub T);
 pub struct Query<T>(pub T);
@@ -65,7 +66,7 @@ pub fn find_account(
         );
     }
     let number = address.parse().ok().and_then(|address| network.account_number(id, &address));
-    let unknown = || format!("there is no account {address} on ledger {ledger}");
+    let unknown = || explain_unknown_name(network, id, address, ledger);
     Ok((id, AccountId(number.ok_or_else(|| ProblemKind::NotFound.because(unknown()))?)))
 }
 
