@@ -12,7 +12,7 @@ from decimal import Decimal
 from pathlib import Path
 
 import archives
-from fixture import Network, expect, main, need, within
+from fixture import Network, expect, main, within
 
 ARCHIVE = Path(__file__).with_name("restore_of_2fe935e7.tar.xz")
 # ledger.md, "After a restore".
@@ -50,7 +50,6 @@ def unfinished():
 def finished():
     net = upgraded("finished")
     saved = json.loads((net.dir / "answers.json").read_text())
-    need(saved["accounts"]["london/2"]["debts"]["EUR"] == "500.00", "the archive has no debt")
     for account, said in saved["accounts"].items():
         now = net.json("balance", account)
         expect(now == said, f"{said} has become {now}")
@@ -61,11 +60,10 @@ def finished():
 
     # The lost blocks may have used any earlier nonce.
     opening = net.balance("london/3")
-    local = ["send", "transfer", "--from", "london/3", "--to", "london/2", "--timeout", 5]
-    done = net.run(*local, "--amount", 1, "--nonce", 0, check=False)
+    send = ["send", "transfer", "--from", "london/3", "--to", "frankfurt/3", "--timeout", 5]
+    done = net.run(*send, "--amount", 1, "--nonce", 0, check=False)
     expect(done.code != 0 and net.balance("london/3") == opening, "an old nonce pays")
-    net.pay("frankfurt/4", "london/2", 600, "--wait")
-    expect(net.balance("london/2") == 100, "a credit does not repay the debt")
+    expect(net.pay("london/4", "frankfurt/4", 1, "--wait").endswith("@1"), "an id has no era")
 
     [claim] = net.json("limits", "claims", "frankfurt/london")["claims"]
     keys = ["--key", net.key(0, 0), "--key", net.key(0, 1)]

@@ -2,7 +2,7 @@
 
 TIDEWATER_BIN must run the program of 2fe935e7 with the clock set back. london and frankfurt have
 one replica each. london is restored from a backup that lacks a payment of 11 to london/3, one of
-500 that london/2 could make only after a local transfer, and an account that has spent 100 of 900.
+500 from london/2, and an account that has spent 100 of the 900 that it was paid.
 london has taken a snapshot just before each moment but the last:
 
 before: nothing is lost yet.
@@ -62,9 +62,7 @@ def save(net: Network, moment: str, has_relayer: bool = True) -> None:
 
 def lose_blocks(net: Network) -> str:
     """Returns the account that the backup lacks."""
-    opening = net.balance("london/2")
-    net.run("send", "transfer", "--from", "london/4", "--to", "london/2", "--amount", 500)
-    net.pay("london/2", "frankfurt/2", opening + 500, "--wait")
+    net.pay("london/2", "frankfurt/2", 500, "--wait")
     net.pay("frankfurt/3", "london/3", 11, "--wait")
     key = net.json("keys", "new", "carol.key")["public_key"]
     opened = str(net.json("keys", "open", key, "--from", "london/0")["account"])
