@@ -125,6 +125,7 @@ def quiet(net, server):
         shutil.rmtree(data)
     done = net.run("restore", net.dir / "backup", check=False)
     expect("Give a later copy" in done.text, f"a backup from before the snapshot: {done.text}")
+    execute("tar", "-xJf", HERE / "backup_of_2fe935e7.tar.xz", "-C", net.dir)
     done = net.run("restore", net.dir / "backup", net.dir / "later-backup", check=False)
     expect(done.code == 0, f"the backup of 2fe935e7 is refused: {done.text}")
 

@@ -9,7 +9,7 @@ has been paid out, and another is open. london has replaced a governor's key. Th
 stopped network at two moments, with frankfurt's database as a dump:
 
 busy: the blocks and steps of those restores follow the newest snapshots.
-quiet: london and frankfurt have taken a snapshot since, and london has a later backup.
+quiet: london and frankfurt have taken a snapshot since. london's backup of then is an archive too.
 
 At both, `answers.json` has what the network said before three more payments entered its lanes.
 """
@@ -206,8 +206,9 @@ def check() -> None:
     net.up()
     await_snapshots(net)
     save(net, "quiet", messages)
-    net.run("backup", net.root / "quiet/later-backup", "--ledger", "london")
     archives.pack(net, Path(sys.argv[1]), "busy", "quiet")
+    net.run("backup", "later-backup", "--ledger", "london")
+    archives.pack(net, Path(sys.argv[1]).with_name("backup_of_2fe935e7.tar.xz"), "later-backup")
 
 
 main(check)
