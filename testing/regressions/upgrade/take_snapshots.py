@@ -20,6 +20,7 @@ def hurry_agent(server: Server) -> None:
         query = "select max(position) from tidewater_private.records where log = 1"
         return server.sql(query, "postgres")
 
+    server.sql("alter role ledger_app login", "postgres")
     before = snapshot()
     while snapshot() == before:
         pay = f"select ledger.pay('hurry-{time.time()}', '0', 'london', '8', 'EUR', 1, '')"
