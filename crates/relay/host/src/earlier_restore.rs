@@ -41,7 +41,8 @@ impl Host {
         if state.restored_era().0 == 0 {
             return Ok(false);
         }
-        for peer in self.register().ledger_ids().filter(|it| !state.is_closed(*it)) {
+        let is_open_peer = |it: &LedgerId| *it != self.config().ledger && !state.is_closed(*it);
+        for peer in self.register().ledger_ids().filter(is_open_peer) {
             let mut next = Sequence(state.light_client(peer).map_or(0, |it| it.acknowledged()));
             let end = Sequence(self.header().lane_head(peer).size);
             while next < end {
