@@ -1,7 +1,9 @@
 # test: a_snapshot_from_before_a_restore_is_upgraded
 #   arguments: before
-# test: a_restore_that_is_not_reconciled_delivered_and_adopted_is_refused_and_left_as_it_was
+# test: a_restore_that_is_not_reconciled_and_delivered_is_refused_and_left_as_it_was
 #   arguments: unfinished
+# test: a_restore_that_a_peer_has_yet_to_adopt_is_finished_after_the_upgrade
+#   arguments: unadopted
 # test: a_restored_ledger_keeps_its_debts_its_claim_and_its_range_of_nonces
 #   arguments: finished
 """Upgrades the network that `save_restore.py` describes, at the moments that the argument names."""
@@ -37,7 +39,7 @@ def before():
 
 
 def unfinished():
-    for moment in ("unreconciled", "undelivered", "unadopted"):
+    for moment in ("unreconciled", "undelivered"):
         net = Network()
         archives.unpack(net, ARCHIVE, moment)
         files = archives.fingerprint(net)
@@ -45,6 +47,17 @@ def unfinished():
         is_refused = done.code == 1 and "ledger/0/0: it has no snapshot from after" in done.text
         expect(is_refused, f"{moment}: {done.text}")
         expect(archives.fingerprint(net) == files, f"{moment}: files have changed")
+
+
+def unadopted():
+    net = upgraded("unadopted")
+    net.run("recovery", "propose", "plan.toml")
+    net.govern(1, "recovery", "adopt", "plan.toml", "--from", "london")
+    net.pay("london/2", "frankfurt/2", 500, "--wait")
+    moved = [net.balance(f"{it}/2") - net.balance(f"{it}/5") for it in ("london", "frankfurt")]
+    expect(moved == [-1000, 1000], f"a lost payment and an equal one have moved {moved}")
+    is_agreed = lambda: all(it["agreed"] for it in net.json("positions")["positions"])
+    expect(within(120, is_agreed), "the positions differ")
 
 
 def finished():
@@ -72,4 +85,4 @@ def finished():
     expect(is_paid, "the pay-out does not keep back the lost account's debt")
 
 
-main({"before": before, "unfinished": unfinished, "finished": finished}[sys.argv[1]])
+main({it.__name__: it for it in (before, unfinished, unadopted, finished)}[sys.argv[1]])

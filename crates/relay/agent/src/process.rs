@@ -130,9 +130,7 @@ pub async fn check_upgrade(
     }) {
         return Err(AgentError::EarlierStep(state.step()));
     }
-    let records = records.clone();
-    let checked = tokio::task::spawn_blocking(move || CheckedAgent::of(&state, &records));
-    checked.await.map_err(std::io::Error::other)?
+    CheckedAgent::of(&state)
 }
 
 struct Process<'a> {

@@ -1,14 +1,9 @@
 //! What the check of an earlier release's store concludes from its replayed state (agent.md, "Upgrades").
 
-use std::io;
-
 use tidewater_protocol::{CommitteeChange, Height, Versioned};
 
 use crate::AgentError;
-use crate::records::Records;
 use crate::state::State;
-
-const READ_BYTES: usize = 4 << 20;
 
 /// A stopped agent whose store has passed the check. Its records need no conversion.
 #[derive(Default)]
@@ -20,16 +15,9 @@ pub struct CheckedAgent {
 }
 
 impl CheckedAgent {
-    /// Fails if a restore of the ledger has messages in flight. It may block.
-    pub(crate) fn of(state: &State, records: &Records) -> Result<Self, AgentError> {
+    /// Fails if this release would end a send otherwise than the earlier one has decided.
+    pub(crate) fn of(state: &State) -> Result<Self, AgentError> {
         let host = &state.host;
-        let in_flight = host.has_restore_in_flight(|peer, range| {
-            let (outbox, size) = (&state.stored.outboxes[peer.index()], range.end.0);
-            outbox.read_messages(range, size, READ_BYTES, records).map(|it| it.messages)
-        });
-        if in_flight.map_err(io::Error::other)? {
-            return Err(AgentError::UnfinishedRestore);
-        }
         // The earlier release put a send for a closed lane in doubt, if a restore may have lost its
         // payment. Unless it has reported that, this release would return the send.
         let relay = host.relay_state();

@@ -8,17 +8,15 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use tidewater_host::{UNFINISHED_RESTORE, is_part_of_restore};
-use tidewater_ledger_state::{Block, Item, LedgerConfig, LedgerState, UncachedVerifier};
+use tidewater_ledger_state::{Block, Item, LedgerConfig, UncachedVerifier};
 use tidewater_ledger_store::{Directory, EarlierStore, Store};
 use tidewater_net::Network;
-use tidewater_protocol::{CommitteeChange, Height, LedgerId, Submission, Versioned};
+use tidewater_protocol::{CommitteeChange, Height, Submission, Versioned};
 
 use crate::config::Config;
 use crate::consensus::simplex::ConsensusWal;
 use crate::error::FatalError;
 use crate::execution::executor::load_state;
-
-const READ_BYTES: usize = 4 << 20;
 
 /// Why a replica's data cannot be upgraded yet.
 #[derive(Debug, thiserror::Error)]
@@ -46,11 +44,6 @@ pub enum UpgradeError {
     UnfinishedRestore,
     #[error("a block is damaged ({0}). Run the earlier release until it has repaired that block")]
     UnreadableBlock(tidewater_ledger_store::Error),
-    #[error(
-        "its lane to ledger {0} lacks messages. Start this replica once with the earlier release, which \
-         writes them again"
-    )]
-    UnreadableLane(LedgerId),
     #[error("{} is missing. Run the earlier release, which writes it again", .0.display())]
     NoAdmission(PathBuf),
 }
@@ -161,9 +154,6 @@ fn replay(mut config: LedgerConfig, store: &Store) -> Result<Vec<CommitteeChange
             return Err(UpgradeError::UnfinishedSnapshot(height));
         }
     }
-    if has_restore_in_flight(&state, store)? {
-        return Err(UpgradeError::UnfinishedRestore);
-    }
     let own = state.relay_state().epoch_changes().iter().map(|it| it.change.clone());
     Ok(config.admission.0.into_iter().chain(own).map(|it| it.change).collect())
 }
@@ -171,13 +161,6 @@ fn replay(mut config: LedgerConfig, store: &Store) -> Result<Vec<CommitteeChange
 /// Whether an earlier release executed `block` as a part of a restore, as this one cannot.
 pub(crate) fn has_part_of_restore(block: &Block) -> bool {
     block.items.iter().filter_map(Item::submission).any(is_part_of_restore)
-}
-
-fn has_restore_in_flight(state: &LedgerState, store: &Store) -> Result<bool, UpgradeError> {
-    state.host().has_restore_in_flight(|peer, range| {
-        let batch = store.read_messages(peer, range.clone(), range.end.0, READ_BYTES)?;
-        batch.found().map(|it| it.messages).ok_or(UpgradeError::UnreadableLane(peer))
-    })
 }
 
 /// The last height whose header is of rules 1, or has been pruned. Rules never go back.
