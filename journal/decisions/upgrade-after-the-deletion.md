@@ -24,9 +24,10 @@ So that change was taken back, and the flag stays. It can go once no backup of t
 
 ## What the first draft missed
 
-- **The snapshot's version stayed at 10.** The version is how a replica learns that the blocks before a snapshot are not for it to execute. A replica with an empty store would have fetched a restore's blocks, and computed another state. It is now 11.
+- **The snapshot's version stayed at 10.** The version is how a replica learns that the blocks before a snapshot are not for it to execute. A replica with an empty store would have fetched a restore's blocks, and computed another state. No restored ledger's snapshot of `2fe935e7` could have been read either, since it ends with a field that has gone. It is now 11.
 - **A peer's blocks can be part of a restore too.** Under `488b43de` the announcement of a restore decided which later messages count as repeats. No header shows that, so comparing headers would have passed, and a later payment could have been taken for a repeat.
-- **A snapshot can look finished while the restore is not.** Its announcement may still be in a lane, since a peer has yet to adopt it. The check now reads the unacknowledged messages of a restored ledger.
+
+**A wrong guess.** It seemed safest to refuse a restored ledger whose announcement no peer had acknowledged. That refused the saved network of `2fe935e7`, whose restore had ended long before: the lane to its newcomer has always been paused, and still holds the announcement. The check went. A test now adopts such a restore after the upgrade, and only an announcement without a stamp must have arrived.
 
 ## Rules 1
 

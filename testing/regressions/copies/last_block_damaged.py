@@ -1,4 +1,4 @@
-# test: a_lone_replica_takes_its_last_voted_block_from_a_damaged_mirror
+# test: a_lone_replica_goes_on_when_its_last_block_and_its_mirror_are_damaged
 """A replica is killed at successive syncs of a block, so also between its vote, its commit and its
 proof. Its store's last block is then damaged, which looks like a write that the crash cut short,
 and so is its mirror's first block. It must go on without a word, and with its payment.
