@@ -67,6 +67,8 @@ pub struct OwnFiles {
     pub mark: Height,
     /// The journal's newest step.
     pub journal_step: Option<u64>,
+    /// The store's last step.
+    pub store_step: u64,
     /// Whether the operator has vouched for the store.
     pub has_word: bool,
 }
@@ -74,7 +76,7 @@ pub struct OwnFiles {
 impl OwnFiles {
     /// Whether a store that has passed the restore check is whole.
     pub fn show_whole(self, lacks_journal_step: bool, permits_word: bool) -> bool {
-        let Self { last_signed, is_copy, mark, journal_step, has_word } = self;
+        let Self { last_signed, is_copy, mark, journal_step, store_step, has_word } = self;
         let reading = last_signed.map(|it| Reading {
             is_copy,
             basis: Basis::Journal(Run::UNKNOWN),
@@ -82,7 +84,8 @@ impl OwnFiles {
             time_ms: 0,
             mark: (Era(0), mark),
         });
-        let doubt = proof::doubt(reading, journal_step, Store::default());
+        let doubt =
+            proof::doubt(reading, journal_step, Store { step: store_step, ..Store::default() });
         Proof::of(doubt, || has_word).shows_whole(lacks_journal_step, permits_word)
     }
 }

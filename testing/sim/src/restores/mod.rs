@@ -59,6 +59,7 @@ pub fn play(rng: SimRng) -> Result<(Counters, Digest)> {
     // Only rules 2 can close a lane.
     let may_end = rules() == SimRules::Two && net.rng.percent(80);
     settle(&mut net, &mut payments, may_end)?;
+    net.counters.add("runs whose last balances were checked", (!net.has_forked).into());
     let headers = LEDGERS.map(|it| net[it].host().header().digest());
     Ok((net.counters, Digest::of(&headers.to_vec().to_bytes())))
 }

@@ -89,6 +89,7 @@ pub fn start(net: &mut Network, id: LedgerId, all_answer: bool) -> Result<()> {
         is_copy: disk.is_copy,
         mark: disk.mark,
         journal_step: tip.map(|it| *it.0),
+        store_step: ledger.chain.len() as u64,
         has_word: ledger.copies.has_word,
     };
     let lacks_tip = tip.is_some_and(|it| !has((&it.1.header.checkpoint()).into()));
