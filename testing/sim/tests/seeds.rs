@@ -129,12 +129,18 @@ fn restores_of_both_kinds_of_ledger_create_no_money_lose_none_and_change_no_answ
         "new accounts",
         "recoveries",
         "adoptions",
+        "adoptions that skip an era",
         "successors of a database",
         "successors of a reference ledger",
         "entries of a succession",
+        "sends that a succession returned",
+        "claims that a succession had paid back",
+        "claims that a succession had dismissed",
     ] {
         assert!(counters.of(event) > 0, "there were no {event}");
     }
+    // A fork beyond the fault model ends its run early.
+    assert!(counters.of("runs whose last balances were checked") >= 45);
 }
 
 #[test]

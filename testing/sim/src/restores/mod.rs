@@ -12,7 +12,7 @@
 //! | An outcome that was shown stays true, and a key or a nonce pays once. | `payments` |
 //! | A restored ledger signs nothing, or has the state that it had without the fault. | `ledger` |
 //! | Balances, suspense accounts and value in flight add up, also with a successor in place of an ended ledger. | `payments` |
-//! | A signed block vanishes only by a false word or a rollback of a whole disk, and only if no validator that answers has seen it. | `owner` |
+//! | A signed block vanishes only by a false word or a rollback of a whole disk, and only if no validator that answers holds its header or a later one. | `owner` |
 
 mod copies;
 mod database;

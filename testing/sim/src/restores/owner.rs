@@ -108,13 +108,14 @@ pub fn start(net: &mut Network, id: LedgerId, all_answer: bool) -> Result<()> {
         );
         ensure!(
             seen < first,
-            "ledger {id} goes on without its block {first}, and a validator that answers has seen {seen}"
+            "ledger {id} goes on without its block {first}, and a validator that answers holds header {seen}"
         );
-        // A word needs validators with their own logs, so it never undoes a certificate.
+        // A word needs validators with their own logs, so it never undoes a certificate. A rollback does
+        // only if a signer has lost its log too.
         let is_certified = vanished.iter().any(|it| it.certificate.get().is_some());
         ensure!(
-            disk.is_rolled_back || !is_certified,
-            "a word undoes a certified block of ledger {id}"
+            !is_certified || disk.is_rolled_back && net.validators.have_forgotten(id),
+            "ledger {id} goes on without a certified block"
         );
         net.note("forks beyond the fault model", (id, first));
         net.has_forked = true;

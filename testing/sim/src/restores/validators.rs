@@ -27,8 +27,11 @@ pub struct Validators([[Log; HONEST]; LEDGERS.len()]);
 impl Validators {
     /// Shows the ledger's newest checkpoint to `all` validators, or to some. A quorum certifies it.
     pub fn vote(&mut self, rng: &SimRng, ledger: LedgerId, history: &History, all: bool) {
-        let Some(block) = history.checkpoints().next() else { return };
         let logs = &mut self.0[ledger.index()];
+        let Some(block) = history.checkpoints().next() else {
+            // A ledger that has done nothing has no checkpoint. Its newest header tells them so.
+            return logs.iter_mut().for_each(|it| it.is_lost &= !all);
+        };
         for log in logs.iter_mut().filter(|_| all || rng.percent(70)) {
             *log = Log { signed: Some(block.header.clone()), is_lost: false };
         }
@@ -47,7 +50,13 @@ impl Validators {
         }
     }
 
-    /// The reports of `all` validators or of some, and the newest height that those have seen.
+    /// Whether an honest validator has lost its log since it last voted on `ledger`.
+    pub fn have_forgotten(&self, ledger: LedgerId) -> bool {
+        self.0[ledger.index()].iter().any(|it| it.is_lost)
+    }
+
+    /// The reports of `all` validators or of some, and the newest height of which those hold a signed header.
+    /// A vote alone proves nothing, since a faulty validator could report one too.
     pub fn poll(
         &self,
         (rng, genesis): (&SimRng, &Genesis),
@@ -64,8 +73,10 @@ impl Validators {
             retired: false,
             memory: if log.is_lost { Memory::Lost } else { Memory::Current },
         };
-        let reports = logs.iter().map(|it| report(it)).chain([report(&Log::default())]).collect();
-        let seen = logs.iter().filter_map(|it| Some(it.signed.as_ref()?.height)).max();
+        let reports =
+            Vec::from_iter(logs.iter().map(|it| report(it)).chain([report(&Log::default())]));
+        let seen =
+            reports.iter().filter_map(|it| Some(it.finality.as_ref()?.header().height)).max();
         (Poll { reports, quorum: QUORUM }, seen.unwrap_or(Height(0)))
     }
 }
