@@ -1,5 +1,5 @@
 # test: the_ids_nonces_and_cursors_of_an_earlier_releases_restore_get_true_answers
-#   bug: api-2, api-6, api-7, api-12, claims-era, lead-9, record-1, record-2, uops-4
+#   bug: api-2, api-4, api-6, api-7, api-12, claims-era, lead-9, record-1, record-2, uops-4
 """Asks the upgraded network of `save_2fe935e7.py` about what its two restores lost and kept.
 
 London's restore lost `london/frankfurt/2`, which account 2 had paid with its first nonce, and `/3`,
@@ -7,21 +7,29 @@ which a lost account had paid. Both were delivered. Its next era has used their 
 """
 
 import itertools
+import json
+import shutil
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 from fixture import Bug, Network, Server, expect, http, main, need, until
 from saved_network import unpack
-from tidewater import Displaced, Order, Problem, Transfer, encode
+from tidewater import Account, Displaced, Key, Order, Problem, Transfer, encode, reported_genesis
 from tidewater.transaction import Send
 
 LANE = "london/frankfurt"
 KEPT, LOST, LATER, REFUSED = (f"{LANE}/{it}" for it in ("0", "2", "9@1", "10@1"))
+FIRST_NONCE = 2**52 + 2**40
 CANNOT_TELL = "/problems/pruned", "/problems/number-reused"
 
 
 def ask(net, path):
     """The gateway's first answer that is not "try later"."""
     return until(path, lambda: (it := net.get(path))[0] != 503 and it)
+
+
+def post(url, transaction):
+    return http(f"{url}/v1/transactions", {"transaction": encode(transaction).hex()})
 
 
 def check_ids(net):
@@ -49,10 +57,7 @@ def check_nonces(net):
     with net.client() as client:
         send = Send((Order(1, b"2", None, Transfer(0, 3000)),))
         repeat = net.account(0, 2).sign(client.genesis.network, 0, send)
-    code, answer = until(
-        "the repeat's answer",
-        lambda: (it := http(f"{net.url}/v1/transactions", {"transaction": encode(repeat).hex()}))[0] != 503 and it,
-    )
+    code, answer = until("an answer", lambda: (it := post(net.url, repeat))[0] != 503 and it)
     expect(code == 410, f"the repeat of a delivered payment gets {code}: {answer}")
     for sender in ["london/2"], ["london/41", "--key", "carol.key"]:
         words = "--to", "frankfurt/2", "--amount", 30, "--nonce", 0, "--timeout", 5
@@ -106,6 +111,32 @@ def check_source_alone(net):
     expect(named["40.00"] in old, f"the restore's claim names {named}")
 
 
+def check_stranger(net):
+    """Once london is private, a stranger cannot tell which accounts have used their nonces."""
+    net.stop("ledger/0/0..3")
+    with open(net.host / "network.toml", "a") as file:
+        file.write("\n[access.london]\nreaders = []\n")
+    net.start("ledger/0/0..3")
+    net.await_ready(*(f"ledger/0/{it}" for it in range(4)))
+    (home := net.root / "stranger").mkdir()
+    shutil.copy(net.host / "network.toml", home)
+    net.spawn("explorer", "--json", "--dir", home, "--http", "127.0.0.1:0", name="stranger")
+    out = net.root / "stranger.out"
+    url = json.loads(until("the gateway", lambda: out.read_text().endswith("\n") and out.read_text()))["http"]
+    until("a refusal", lambda: http(f"{url}/v1/ledgers/0/accounts/1")[0] == 403)
+    network, send = reported_genesis(url).network, Send((Order(1, b"1", None, Transfer(0, 1)),))
+
+    def probe(number, nonce):
+        signed = Account(0, number, Key.generate()).sign(network, nonce, send)
+        return post(url, signed)[0]
+
+    # Account 1 paid before the restore, 8 after it, and 30 never.
+    probes = list(itertools.product([1, 8, 30], [0, 1, FIRST_NONCE, FIRST_NONCE + 1]))
+    with ThreadPoolExecutor(len(probes)) as pool:
+        codes = list(pool.map(lambda it: probe(*it), probes))
+    expect(codes[:4] == codes[4:8] == codes[8:], f"the accounts can be told apart: {codes}")
+
+
 def check():
     net, server = Network(), Server()
     unpack(net, server, "quiet")
@@ -118,6 +149,7 @@ def check():
     check_nonces(net)
     check_readers(net)
     check_source_alone(net)
+    check_stranger(net)
 
 
 main(check)
