@@ -12,15 +12,17 @@ def check():
     net = Network.local("reference,postgres", replicas=1, recovery_delay=0)
     london, database = Disks(net.root, 0), net.database(1)
 
-    def pay(count, reference):
-        flags = "--reference", reference, "--wait"
-        return [net.pay("london/1", "frankfurt/1", 1 + it, *flags) for it in range(count)]
+    def pay(count, era, reference):
+        """Returns the rows that these payments must have."""
+        for number in range(count):
+            net.pay("london/1", "frankfurt/1", 1 + number, "--reference", reference, "--wait")
+        return [f"{it}|{era}|{1 + it}.00|{reference}" for it in range(count)]
 
     london.snapshot()
-    paid = pay(10, "before")
+    paid = pay(10, 0, "before")
     london.fork()
     london.be_adopted(1)
-    paid += pay(2, "after")
+    paid += pay(2, 1, "after")
 
     count = "select count(*) from tidewater.received where kind = 'transfer'"
     until("twelve rows", lambda: database.sql(count) == "12")
@@ -28,9 +30,7 @@ def check():
     query = "select sequence, era, amount, reference from tidewater.received order by step, index"
     rows = database.sql(query)
     expect(database.sql(SHARED.format("source, sequence, era")) == "0", f"ids are shared:\n{rows}")
-    listed = ["london/frankfurt/{}@{}".format(*it.split("|")) for it in rows.splitlines()]
-    listed = [it.removesuffix("@0") for it in listed]
-    expect(listed == paid, f"the payer was given the ids {paid}, and the payee {listed}")
+    expect(rows.splitlines() == paid, f"the payments were {paid}, and the rows are:\n{rows}")
 
 
 main(check)

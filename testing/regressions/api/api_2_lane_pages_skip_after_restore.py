@@ -29,7 +29,7 @@ with Net() as net:
             if status != 200:
                 print("the reader is told:", page)
                 return True
-            read.extend(it["message"] for it in page["items"])
+            read.extend(it["body"]["amount"] for it in page["items"])
             cursor = page["next"]
             if not page["items"]:
                 return False
@@ -39,8 +39,9 @@ with Net() as net:
         london.fork()
         london.be_adopted(1)
     paid, was_told = [], False
-    for _ in range(12):
-        paid.append(net.pay("london/2", "frankfurt/7", "100")["message"])
+    for amount in (f"{it}.00" for it in range(100, 114)):
+        net.pay("london/2", "frankfurt/7", amount)
+        paid.append(amount)
         was_told |= follow()
     missed = [it for it in paid if it not in read]
     print("delivered:", paid, "\nthe reader got:", read)

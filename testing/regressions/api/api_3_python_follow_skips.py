@@ -57,11 +57,11 @@ with Net() as net:
     is_away.set()
     london.fork()
     london.be_adopted(1)
-    paid = [net.pay("london/2", "frankfurt/7", "100")["message"] for _ in range(12)]
+    paid = [net.pay("london/2", "frankfurt/7", "100")["message"] for _ in range(14)]
     is_away.clear()
     assert until(lambda: errors or paid[-1] in seen, 30)
     until(lambda: errors, 5)
-    missed = [it for it in paid if it not in seen]
+    missed = [it for it in paid if it not in seen[13:]]
     print("delivered:", paid, "\n`follow` gave:", seen, "\nerrors:", errors)
     verdict(
         errors or not missed,
