@@ -20,18 +20,18 @@ def check():
     need(message.partition("@")[0] in lost, f"{message} has a new number")
     path = f"/v1/messages/{message}"
 
-    def expect_no_receipt():
+    def expect_no_receipt(when):
         stage, (code, _) = net.get(path)[1].get("stage"), net.get(f"{path}/receipt")
-        expect(stage != "applied" and code != 200, f"it is {stage}, and its receipt gets {code}")
+        expect(stage != "applied" and code != 200, f"{when} it is {stage}, with a receipt's {code}")
 
     until("the new era", lambda: net.get(path)[1].get("stage") in ("final", "certified"))
-    expect_no_receipt()
+    expect_no_receipt("before the adoption")
     status = net.json("status", message, check=False)
     expect(status.get("stage") != "applied", f"`status` says {status}")
     net.run("proof", message, "--out", "new.proof", check=False)
     expect(net.run("verify", "new.proof", check=False).code != 0, "it is proved delivered")
     net.stop("ledger/0/0")
-    expect_no_receipt()
+    expect_no_receipt("while london is silent")
     net.start("ledger/0/0")
     net.await_ready("ledger/0/0")
     need(net.balance("frankfurt/1") == before, "the payee was credited")

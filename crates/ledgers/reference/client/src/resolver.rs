@@ -172,8 +172,13 @@ impl<'a> Resolver<'a> {
             Err(error) => {
                 let lanes = self.client.inbound(id.lane.destination).await?;
                 let is_frozen = lanes.iter().any(|it| it.source == id.lane.source && it.frozen);
+                // The recovery of a fork uses numbers again, and its adoption reopens them.
+                let tip = self.headers.recent(id.lane.destination).await?;
+                let seen_era = self.client.ledger(id.lane.source)?.seen_era();
+                let is_unadopted =
+                    tip.adopted.get(id.lane.source.index()).is_some_and(|it| *it < seen_era);
                 // The first receipt may be a stale replica's, from before an adoption.
-                (error, self.client.agreed_status(id).await?, is_frozen)
+                (error, self.client.agreed_status(id).await?, is_frozen || is_unadopted)
             }
         };
         Answers { source: Err(error), destination, is_ours: None, may_reopen }.resolve()
