@@ -29,9 +29,7 @@ with Net() as net:
         config.write_text(setting + usual)
         net.run("nodes", "start", "relayer/0")
 
-    relay(
-        "sources = [0]\n"
-    )  # London does not hear of the outcome before frankfurt forks.
+    relay("sources = [0]\n")  # London does not hear of the outcome before frankfurt forks.
     net.pay("london/1", "frankfurt/1")  # The relayer's start must not use up the expiry.
     expires_s = time.time() + 4
     message = honest.send(

@@ -2,8 +2,8 @@
 #   bug: api-18
 """After its source's fork, a lying gateway gives Python's `proof` a receipt of a lost block.
 
-Two payments are refused. The new branch has the first one's refund and outcome, and lacks the second
-one's. The liar replays the proofs from before the fork, of which only the first must pass.
+Two payments are refused. The new branch has the first one's refund and outcome, and lacks the
+second one's. The liar replays the proofs from before the fork, of which only the first must pass.
 """
 
 import threading

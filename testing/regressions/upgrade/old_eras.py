@@ -105,7 +105,9 @@ def check_source_alone(net):
         return len(listed) > 1 and {it["amount"]: it["transfer"] for it in listed}
 
     named = until("the closed lane's claim", claims)
-    expect(named["500.00"] == unsettled.replace(LANE, "0/1"), f"the claim of {unsettled} names {named}")
+    expect(
+        named["500.00"] == unsettled.replace(LANE, "0/1"), f"the claim of {unsettled} names {named}"
+    )
     # Frankfurt has had a later era, which may have used the old claim's number.
     expect(named["40.00"] == "1/0/3@?", f"the restore's claim names {named}")
 
@@ -121,7 +123,9 @@ def check_stranger(net):
     shutil.copy(net.host / "network.toml", home)
     net.spawn("explorer", "--json", "--dir", home, "--http", "127.0.0.1:0", name="stranger")
     out = net.root / "stranger.out"
-    url = json.loads(until("the gateway", lambda: out.read_text().endswith("\n") and out.read_text()))["http"]
+    url = json.loads(
+        until("the gateway", lambda: out.read_text().endswith("\n") and out.read_text())
+    )["http"]
     until("a refusal", lambda: http(f"{url}/v1/ledgers/0/accounts/1")[0] == 403)
     network, send = reported_genesis(url).network, Send((Order(1, b"1", None, Transfer(0, 1)),))
 
@@ -143,7 +147,10 @@ def check():
     net.run("postgres", "install", "--database", server.url(), "--checked")
     net.up()
     net.run("keys", "new", "carol.key")
-    until("the waiting refusal", lambda: net.get(f"/v1/messages/{LANE}/14@1")[1].get("stage") == "refunded")
+    until(
+        "the waiting refusal",
+        lambda: net.get(f"/v1/messages/{LANE}/14@1")[1].get("stage") == "refunded",
+    )
     check_ids(net)
     check_nonces(net)
     check_readers(net)

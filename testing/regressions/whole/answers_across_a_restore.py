@@ -67,7 +67,9 @@ def check():
     net.pay("london/3", "frankfurt/7", 3, "--wait")
     notify(net, "new")
     pages = {it: net.get(f"{it}?after={cursor}")[1] for it, cursor in cursors.items()}
-    expect([it["body"]["amount"] for it in pages[MESSAGES]["items"]] == ["3.00"], f"{pages[MESSAGES]}")
+    expect(
+        [it["body"]["amount"] for it in pages[MESSAGES]["items"]] == ["3.00"], f"{pages[MESSAGES]}"
+    )
     expect([it["data"] for it in pages[NOTICES]["items"]] == [b"new".hex()], f"{pages[NOTICES]}")
     gain = net.balance("frankfurt/7") - opening
     expect(gain == 123 and net.balance(f"london/{number}") == 400, f"the payee got {gain}")

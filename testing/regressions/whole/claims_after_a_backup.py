@@ -40,7 +40,9 @@ def join_new_york(net):
 def pay(net, source, to, amount, *flags):
     """Repeats a payment that its source refuses, as it does until it has learnt of a new cap."""
     words = "send", "transfer", "--from", source, "--to", to, "--amount", amount, "--wait", *flags
-    said = until("a payment", lambda: "no effect" not in (it := net.run(*words, check=False)).text and it)
+    said = until(
+        "a payment", lambda: "no effect" not in (it := net.run(*words, check=False)).text and it
+    )
     need(said.code == 0, said.text)
 
 
