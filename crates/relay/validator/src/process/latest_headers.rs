@@ -29,18 +29,23 @@ pub(super) struct LatestHeaders {
 }
 
 impl LatestHeaders {
-    pub fn open(path: PathBuf, genesis: &Genesis) -> io::Result<Self> {
+    /// Reads the saved headers, which are not verified yet.
+    pub fn read(path: &Path) -> io::Result<Vec<SignedHeader>> {
         let mut saved: Vec<SignedHeader> =
-            checksummed_file::read(&path, VERSION)?.unwrap_or_default();
-        let delta: Option<Delta> = checksummed_file::read(&delta_path(&path), VERSION)?;
+            checksummed_file::read(path, VERSION)?.unwrap_or_default();
+        let delta: Option<Delta> = checksummed_file::read(&delta_path(path), VERSION)?;
         let newer = delta.and_then(|it| Vec::from_bytes(it.apply(&saved.to_bytes()).ok()?).ok());
         saved.append(&mut newer.unwrap_or_default());
+        Ok(saved)
+    }
+
+    pub fn new(path: PathBuf, saved: &[SignedHeader], genesis: &Genesis) -> Self {
         let latest = Self { path, proofs: Mutex::default() };
         saved
             .iter()
             .flat_map(|it| it.verify_since(genesis, 0))
             .for_each(|proof| latest.see(&proof));
-        Ok(latest)
+        latest
     }
 
     pub fn see(&self, proof: &VerifiedHeader) {
@@ -109,7 +114,8 @@ mod tests {
         let base = save(&path, &headers, Bytes::new()).unwrap();
         headers[7] = next(7);
         assert_eq!(save(&path, &headers, base.clone()).unwrap(), base);
-        let reopened = LatestHeaders::open(path, genesis).unwrap();
+        let saved = LatestHeaders::read(&path).unwrap();
+        let reopened = LatestHeaders::new(path, &saved, genesis);
         assert!(genesis.ledger_ids().filter_map(|it| reopened.of(it)).eq(headers));
     }
 }

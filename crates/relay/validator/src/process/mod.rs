@@ -126,6 +126,9 @@ pub async fn run(
     let identity = keyfile::read_signing_key(&config.identity_key)?;
     let data = &config.data;
     tidewater_net::durable_file::create_folder(data).map_err(Error::file(data))?;
+    // A file of another release is refused before the log's seal is renewed.
+    let latest_path = data.join("latest");
+    let saved = LatestHeaders::read(&latest_path).map_err(Error::file(&latest_path))?;
 
     let log_path = config.log_path();
     let mut coverage =
@@ -162,9 +165,7 @@ pub async fn run(
     let open_rotation = |signer| RotationTask::open(&network, &config.vote_key, signer);
     let rotation_task = signer.as_mut().map(open_rotation).transpose()?;
     signer.iter().for_each(|signer| signer.chain().publish_to(&network));
-    let latest_path = data.join("latest");
-    let latest = LatestHeaders::open(latest_path.clone(), network.latest().genesis())
-        .map_err(Error::file(&latest_path))?;
+    let latest = LatestHeaders::new(latest_path.clone(), &saved, network.latest().genesis());
     let (rotation, offers) = RotationHandle::new();
     let node = Arc::new(Node {
         voter: Voter::new(
