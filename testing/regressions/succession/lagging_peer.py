@@ -14,9 +14,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from fixture import Disks, Network, at_exit, expect, main, need, until, within
-from floods import flood
 from steps import euros, write_file
-from tidewater import Notice
+from tidewater import Notice, Order
+from tidewater.transaction import Send
 
 LONDON, FRANKFURT, RETENTION_S = 0, 1, 2
 LAGGARD, WITNESSES = "ledger/1/0", ("validator/0..3", "relayer/0")
@@ -81,7 +81,10 @@ def check():
     net.run("backup", "london", "--ledger", "london")
     count = pay_while_a_replica_lags(net)
     # The blocks after the newest snapshot are signed again at a start. One needs 100,000 messages.
-    flood(net, FRANKFURT, LONDON, Notice(b""), 4000, 28)
+    notices = Send((Order(LONDON, b"39", None, Notice(b"")),) * 4000)
+    with net.client(patience_s=120) as client:
+        for _ in range(28):
+            client.execute(net.account(FRANKFURT, 39), notices)
     until("a snapshot", lambda: any(net.data(LAGGARD).glob("store/snapshot*[0-9]")))
     net.pay("frankfurt/1", "london/1", 1, "--wait", "--timeout", 180)
     restore_from_the_laggard(net)

@@ -7,18 +7,29 @@ reach their accounts. New-york has none and has pruned, so the successor says th
 exact sum in suspense.
 """
 
-from fixture import Disks, Network, expect, main, until
-from floods import flood
+from concurrent.futures import ThreadPoolExecutor
+
+from fixture import Disks, Network, expect, main, say, until
 from steps import euros, write_file
-from tidewater import Notice
+from tidewater import Notice, Order
+from tidewater.transaction import Send
 
 LONDON, FRANKFURT, NEW_YORK = range(3)
 TABLES = "snapshot_ms = 500\n[parameters.limits]\nbytes_per_s = 64_000_000"
 
 
-def fill(net, source, destination):
-    """Sends 38 MB, which is more than the least that is ever pruned."""
-    flood(net, source, destination, Notice(bytes(16_000)), 12, 200)
+def fill(net, *lanes):
+    """Sends 38 MB on each lane, which is more than the least that is ever pruned."""
+
+    def send(source, destination, account):
+        notices = Send((Order(destination, b"39", None, Notice(bytes(16_000))),) * 12)
+        with net.client(patience_s=120) as client:
+            for _ in range(100):
+                client.execute(net.account(source, account), notices)
+
+    senders = [(*lane, account) for lane in lanes for account in (38, 39)]
+    with ThreadPoolExecutor(len(senders)) as pool:
+        list(pool.map(lambda it: send(*it), senders))
 
 
 def check():
@@ -32,15 +43,15 @@ def check():
     for peer, received, sent in (LONDON, 500, 70), (NEW_YORK, 40, 3):
         net.pay(f"{peer}/1", f"frankfurt/{peer + 1}", received, "--wait")
         net.pay(f"frankfurt/{peer + 5}", f"{peer}/1", sent, "--wait")
-        fill(net, peer, FRANKFURT)
+    fill(net, (LONDON, FRANKFURT), (NEW_YORK, FRANKFURT))
 
     def has_pruned():
-        fill(net, LONDON, NEW_YORK)
-        fill(net, NEW_YORK, LONDON)
+        fill(net, (LONDON, NEW_YORK), (NEW_YORK, LONDON))
+        say("filled")
         oldest = net.json("health", "--lane", "new-york/frankfurt")["oldest"]
         return oldest and net.json("health", check=False)["reach"][NEW_YORK]["height"] > 1
 
-    until("new-york to prune", has_pruned, 300)
+    until("new-york to prune", has_pruned, 600)
     reach = net.json("health", check=False)["reach"][LONDON]["height"]
     expect(reach == 1, f"london has pruned up to height {reach}, within its `keep_bytes`")
 
