@@ -82,7 +82,12 @@ def play(net):
         return ledger("send", "alice", "frankfurt", 2, "EUR", 10000, "second")
 
     send = CONTROL or spend()
-    flags = ["--config", net.host / "ledger-0-0.toml", "--server", f"{socket.gethostname()}:{net.root}"]
+    flags = [
+        "--config",
+        net.host / "ledger-0-0.toml",
+        "--server",
+        f"{socket.gethostname()}:{net.root}",
+    ]
     net.run("agent", "replay", *flags)
     net.run("agent", "open-gate", *flags)
     need(until(lambda: net.is_ready("ledger-0-0"), 60), "the agent did not go on")

@@ -72,4 +72,6 @@ with Bank() as net:
         f"debited {opening[0] - balance(london, '0')}; credited "
         f"{balance(frankfurt, '7') - opening[1]}",
     )
-    verdict(arrivals == opening[0] - balance(london, "0") == 3000, "sends from the backup left twice")
+    verdict(
+        arrivals == opening[0] - balance(london, "0") == 3000, "sends from the backup left twice"
+    )
