@@ -8,7 +8,6 @@ those is promoted just as the standby was, and the first agent must not take it 
 
 import re
 import time
-from urllib.error import URLError
 from urllib.request import urlopen
 
 from fixture import Network, Server, expect, free_port, main, stop, until
@@ -44,7 +43,7 @@ def await_following(file, since):
 def is_ready(port):
     try:
         return urlopen(f"http://127.0.0.1:{port}/readyz", timeout=5).status == 200
-    except (URLError, OSError):
+    except OSError:
         return False
 
 
@@ -65,7 +64,7 @@ def check():
 
     config, port = net.host / "second.toml", free_port()
     settings = re.sub(r'metrics = ".*"', f'metrics = "127.0.0.1:{port}"', settings)
-    config.write_text(f'last_signed = "second.last-signed"\n{settings}')
+    config.write_text(settings.replace("ledger-0-0.last-signed", "second.last-signed"))
     flags = ["--config", config, "--url-file", url_file]
     second = net.spawn("postgres", "agent", *flags, name="second")
     await_following(net.host / "second.last-signed", started)
@@ -74,9 +73,9 @@ def check():
     net.stop(FIRST)
     promote(standby)
     add_standby(standby)
-    asks = lambda: ASKS_FOR_WORD in (net.root / "second.err").read_text()
-    until("the second agent", lambda: is_ready(port) or asks())
-    expect(not asks(), "a failover needed the operator's word")
+    log = net.root / "second.err"
+    until("the second agent", lambda: is_ready(port) or ASKS_FOR_WORD in log.read_text())
+    expect(ASKS_FOR_WORD not in log.read_text(), "a failover needed the operator's word")
 
     net.start(FIRST)
     until("the first agent to stand by", lambda: "stands by" in net.log(FIRST))
