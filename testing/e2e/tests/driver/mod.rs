@@ -126,11 +126,11 @@ impl Workspace {
     pub fn run_on_database(&self, command: &str, ledger: u16) {
         let host = self.host();
         let url_file = host.folder().join(format!("keys/ledger-{ledger}-0.url"));
-        let url = std::fs::read_to_string(&url_file).unwrap();
-        let server = url.trim().split(['@', '?']).nth(1).unwrap();
+        let url = std::fs::read_to_string(&url_file).expect("the ledger is a database");
+        let server = url.trim().split(['@', '?']).nth(1).expect("the URL has a login");
         let mut command = self.command(&format!("postgres {command} --server {server} --config"));
         command.arg(host.folder().join(format!("ledger-{ledger}-0.toml")));
-        let output = command.arg("--url-file").arg(url_file).output().unwrap();
+        let output = command.arg("--url-file").arg(url_file).output().expect("the program starts");
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     }
 
