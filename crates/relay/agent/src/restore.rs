@@ -16,7 +16,7 @@ use tidewater_connector::pb::{self, Memory, diagnostics_server::Diagnostics};
 use tidewater_net::async_trait;
 use tidewater_net::tonic::{Request, Response, Status};
 use tidewater_protocol::{Digest, Height, SignedHeader, VerifiedHeader};
-use tidewater_server::restore_check::{HeaderId, Polls, Report, RestoreCheck};
+use tidewater_server::restore_check::{Finality, HeaderId, Polls, Report, RestoreCheck};
 use tidewater_server::{FinalChain, LiveState, NeededSizes, PollListener, report_loss, testify};
 use tokio::sync::watch;
 
@@ -162,31 +162,31 @@ impl PollListener for RestoreGate {
         let has_failed = std::cell::Cell::new(false);
         let has = |id| self.has(id).inspect_err(|_| has_failed.set(true)).unwrap_or(false);
         let (era, height) = self.ledger.with_host(|host| host.header().position());
+        let is_lacked = |it: &Finality| it.id().era == era && !has(it.id());
+        let own_lacked = self.own.last_signed.clone().map(Finality::Header).filter(is_lacked);
         let check = match polls.check(era, has) {
             // A sealer that is behind has lost nothing: its chain will bring the block.
             RestoreCheck::Lacks(it) if self.ledger.agent.is_sealer() && it.id().height > height => {
                 RestoreCheck::Undecided
             }
-            check => check,
+            check @ RestoreCheck::Lacks(_) => check,
+            // A fork excuses only the other branch. The store must still have what this agent has signed.
+            check => own_lacked.map_or(check, RestoreCheck::Lacks),
         };
         let in_journal =
             self.own.journal.map(|it| HeaderId { era, height: Height(it.step), digest: it.digest });
-        // A fork excuses only the other branch. The store must still have what this agent has signed.
-        let signed =
-            self.own.last_signed.as_ref().map(|it| HeaderId::from(&it.header().checkpoint()));
-        let own = in_journal.into_iter().chain(signed.filter(|it| it.era == era));
-        let lacked = own.filter(|it| !has(*it)).map(|it| it.height).max();
+        let lacked = in_journal.filter(|it| !has(*it)).map(|it| it.height);
         let word_is_barred = !polls.permit_word(era, has);
         let is_whole = self.own.proof.shows_whole(lacked.is_some(), !word_is_barred);
         let has_passed = is_whole && matches!(check, RestoreCheck::Current);
-        let may_testify = polls.may_testify(era, has) && lacked.is_none();
-        if has_failed.get() || !self.is_starting() {
-            return;
-        }
         let lost = match &check {
             RestoreCheck::Lacks(lost) => Some(lost.id().height).max(lacked),
             _ => lacked,
         };
+        let may_testify = polls.may_testify(era, has) && lost.is_none();
+        if has_failed.get() || !self.is_starting() {
+            return;
+        }
         self.ledger.agent.metrics.blocks_lost.set(lost.is_some().into());
         self.findings.send_replace(Findings {
             check,

@@ -82,7 +82,7 @@ fn a_standbys_journal_fills_the_gap_in_that_of_an_agent_which_was_away() {
 }
 
 #[test]
-fn a_standby_asks_for_the_word_only_if_a_store_without_a_second_copy_has_restarted() {
+fn a_standby_asks_for_the_word_if_its_store_has_restarted() {
     let network = start();
     start_standby(&network);
     network.supervisor.pause(STANDBY);
@@ -91,7 +91,7 @@ fn a_standby_asks_for_the_word_only_if_a_store_without_a_second_copy_has_restart
     *network.connectors[0].run.lock().unwrap() = "second".into();
     let step = network.store(0).last.step;
     network.supervisor.resume(STANDBY);
-    eventually(|| network.log(STANDBY).contains("before the store last started"));
+    eventually(|| network.log(STANDBY).contains("and the store has restarted"));
     assert!(network.store(0).last.step <= step + 1);
     std::fs::write(file(&network, "standby.last-signed.store-is-current"), "").unwrap();
     assert_eq!(network.outcome(0, transfer(1, 1)), Delivered);
