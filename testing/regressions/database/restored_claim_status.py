@@ -22,6 +22,8 @@ with Bank() as net:
     CONTROL and open_account()
     need(until(lambda: "its data ends at" in net.run("health", check=False).stdout, 60), "the restore was not noticed")
     net.replay(frankfurt)
+    # Until the agent is active again, `proof` falls back on the source's word.
+    need(until(lambda: net.log("ledger-1-0").count("the agent is active") > 1, 120), "the agent did not go on")
     need(CONTROL or not is_posted(frankfurt), "the credit is not unposted")
 
     def tell(when):

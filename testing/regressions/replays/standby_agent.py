@@ -50,7 +50,7 @@ def is_ready(port):
 def check():
     net = Network.local("postgres,reference", replicas=1)
     net.stop(FIRST)
-    primary = Server(copy_of=net.database(0))
+    primary = Server(copy_of=net.database(0), settings="wal_keep_size = 256MB")
     net.stop("database/0")
     primary.sql("grant pg_read_all_stats to ledger_owner", "postgres")
     standby, started = add_standby(primary), time.time()
