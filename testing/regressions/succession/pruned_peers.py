@@ -9,7 +9,7 @@ exact sum in suspense.
 
 from concurrent.futures import ThreadPoolExecutor
 
-from fixture import Disks, Network, expect, main, say, until
+from fixture import Disks, Network, expect, main, until
 from steps import euros, write_file
 from tidewater import Notice, Order
 from tidewater.transaction import Send
@@ -47,7 +47,6 @@ def check():
 
     def has_pruned():
         fill(net, (LONDON, NEW_YORK), (NEW_YORK, LONDON))
-        say("filled")
         oldest = net.json("health", "--lane", "new-york/frankfurt")["oldest"]
         return oldest and net.json("health", check=False)["reach"][NEW_YORK]["height"] > 1
 
