@@ -37,7 +37,10 @@ def promote(server):
 
 def await_following(file, since):
     """Waits until an agent has copied a header that is later than `since` by the clocks' skew."""
-    until("a followed header", lambda: file.exists() and file.stat().st_mtime > since + 5)
+    until("a followed header", lambda: file.exists() and file.stat().st_mtime > since + 6)
+    # That header may be much older than its copy, but the next is not.
+    copied = file.stat().st_mtime
+    until("another header", lambda: file.stat().st_mtime > copied)
 
 
 def is_ready(port):
