@@ -1,6 +1,7 @@
 """The faults of five plays on reference ledgers. Times are in beats, which last a second at full size."""
 
 import asyncio
+import itertools
 import json
 from collections import namedtuple
 from functools import partial
@@ -32,6 +33,9 @@ class Play:
     def closed(self):
         """The nodes that serve only listed keys."""
         return []
+
+    async def prepare(self):
+        """What happens before the customers move in."""
 
     async def beats(self, count):
         await asyncio.sleep(count * self.size.beat)
@@ -227,15 +231,21 @@ class Switch(Fork):
     """A network goes from rules 1 to rules 2 while nodes crash, and a quorum's keys forge in each form.
 
     Ledger 2 is down during the switch. It returns under rules 1, and applies an old forgery from a source of rules 2.
+    No ledger takes a payment under rules 1, so the lanes carry announcements, and the customers come afterwards.
     """
 
     rules = 1
 
     async def run(self):
+        await self.beats(8)
+
+    async def prepare(self):
         net, traitors = self.network, quorum(self.size.validators)
         self.steal(traitors)
         keys = [forgery.stolen_key(net.folder, seat) for seat in range(traitors)]
-        await self.beats(5)
+        self.budgets = itertools.count(4_194_305)
+        for lane in itertools.permutations(range(3), 2):
+            await self.delivering(*lane)
         net.back_up("ledger/1/1")
         net.kill(*replicas(2), *self.faulty)
         net.start("ledger/1/1")
@@ -261,8 +271,8 @@ class Switch(Fork):
         await self.switching(2)
         await self.beats(5)
         await self.recover(net.validators[:traitors])
+        await self.delivering(2, 0)
         await self.haunt(keys, source=2, destination=0)
-        await self.beats(8)
 
     async def switch(self):
         net, proposal = self.network, self.network.folder / "switch.toml"
@@ -279,8 +289,11 @@ class Switch(Fork):
                 await self.beats(0.5)
 
     async def delivering(self, source, destination):
-        """Waits for the lane to apply a message that is sent from now on."""
-        sent = (await self.customers.header(source)).outbound[destination].size
+        """Has the source announce a budget, and waits for the lane to apply that."""
+        net, sent = self.network, (await self.customers.header(source)).outbound[destination].size
+        keys = [part for n in range(2) for part in ("--key", net.folder / f"net/faucet/governor-{source}-{n}.key")]
+        budget = "--bytes-per-s", next(self.budgets), "--fuel-per-s", 8_000_000
+        await net.command("limits", "budget", f"{destination}/{source}", *budget, *keys)
         while (await self.customers.header(destination)).applied[source].size <= sent:
             await self.beats(0.5)
 

@@ -51,6 +51,7 @@ async def scenes(play, network, seed):
     for subject in (*customers.ledgers, "votes"):
         network.actor(f"watcher/{subject}", "observer", network.folder, subject)
     await asyncio.gather(*map(customers.header, customers.ledgers))
+    await play.prepare()
     await asyncio.gather(*map(customers.move_in, customers.ledgers))
 
     async def lanes():

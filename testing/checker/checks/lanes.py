@@ -75,9 +75,14 @@ def lanes_apply_once_and_in_order(history, tally):
 
 def numbers_are_dealt_in_order(history, tally, source):
     """A block's orders, refusals, replies and announcements take exactly the numbers by which its lanes grew."""
-    sizes = [0] * len(history.ledgers)
+    sizes, ordered, eras = [0] * len(history.ledgers), set(), (0, 0)
     for block in history.chains[source]:
         spans, header = [], block.finality.header
+        # An era's second block repeats each cap and the budget of every lane that has had an order.
+        if eras[0] < eras[1]:
+            spans += [(other, sizes[other], sizes[other] + history.genesis.assets + 1) for other in ordered]
+        eras = eras[1], header.era
+        ordered |= {it.source for it in block.entries if isinstance(it, LimitsChanged)} - {source}
         for entry in block.entries:
             if isinstance(entry, Outcome) and entry.verdict == ACCEPTED:
                 spans += entry.detail

@@ -134,9 +134,7 @@ def play(net):
     )
 
     def is_pruned():
-        return not any(
-            header(last.height, it) for it in net.named("ledger-0-")
-        )
+        return not any(header(last.height, it) for it in net.named("ledger-0-"))
 
     for nonce in range(120):
         body = (

@@ -1,6 +1,6 @@
 """A network under rules 1, as an upgrade leaves one that has made no payment.
 
-No command makes such a network any more, so this edits the files of a new one before its first start.
+No command makes one any more, so this edits the files of a new network before its first start.
 """
 
 from typing import Any

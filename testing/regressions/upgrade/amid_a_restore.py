@@ -35,7 +35,9 @@ def before():
     net.pay("london/1", "frankfurt/1", 1, "--wait")
     opening = net.balance("london/5")
     found = net.balance("london/1"), net.balance("frankfurt/1")
-    expect(found == (opening - 2001, net.balance("frankfurt/5") + 2001), f"the balances are {found}")
+    expect(
+        found == (opening - 2001, net.balance("frankfurt/5") + 2001), f"the balances are {found}"
+    )
 
 
 def unfinished():
@@ -56,7 +58,10 @@ def unadopted():
     net.pay("london/2", "frankfurt/2", 500, "--wait")
     moved = [net.balance(f"{it}/2") - net.balance(f"{it}/5") for it in ("london", "frankfurt")]
     expect(moved == [-1000, 1000], f"a lost payment and an equal one have moved {moved}")
-    is_agreed = lambda: all(it["agreed"] for it in net.json("positions")["positions"])
+
+    def is_agreed():
+        return all(it["agreed"] for it in net.json("positions")["positions"])
+
     expect(within(120, is_agreed), "the positions differ")
 
 

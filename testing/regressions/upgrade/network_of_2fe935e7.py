@@ -4,8 +4,8 @@
 #   arguments: busy
 """Upgrades the network that `save_2fe935e7.py` describes, at the moment that the argument names.
 
-busy: the upgrade is refused. quiet: it is killed again and again. Afterwards every answer must be as
-it was, but for the three payments that waited, and the old proofs, the open claim and the old
+busy: the upgrade is refused. quiet: it is killed again and again. Afterwards every answer must be
+as it was, but for the three payments that waited, and the old proofs, the open claim and the old
 backup must still be of use.
 """
 
