@@ -2,8 +2,8 @@
 #   bug: api-18
 """After its source's fork, a lying gateway gives Python's `proof` a receipt of a lost block.
 
-Two payments are refused. The new branch has the first one's refund and outcome, and lacks the second
-one's. The liar replays the proofs from before the fork, of which only the first must pass.
+Two payments are refused. The new branch has the first one's refund and outcome, and lacks the
+second one's. The liar replays the proofs from before the fork, of which only the first must pass.
 """
 
 import threading
@@ -43,6 +43,9 @@ with Net() as net:
     net.run("nodes", "stop", "relayer/0")
     second = refused_payment()
     london.snapshot()
+    # Only a block above the new era's first can be shown to be lost, so this branch is long.
+    for _ in range(200):
+        honest.pay(alice, "frankfurt/1", "1", "EUR")
     net.run("nodes", "start", "relayer/0")
     lost = proofs(second)
     london.fork()
