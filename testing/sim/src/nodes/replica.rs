@@ -125,7 +125,7 @@ pub async fn live(
 async fn knock(replica: Replica, packet: Arc<Packet>) {
     let has_tip = replica.tip().borrow().is_some();
     match &*packet {
-        Packet::Transaction(it) if has_tip => drop(replica.submit(vec![it.clone()]).await),
+        Packet::Transaction(it) if has_tip => replica.submit_under_any_rules(it.clone()),
         Packet::Submission(it) if has_tip || matches!(it, Submission::Delivery(_)) => {
             replica.relay(it.clone(), &mut Reputation::default()).await;
         }

@@ -27,7 +27,7 @@ mod relayer;
 mod succession;
 mod validators;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use tidewater_protocol::{Digest, Encode, Lane, LedgerId};
 
 use crate::Counters;
@@ -41,6 +41,7 @@ const SETTLING_ROUNDS: usize = 40;
 
 /// Returns what happened, and a hash of the last headers.
 pub fn play(rng: SimRng) -> Result<(Counters, Digest)> {
+    ensure!(rules() == SimRules::Two, "a database sends nothing under rules 1");
     // The agent sets a timer on each call to its connector. The model answers at once, so none runs.
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
     let _timers = runtime.enter();
@@ -56,8 +57,7 @@ pub fn play(rng: SimRng) -> Result<(Counters, Digest)> {
         copies::lose(&mut net, ledger)?;
     }
     act_at_random(&mut net, &mut payments)?;
-    // Only rules 2 can close a lane.
-    let may_end = rules() == SimRules::Two && net.rng.percent(80);
+    let may_end = net.rng.percent(80);
     settle(&mut net, &mut payments, may_end)?;
     net.counters.add("runs whose last balances were checked", (!net.has_forked).into());
     let headers = LEDGERS.map(|it| net[it].host().header().digest());

@@ -50,7 +50,7 @@ pub enum Scenario {
     /// Both ledgers' governors close their lanes under load and crashes. It needs rules 2.
     Closing,
     /// Reference ledgers and databases go back to their backups under load, and their owners follow the
-    /// runbooks. Each ledger is whole again, or is refused and succeeded.
+    /// runbooks. Each ledger is whole again, or is refused and succeeded. It needs rules 2.
     Restores,
 }
 

@@ -5,6 +5,7 @@
 //! | --- | --- |
 //! | run a replica on a simulated runtime, disk and network | [`Replica::start`](crate::Replica::start) with [`Setup`], [`Runtime`], [`Links`] and [`ConsensusWal`] |
 //! | run a real process whose I/O is intercepted | [`run_with`] and [`IoHooks`] |
+//! | pay under rules 1 | [`Replica::submit_under_any_rules`](crate::Replica::submit_under_any_rules) |
 //! | drop, alter or inject messages between replicas | [`Links::send`] and [`message`] |
 //! | alter a block before it is proposed | [`Links::before_proposing`], and [`fits`] for the block limits |
 //! | forge consensus votes | [`SigningScheme`], [`Channel`] and [`leader_of`] |
