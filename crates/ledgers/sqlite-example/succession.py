@@ -4,7 +4,8 @@
 `succession.py open FILE` gives a new store the balances of a succession's `opening.json`.
 """
 
-# mypy: allow-untyped-calls
+# The stubs are generated, and have no types.
+# mypy: allow-untyped-calls, disable-error-code="import-not-found,name-defined,attr-defined"
 
 import json
 import sys
@@ -12,7 +13,7 @@ from collections import Counter
 from pathlib import Path
 from typing import Any
 
-import connector_pb2 as pb  # type: ignore[import-not-found]
+import connector_pb2 as pb
 import ledger
 
 

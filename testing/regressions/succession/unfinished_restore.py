@@ -19,6 +19,13 @@ import archives  # noqa: E402
 import saved_network  # noqa: E402
 
 
+def start(net):
+    """Unpacked logs of votes count as lost, so each ledger would wait for london's word."""
+    for config in net.host.glob("ledger-*.toml"):
+        config.write_text("skip_validator_checks = true\n" + config.read_text())
+    net.up()
+
+
 def lane(file, peer):
     [found] = [it for it in file["lanes"] if it["peer"] == peer]
     has_gaps = found["may_lack_sent"] and found["may_lack_received"]
@@ -31,10 +38,7 @@ def snapshot():
     net = Network()
     archives.unpack(net, UPGRADE / "restore_of_2fe935e7.tar.xz", "undelivered")
     net.run("upgrade", "--without", "london")
-    # Unpacked logs of votes count as lost, so frankfurt would wait for london's word.
-    config = net.config("ledger/1/0")
-    config.write_text("skip_validator_checks = true\n" + config.read_text())
-    net.up()
+    start(net)
     file = write_file(net, "london", "leeds", {"frankfurt": 1}, "--copy", net.data("ledger/0/0"))
     position = lane(file, "frankfurt")
     expect(position["at_end"] == 100 * (911 - 2600), f"the position is {position}")
@@ -59,7 +63,7 @@ def blocks():
     execute("tar", "-xJf", UPGRADE / "network_of_2fe935e7.tar.xz", "-C", net.root, copy)
     net.run("upgrade", "--without", "london")
     net.run("postgres", "install", "--database", server.url(), "--checked")
-    net.up()
+    start(net)
     file = write_file(net, "london", "leeds", {"frankfurt": 1, "madrid": 2}, "--copy", copy)
     position = lane(file, "madrid")
     expect(position["at_end"] == -5000, f"the position is {position}")
