@@ -82,3 +82,8 @@ It remains only on a ledger that an earlier release restored. In each case the f
 | Debts, nonce ranges and account numbers of a restored ledger | They are its state. Dropping a debt would create money, and dropping a range would let lost transactions pay again. |
 | The reserved nonces, on every ledger | A receipt does not say whether its ledger was restored, so readers take a message's era from the nonce. Such a nonce is now refused for good, where it used to wait for a restore. |
 | The encodings of the withdrawn orders | Old blocks, events and proofs hold them. |
+
+## What is not tested
+
+A replica can still return with the history that an old restore abandoned, and the code that makes it drop that history stays. Its five tests began with the deleted order, and no saved store has such a history.
+A replica whose log has a vote to finalize in a restore that never made a block waits for good. It needs an empty data folder.
