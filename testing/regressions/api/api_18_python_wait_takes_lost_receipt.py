@@ -20,7 +20,11 @@ with Net() as net:
     frankfurt = Disks(net.root, 1)
     honest = Client(net.url, reported_genesis(net.url))
     alice = honest.faucet("london", Key.generate())
+    bob = honest.faucet("frankfurt", Key.generate())
     frankfurt.snapshot()
+    # Only a block above the new era's first can be shown to be lost, so this branch is long.
+    for _ in range(200):
+        honest.pay(bob, "london/1", "1", "EUR")
     config = net.host / "relayer-0.toml"
     usual = config.read_text()
 
@@ -29,9 +33,7 @@ with Net() as net:
         config.write_text(setting + usual)
         net.run("nodes", "start", "relayer/0")
 
-    relay(
-        "sources = [0]\n"
-    )  # London does not hear of the outcome before frankfurt forks.
+    relay("sources = [0]\n")  # London does not hear of the outcome before frankfurt forks.
     net.pay("london/1", "frankfurt/1")  # The relayer's start must not use up the expiry.
     expires_s = time.time() + 4
     message = honest.send(

@@ -4,8 +4,8 @@
 #   arguments: busy
 """Upgrades the network that `save_2fe935e7.py` describes, at the moment that the argument names.
 
-busy: the upgrade is refused. quiet: it is killed again and again. Afterwards every answer must be as
-it was, but for the three payments that waited, and the old proofs, the open claim and the old
+busy: the upgrade is refused. quiet: it is killed again and again. Afterwards every answer must be
+as it was, but for the three payments that waited, and the old proofs, the open claim and the old
 backup must still be of use.
 """
 
@@ -125,6 +125,7 @@ def quiet(net, server):
         shutil.rmtree(data)
     done = net.run("restore", net.dir / "backup", check=False)
     expect("Give a later copy" in done.text, f"a backup from before the snapshot: {done.text}")
+    execute("tar", "-xJf", HERE / "backup_of_2fe935e7.tar.xz", "-C", net.dir)
     done = net.run("restore", net.dir / "backup", net.dir / "later-backup", check=False)
     expect(done.code == 0, f"the backup of 2fe935e7 is refused: {done.text}")
 
