@@ -576,6 +576,8 @@ class Reader:
         if flags & ~21 != 10:
             raise ValueError("a block without a seed or windows")
         cut, seed = flags & 1, self.hash()
+        if flags & 16:
+            self.u64()  # The height for which an operator has vouched.
         greetings, fields = self.many(self.u64), self.data[:56] + bytes([flags & 27]) + self.data[57 : self.at]
         self.table = self.many(self.approvals) if flags & 4 else None
         ids, submissions, transaction_bytes = [], [], 0
