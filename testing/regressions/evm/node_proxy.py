@@ -1,5 +1,6 @@
 """A proxy between london's chain and the programs that read its chain file from now on."""
 
+import json
 import re
 import threading
 import urllib.request
@@ -9,16 +10,24 @@ from chain import DIRECT
 
 
 def intercept(net, chain, passes):
-    """Calls `passes(body)` before each request, and hangs up unless it returns true."""
+    """Calls `passes(body)` before each request, and hangs up unless it returns true.
+
+    It may also return an HTTP status, or a reply, which is then given in the chain's place.
+    """
 
     class Proxy(BaseHTTPRequestHandler):
         def do_POST(self):
             body = self.rfile.read(int(self.headers["Content-Length"]))
-            if not passes(body):
+            if not (verdict := passes(body)):
                 return
-            kind = {"Content-Type": "application/json"}
-            reply = DIRECT.open(urllib.request.Request(chain.shown["rpc"], body, kind)).read()
-            self.send_response(200)
+            status, kind = 200, {"Content-Type": "application/json"}
+            if type(verdict) is int:
+                status, reply = verdict, b"refused"
+            elif isinstance(verdict, dict):
+                reply = json.dumps(verdict).encode()
+            else:
+                reply = DIRECT.open(urllib.request.Request(chain.shown["rpc"], body, kind)).read()
+            self.send_response(status)
             self.send_header("Content-Length", len(reply))
             self.end_headers()
             self.wfile.write(reply)

@@ -67,8 +67,6 @@ impl Sender {
         };
         last_words::set(undecided("interrupted: cannot tell").to_string(), false)?;
         let complaint = match node.broadcast(from.address, &signed).await {
-            // With --nonce, the transaction of an earlier run may have spent the gas.
-            Err(error @ Error::NoGas(_)) if self.nonce.is_none() => bail!(error),
             // A node that answers with an error, such as a timeout, may have taken the transaction.
             Err(error) => format!("{error}, and so "),
             Ok(()) => String::new(),

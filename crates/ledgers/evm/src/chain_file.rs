@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use alloy::primitives::Address;
 use serde::{Deserialize, Serialize};
@@ -100,6 +101,11 @@ impl ChainFile {
     pub fn save(&self, path: &Path) -> Result<()> {
         let text = versioned_toml::to_string(self).map_err(|it| Error::Invalid(it.to_string()))?;
         durable_file::create_private(path, text.as_bytes()).map_err(Error::file(path))
+    }
+
+    /// The time between two requests for the newest block.
+    pub fn poll_interval(&self) -> Duration {
+        Duration::from_millis(self.poll_ms.get())
     }
 
     /// The longest payload that one transaction can surely deliver, with the most fuel.

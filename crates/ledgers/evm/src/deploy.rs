@@ -4,6 +4,9 @@
 //! the last one, and holds no value, so an interrupted deployment is simply made again.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use alloy::primitives::{Address, Bytes, U256};
 use alloy::sol_types::{SolCall, SolConstructor};
@@ -11,6 +14,7 @@ use serde_json::json;
 use tidewater_host::budget::first_budget;
 use tidewater_net::Network;
 use tidewater_protocol::{AssetId, LedgerId, LedgerKind};
+use tokio::time::{Instant, sleep};
 
 use crate::abi::{Actions, Council, Escrow, Gateway, LightClient, Proxy, Token};
 use crate::account::Account;
@@ -19,7 +23,11 @@ use crate::chain_file::{ChainFile, Contracts};
 use crate::error::{Error, Result};
 use crate::key::AccountKey;
 use crate::node::{Node, Receipt};
+use crate::transaction::Transaction;
 
+/// How far one node may be behind another, and how often it is asked meanwhile.
+const MAX_NODE_LAG: Duration = Duration::from_secs(30);
+const ESTIMATE_INTERVAL: Duration = Duration::from_millis(500);
 /// The precompile that adds two points of G1.
 const G1_ADD: Address = Address::with_last_byte(0x0b);
 const G1_BYTES: usize = 128;
@@ -58,7 +66,7 @@ pub async fn deploy(
     check_precompiles(node).await?;
     node.final_block().await?;
     node.check_gas(key.address(), DEPLOYMENT_GAS).await?;
-    let deployer = Deployer { node, account: Account::start(node.clone(), key) };
+    let deployer = Deployer { node, account: Account::start(node.clone(), key), last_block: 0.into() };
     let listings = deployer.listings(network, ledger, options).await?;
     let (gateway, escrow) = deployer.create_contracts(network, ledger, options).await?;
 
@@ -174,6 +182,8 @@ fn open_lanes(network: &Network, ledger: LedgerId) -> Vec<Bytes> {
 struct Deployer<'a> {
     node: &'a Node,
     account: Account,
+    /// The block of its last transaction.
+    last_block: AtomicU64,
 }
 
 impl Deployer<'_> {
@@ -254,11 +264,35 @@ impl Deployer<'_> {
         ] {
             self.execute(None, [&bytecode[..], &arguments].concat()).await?;
         }
-        self.account.execute(calls::install(light_client, &genesis.committee)?).await?;
+        self.send(calls::install(light_client, &genesis.committee)?).await?;
         Ok((gateway, escrow))
     }
 
     async fn execute(&self, to: Option<Address>, input: Vec<u8>) -> Result<Receipt> {
-        self.account.execute(self.node.estimated(self.account.address(), to, input).await?).await
+        let (from, deadline) = (self.account.address(), Instant::now() + MAX_NODE_LAG);
+        // Behind a balancer, an estimate may come from a node that lacks the last transaction. So each
+        // is checked on a block that has it.
+        loop {
+            let newest = self.node.latest_block().await?;
+            let at = Some(newest.number.max(self.last_block.load(Relaxed)));
+            let estimated = self.node.estimated(from, to, input.clone()).await;
+            let gas = estimated.as_ref().map_or(self.node.most_gas(&newest), |it| it.gas);
+            let transaction = Transaction { to, input: input.clone().into(), gas };
+            let error = match (estimated, self.node.simulate_at(at, from, &transaction).await) {
+                (Ok(_), Ok(_)) => return self.send(transaction).await,
+                (Err(_), Err(error @ Error::Reverted(_))) => return Err(error),
+                (Err(error), _) | (_, Err(error)) => error,
+            };
+            if Instant::now() >= deadline {
+                return Err(error);
+            }
+            sleep(ESTIMATE_INTERVAL).await;
+        }
+    }
+
+    async fn send(&self, transaction: Transaction) -> Result<Receipt> {
+        let receipt = self.account.execute(transaction).await?;
+        self.last_block.store(receipt.block_number, Relaxed);
+        Ok(receipt)
     }
 }

@@ -20,6 +20,7 @@ mod key;
 mod node;
 mod tokens;
 mod transaction;
+mod transport;
 mod upgrade;
 
 pub use account::{Account, Ticket};

@@ -4,27 +4,21 @@
 //! that a node puts on `eth_getLogs`, or on the length of a reply, can hide one.
 
 use std::collections::HashMap;
-use std::error::Error as _;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use alloy::primitives::{Address, B256, Bloom, BloomInput, Bytes, Log, U64, U128, U256};
-use alloy::rpc::client::RpcClient;
 use alloy::sol_types::SolCall;
-use alloy::transports::http::Http;
-use alloy::transports::{RpcError, TransportError};
 use futures::{StreamExt, TryStreamExt, stream};
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
 use tokio::sync::watch;
 
-use crate::abi::describe_revert;
 use crate::chain_file::{ChainFile, Finality};
 use crate::error::{Error, Result};
 use crate::transaction::{Fees, Signed, Transaction};
+use crate::transport::Transport;
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 /// How many single receipts are requested at once.
 const RECEIPTS_IN_FLIGHT: usize = 16;
 
@@ -48,6 +42,15 @@ pub struct Block {
     base_fee_per_gas: Option<U128>,
     logs_bloom: Bloom,
     transactions: Vec<B256>,
+}
+
+impl Block {
+    /// The fees for the next block, if the node suggests `price`.
+    fn fees(&self, price: u128) -> Fees {
+        let base: u128 = self.base_fee_per_gas.unwrap_or_default().to();
+        let tip = price.saturating_sub(base);
+        Fees { max: base.saturating_mul(2).saturating_add(tip), tip }
+    }
 }
 
 /// What a mined transaction did.
@@ -80,10 +83,8 @@ fn quantity<'a, D: Deserializer<'a>>(from: D) -> std::result::Result<u64, D::Err
 /// One node of a chain. Cloning is cheap, and connections are opened on first use.
 #[derive(Clone)]
 pub struct Node {
-    client: RpcClient,
+    transport: Arc<Transport>,
     file: Arc<ChainFile>,
-    /// The RPC address without its path or password.
-    origin: Arc<str>,
     /// The newest block's number, which one task polls for all who wait.
     head: Arc<OnceLock<watch::Receiver<u64>>>,
 }
@@ -91,23 +92,8 @@ pub struct Node {
 impl Node {
     /// A client of the node that `file` names. Nothing is checked yet.
     pub fn new(file: ChainFile) -> Result<Self> {
-        let url = file.rpc.parse::<reqwest::Url>().ok();
-        let url = url.filter(|it| matches!(it.scheme(), "http" | "https")).ok_or_else(|| {
-            Error::Invalid(
-                "an RPC address must be a URL that begins with http:// or https://".into(),
-            )
-        })?;
-        // This fails only if the process has chosen its provider already.
-        #[allow(deprecated, reason = "the rest of Tidewater uses ring too")]
-        let _ = rustls::crypto::ring::default_provider().install_default();
-        let mut http = reqwest::Client::builder().timeout(REQUEST_TIMEOUT).no_proxy();
-        if url.scheme() == "http" {
-            http = http.tls_certs_only([]);
-        }
-        let http = http.build().map_err(|error| Error::Invalid(error.to_string()))?;
-        let origin = url.origin().ascii_serialization().into();
-        let client = RpcClient::new(Http::with_client(http, url), false);
-        Ok(Self { client, file: file.into(), origin, head: Arc::default() })
+        let transport = Transport::new(&file.rpc)?.into();
+        Ok(Self { transport, file: file.into(), head: Arc::default() })
     }
 
     /// Like [`Self::new`], and checks that the node is on the file's chain.
@@ -124,7 +110,7 @@ impl Node {
     /// Fails unless the node is on the file's chain.
     pub async fn check_chain(&self) -> Result<()> {
         let found = self.request::<U64>("eth_chainId", json!([])).await?.to();
-        let (node, expected) = (self.origin.to_string(), self.file.chain_id);
+        let (node, expected) = (self.transport.origin(), self.file.chain_id);
         if found == expected { Ok(()) } else { Err(Error::WrongChain { node, found, expected }) }
     }
 
@@ -134,26 +120,10 @@ impl Node {
         method: &'static str,
         params: Value,
     ) -> Result<T> {
-        let reply = self.client.request::<_, Box<serde_json::value::RawValue>>(method, params);
-        let reply = reply.await.map_err(|error| self.explain(method, &error))?;
+        let reply = self.transport.request(method, params).await?;
         serde_json::from_str(reply.get()).map_err(|error| {
             Error::Invalid(format!("cannot read the node's reply to {method}: {error}"))
         })
-    }
-
-    fn explain(&self, method: &'static str, error: &TransportError) -> Error {
-        if let RpcError::ErrorResp(reply) = error {
-            return match reply.as_revert_data() {
-                Some(data) => Error::Reverted(describe_revert(&data)),
-                None => {
-                    Error::Refused { method, message: reply.message.replace(char::is_control, "") }
-                }
-            };
-        }
-        // The outer errors quote the whole URL.
-        let causes = std::iter::successors(error.source(), |&cause| cause.source());
-        let cause = causes.last().map_or_else(|| error.to_string(), ToString::to_string);
-        Error::Unreachable { node: self.origin.to_string(), cause }
     }
 
     /// Waits for a block above `number`, however long the node is away, and returns the newest
@@ -168,7 +138,7 @@ impl Node {
                         let found: u64 = found.to();
                         newest.send_if_modified(|it| std::mem::replace(it, found) != found);
                     }
-                    tokio::time::sleep(Duration::from_millis(node.file.poll_ms.get())).await;
+                    tokio::time::sleep(node.file.poll_interval()).await;
                 }
             });
             head
@@ -280,22 +250,38 @@ impl Node {
 
     /// Runs a transaction on the newest block without sending it, and returns its output.
     pub async fn simulate(&self, from: Address, transaction: &Transaction) -> Result<Bytes> {
-        let Transaction { to, input, gas } = transaction;
-        let call = json!({ "from": from, "to": to, "data": input, "gas": U64::from(*gas) });
-        self.request("eth_call", json!([call, "latest"])).await
+        self.simulate_at(None, from, transaction).await
     }
 
-    /// A transaction with a quarter more gas than the node estimates for it.
+    /// Runs a transaction on block `number`, or else on the newest.
+    pub async fn simulate_at(
+        &self,
+        number: Option<u64>,
+        from: Address,
+        Transaction { to, input, gas }: &Transaction,
+    ) -> Result<Bytes> {
+        let call = json!({ "from": from, "to": to, "data": input, "gas": U64::from(*gas) });
+        let block = number.map_or(json!("latest"), |it| json!(U64::from(it)));
+        self.request("eth_call", json!([call, block])).await
+    }
+
+    /// A transaction with a quarter more gas than the node estimates for it, if the chain allows that.
     pub async fn estimated(
         &self,
         from: Address,
         to: Option<Address>,
         input: Vec<u8>,
     ) -> Result<Transaction> {
-        let input = Bytes::from(input);
+        let (input, block) = (Bytes::from(input), self.latest_block().await?);
         let call = json!([{ "from": from, "to": to, "data": input }]);
         let gas: u64 = self.request::<U64>("eth_estimateGas", call).await?.to();
-        Ok(Transaction { to, input, gas: gas.saturating_add(gas / 4) })
+        let ample = gas.saturating_add(gas / 4).min(self.most_gas(&block));
+        Ok(Transaction { to, input, gas: ample.max(gas) })
+    }
+
+    /// The most gas for a transaction soon after `block`. Each block may lower the limit by a 1,024th.
+    pub fn most_gas(&self, block: &Block) -> u64 {
+        (block.gas_limit - block.gas_limit / 64).min(self.file.max_transaction_gas)
     }
 
     /// How many of an account's transactions are mined.
@@ -353,33 +339,40 @@ impl Node {
 
     /// Fees that suffice even if the base fee doubles. They are 0 on a chain whose gas is free.
     pub async fn fees(&self) -> Result<Fees> {
-        let price = self.request::<U128>("eth_gasPrice", json!([]));
-        let (price, block) = futures::try_join!(price, self.latest_block())?;
-        let base: u128 = block.base_fee_per_gas.unwrap_or_default().to();
-        let tip = price.to::<u128>().saturating_sub(base);
-        Ok(Fees { max: base.saturating_mul(2).saturating_add(tip), tip })
+        let (price, block) = futures::try_join!(self.gas_price(), self.latest_block())?;
+        Ok(block.fees(price))
+    }
+
+    /// The same for a caller that has just read the newest block.
+    pub(crate) async fn fees_after(&self, block: &Block) -> Result<Fees> {
+        Ok(block.fees(self.gas_price().await?))
+    }
+
+    async fn gas_price(&self) -> Result<u128> {
+        Ok(self.request::<U128>("eth_gasPrice", json!([])).await?.to())
+    }
+
+    async fn balance(&self, account: Address) -> Result<U256> {
+        self.request("eth_getBalance", json!([account, "latest"])).await
     }
 
     /// Fails unless `account` can pay for so much `gas` now.
     pub async fn check_gas(&self, account: Address, gas: u64) -> Result<()> {
-        let balance: U256 = self.request("eth_getBalance", json!([account, "latest"])).await?;
+        let balance = self.balance(account).await?;
         let cost = U256::from(self.fees().await?.max) * U256::from(gas);
         if balance >= cost { Ok(()) } else { Err(Error::NoGas(account)) }
     }
 
-    /// Hands a transaction of `from` to the node. After any error but [`Error::NoGas`], the node may
-    /// have it.
+    /// Hands a transaction of `from` to the node. Even after an error, the node may have it.
     pub async fn broadcast(&self, from: Address, signed: &Signed) -> Result<()> {
         let sent = self.request::<B256>("eth_sendRawTransaction", json!([signed.bytes])).await;
-        let Err(Error::Refused { message, .. }) = &sent else { return sent.map(drop) };
-        // JSON-RPC has no codes for these. The words are those of geth, anvil and Besu.
-        let says = |words: &[&str]| words.iter().any(|it| message.to_lowercase().contains(it));
-        if says(&["already known", "already imported", "known transaction"]) {
-            Ok(())
-        } else if says(&["insufficient funds", "upfront cost"]) {
-            Err(Error::NoGas(from))
-        } else {
-            sent.map(drop)
+        let Err(Error::Refused { method, message }) = sent else { return sent.map(drop) };
+        // JSON-RPC has no codes for the causes, and each node has its own words, so the node is asked.
+        let known = self.request::<Option<IgnoredAny>>("eth_getTransactionByHash", json!([signed.hash]));
+        match futures::join!(known, self.balance(from)) {
+            (Ok(Some(_)), _) => Ok(()),
+            (_, Ok(balance)) if balance < signed.cost => Err(Error::NoGas(from)),
+            _ => Err(Error::Refused { method, message: format!("{message} (from account {from})") }),
         }
     }
 }

@@ -10,6 +10,7 @@ use crate::key::AccountKey;
 
 /// A replacement offers at most so many times the market's fees.
 const MOST_OVER_MARKET: u128 = 8;
+const EMPTY_TRANSACTION_GAS: u64 = 21_000;
 
 /// A call or a creation, without its nonce and fees.
 #[derive(Clone, Debug)]
@@ -38,12 +39,19 @@ pub struct Signed {
     pub hash: B256,
     /// Its encoding (EIP-2718).
     pub bytes: Bytes,
+    /// The most that its gas can cost, in wei.
+    pub cost: U256,
 }
 
 impl Transaction {
     /// A call of the contract at `to`.
     pub fn call(to: Address, call: &impl SolCall, gas: u64) -> Self {
         Self { to: Some(to), input: call.abi_encode().into(), gas }
+    }
+
+    /// A transaction of `account` that only uses a nonce, and causes a block.
+    pub fn empty(account: Address) -> Self {
+        Self { to: Some(account), input: Bytes::new(), gas: EMPTY_TRANSACTION_GAS }
     }
 
     /// Signs it. The same arguments always give the same bytes.
@@ -61,7 +69,8 @@ impl Transaction {
         };
         let signature = key.0.sign_hash_sync(&unsigned.signature_hash());
         let signed = unsigned.into_signed(signature.expect("a local key signs any hash"));
-        Signed { hash: *signed.hash(), bytes: TxEnvelope::from(signed).encoded_2718().into() }
+        let (hash, cost) = (*signed.hash(), U256::from(fees.max) * U256::from(self.gas));
+        Signed { hash, bytes: TxEnvelope::from(signed).encoded_2718().into(), cost }
     }
 }
 
@@ -72,6 +81,16 @@ impl Fees {
         let raise = |fee: u128, least| fee.saturating_add(fee.div_ceil(8)).max(least);
         let raised = Self { max: raise(self.max, market.max), tip: raise(self.tip, market.tip) };
         if raised.max <= market.max.saturating_mul(MOST_OVER_MARKET) { raised } else { self }
+    }
+
+    /// Fees that replace these however high they are, and even if gas is free.
+    pub(crate) fn outbid(self, market: Self) -> Self {
+        let raise = |fee: u128, least| fee.saturating_add(fee / 8 + 1).max(least);
+        Self { max: raise(self.max, market.max), tip: raise(self.tip, market.tip) }
+    }
+
+    pub(crate) fn times(self, factor: u128) -> Self {
+        Self { max: self.max.saturating_mul(factor), tip: self.tip.saturating_mul(factor) }
     }
 }
 

@@ -55,7 +55,8 @@ pub fn run(Args { config }: &Args) -> Result<()> {
         let chain = Arc::new(RpcChain::new(node.clone(), Some(key))?);
         let store = config.data.join(STORE_FILE);
         tokio::select! {
-            halted = tidewater_agent::sealer::run(&config.node, &store, chain) => match halted? {},
+            halted = tidewater_agent::sealer::run(&config.node, &store, chain.clone()) => match halted? {},
+            never = chain.drive_to_finality() => match never {},
             ended = deliver => match ended? {},
         }
     })

@@ -8,6 +8,7 @@ mod actions;
 mod config;
 mod courier;
 mod events;
+mod finality;
 mod rpc_chain;
 
 pub use config::{ChainAccess, Config};

@@ -1,6 +1,8 @@
 //! The sealer's [`Chain`], over one node's JSON-RPC.
 
+use std::convert::Infallible;
 use std::ops::Range;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, stream, try_join};
@@ -9,14 +11,17 @@ use tidewater_agent::sealer::{
 };
 use tidewater_evm::abi::{Council, Escrow, Gateway, LightClient};
 use tidewater_evm::{
-    Account, AccountKey, Address, B256, Block, Bytes, Contracts, Error, Node, Result, SolCall,
+    Account, AccountKey, Address, B256, Block, Bytes, Contracts, Error, Finality, Node, Result, SolCall,
     Transaction, calls,
 };
 use tidewater_net::async_trait;
 use tidewater_protocol::{AssetId, Digest, LedgerId};
+use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::actions::{decode_epoch, decode_head, decode_state, encode_action};
 use crate::events::decode_event;
+use crate::finality::{self, Posted};
 
 /// The most blocks in one answer, and how many of them are read at once.
 const BLOCKS_PER_READ: usize = 32;
@@ -30,13 +35,26 @@ pub struct RpcChain {
     node: Node,
     contracts: Contracts,
     account: Option<Account>,
+    posted: watch::Sender<Posted>,
 }
 
 impl RpcChain {
     /// The contracts that the node's chain file names. Without a `key` it can only read.
     pub fn new(node: Node, key: Option<AccountKey>) -> Result<Self> {
         let contracts = node.file().deployed()?;
-        Ok(Self { account: key.map(|key| Account::start(node.clone(), key)), node, contracts })
+        let account = key.map(|key| Account::start(node.clone(), key));
+        let posted = Posted { block: contracts.first_block, took: Duration::ZERO };
+        Ok(Self { node, contracts, account, posted: watch::Sender::new(posted) })
+    }
+
+    /// Causes the blocks that make this account's posts final, if nothing else does.
+    pub async fn drive_to_finality(&self) -> Infallible {
+        match &self.account {
+            Some(account) if self.node.file().finality == Finality::Finalized => {
+                finality::drive(&self.node, account, &self.posted).await
+            }
+            _ => std::future::pending().await,
+        }
     }
 
     async fn gateway<C: SolCall>(&self, at: Option<BlockId>, call: C) -> Result<C::Return> {
@@ -137,6 +155,10 @@ impl Chain for RpcChain {
         Deployment { chain_id: self.node.file().chain_id, gateway: gateway.into(), first_block }
     }
 
+    fn poll_interval(&self) -> Duration {
+        self.node.file().poll_interval()
+    }
+
     async fn final_block(&self) -> Answer<BlockId> {
         self.node.final_block().await.map(|block| id_of(&block)).map_err(failed)
     }
@@ -188,6 +210,9 @@ impl Chain for RpcChain {
         let account =
             self.account.as_ref().ok_or(ChainError("no account's key was given".into()))?;
         let transaction = self.transaction(account.address(), call).await.map_err(failed)?;
-        Ok(account.execute(transaction).await.map_err(failed)?.block_number)
+        let began = Instant::now();
+        let block = account.execute(transaction).await.map_err(failed)?.block_number;
+        self.posted.send_modify(|it| *it = Posted { block: block.max(it.block), took: began.elapsed() });
+        Ok(block)
     }
 }

@@ -1,6 +1,7 @@
 //! [`Chain`]: all that a sealer reads from its chain's node, and all that it sends there.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use tidewater_connector::api::async_trait;
 use tidewater_host::RecordedDelivery;
@@ -16,6 +17,11 @@ use super::action::{Action, LaneEpoch};
 pub trait Chain: Send + Sync + 'static {
     /// Where the contracts are.
     fn deployment(&self) -> Deployment;
+
+    /// The pause between two questions for a new block.
+    fn poll_interval(&self) -> Duration {
+        Duration::from_millis(50)
+    }
 
     /// The newest final block.
     async fn final_block(&self) -> Result<BlockId, ChainError>;

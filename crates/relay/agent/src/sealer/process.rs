@@ -27,8 +27,9 @@ use crate::config::last_signed_file;
 use crate::node::{Node, Threads};
 use crate::restore::{OwnRecord, RestoreGate};
 
-/// The pause between two questions for a new block, and after a failed one.
+/// How often the sealer looks whether it may sign.
 const POLL: Duration = Duration::from_millis(50);
+/// The least pause after a failed question for a new block.
 const RETRY: Duration = Duration::from_millis(250);
 /// How long the chain's node may take to answer.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
@@ -162,7 +163,7 @@ impl Reading<'_> {
                     if last_error.replace(error.clone()).as_ref() != Some(&error) {
                         tracing::warn!("{error}; the sealer will try again");
                     }
-                    sleep(RETRY).await;
+                    sleep(RETRY.max(self.chain.poll_interval())).await;
                 }
             }
         }
@@ -180,7 +181,7 @@ impl Reading<'_> {
         let Some(at) = replay.position.last.filter(|_| is_at_end) else { return Ok(None) };
         self.follower.ledger.on_chain_read(began);
         if self.checked == Some(at.number) {
-            sleep(POLL).await;
+            sleep(self.chain.poll_interval()).await;
             return Ok(None);
         }
         in_time(self.contracts.check(&replay.host, at, self.chain)).await?;

@@ -11,7 +11,9 @@ use tidewater_host::Body;
 const BLOCK_PERCENT: u64 = 80;
 /// What a transfer to a holder costs besides its bytes, and each byte.
 const LIKELY_GAS: (u64, u64) = (20_000, 36);
-/// The same with room for a new holder or a refusal.
+/// The least that a byte of calldata costs, whatever the transaction does (EIP-7623).
+const FLOOR_GAS_PER_BYTE: u64 = 40;
+/// As [`LIKELY_GAS`], with room for a new holder or a refusal.
 const AMPLE_GAS: (u64, u64) = (70_000, GAS_PER_BYTE);
 
 /// What one lane may put in the next block.
@@ -42,7 +44,9 @@ impl Allowance {
         for body in bodies {
             let fuel = Body::parse(body).map_or(0, |it| u64::from(it.content.fuel()));
             let gas = |(fixed, per_byte): (u64, u64)| fixed + per_byte * body.len() as u64 + fuel;
-            (bytes, likely) = (bytes + size_of::<u32>() + body.len(), likely + gas(LIKELY_GAS));
+            let size = size_of::<u32>() + body.len();
+            let least = gas(LIKELY_GAS).max(FLOOR_GAS_PER_BYTE * size as u64);
+            (bytes, likely) = (bytes + size, likely + least);
             if count > 0 && (likely > self.share || bytes > self.bytes) {
                 break;
             }
@@ -53,6 +57,36 @@ impl Allowance {
             }
         }
         (count, ample.min(limit))
+    }
+}
+
+/// What a lane has learnt from the chain's refusals. Their causes do not matter: whether a node limits bytes,
+/// gas or the fee, or the account is short, a smaller delivery is the one that may pass.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Caution {
+    /// A delivery has at most so many messages.
+    AtMost(usize),
+    /// It has one, and the gas that the node estimates.
+    Estimated,
+}
+
+impl Caution {
+    pub const NONE: Self = Self::AtMost(usize::MAX);
+
+    pub fn most_messages(self) -> usize {
+        if let Self::AtMost(count) = self { count } else { 1 }
+    }
+
+    pub fn after_success(self) -> Self {
+        Self::AtMost(self.most_messages().saturating_mul(2))
+    }
+
+    /// An estimate may be wrong too, so one message is tried with and without it in turn.
+    pub fn after_refusal_of(self, count: u64) -> Self {
+        match (self, count) {
+            (Self::AtMost(_), 1) => Self::Estimated,
+            _ => Self::AtMost((count as usize / 2).max(1)),
+        }
     }
 }
 
@@ -78,6 +112,28 @@ mod tests {
         assert_eq!(fit(1, notice, 10_000).1, 1 << 24);
         let (count, gas) = fit(3, notice, 2);
         assert!(count == 2 && gas < 1_200_000);
+    }
+
+    #[test]
+    fn a_batch_has_the_gas_that_its_calldata_demands() {
+        let mut chain = ChainFile::new(String::new(), 1);
+        chain.max_transaction_bytes = 512 << 10;
+        let body = [1; 32 << 10];
+        for lanes in 1..8 {
+            let (count, gas) = Allowance::new(&chain, 30_000_000, lanes).fit(repeat_n(&body[..], 99));
+            assert!(gas >= 21_000 + 40 * (count * (32 << 10) + ENVELOPE_BYTES as u64));
+        }
+    }
+
+    #[test]
+    fn every_refusal_changes_the_next_delivery_and_successes_undo_that() {
+        let mut caution = Caution::NONE.after_refusal_of(230);
+        assert_eq!(caution.after_success(), Caution::AtMost(230));
+        for _ in 0..10 {
+            let next = caution.after_refusal_of(caution.most_messages() as u64);
+            assert_ne!(std::mem::replace(&mut caution, next), next);
+        }
+        assert_eq!(caution.most_messages(), 1);
     }
 
     #[test]

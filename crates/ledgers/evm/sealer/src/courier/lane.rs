@@ -10,7 +10,7 @@ use futures::{StreamExt, try_join};
 use tidewater_aggregator::{CommitteeHistory, request_aggregate_of};
 use tidewater_connector::{LedgerError, Source};
 use tidewater_evm::abi::{Gateway, LightClient};
-use tidewater_evm::{Block, SolCall, calls};
+use tidewater_evm::{Block, Error as ChainError, SolCall, Transaction, calls};
 use tidewater_net::Channel;
 use tidewater_protocol::{
     Committee, Delivery, Header, LaneState, Sequence, VerifiedHeader, VerifyError,
@@ -18,7 +18,7 @@ use tidewater_protocol::{
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use super::batch::Allowance;
+use super::batch::{Allowance, Caution};
 use super::context::Context;
 use super::turns::Turns;
 
@@ -29,7 +29,7 @@ const MAX_CLOCK_WAIT_S: u64 = 60;
 #[derive(Debug, thiserror::Error)]
 enum RoundError {
     #[error(transparent)]
-    Chain(#[from] tidewater_evm::Error),
+    Chain(#[from] ChainError),
     #[error(transparent)]
     Source(#[from] LedgerError),
     #[error(transparent)]
@@ -49,6 +49,7 @@ pub(super) struct LaneCourier {
     final_cursor: u64,
     /// Whether the last delivery reverted. The next ones are then simulated first, to waste no gas.
     has_reverted: bool,
+    caution: Caution,
 }
 
 impl LaneCourier {
@@ -71,6 +72,7 @@ impl LaneCourier {
             committee: None,
             final_cursor: 0,
             has_reverted: false,
+            caution: Caution::NONE,
         };
         tokio::select! {
             _ = follow => {}
@@ -169,7 +171,7 @@ impl LaneCourier {
         lane: &Gateway::Lane,
         mut block: Block,
     ) -> Result<(), RoundError> {
-        let context @ Context { ledger, node, account, .. } = &*self.context;
+        let context @ Context { ledger, node, .. } = &*self.context.clone();
         let earliest_s = header.time_ms.saturating_sub(lane.maxClockSkewMs).div_ceil(1000);
         if earliest_s > block.timestamp + MAX_CLOCK_WAIT_S {
             return Err(RoundError::TimeAhead);
@@ -183,25 +185,42 @@ impl LaneCourier {
         )?;
         let waiting_lanes = context.set_waiting(header.ledger, true);
         let allowance = Allowance::new(node.file(), block.gas_limit, waiting_lanes);
-        let (count, gas) = allowance.fit(batch.messages.iter().map(|(_, body)| body));
+        let bodies = batch.messages.iter().map(|(_, body)| body);
+        let (count, gas) = allowance.fit(bodies.take(self.caution.most_messages()));
         let whole = Delivery { certificate: certified.certificate().clone(), batch }.prove()?;
         let part = whole.part(first..Sequence(first.0 + count));
         let transaction =
             calls::deliver(context.gateway, part.as_ref().unwrap_or(whole.delivery()), gas)?;
 
         // The next block is at least a second later, unless the chain makes several in each.
-        let lead_s = u64::from(!self.has_reverted);
+        let lead_s = u64::from(!self.has_reverted && self.caution != Caution::Estimated);
         while block.timestamp + lead_s < earliest_s {
             node.block_after(block.number).await;
             block = node.latest_block().await?;
         }
-        if self.has_reverted {
-            node.simulate(account.address(), &transaction).await?;
-        }
-        let executed = account.execute(transaction).await;
-        self.has_reverted = matches!(executed, Err(tidewater_evm::Error::Failed(_)));
+        let executed = self.execute(transaction).await;
+        self.caution = match &executed {
+            Ok(()) => self.caution.after_success(),
+            Err(ChainError::Refused { .. } | ChainError::NoGas(_) | ChainError::Cancelled { .. }) => {
+                self.caution.after_refusal_of(count)
+            }
+            Err(_) if self.caution == Caution::Estimated => Caution::AtMost(1),
+            Err(_) => self.caution,
+        };
         tracing::debug!(source = %header.ledger, %first, count, gas, "a delivery has ended");
-        Ok(executed.map(drop)?)
+        Ok(executed?)
+    }
+
+    async fn execute(&mut self, mut delivery: Transaction) -> Result<(), ChainError> {
+        let Context { node, account, .. } = &*self.context;
+        if self.caution == Caution::Estimated {
+            delivery = node.estimated(account.address(), delivery.to, delivery.input.into()).await?;
+        } else if self.has_reverted {
+            node.simulate(account.address(), &delivery).await?;
+        }
+        let executed = account.execute(delivery).await;
+        self.has_reverted = matches!(executed, Err(ChainError::Failed(_)));
+        executed.map(drop)
     }
 }
 

@@ -1,0 +1,158 @@
+# test: heavy::a_chains_lanes_move_soon_after_each_fault_of_its_node
+"""The sealers' node loses, delays, refuses and limits requests under load: `unruly_node.py [SEED]`.
+
+After each fault every lane to and from the chain must move within 10 s and two blocks. At the end the chain's
+logs must hold each payment once.
+"""
+
+import json
+import random
+import sys
+import threading
+import time
+
+from chain import Chain
+from node_proxy import intercept
+from traffic import CHAIN, Traffic
+from under_faults import SEALERS, finish
+
+# isort: split
+from ops import main, need, say, until
+
+FAULT_S = 6
+RECOVERY_S = 10 + 2
+GWEI = 10**9
+SEND = "eth_sendRawTransaction"
+PASS, HANG_UP = True, False
+
+
+def refusal(request):
+    """No node uses these words, so nothing can depend on them."""
+    return {"jsonrpc": "2.0", "id": request["id"], "error": {"code": -32000, "message": "no"}}
+
+
+def answer(request, result):
+    return {"jsonrpc": "2.0", "id": request["id"], "result": result}
+
+
+def transaction_bytes(request):
+    return len(request["params"][0]) // 2 if request["method"] == SEND else 0
+
+
+def faults(chain, draw):
+    """Each is a rule for one request, as `intercept` takes it."""
+    allowance, lock = {}, threading.Lock()
+
+    def lose_requests(_):
+        return draw.random() < 0.7
+
+    def lose_transactions(request):
+        return 502 if request["method"] == SEND else PASS
+
+    def swallow_transactions(request):
+        return answer(request, "0x" + "11" * 32) if request["method"] == SEND else PASS
+
+    def lose_replies(request):
+        if request["method"] != SEND:
+            return PASS
+        try:
+            chain.ask(SEND, *request["params"])
+        except RuntimeError:
+            pass
+        return draw.choice([HANG_UP, 504, refusal(request)])
+
+    def delay(_):
+        time.sleep(draw.uniform(0, 2))
+        return PASS
+
+    def refuse_transactions(request):
+        return refusal(request) if request["method"] == SEND else PASS
+
+    def limit_sizes(request):
+        return draw.choice([413, 502]) if transaction_bytes(request) > 1500 else PASS
+
+    def limit_the_rate(_):
+        with lock:
+            second = int(time.monotonic())
+            allowance[second] = allowance.get(second, 20) - 1
+            return PASS if allowance[second] >= 0 else 429
+
+    def change_prices(request):
+        is_price = request["method"] == "eth_gasPrice"
+        return answer(request, hex(draw.choice([0, GWEI, 10**6 * GWEI]))) if is_price else PASS
+
+    def change_the_limit_of_gas(request):
+        if request["method"] != "eth_getBlockByNumber":
+            return PASS
+        block = chain.ask(request["method"], *request["params"])
+        return answer(request, block and {**block, "gasLimit": hex(draw.choice([1, 3, 300]) * 10**6)})
+
+    def empty_the_pool(request):
+        """Leaves the clients' transactions, which they never repeat."""
+        if request["method"] != SEND:
+            return PASS
+        try:
+            sent = chain.ask(SEND, *request["params"])
+            chain.ask("anvil_dropTransaction", sent)
+        except RuntimeError:
+            return refusal(request)
+        return answer(request, sent)
+
+    return [
+        lose_requests,
+        lose_transactions,
+        swallow_transactions,
+        lose_replies,
+        delay,
+        refuse_transactions,
+        limit_sizes,
+        limit_the_rate,
+        change_prices,
+        change_the_limit_of_gas,
+        empty_the_pool,
+    ]
+
+
+def applied(net):
+    lanes = net.json("lanes", check=False).get("lanes", [])
+    own = (it for it in lanes if CHAIN in (it["source"], it["destination"]))
+    return {(it["source"], it["destination"]): it["applied"] or 0 for it in own}
+
+
+def all_move(net):
+    deadline = time.monotonic() + RECOVERY_S
+    before = until(lambda: (it := applied(net)) and all(it.values()) and it, RECOVERY_S)
+    return before and until(
+        lambda: (now := applied(net)) and all(now[it] > before[it] for it in before),
+        deadline - time.monotonic(),
+    )
+
+
+def play(net):
+    seed = int(sys.argv[1]) if sys.argv[1:] else 1
+    net.start("--kinds", "evm,reference,postgres", ledgers=3)
+    chain, rules = Chain(net, CHAIN), [lambda _: PASS]
+    net.run("nodes", "stop", *SEALERS)
+    direct = {it: it.read_text() for it in net.dir.glob("evm-0.toml")}
+    intercept(net, chain, lambda body: rules[-1](json.loads(body)))
+    net.run("nodes", "start", *SEALERS)
+    need(net.pays("frankfurt", "london", 60), "the first payment")
+    # The sealers have read their files. The clients go to the chain directly.
+    for file, text in direct.items():
+        file.write_text(text)
+    traffic, draw = Traffic(net, seed), random.Random(seed)
+    need(traffic.await_deliveries(), "the load")
+    plan = faults(chain, draw)
+    draw.shuffle(plan)
+    for fault in plan:
+        say(fault.__name__)
+        rules.append(fault)
+        time.sleep(FAULT_S)
+        rules.pop()
+        if not all_move(net):
+            yield f"a lane stands {RECOVERY_S} s after {fault.__name__}: {net.show('health').stdout}"
+            return
+    yield from finish(net, traffic)
+
+
+main(lambda net: list(play(net)))
