@@ -1,4 +1,4 @@
-# test: heavy::a_chains_lanes_move_soon_after_each_fault_of_its_node
+# soak: a_chains_lanes_move_soon_after_each_fault_of_its_node
 """The sealers' node loses, delays, refuses and limits requests under load: `unruly_node.py [SEED]`.
 
 After each fault every lane to and from the chain must move within 10 s and two blocks. At the end the chain's

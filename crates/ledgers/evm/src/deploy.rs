@@ -66,7 +66,8 @@ pub async fn deploy(
     check_precompiles(node).await?;
     node.final_block().await?;
     node.check_gas(key.address(), DEPLOYMENT_GAS).await?;
-    let deployer = Deployer { node, account: Account::start(node.clone(), key), last_block: 0.into() };
+    let deployer =
+        Deployer { node, account: Account::start(node.clone(), key), last_block: 0.into() };
     let listings = deployer.listings(network, ledger, options).await?;
     let (gateway, escrow) = deployer.create_contracts(network, ledger, options).await?;
 

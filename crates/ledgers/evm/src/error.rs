@@ -28,7 +28,9 @@ pub enum Error {
     #[error("transaction {0} was mined, and failed")]
     Failed(B256),
 
-    #[error("the chain did not take a transaction of account {account}, so an empty one has used nonce {nonce}")]
+    #[error(
+        "the chain did not take a transaction of account {account}, so an empty one has used nonce {nonce}"
+    )]
     Cancelled { account: Address, nonce: u64 },
 
     #[error("another transaction of account {account} has used nonce {nonce}")]

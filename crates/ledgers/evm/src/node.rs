@@ -368,11 +368,14 @@ impl Node {
         let sent = self.request::<B256>("eth_sendRawTransaction", json!([signed.bytes])).await;
         let Err(Error::Refused { method, message }) = sent else { return sent.map(drop) };
         // JSON-RPC has no codes for the causes, and each node has its own words, so the node is asked.
-        let known = self.request::<Option<IgnoredAny>>("eth_getTransactionByHash", json!([signed.hash]));
+        let known =
+            self.request::<Option<IgnoredAny>>("eth_getTransactionByHash", json!([signed.hash]));
         match futures::join!(known, self.balance(from)) {
             (Ok(Some(_)), _) => Ok(()),
             (_, Ok(balance)) if balance < signed.cost => Err(Error::NoGas(from)),
-            _ => Err(Error::Refused { method, message: format!("{message} (from account {from})") }),
+            _ => {
+                Err(Error::Refused { method, message: format!("{message} (from account {from})") })
+            }
         }
     }
 }

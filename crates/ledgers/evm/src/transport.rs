@@ -115,7 +115,10 @@ impl Transport {
             };
         }
         if status_of(error) == Some(StatusCode::PAYLOAD_TOO_LARGE) {
-            return Error::Refused { method, message: "the request is too large (HTTP 413)".into() };
+            return Error::Refused {
+                method,
+                message: "the request is too large (HTTP 413)".into(),
+            };
         }
         // The outer errors quote the whole URL.
         let causes = std::iter::successors(error.source(), |&cause| cause.source());
@@ -125,14 +128,12 @@ impl Transport {
 }
 
 fn new_client(url: &Url) -> Result<RpcClient> {
-    // This fails only if the process has chosen its provider already.
-    #[allow(deprecated, reason = "the rest of Tidewater uses ring too")]
-    let _ = rustls::crypto::ring::default_provider().install_default();
-    let mut http = reqwest::Client::builder().pool_max_idle_per_host(MAX_CONNECTIONS).no_proxy();
-    if url.scheme() == "http" {
-        http = http.tls_certs_only([]);
-    }
-    let http = http.build().map_err(|error| Error::Invalid(error.to_string()))?;
+    // Plain HTTP trusts nobody, and so needs none of the system's certificates.
+    let tls = tidewater_tls_verifier::client_config((url.scheme() == "http").then(Vec::new), false);
+    let tls = tls.map_err(|error| Error::Invalid(error.to_string()))?.with_no_client_auth();
+    let http = reqwest::Client::builder().pool_max_idle_per_host(MAX_CONNECTIONS).no_proxy();
+    let http = http.tls_backend_preconfigured(tls).build();
+    let http = http.map_err(|error| Error::Invalid(error.to_string()))?;
     Ok(RpcClient::new(Http::with_client(http, url.clone()), false))
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use tidewater_evm::{Account, AccountKey, Address, Error, Ticket, Transaction};
 
+use crate::proxy::{self, BAD_GATEWAY};
 use crate::test_chain::{CHAIN_ID, TestChain};
 
 fn transaction() -> Transaction {
@@ -64,4 +65,35 @@ fn a_stuck_transaction_of_an_earlier_process_holds_nothing_up() {
     });
     mine_dear_blocks_for(&chain, ticket);
     assert_eq!(mined(&chain, &key), 2);
+}
+
+#[test]
+fn a_transaction_that_never_reaches_the_chain_gives_up_its_nonce_without_any_block() {
+    let (chain, key) = (TestChain::start(""), AccountKey::random());
+    chain.fund(key.address());
+    let address = chain.address;
+    let node = proxy::node(move |request| match proxy::transaction_bytes(request) {
+        1000.. => Err(BAD_GATEWAY),
+        _ => proxy::forward(address, request),
+    });
+    chain.runtime.block_on(async {
+        let account = Account::start(node, key);
+        let large = Transaction { input: [1; 1000].into(), gas: 100_000, ..transaction() };
+        let large = account.submit(large).await.unwrap();
+        account.execute(transaction()).await.unwrap();
+        assert!(matches!(large.receipt().await, Err(Error::Cancelled { nonce: 0, .. })));
+    });
+}
+
+#[test]
+fn an_account_without_gas_is_named_whatever_the_nodes_words() {
+    let (chain, key) = (TestChain::start(""), AccountKey::random());
+    let (address, poor) = (chain.address, key.address());
+    let node = proxy::node(move |request| match proxy::transaction_bytes(request) {
+        0 => proxy::forward(address, request),
+        _ => proxy::refusal(-32004),
+    });
+    let refused =
+        chain.runtime.block_on(async { Account::start(node, key).submit(transaction()).await });
+    assert!(matches!(refused, Err(Error::NoGas(named)) if named == poor));
 }

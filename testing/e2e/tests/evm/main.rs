@@ -8,5 +8,8 @@ mod driver;
 mod heavy;
 mod local;
 mod own_chain;
+mod proxy;
+mod requests;
+mod strict_node;
 mod test_chain;
 mod tour;

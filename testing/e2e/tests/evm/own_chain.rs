@@ -1,8 +1,7 @@
 //! A network whose topology names a chain that runs already.
 
 use std::fs;
-use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::SocketAddr;
 use std::process::Stdio;
 
 use serde_json::{Value, json};
@@ -11,17 +10,18 @@ use tidewater_evm::abi::Token;
 use tidewater_evm::{Account, AccountKey, Address, SolCall, U256};
 
 use crate::driver::{self, LONG_TIMEOUT, Up, Workspace, cents, eventually};
+use crate::proxy::{self, BAD_GATEWAY};
 use crate::test_chain::{CHAIN_ID, TestChain};
 
-const SEALER_KEY: &str = ".tidewater/hosts/one/keys/ledger-0-0.account.key";
-const COURIER_KEY: &str = ".tidewater/hosts/one/keys/ledger-0-0.courier.key";
+pub const SEALER_KEY: &str = ".tidewater/hosts/one/keys/ledger-0-0.account.key";
+pub const COURIER_KEY: &str = ".tidewater/hosts/one/keys/ledger-0-0.courier.key";
 
-fn address(workspace: &Workspace, key: &str) -> String {
+pub fn address(workspace: &Workspace, key: &str) -> String {
     workspace.run(&format!("evm key {key}"))["address"].as_str().unwrap().into()
 }
 
 /// Creates a network whose ledger london is at `rpc`, and returns the command that deploys it.
-fn init(rpc: SocketAddr) -> (Workspace, String) {
+pub fn init(rpc: SocketAddr) -> (Workspace, String) {
     let shape = Shape { ledgers: 2, replicas: 1, validators: 4, relayers: 1, accounts: 20 };
     let (workspace, first_port) = (Workspace::new(), driver::free_run_of_ports(shape));
     let topology = format!(
@@ -40,6 +40,15 @@ fn init(rpc: SocketAddr) -> (Workspace, String) {
     let deploy =
         format!("evm deploy london --key owner.key --owner {}", address(&workspace, "owner.key"));
     (workspace, deploy)
+}
+
+pub fn use_finalized_blocks(workspace: &Workspace) {
+    for file in
+        [".tidewater/evm-0.toml", ".tidewater/hosts/one/evm-0.toml"].map(|it| workspace.path(it))
+    {
+        let text = fs::read_to_string(&file).unwrap();
+        fs::write(&file, text.replace("latest", "finalized").replace("/secret", "")).unwrap();
+    }
 }
 
 #[test]
@@ -73,43 +82,15 @@ fn a_wrong_chain_id_a_chain_without_eip_2537_and_an_account_without_gas_are_each
 
 /// A node in front of `chain` that serves no `eth_getLogs`, and only the first receipt of each block.
 fn limiting_node(chain: SocketAddr) -> SocketAddr {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let address = listener.local_addr().unwrap();
-    let serve = move |client: TcpStream| -> Option<()> {
-        let [mut client, mut node] = [client, TcpStream::connect(chain).ok()?].map(BufReader::new);
-        loop {
-            let request = read_json(&mut client)?;
-            write_json(node.get_mut(), "POST / HTTP/1.1\r\nhost: localhost", &request)?;
-            let mut reply = read_json(&mut node)?;
-            if request["method"] == "eth_getLogs" {
-                let error = json!({ "code": -32005, "message": "limit exceeded" });
-                reply = json!({ "jsonrpc": "2.0", "id": request["id"], "error": error });
-            } else if request["method"] == "eth_getBlockReceipts" {
-                reply["result"].as_array_mut()?.truncate(1);
-            }
-            write_json(client.get_mut(), "HTTP/1.1 200 OK", &reply)?;
+    proxy::start(move |request| match request["method"].as_str() {
+        Some("eth_getLogs") => proxy::refusal(-32005),
+        Some("eth_getBlockReceipts") => {
+            let mut reply = proxy::forward(chain, request)?;
+            reply["result"].as_array_mut().ok_or(BAD_GATEWAY)?.truncate(1);
+            Ok(reply)
         }
-    };
-    std::thread::spawn(move || {
-        listener
-            .incoming()
-            .flatten()
-            .for_each(|client| drop(std::thread::spawn(move || serve(client))));
-    });
-    address
-}
-
-fn read_json(stream: &mut BufReader<TcpStream>) -> Option<Value> {
-    let headers = stream.lines().map_while(Result::ok).take_while(|line| !line.is_empty());
-    let length =
-        headers.filter_map(|it| it.strip_prefix("content-length: ")?.parse().ok()).last()?;
-    serde_json::from_reader(stream.take(length)).ok()
-}
-
-fn write_json(stream: &mut TcpStream, first_line: &str, body: &Value) -> Option<()> {
-    let (body, kind) = (body.to_string(), "content-type: application/json");
-    let text = format!("{first_line}\r\n{kind}\r\ncontent-length: {}\r\n\r\n{body}", body.len());
-    stream.write_all(text.as_bytes()).ok()
+        _ => proxy::forward(chain, request),
+    })
 }
 
 #[test]
@@ -160,12 +141,7 @@ fn an_existing_token_is_locked_and_a_chain_whose_finality_lags_is_healthy() {
     // A block is `finalized` when eight more follow it.
     let chain = TestChain::start("--hardfork prague --slots-in-an-epoch 4");
     let (workspace, deploy) = init(chain.address);
-    for file in
-        [".tidewater/evm-0.toml", ".tidewater/hosts/one/evm-0.toml"].map(|it| workspace.path(it))
-    {
-        let text = fs::read_to_string(&file).unwrap();
-        fs::write(&file, text.replace("latest", "finalized").replace("/secret", "")).unwrap();
-    }
+    use_finalized_blocks(&workspace);
     ["owner.key", SEALER_KEY, COURIER_KEY]
         .iter()
         .for_each(|key| chain.fund(address(&workspace, key)));

@@ -1,56 +1,69 @@
 //! Drives a chain to finality if that needs further blocks, and it makes blocks only for transactions.
 //!
-//! Such a chain is told from a slow one by its delay: it mines a transaction at once. So a chain with its own
-//! pace costs a few empty transactions, after which the wait is longer than the time between its blocks.
+//! A chain's pace is the least time that has been seen between two of its blocks. A chain that keeps its own pace
+//! is never silent for twice that, and so costs nothing. The first sample is from the deployment, whose
+//! transactions followed each other at once.
 
 use std::convert::Infallible;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use tidewater_evm::{Account, Error, Node, Result, Transaction};
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tidewater_evm::{Account, Block, Error, Node, Result, Transaction};
+use tokio::time::timeout;
 
-/// The wait for a block, on top of twice the time that the last transaction took.
-const QUIET: Duration = Duration::from_secs(2);
-/// A chain that mines as quickly as this gets the next transaction at once, up to so many in a row.
-const AT_ONCE: Duration = Duration::from_millis(500);
+/// The wait for a block, on top of twice the chain's pace.
+const QUIET: Duration = Duration::from_secs(1);
+/// A chain with this pace or a quicker one gets up to so many transactions in a row. Timestamps count seconds.
+const AT_ONCE: Duration = Duration::from_secs(1);
 const MOST_IN_A_ROW: usize = 64;
 
-/// The newest block with a post of the sealer, and how long its last transaction waited for a block.
-#[derive(Clone, Copy)]
-pub(crate) struct Posted {
-    pub block: u64,
-    pub took: Duration,
+pub(crate) struct FinalityDriver<'a> {
+    pub node: &'a Node,
+    pub account: &'a Account,
+    pub first_block: u64,
+    /// The newest block with a post of the sealer.
+    pub posted: &'a AtomicU64,
 }
 
-pub(crate) async fn drive(node: &Node, account: &Account, posted: &watch::Sender<Posted>) -> Infallible {
-    let mut head = 0;
-    loop {
-        let patience = QUIET + 2 * posted.borrow().took;
-        if let Ok(newest) = timeout(patience, node.block_after(head)).await {
-            head = newest;
-        } else if let Err(error) = cause_blocks(node, account, posted).await {
-            tracing::debug!(%error, "cannot cause a block");
-            sleep(QUIET).await;
+impl FinalityDriver<'_> {
+    pub async fn run(self) -> Infallible {
+        let (mut head, mut pace) = (0, None);
+        loop {
+            let patience = QUIET + 2 * pace.unwrap_or(Duration::ZERO);
+            match timeout(patience, self.node.block_after(head)).await {
+                Ok(newest) => head = newest,
+                Err(_) => {
+                    if let Err(error) = self.on_silence(&mut pace).await {
+                        tracing::debug!(%error, "cannot cause a block");
+                    }
+                }
+            }
         }
     }
-}
 
-async fn cause_blocks(node: &Node, account: &Account, posted: &watch::Sender<Posted>) -> Result<()> {
-    for _ in 0..MOST_IN_A_ROW {
-        let wanted = posted.borrow().block;
-        match node.final_block().await {
-            Ok(block) if block.number >= wanted => break,
-            Ok(_) | Err(Error::Missing(_)) => {}
-            Err(error) => return Err(error),
+    async fn on_silence(&self, known_pace: &mut Option<Duration>) -> Result<()> {
+        let Some(pace) = known_pace else {
+            *known_pace = Some(self.time_before(self.node.block(self.first_block).await?).await?);
+            return Ok(());
+        };
+        for _ in 0..MOST_IN_A_ROW {
+            match self.node.final_block().await {
+                Ok(block) if block.number >= self.posted.load(Ordering::Relaxed) => break,
+                Ok(_) | Err(Error::Missing(_)) => {}
+                Err(error) => return Err(error),
+            }
+            self.account.execute(Transaction::empty(self.account.address())).await?;
+            *pace = (*pace).min(self.time_before(self.node.latest_block().await?).await?);
+            if *pace > AT_ONCE {
+                break;
+            }
         }
-        let began = Instant::now();
-        account.execute(Transaction::empty(account.address())).await?;
-        let took = began.elapsed();
-        posted.send_modify(|it| it.took = took);
-        if took > AT_ONCE {
-            break;
-        }
+        Ok(())
     }
-    Ok(())
+
+    /// The time between `block` and its parent.
+    async fn time_before(&self, block: Block) -> Result<Duration> {
+        let parent = self.node.block(block.number.saturating_sub(1)).await?;
+        Ok(Duration::from_secs(block.timestamp.saturating_sub(parent.timestamp)))
+    }
 }

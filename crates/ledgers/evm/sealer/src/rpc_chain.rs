@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -11,17 +12,15 @@ use tidewater_agent::sealer::{
 };
 use tidewater_evm::abi::{Council, Escrow, Gateway, LightClient};
 use tidewater_evm::{
-    Account, AccountKey, Address, B256, Block, Bytes, Contracts, Error, Finality, Node, Result, SolCall,
-    Transaction, calls,
+    Account, AccountKey, Address, B256, Block, Bytes, Contracts, Error, Finality, Node, Result,
+    SolCall, Transaction, calls,
 };
 use tidewater_net::async_trait;
 use tidewater_protocol::{AssetId, Digest, LedgerId};
-use tokio::sync::watch;
-use tokio::time::Instant;
 
 use crate::actions::{decode_epoch, decode_head, decode_state, encode_action};
 use crate::events::decode_event;
-use crate::finality::{self, Posted};
+use crate::finality::FinalityDriver;
 
 /// The most blocks in one answer, and how many of them are read at once.
 const BLOCKS_PER_READ: usize = 32;
@@ -35,7 +34,8 @@ pub struct RpcChain {
     node: Node,
     contracts: Contracts,
     account: Option<Account>,
-    posted: watch::Sender<Posted>,
+    /// The newest block with a post of this account, or else the deployment's.
+    posted: AtomicU64,
 }
 
 impl RpcChain {
@@ -43,15 +43,15 @@ impl RpcChain {
     pub fn new(node: Node, key: Option<AccountKey>) -> Result<Self> {
         let contracts = node.file().deployed()?;
         let account = key.map(|key| Account::start(node.clone(), key));
-        let posted = Posted { block: contracts.first_block, took: Duration::ZERO };
-        Ok(Self { node, contracts, account, posted: watch::Sender::new(posted) })
+        Ok(Self { node, contracts, account, posted: contracts.first_block.into() })
     }
 
     /// Causes the blocks that make this account's posts final, if nothing else does.
     pub async fn drive_to_finality(&self) -> Infallible {
         match &self.account {
             Some(account) if self.node.file().finality == Finality::Finalized => {
-                finality::drive(&self.node, account, &self.posted).await
+                let (node, first_block) = (&self.node, self.contracts.first_block);
+                FinalityDriver { node, account, first_block, posted: &self.posted }.run().await
             }
             _ => std::future::pending().await,
         }
@@ -215,9 +215,8 @@ impl Chain for RpcChain {
         let account =
             self.account.as_ref().ok_or(ChainError("no account's key was given".into()))?;
         let transaction = self.transaction(account.address(), call).await.map_err(failed)?;
-        let began = Instant::now();
         let block = account.execute(transaction).await.map_err(failed)?.block_number;
-        self.posted.send_modify(|it| *it = Posted { block: block.max(it.block), took: began.elapsed() });
+        self.posted.fetch_max(block, Ordering::Relaxed);
         Ok(block)
     }
 }

@@ -176,7 +176,10 @@ impl Queue {
             }
             let problem = self.review().await.err().map(|it| it.to_string());
             if let Some(error) = problem.as_ref().filter(|_| problem != reported) {
-                tracing::warn!(error, "cannot see this account's transactions through; trying again");
+                tracing::warn!(
+                    error,
+                    "cannot see this account's transactions through; trying again"
+                );
             }
             reported = problem;
         }
@@ -219,7 +222,8 @@ impl Queue {
         }
         let first = self.pending.first_key_value().map_or(self.mined, |(nonce, _)| *nonce);
         for nonce in self.mined..first {
-            self.pending.insert(nonce, Pending { slot: Slot::inherited(Instant::now()), wanted: None });
+            self.pending
+                .insert(nonce, Pending { slot: Slot::inherited(Instant::now()), wanted: None });
         }
         if self.is_due() { self.make_offers().await } else { Ok(()) }
     }

@@ -51,9 +51,14 @@ pub(super) enum Answer {
 
 #[derive(Clone, Copy)]
 enum Goal {
-    Mine { gas: u64 },
+    Mine {
+        gas: u64,
+    },
     /// It has the fees of what it replaces, if those are known, and counts the empty transactions offered.
-    Cancel { rival: Fees, offers: u32 },
+    Cancel {
+        rival: Fees,
+        offers: u32,
+    },
 }
 
 pub(super) struct Slot {
@@ -90,7 +95,10 @@ impl Slot {
 
     /// The slot of an earlier process's transaction, which gets the usual time before it is cancelled.
     pub fn inherited(now: Instant) -> Self {
-        Self { goal: Goal::Cancel { rival: Fees::default(), offers: 0 }, ..Self::new(0, Fees::default(), Answer::Taken, now) }
+        Self {
+            goal: Goal::Cancel { rival: Fees::default(), offers: 0 },
+            ..Self::new(0, Fees::default(), Answer::Taken, now)
+        }
     }
 
     pub fn on_block(&mut self, now: Instant) {
@@ -140,7 +148,8 @@ impl Slot {
 
     fn is_hopeless(&self, now: Instant) -> bool {
         // A node that hides its pool refuses the repeat of a transaction that it will mine.
-        let is_refused = self.failures >= MAX_FAILURES && (!self.was_taken || self.is_passed_over(now));
+        let is_refused =
+            self.failures >= MAX_FAILURES && (!self.was_taken || self.is_passed_over(now));
         is_refused || self.first_since.is_some_and(|it| now >= it + LIFETIME)
     }
 
@@ -155,7 +164,9 @@ impl Slot {
     pub fn on_answer(&mut self, offer: Offer, answer: Answer, now: Instant) {
         let (Offer::Wanted(fees) | Offer::Empty(fees)) = offer;
         let is_taken = answer == Answer::Taken;
-        if answer != Answer::Refused && (fees != self.fees || (is_taken && self.is_passed_over(now))) {
+        if answer != Answer::Refused
+            && (fees != self.fees || (is_taken && self.is_passed_over(now)))
+        {
             (self.fees, self.priced_at, self.blocks) = (fees, now, 0);
         }
         self.last_answer = answer;

@@ -120,7 +120,8 @@ mod tests {
         chain.max_transaction_bytes = 512 << 10;
         let body = [1; 32 << 10];
         for lanes in 1..8 {
-            let (count, gas) = Allowance::new(&chain, 30_000_000, lanes).fit(repeat_n(&body[..], 99));
+            let (count, gas) =
+                Allowance::new(&chain, 30_000_000, lanes).fit(repeat_n(&body[..], 99));
             assert!(gas >= 21_000 + 40 * (count * (32 << 10) + ENVELOPE_BYTES as u64));
         }
     }

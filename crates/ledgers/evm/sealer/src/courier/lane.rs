@@ -201,9 +201,9 @@ impl LaneCourier {
         let executed = self.execute(transaction).await;
         self.caution = match &executed {
             Ok(()) => self.caution.after_success(),
-            Err(ChainError::Refused { .. } | ChainError::NoGas(_) | ChainError::Cancelled { .. }) => {
-                self.caution.after_refusal_of(count)
-            }
+            Err(
+                ChainError::Refused { .. } | ChainError::NoGas(_) | ChainError::Cancelled { .. },
+            ) => self.caution.after_refusal_of(count),
             Err(_) if self.caution == Caution::Estimated => Caution::AtMost(1),
             Err(_) => self.caution,
         };
@@ -214,7 +214,8 @@ impl LaneCourier {
     async fn execute(&mut self, mut delivery: Transaction) -> Result<(), ChainError> {
         let Context { node, account, .. } = &*self.context;
         if self.caution == Caution::Estimated {
-            delivery = node.estimated(account.address(), delivery.to, delivery.input.into()).await?;
+            delivery =
+                node.estimated(account.address(), delivery.to, delivery.input.into()).await?;
         } else if self.has_reverted {
             node.simulate(account.address(), &delivery).await?;
         }
