@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use serde_json::json;
-use tidewater_evm::Node;
+use tidewater_evm::{Node, Result};
 
 use crate::proxy::{self, Reply, TOO_MANY_REQUESTS};
 use crate::test_chain::CHAIN_ID;
@@ -19,8 +19,8 @@ fn slow_reply() -> Reply {
     Ok(json!({ "result": format!("{CHAIN_ID:#x}") }))
 }
 
-async fn ask_at_once(node: &Node, requests: usize) {
-    try_join_all((0..requests).map(|_| node.check_chain())).await.unwrap();
+async fn ask_at_once(node: &Node, requests: usize) -> Result<()> {
+    try_join_all((0..requests).map(|_| node.check_chain())).await.map(drop)
 }
 
 #[tokio::test]
@@ -31,7 +31,7 @@ async fn a_node_gets_at_most_sixteen_requests_at_once() {
         serving.fetch_sub(1, SeqCst);
         reply
     });
-    ask_at_once(&node, 200).await;
+    ask_at_once(&node, 200).await.unwrap();
 }
 
 #[tokio::test]
@@ -46,7 +46,7 @@ async fn requests_slow_down_to_a_nodes_rate_limit() {
         drop(next_turn);
         slow_reply()
     });
-    ask_at_once(&node, 40).await;
+    ask_at_once(&node, 40).await.unwrap();
 }
 
 #[tokio::test]
@@ -63,8 +63,12 @@ async fn one_timeout_ends_every_connection_that_was_open() {
         }
         slow_reply()
     });
-    ask_at_once(&node, 64).await;
+    ask_at_once(&node, 64).await.unwrap();
     has_died.store(true, SeqCst);
-    while node.check_chain().await.is_ok() {}
-    ask_at_once(&node, 16).await;
+    // The pool may also hold connections that were never used, and so still work.
+    let mut requests = 1;
+    while ask_at_once(&node, requests).await.is_ok() {
+        requests += 1;
+    }
+    ask_at_once(&node, 16).await.unwrap();
 }
