@@ -372,6 +372,7 @@ impl Node {
             self.request::<Option<IgnoredAny>>("eth_getTransactionByHash", json!([signed.hash]));
         match futures::join!(known, self.balance(from)) {
             (Ok(Some(_)), _) => Ok(()),
+            (Err(silence @ Error::Unreachable { .. }), _) => Err(silence),
             (_, Ok(balance)) if balance < signed.cost => Err(Error::NoGas(from)),
             _ => {
                 Err(Error::Refused { method, message: format!("{message} (from account {from})") })

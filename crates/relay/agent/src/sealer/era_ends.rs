@@ -1,7 +1,7 @@
 //! Proofs that a source's era has ended, which wait until the contracts enforce that (evm.md, "Stops").
 //!
-//! A restored source debits what this ledger had applied when its host learnt of the new era. So the host
-//! may learn of it only once the contracts can take no more of the old one. A stop is not enough, since
+//! A host that knows of the new era takes no more of the old one, and a header shows that to its readers. So
+//! the host may learn of it only once the contracts can take no more either. A stop is not enough, since
 //! anybody may later execute an action that ends it and has its votes. So the sealers follow the stop with
 //! a *fence*: an action without calls, which takes the lane's nonce and so voids those votes.
 
