@@ -6,14 +6,14 @@
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
-use tidewater_host::{Host, HostSnapshot};
+use tidewater_host::{History, Host, HostSnapshot};
 use tidewater_protocol::{DecodeError, Encode, Height, Reader};
 
 use crate::{AccountId, AssetId, LedgerConfig, LedgerState, Sponsors};
 use crate::{accounts::Accounts, application::Application, contracts::Contracts, quotas::Quotas};
 
 /// The first byte of a snapshot. Each release that changes the rules of execution raises it.
-pub const SNAPSHOT_VERSION: u8 = 10;
+pub const SNAPSHOT_VERSION: u8 = 11;
 /// The versions that this release reads. Version 5 had no claims, and version 6 no confirmations.
 pub const READABLE_SNAPSHOTS: RangeInclusive<u8> = 5..=SNAPSHOT_VERSION;
 
@@ -27,7 +27,7 @@ fn read_version(reader: &mut Reader) -> Result<Option<Height>, DecodeError> {
     match reader.read()? {
         SNAPSHOT_VERSION => reader.read().map(Some),
         // The height of an earlier upgrade, which the one from this snapshot replaces.
-        8 | 9 => reader.read::<Height>().map(|_| None),
+        8..=10 => reader.read::<Height>().map(|_| None),
         earlier if READABLE_SNAPSHOTS.contains(&earlier) => Ok(None),
         _ => Err(DecodeError::Invalid("version of a snapshot")),
     }
@@ -54,7 +54,20 @@ impl LedgerState {
         config: impl Into<Arc<LedgerConfig>>,
         snapshot: Bytes,
     ) -> Result<Self, DecodeError> {
-        let config: Arc<LedgerConfig> = config.into();
+        Self::restore_with(config.into(), snapshot, |history| history)
+    }
+
+    /// Like [`Self::restore`], but it also reads a snapshot that an earlier release took in the middle of a
+    /// restore. The ledger has ended, so the state must execute no block.
+    pub fn restore_ended(config: LedgerConfig, snapshot: Bytes) -> Result<Self, DecodeError> {
+        Self::restore_with(config.into(), snapshot, History::without_unfinished_restore)
+    }
+
+    fn restore_with(
+        config: Arc<LedgerConfig>,
+        snapshot: Bytes,
+        convert: fn(History) -> History,
+    ) -> Result<Self, DecodeError> {
         let mut reader = Reader::new(snapshot);
         let upgraded_at = read_version(&mut reader)?;
         let (tip, since_snapshot, lanes, history, limits) = reader.read()?;
@@ -66,14 +79,14 @@ impl LedgerState {
         if reader.remaining() > 0 {
             (restore, accounts.restores) = (Some(reader.read()?), reader.read()?);
         }
-        // Version 9 listed who was liable for a lost account's later debts, of which there are no more.
+        // Versions 9 and 10 listed who was liable for a lost account's later debts, of which there are no more.
         if upgraded_at.is_none() && reader.remaining() > 0 {
             reader.read::<BTreeMap<(AccountId, AssetId), Vec<(AccountId, u128)>>>()?;
         }
         reader.finish()?;
         let mut sponsors = Sponsors::new(config.accounts() as usize);
         created.into_iter().for_each(|sponsor| sponsors.push(sponsor));
-        let host = HostSnapshot { tip, lanes, history, limits, limiter };
+        let host = HostSnapshot { tip, lanes, history: convert(history), limits, limiter };
         let (host, notices) = (Host::restore(config.host(), host)?, Vec::new());
         let application =
             Application { config, accounts, contracts, sponsors, quotas, notices, restore };
