@@ -38,6 +38,9 @@ def intercept(net, chain, passes):
     class Server(ThreadingHTTPServer):
         request_queue_size = 128
 
+        def handle_error(self, *_):
+            """A caller may hang up at any time."""
+
     server = Server(("127.0.0.1", 0), Proxy)
     threading.Thread(target=server.serve_forever, daemon=True).start()
     for file in (it for it in net.dir.rglob("evm-0.toml") if it.exists()):

@@ -119,13 +119,16 @@ def applied(net):
     return {(it["source"], it["destination"]): it["applied"] or 0 for it in own}
 
 
-def all_move(net):
-    deadline = time.monotonic() + RECOVERY_S
+def standing_lanes(net):
+    """The lanes that apply nothing new in time."""
+    began = time.monotonic()
     before = until(lambda: (it := applied(net)) and all(it.values()) and it, RECOVERY_S)
-    return before and until(
-        lambda: (now := applied(net)) and all(now[it] > before[it] for it in before),
-        deadline - time.monotonic(),
-    )
+    standing = set(before or ["all"])
+    while before and standing and time.monotonic() < began + RECOVERY_S:
+        time.sleep(0.2)
+        standing -= {lane for lane, count in applied(net).items() if count > before[lane]}
+    say(f"after {time.monotonic() - began:.1f} s, {len(standing)} lanes stand")
+    return standing
 
 
 def play(net):
@@ -133,7 +136,7 @@ def play(net):
     net.start("--kinds", "evm,reference,postgres", ledgers=3)
     chain, rules = Chain(net, CHAIN), [lambda _: PASS]
     net.run("nodes", "stop", *SEALERS)
-    direct = {it: it.read_text() for it in net.dir.glob("evm-0.toml")}
+    direct = {it: it.read_text() for it in net.dir.rglob("evm-0.toml") if it.exists()}
     intercept(net, chain, lambda body: rules[-1](json.loads(body)))
     net.run("nodes", "start", *SEALERS)
     need(net.pays("frankfurt", "london", 60), "the first payment")
@@ -141,6 +144,7 @@ def play(net):
     for file, text in direct.items():
         file.write_text(text)
     traffic, draw = Traffic(net, seed), random.Random(seed)
+    need(traffic.chain.shown["rpc"] == chain.shown["rpc"], "the clients would use the proxy")
     need(traffic.await_deliveries(), "the load")
     plan = faults(chain, draw)
     draw.shuffle(plan)
@@ -149,8 +153,9 @@ def play(net):
         rules.append(fault)
         time.sleep(FAULT_S)
         rules.pop()
-        if not all_move(net):
-            yield f"a lane stands {RECOVERY_S} s after {fault.__name__}: {net.show('health').stdout}"
+        if standing := standing_lanes(net):
+            net.show("health")
+            yield f"the lanes {standing} stand {RECOVERY_S} s after {fault.__name__}"
             return
     yield from finish(net, traffic)
 
