@@ -11,7 +11,6 @@ import sys
 import threading
 import time
 
-from chain import Chain
 from node_proxy import intercept
 from traffic import CHAIN, Traffic
 from under_faults import SEALERS, finish
@@ -85,7 +84,9 @@ def faults(chain, draw):
         if request["method"] != "eth_getBlockByNumber":
             return PASS
         block = chain.ask(request["method"], *request["params"])
-        return answer(request, block and {**block, "gasLimit": hex(draw.choice([1, 3, 300]) * 10**6)})
+        return answer(
+            request, block and {**block, "gasLimit": hex(draw.choice([1, 3, 300]) * 10**6)}
+        )
 
     def empty_the_pool(request):
         """Leaves the clients' transactions, which they never repeat."""
@@ -134,17 +135,13 @@ def standing_lanes(net):
 def play(net):
     seed = int(sys.argv[1]) if sys.argv[1:] else 1
     net.start("--kinds", "evm,reference,postgres", ledgers=3)
-    chain, rules = Chain(net, CHAIN), [lambda _: PASS]
+    # The clients keep the chain's own address, so only the sealers meet the faults.
+    traffic, draw, rules = Traffic(net, seed), random.Random(seed), [lambda _: PASS]
+    chain, asked = traffic.chain, threading.Event()
     net.run("nodes", "stop", *SEALERS)
-    direct = {it: it.read_text() for it in net.dir.rglob("evm-0.toml") if it.exists()}
-    intercept(net, chain, lambda body: rules[-1](json.loads(body)))
+    intercept(net, chain, lambda body: asked.set() or rules[-1](json.loads(body)))
     net.run("nodes", "start", *SEALERS)
-    need(net.pays("frankfurt", "london", 60), "the first payment")
-    # The sealers have read their files. The clients go to the chain directly.
-    for file, text in direct.items():
-        file.write_text(text)
-    traffic, draw = Traffic(net, seed), random.Random(seed)
-    need(traffic.chain.shown["rpc"] == chain.shown["rpc"], "the clients would use the proxy")
+    need(asked.wait(120), "the sealers' first request")
     need(traffic.await_deliveries(), "the load")
     plan = faults(chain, draw)
     draw.shuffle(plan)
