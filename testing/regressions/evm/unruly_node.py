@@ -1,10 +1,11 @@
 # soak: a_chains_lanes_move_soon_after_each_fault_of_its_node
 """The sealers' node loses, delays, refuses and limits requests under load: `unruly_node.py [SEED]`.
 
-After each fault every lane to and from the chain must move within 10 s and two blocks. At the end the chain's
-logs must hold each payment once.
+After each fault every lane to and from the chain must move within 10 s and two blocks.
+At the end the chain's logs must hold each payment once.
 """
 
+import contextlib
 import json
 import random
 import sys
@@ -54,10 +55,8 @@ def faults(chain, draw):
     def lose_replies(request):
         if request["method"] != SEND:
             return PASS
-        try:
+        with contextlib.suppress(RuntimeError):
             chain.ask(SEND, *request["params"])
-        except RuntimeError:
-            pass
         return draw.choice([HANG_UP, 504, refusal(request)])
 
     def delay(_):
@@ -89,7 +88,6 @@ def faults(chain, draw):
         )
 
     def empty_the_pool(request):
-        """Leaves the clients' transactions, which they never repeat."""
         if request["method"] != SEND:
             return PASS
         try:
