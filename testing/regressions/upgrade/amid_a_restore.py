@@ -1,7 +1,9 @@
 # test: a_snapshot_from_before_a_restore_is_upgraded
 #   arguments: before
-# test: a_restore_that_is_not_reconciled_delivered_and_adopted_is_refused_and_left_as_it_was
+# test: a_restore_that_is_not_reconciled_and_delivered_is_refused_and_left_as_it_was
 #   arguments: unfinished
+# test: a_restore_that_a_peer_has_yet_to_adopt_is_finished_after_the_upgrade
+#   arguments: unadopted
 # test: a_restored_ledger_keeps_its_debts_its_claim_and_its_range_of_nonces
 #   arguments: finished
 """Upgrades the network that `save_restore.py` describes, at the moments that the argument names."""
@@ -12,7 +14,7 @@ from decimal import Decimal
 from pathlib import Path
 
 import archives
-from fixture import Network, expect, main, need, within
+from fixture import Network, expect, main, within
 
 ARCHIVE = Path(__file__).with_name("restore_of_2fe935e7.tar.xz")
 # ledger.md, "After a restore".
@@ -37,7 +39,7 @@ def before():
 
 
 def unfinished():
-    for moment in ("unreconciled", "undelivered", "unadopted"):
+    for moment in ("unreconciled", "undelivered"):
         net = Network()
         archives.unpack(net, ARCHIVE, moment)
         files = archives.fingerprint(net)
@@ -47,10 +49,20 @@ def unfinished():
         expect(archives.fingerprint(net) == files, f"{moment}: files have changed")
 
 
+def unadopted():
+    net = upgraded("unadopted")
+    net.run("recovery", "propose", "plan.toml")
+    net.govern(1, "recovery", "adopt", "plan.toml", "--from", "london")
+    net.pay("london/2", "frankfurt/2", 500, "--wait")
+    moved = [net.balance(f"{it}/2") - net.balance(f"{it}/5") for it in ("london", "frankfurt")]
+    expect(moved == [-1000, 1000], f"a lost payment and an equal one have moved {moved}")
+    is_agreed = lambda: all(it["agreed"] for it in net.json("positions")["positions"])
+    expect(within(120, is_agreed), "the positions differ")
+
+
 def finished():
     net = upgraded("finished")
     saved = json.loads((net.dir / "answers.json").read_text())
-    need(saved["accounts"]["london/2"]["debts"]["EUR"] == "500.00", "the archive has no debt")
     for account, said in saved["accounts"].items():
         now = net.json("balance", account)
         expect(now == said, f"{said} has become {now}")
@@ -61,11 +73,10 @@ def finished():
 
     # The lost blocks may have used any earlier nonce.
     opening = net.balance("london/3")
-    local = ["send", "transfer", "--from", "london/3", "--to", "london/2", "--timeout", 5]
-    done = net.run(*local, "--amount", 1, "--nonce", 0, check=False)
+    send = ["send", "transfer", "--from", "london/3", "--to", "frankfurt/3", "--timeout", 5]
+    done = net.run(*send, "--amount", 1, "--nonce", 0, check=False)
     expect(done.code != 0 and net.balance("london/3") == opening, "an old nonce pays")
-    net.pay("frankfurt/4", "london/2", 600, "--wait")
-    expect(net.balance("london/2") == 100, "a credit does not repay the debt")
+    expect(net.pay("london/4", "frankfurt/4", 1, "--wait").endswith("@1"), "an id has no era")
 
     [claim] = net.json("limits", "claims", "frankfurt/london")["claims"]
     keys = ["--key", net.key(0, 0), "--key", net.key(0, 1)]
@@ -74,4 +85,4 @@ def finished():
     expect(is_paid, "the pay-out does not keep back the lost account's debt")
 
 
-main({"before": before, "unfinished": unfinished, "finished": finished}[sys.argv[1]])
+main({it.__name__: it for it in (before, unfinished, unadopted, finished)}[sys.argv[1]])

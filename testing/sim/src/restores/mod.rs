@@ -12,7 +12,7 @@
 //! | An outcome that was shown stays true, and a key or a nonce pays once. | `payments` |
 //! | A restored ledger signs nothing, or has the state that it had without the fault. | `ledger` |
 //! | Balances, suspense accounts and value in flight add up, also with a successor in place of an ended ledger. | `payments` |
-//! | A signed block vanishes only by a false word or a rollback of a whole disk, and only if no validator that answers has seen it. | `owner` |
+//! | A signed block vanishes only by a false word or a rollback of a whole disk, and only if no validator that answers holds its header or a later one. | `owner` |
 
 mod copies;
 mod database;
@@ -59,6 +59,7 @@ pub fn play(rng: SimRng) -> Result<(Counters, Digest)> {
     // Only rules 2 can close a lane.
     let may_end = rules() == SimRules::Two && net.rng.percent(80);
     settle(&mut net, &mut payments, may_end)?;
+    net.counters.add("runs whose last balances were checked", (!net.has_forked).into());
     let headers = LEDGERS.map(|it| net[it].host().header().digest());
     Ok((net.counters, Digest::of(&headers.to_vec().to_bytes())))
 }
