@@ -31,7 +31,7 @@ Behind a proxy that behaves as geth and Besu do, eight ordinary situations stopp
 | 80 connections, among 64 ledgers | The sealer starts, with 17. |
 | every open connection goes silent | 21 s, and 62 s before |
 
-`evm/unruly_node.py` plays eleven faults of 6 s each under about 70 payments a second. On seeds 1 and 2 every lane moved within 2.1 s of each heal, and the chain's logs held each payment once.
+`evm/unruly_node.py` plays eleven faults of 6 s each under about 70 payments a second. On seeds 1 to 3 every lane moved within 3.1 s of each heal, and the chain's logs held each payment once.
 Its first three plays failed. In two, the chain's own clients went through the proxy by mistake, and died of its faults. In one of those a lane also stood for 12 s, on a machine whose disk was stalled, and it did not say which. The third did not record its first payment.
 
 **Not tried: a real geth, Besu or reth.** Their rules are imitated from their documents. A slow request still costs one timeout of 20 s, which is over the promised ten.
