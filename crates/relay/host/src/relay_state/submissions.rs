@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use tidewater_protocol::{
-    Adoption, Certificate, Checkpoint, Committee, Delivery, Era, Evidence, Genesis, Handover,
-    LedgerId, LightClient, MessageBatch, Offence, ProvenDelivery, RangeStatus, Sequence,
+    Adoption, Attestation, Certificate, Checkpoint, Committee, Delivery, Era, Evidence, Genesis,
+    Handover, LedgerId, LightClient, MessageBatch, Offence, ProvenDelivery, RangeStatus, Sequence,
     Submission, VerifiedCertificate, VerifyError, Versioned,
 };
 
@@ -285,7 +285,10 @@ impl RelayState {
         let verified = evidence.verify(genesis)?;
         let source = verified.source();
         let froze = self.client(source).is_ok_and(|client| client.freeze(&verified));
-        let froze_outbound = source == self.config.ledger && self.epochs.freeze_outbound(&verified);
+        // Rule 10.8: the governors alone can make a halt, so it must not end their recovery's delay.
+        let is_halt = matches!(evidence.first, Attestation::Halt(_));
+        let froze_outbound =
+            source == self.config.ledger && !is_halt && self.epochs.freeze_outbound(&verified);
         // A dispute may have frozen the lane first, but governors still need the offenders' names.
         // This adds at most one entry for each committee that this ledger has followed.
         let convicts = verified.offence() == Offence::GuiltyCommittee

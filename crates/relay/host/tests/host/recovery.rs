@@ -77,6 +77,22 @@ fn evidence_of_a_fork_ends_the_delay_in_its_own_era_only() {
 }
 
 #[test]
+fn the_governors_own_statement_of_a_halt_does_not_end_the_delay() {
+    let mut net = Network::new();
+    net.send(A, [transfer(B, BOB, 1)]);
+    let (network, era, height) = (net.keys.genesis.network, Era(0), Height(0));
+    let mut halt = Halt { network, source: A, era, height, until_ms: u64::MAX, approvals: vec![] };
+    (0..2).for_each(|index| halt.approve(index, &testing::governor_key(A, index)));
+    let found =
+        Evidence::find(&net.keys.genesis, halt, net.certificate(A), Some(&committee(0..4)), &[]);
+    let dispute = Submission::Evidence(found.expect("a dispute").0);
+    let due_ms = net.time_ms + net.keys.genesis.recovery_delay_ms;
+    net.execute(A, order(&net, 1, 4..8));
+    assert_eq!(net.execute(A, dispute).header.era, Era(0));
+    assert_eq!([due_ms - 1, due_ms].map(|ms| era_at(&mut net, ms)), [Era(0), Era(1)]);
+}
+
+#[test]
 fn no_recovery_abandons_a_block_and_such_an_order_displaces_no_ordinary_one() {
     let mut net = Network::new();
     let ahead = finalize(&Header { height: Height(9), ..net.of(A).header().clone() });
