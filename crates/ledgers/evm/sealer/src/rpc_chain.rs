@@ -1,6 +1,9 @@
 //! The sealer's [`Chain`], over one node's JSON-RPC.
 
+use std::convert::Infallible;
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, stream, try_join};
@@ -9,14 +12,15 @@ use tidewater_agent::sealer::{
 };
 use tidewater_evm::abi::{Council, Escrow, Gateway, LightClient};
 use tidewater_evm::{
-    Account, AccountKey, Address, B256, Block, Bytes, Contracts, Error, Node, Result, SolCall,
-    Transaction, calls,
+    Account, AccountKey, Address, B256, Block, Bytes, Contracts, Error, Finality, Node, Result,
+    SolCall, Transaction, calls,
 };
 use tidewater_net::async_trait;
 use tidewater_protocol::{AssetId, Digest, LedgerId};
 
 use crate::actions::{decode_epoch, decode_head, decode_state, encode_action};
 use crate::events::decode_event;
+use crate::finality::FinalityDriver;
 
 /// The most blocks in one answer, and how many of them are read at once.
 const BLOCKS_PER_READ: usize = 32;
@@ -30,13 +34,27 @@ pub struct RpcChain {
     node: Node,
     contracts: Contracts,
     account: Option<Account>,
+    /// The newest block with a post of this account, or else the deployment's.
+    posted: AtomicU64,
 }
 
 impl RpcChain {
     /// The contracts that the node's chain file names. Without a `key` it can only read.
     pub fn new(node: Node, key: Option<AccountKey>) -> Result<Self> {
         let contracts = node.file().deployed()?;
-        Ok(Self { account: key.map(|key| Account::start(node.clone(), key)), node, contracts })
+        let account = key.map(|key| Account::start(node.clone(), key));
+        Ok(Self { node, contracts, account, posted: contracts.first_block.into() })
+    }
+
+    /// Causes the blocks that make this account's posts final, if nothing else does.
+    pub async fn drive_to_finality(&self) -> Infallible {
+        match &self.account {
+            Some(account) if self.node.file().finality == Finality::Finalized => {
+                let (node, first_block) = (&self.node, self.contracts.first_block);
+                FinalityDriver { node, account, first_block, posted: &self.posted }.run().await
+            }
+            _ => std::future::pending().await,
+        }
     }
 
     /// The version of the gateway's code. It fails for version 1, which cannot execute an order.
@@ -142,6 +160,10 @@ impl Chain for RpcChain {
         Deployment { chain_id: self.node.file().chain_id, gateway: gateway.into(), first_block }
     }
 
+    fn poll_interval(&self) -> Duration {
+        self.node.file().poll_interval()
+    }
+
     async fn final_block(&self) -> Answer<BlockId> {
         self.node.final_block().await.map(|block| id_of(&block)).map_err(failed)
     }
@@ -193,6 +215,8 @@ impl Chain for RpcChain {
         let account =
             self.account.as_ref().ok_or(ChainError("no account's key was given".into()))?;
         let transaction = self.transaction(account.address(), call).await.map_err(failed)?;
-        Ok(account.execute(transaction).await.map_err(failed)?.block_number)
+        let block = account.execute(transaction).await.map_err(failed)?.block_number;
+        self.posted.fetch_max(block, Ordering::Relaxed);
+        Ok(block)
     }
 }
