@@ -138,14 +138,14 @@ fn lane_end(own: &Ledger, other: &Ledger) -> LaneEnd {
     end
 }
 
-/// The payments beyond the copy that the kept blocks of the lane's destination have applied.
+/// The payments beyond the copy's last outcome that the kept blocks of the lane's destination have applied.
 fn applied_payments(net: &Network, lane: Lane, closing: &Closing) -> Result<AppliedPayments> {
-    let known = net[lane.source].host().header().lane_head(lane.destination).size;
+    let known = LaneEnd::in_host(net[lane.source].host(), lane.destination).outcomes.decided;
     let (mut applied, committees) =
         (AppliedPayments::default(), std::slice::from_ref(&net.keys.genesis.committee));
     for block in &net[lane.destination].chain[closing.pruned..] {
         let events = block.applied.iter().filter(|it| it.source == lane.source);
-        for event in events.filter(|it| it.sequences.end.0 > known) {
+        for event in events.filter(|it| it.sequences.end > known) {
             let is_certified = applied.add(lane, event, &block.deliveries, committees);
             ensure!(is_certified, "no delivery has carried {event:?}");
         }

@@ -141,11 +141,12 @@ impl LedgerCopy {
         let add = |event: &Applied, deliveries: &[Delivery]| {
             applied.add(lane, event, deliveries, committees);
         };
+        let known = ended_end.outcomes.decided;
         match self {
-            _ if end.applied <= ended_end.sent => {}
-            Self::Reference(store) => store.visit_applied(ended, ended_end.sent, add)?,
+            _ if end.applied <= known => {}
+            Self::Reference(store) => store.visit_applied(ended, known, add)?,
             Self::Database(store, _) | Self::Connector(store) => {
-                store.visit_applied(ended, ended_end.sent, add).await?
+                store.visit_applied(ended, known, add).await?
             }
         }
         Ok(PeerRecords { end, applied })

@@ -28,7 +28,7 @@ const READ_BYTES: usize = 4 << 20;
 /// What a peer's kept blocks show of its lane from the ended ledger.
 #[derive(Default)]
 struct History {
-    /// By height, the events that applied messages beyond the copy.
+    /// By height, the events that applied messages beyond the copy's last outcome.
     applied: Vec<(Height, Vec<Applied>)>,
     /// Whether they begin before the closing, and so have every page and every decision.
     has_closing: bool,
@@ -52,7 +52,8 @@ impl Client {
         let (mut history, mut applied) = (History::default(), AppliedPayments::default());
         let is_used = (end.sent, end.applied) != Default::default();
         if is_used && end.is_closed && !awaits_page && end.claims.is_empty() {
-            (history, applied) = client.history(tip, lane, copy.sent, committees).await?;
+            let known = copy.outcomes.decided;
+            (history, applied) = client.history(tip, lane, known, committees).await?;
         }
         end.reopened_end = history.reached;
         if end.is_closed {

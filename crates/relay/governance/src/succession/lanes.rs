@@ -40,6 +40,20 @@ pub(super) fn shows_outcomes(copy: &LaneEnd, peer: &LaneEnd) -> bool {
     are_comparable(copy, peer) && !peer.is_frozen
 }
 
+/// The first number under which the peer has applied another payment than the copy has sent. The copy then
+/// has a block that its ledger has not gone on from, such as an old primary's last step.
+pub(super) fn first_difference(copy: &LaneEnd, peer: &PeerRecords) -> Option<Sequence> {
+    let era = copy.eras.0;
+    let differs = |at: &Sequence| {
+        let applied = peer.applied.payments.get(at).filter(|it| it.2 == era).map(|it| &it.0);
+        applied != copy.payments.get(at) && peer.applied.covers(era, *at..at.next())
+    };
+    let kept = copy.kept_from..copy.sent;
+    let numbers = copy.payments.keys().chain(peer.applied.payments.keys()).copied();
+    let first = numbers.filter(|it| kept.contains(it)).filter(differs).min();
+    first.filter(|_| shows_outcomes(copy, &peer.end))
+}
+
 /// Whether the peer's records have every payment that was made after the copy.
 pub(super) fn shows_later_payments(copy: &LaneEnd, peer: &PeerRecords) -> bool {
     let later = copy.sent..peer.end.applied.max(peer.end.reopened_end);

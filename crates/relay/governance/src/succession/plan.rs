@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use tidewater_protocol::{AssetId, Genesis, Lane, LedgerId, MessageId, Register, Sequence};
 
 use super::advice::{Advice, advise};
@@ -184,6 +184,13 @@ impl Planner<'_> {
             Peer::Ended(it) => (Witness::PeersCopy, Some((it, Decisions::Returned))),
             Peer::Unheard | Peer::Silent => (Witness::Nobody, None),
         };
+        if let Some(sequence) = found.and_then(|it| lanes::first_difference(own, it.0)) {
+            bail!(
+                "the copy is of another history: ledger {} has applied another message {} than the copy has sent. Give an older copy",
+                self.register.ledger_name(id),
+                self.message_name(Lane { source: self.ended, destination: id }, sequence)
+            );
+        }
         let is_open = !own.is_closed;
         if is_open && !found.is_some_and(|it| lanes::shows_outcomes(own, &it.0.end)) {
             for (sequence, it) in own.transfers().filter(|it| it.0 >= own.outcomes.decided) {

@@ -241,7 +241,7 @@ impl AppliedPayments {
 pub struct PeerRecords {
     /// Its end of them.
     pub end: LaneEnd,
-    /// What it has applied beyond the copy, as far as it keeps those blocks.
+    /// What it has applied beyond the copy's last outcome, as far as it keeps those blocks.
     pub applied: AppliedPayments,
 }
 

@@ -107,6 +107,19 @@ fn with_a_lost_payment() -> Play {
     Play::new(&[pay, Step::Deliver { lane, most: 1 }])
 }
 
+/// The two payments have one amount, so no position differs.
+#[test]
+fn a_copy_with_another_payment_than_its_peer_has_applied_is_refused() {
+    let (lane, mut truth) = (Lane { source: B, destination: C }, with_a_lost_payment());
+    let peers = truth.end_ledgers(&[B], || false, 0).remove(0);
+    let copy_of_a_payment = |from| {
+        let pay = Step::Pay { lane, from, to: 2, amount: 300, expires: false };
+        Play::new(&[pay, Step::Copy(B)]).try_plan(B, &peers)
+    };
+    assert!(matches!(copy_of_a_payment(1), Ok(Plan::Ready(_))));
+    assert!(copy_of_a_payment(0).unwrap_err().contains("the copy is of another history"));
+}
+
 #[test]
 fn no_file_is_made_while_a_peer_is_silent_or_its_records_can_change() {
     let mut play = with_a_lost_payment();

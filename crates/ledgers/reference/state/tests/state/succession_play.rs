@@ -168,6 +168,14 @@ impl Play {
     }
 
     pub fn plan(&self, ended: LedgerId, peers: &BTreeMap<LedgerId, Peer>) -> Plan {
+        self.try_plan(ended, peers).expect("the copy is of the peers' history")
+    }
+
+    pub fn try_plan(
+        &self,
+        ended: LedgerId,
+        peers: &BTreeMap<LedgerId, Peer>,
+    ) -> Result<Plan, String> {
         let (copy, genesis) = (&self.copies[ended.index()], &self.net.keys.genesis);
         let named = |amount: &dyn Fn(AssetId) -> i128| {
             genesis
@@ -206,7 +214,8 @@ impl Play {
             lanes: peers.iter().map(lane).collect(),
             moved_assets: BTreeMap::new(),
         };
-        plan_succession(genesis, copy, peers, "madrid", self.net.time_ms).unwrap()
+        plan_succession(genesis, copy, peers, "madrid", self.net.time_ms)
+            .map_err(|it| it.to_string())
     }
 
     pub fn file(&self, ended: LedgerId, peers: &BTreeMap<LedgerId, Peer>) -> Succession {
