@@ -146,12 +146,20 @@ class Users:
                 promise(it.message in (None, message), f"a repeat of {it} is {message}")
                 it.message = message
             return answer["outcome"]
-        self.net.sql(
-            it.source,
+        statement = (
             f"select ledger.pay('{it.key}', '{it.sender}', '{NAMES[it.destination]}', "
-            f"'{it.payee}', 'EUR', {Decimal(it.amount) / 100}, '')",
-            "application",
+            f"'{it.payee}', 'EUR', {Decimal(it.amount) / 100}, '')"
         )
+
+        def passes_the_gate():
+            try:
+                return self.net.sql(it.source, statement, "application")
+            except RuntimeError as error:
+                need("Repeat the send later" in str(error), error)
+
+        # A server that has restarted takes no send until its agent, which may be stopped, has run.
+        if not until(passes_the_gate, 5):
+            return "failed"
         return "accepted"
 
     def repeat(self, source):
