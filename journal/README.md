@@ -41,6 +41,9 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [The agent's journal, and the replay](decisions/agent-journal.md) | current |
 | [Two failure domains, and copies that are never mixed](decisions/failure-domains.md) | current |
 | [One history for each ledger](decisions/one-history.md) | current |
+| [Deleting the restore that lost blocks](decisions/deleting-lossy-restores.md) | current |
+| [Upgrading data that holds a restore](decisions/upgrade-after-the-deletion.md) | current |
+| [Telling a store's failover from its restore](decisions/failover-or-restore.md) | current |
 | [A ledger proves that it is whole, or its operator vouches for it](decisions/operators-word.md) | current |
 | [The gate opens only in a run of the server that the agent has checked](decisions/send-gate.md) | current |
 | [The successor of a ledger that has ended](decisions/succession.md) | current |
@@ -286,6 +289,8 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [PostgreSQL: a queue with a cursor of transaction ids](decisions/postgres.md) | current |
 | [A SQLite ledger, written from the guide alone](decisions/sqlite-example.md) | current |
 | [Running, loading and auditing databases](decisions/ledger-kinds.md) | current |
+| [A bench with standbys, failovers and pipelines](decisions/bench-as-banks-run-it.md) | current |
+| [Sending to a chain](decisions/sending-to-a-chain.md) | current |
 | [The agent: one transaction for each block](decisions/agent.md) | current |
 | [The register: a committee carries the entries added since genesis](decisions/register.md) | current |
 | [Addresses, amounts and what a home has locked](decisions/addresses-and-amounts.md) | current |

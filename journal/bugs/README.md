@@ -371,8 +371,8 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [tops-13: a dismissed refund was called refunded after an upgrade](bug-tops-13.md)
 - [ops-4: a second restore barred the statements about the first](bug-ops-4.md)
 - [ops-8: a claim from after the backup was paid twice](bug-ops-8.md)
-- [uops-1: a refund that had been paid out was credited again (partly open)](bug-uops-1.md)
-- [ucore-1, ucore-2: a restore repeated a contract's call to a third ledger (partly open)](bug-ucore-1.md)
+- [uops-1: a refund that had been paid out was credited again (ended with the lossy restore)](bug-uops-1.md)
+- [ucore-1, ucore-2: a restore repeated a contract's call to a third ledger (ended with the lossy restore)](bug-ucore-1.md)
 - [uops-4: a lost credit was listed under another message's id](bug-uops-4.md)
 - [vops-1: a restore kept a contract's writes without its call](bug-vops-1.md)
 - [vops-3: the rest of a lost credit was listed under another message's id](bug-vops-3.md)
@@ -406,7 +406,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [wclient-7: the upgrade replaced an owner's view of balances](bug-wclient-7.md)
 - [wcore-1: after a change of keys, `limits approve` denied an executed order](bug-wcore-1.md)
 - [xfix-1: a delivered call lost its writes because its onward lane had closed](bug-xfix-1.md)
-- [xfix-2, xfix-5: a restore forgot that a call without an outcome had run (partly open)](bug-xfix-2.md)
+- [xfix-2, xfix-5: a restore forgot that a call without an outcome had run (ended with the lossy restore)](bug-xfix-2.md)
 - [xfix-3: a restored ledger waited for one that was gone](bug-xfix-3.md)
 - [yclient-1: a base backup counted as the second copy under a lowered timeout](bug-yclient-1.md)
 - [yclient-2: `RESET ALL` undid the connector's settings](bug-yclient-2.md)
@@ -427,15 +427,15 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [wops-6: one damaged block made a repair delete the older ones](bug-wops-6.md)
 - [yclient-5: a ledger stood if the agent's role was `NOINHERIT` too](bug-yclient-5.md)
 - [yclient-6: a base backup under a standby's name confirms a send](bug-yclient-6.md)
-- [ycore-1: a refused call ran after a restore (partly open)](bug-ycore-1.md)
-- [ycore-2: a delivered call trapped after a restore (partly open)](bug-ycore-2.md)
+- [ycore-1: a refused call ran after a restore (ended with the lossy restore)](bug-ycore-1.md)
+- [ycore-2: a delivered call trapped after a restore (ended with the lossy restore)](bug-ycore-2.md)
 - [ycore-3: a gone ledger ended a restored one's refunds](bug-ycore-3.md)
 - [yops-1 to yops-3: three ways past the guard against paying a claim twice](bug-yops-1.md)
 - [yops-4: no recovery after every ledger's restore, once the founding validators had left](bug-yops-4.md)
 - [lead-21: `balance` failed while an asset joined](bug-lead-21.md)
 - [aclient-1: after a revision, an account that the owner's function rejected could pay](bug-aclient-1.md)
 - [acore-1, acore-2: after a restore, a call was taken to have run on another's record](bug-acore-1.md)
-- [acore-3, acore-4: a call's second run after a restore differs from its first (open)](bug-acore-3.md)
+- [acore-3, acore-4: a call's second run after a restore differs from its first (ended with the lossy restore)](bug-acore-3.md)
 - [aops-1, aops-2: a damaged mirror's repair collided with the backup, or did not use it](bug-aops-1.md)
 - [aops-3: a candidate that lost its number failed its host's backups](bug-aops-3.md)
 - [A lost account's debt was never collected if it came after the pay-out of its claim](bug-late-debt.md)
@@ -474,3 +474,10 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [A skipped nonce failed the test of clients that share an account](a-skipped-nonce-failed-a-test.md)
 - [A search for revised keys reads endless changes of committee (open)](a-search-for-keys-reads-endless-changes.md)
 - [A crash between a step's commit and its showing failed two tests](a-crash-between-commit-and-show-failed-two-tests.md)
+- [A partial pay-out made a succession leave out the wrong transfer](a-partial-pay-out-shifted-claims.md)
+- [A succession's exact totals hid wrong balances](a-succession-hid-what-it-could-not-know.md)
+- [An EVM ledger executed an order after its deadline](bug-expired-order-on-a-chain.md)
+- [One Byzantine replica could stall the collection of missing proofs for hours](missing-proofs-wait-for-a-liar.md)
+- [The SQLite example answered with another payment's id](sqlite-example-mistook-a-payment-for-a-repeat.md)
+- [An operator's word went unrecorded, and `vouch` reported a start that had not happened](word-kept-out-of-the-chain.md)
+- [A sweep of damage to a store, its mirror and a backup](damage-sweep.md)
