@@ -101,7 +101,8 @@ impl LedgerState {
                     Item::Transaction(it) => {
                         application.execute(it, &mut execution, verifier);
                     }
-                    Item::Submission(it) if is_key_proof(it) => {}
+                    // limits.md, "Orders": the host knows only the parent's time, which is old after a stall.
+                    Item::Submission(it) if is_key_proof(it) || is_expired(it, block.time_ms) => {}
                     Item::Submission(it) => _ = execution.apply(it, application, verifier),
                 }
             }
@@ -298,5 +299,14 @@ impl LedgerState {
     /// Each asset's totals. This adds up every balance.
     pub fn totals(&self) -> Vec<Totals> {
         self.application.accounts.totals()
+    }
+}
+
+/// Whether `submission` is a governors' order whose deadline is before `time_ms`.
+fn is_expired(submission: &Submission, time_ms: u64) -> bool {
+    match submission {
+        Submission::LimitOrder(order) => order.deadline.check(time_ms).is_err(),
+        Submission::LaneOrder(order) => order.deadline.check(time_ms).is_err(),
+        _ => false,
     }
 }

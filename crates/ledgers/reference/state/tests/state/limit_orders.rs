@@ -165,3 +165,20 @@ fn an_added_asset_is_issued_by_its_home_alone_and_moves_once_governors_set_a_cap
     assert_eq!([A, B].map(|it| held(&net, it)), [OPENING - 7, 7]);
     assert_eq!([A, B].map(|it| net.of(it).host().locked(gold)), [Some(7), None]);
 }
+
+#[test]
+fn the_first_block_after_a_stall_executes_no_order_that_has_expired_meanwhile() {
+    for (stall_ms, executed) in [(0, 1), (7_200_000, 0)] {
+        let mut net = Network::new();
+        let deadline = Deadline(Some(net.time_ms + 3_600_000));
+        let lane = Lane { source: A, destination: B };
+        let mut order = LimitOrder { deadline, ..LimitOrder::new(lane, 0, LimitChange::Pause) };
+        let network = net.keys.genesis.network;
+        (0..2).for_each(|it| {
+            order.approve(network, it, &tidewater_protocol::testing::governor_key(B, it))
+        });
+        net.time_ms += stall_ms;
+        net.execute(B, Submission::LimitOrder(order));
+        assert_eq!(net.of(B).limits().inbound(A).unwrap().next_order(), executed);
+    }
+}
