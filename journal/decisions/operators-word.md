@@ -54,7 +54,7 @@ We found this when a test's forked ledger did not come back from a restart.
 
 At first only evidence in the state counted, and only for replicas. A ledger that stopped before a block had recorded the fork passed through the governors' order to abandon blocks, which is gone.
 So evidence in the mempool counts too, for every kind of ledger, and a replica makes it when a shown header differs from its own at that height. Letting a waiting recovery pass the check was the other option.
-It would have let governors start an old backup again. A longer branch without evidence cannot be told from a loss, and is treated as one.
+It would have let governors start an old backup again. Evidence in the mempool counts only if the ledger has one of its two headers: a reading found that public evidence would otherwise start data from before the fork. A longer branch without evidence cannot be told from a loss, and is treated as one.
 
 ## Validators see every effect
 

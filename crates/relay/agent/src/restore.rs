@@ -144,6 +144,10 @@ impl PollListener for RestoreGate {
         *self.ledger.agent.signed_from.lock() = least.collect();
     }
 
+    fn has_header(&self, id: HeaderId) -> bool {
+        self.has(id).unwrap_or(false)
+    }
+
     fn own_proof(&self, height: Height) -> Option<SignedHeader> {
         let signed = self.own.last_signed.as_ref().filter(|it| it.header().height == height);
         signed.map(|it| it.proof().clone())

@@ -1,24 +1,33 @@
 //! Whether a starting ledger is known to have forked, and so may pass over the other branch's headers.
 //!
-//! Such a ledger must run to be recovered. Its first block records the evidence, unless one has already,
+//! Such a ledger must run to be recovered. A block then records the evidence, unless one has already,
 //! and that freezes its outbound lanes.
 
 use tidewater_protocol::{Attestation, Evidence, Height, SignedHeader, Submission};
 
 use crate::ledger::LiveState;
-use crate::restore_check::Polls;
+use crate::restore_check::{HeaderId, Polls};
 
 /// Whether the ledger's state or its pool has evidence that it has signed two branches in its present era.
-pub(crate) fn is_proven(ledger: &impl LiveState) -> bool {
+/// Evidence in the pool counts only if the ledger `has` one of its headers: data from before the fork is on
+/// neither branch, and has lost blocks. This blocks.
+pub(crate) fn is_proven(ledger: &impl LiveState, has: impl Fn(HeaderId) -> bool) -> bool {
     let own = ledger.with_host(|host| (host.header().ledger, host.header().era));
     let is_own_header = |it: &Attestation| {
         let Attestation::Header(signed) = it else { return false };
         (signed.header.ledger, signed.header.era) == own
     };
     let is_own_fork = |it: &Evidence| is_own_header(&it.first) && is_own_header(&it.second);
-    let is_waiting = |it: &Submission| matches!(it, Submission::Evidence(it) if is_own_fork(it));
+    let headers = |it: &Submission| match it {
+        Submission::Evidence(it) if is_own_fork(it) => {
+            Some([&it.first, &it.second].map(|it| HeaderId::from(&it.checkpoint())))
+        }
+        _ => None,
+    };
+    let waiting =
+        ledger.with_pool(|pool| Vec::from_iter(pool.waiting().filter_map(headers).flatten()));
     ledger.with_host(|host| host.relay_state().evidence().iter().any(is_own_fork))
-        || ledger.with_pool(|pool| pool.waiting().any(is_waiting))
+        || waiting.into_iter().any(has)
 }
 
 /// Submits evidence if a header in `polls` differs from the ledger's own at its height, which `own_proof`

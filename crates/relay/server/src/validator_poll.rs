@@ -24,7 +24,7 @@ use tidewater_protocol::{
 
 use crate::fork;
 use crate::ledger::LiveState;
-use crate::restore_check::{Poll, Polls, Report};
+use crate::restore_check::{HeaderId, Poll, Polls, Report};
 use crate::runtime::Runtime;
 use crate::shown_proofs::ShownProofs;
 use crate::signed_sizes::{NeededSizes, SignedSizes, lane_sizes};
@@ -159,6 +159,9 @@ pub trait PollListener: Send + Sync + 'static {
         None
     }
 
+    /// Returns whether the ledger's history includes this header. This call may block.
+    fn has_header(&self, id: HeaderId) -> bool;
+
     /// Passes all reports so far, repeatedly while the ledger is starting. This call may block.
     fn on_reports(&self, polls: &Polls);
 
@@ -283,10 +286,11 @@ async fn poll_once(
             let members_now = runtime.run_blocking(move || {
                 // A loss is on disk before anybody is told of it.
                 save.into_iter().for_each(|it| it());
-                if !fork::is_proven(&handle) {
+                let is_forked = || fork::is_proven(&handle, |id| receiver.has_header(id));
+                if !is_forked() {
                     fork::submit_evidence(&handle, &polls, |height| receiver.own_proof(height));
                 }
-                polls.is_forked = fork::is_proven(&handle);
+                polls.is_forked = is_forked();
                 receiver.on_reports(&polls);
                 committee(&handle)
             });

@@ -56,6 +56,20 @@ impl PollListener for ReportListener {
         self.replica.ledger.store.keep_old_proofs_only_from(sizes);
     }
 
+    fn has_header(&self, id: HeaderId) -> bool {
+        let replica = &self.replica;
+        match replica.ledger.store.header(id.height) {
+            Ok(Lookup::Found(header)) => header.digest() == id.digest,
+            // Heights fall back in a recovery, so a later era's header there is no ancestor.
+            Ok(Lookup::Pruned) => id.era <= replica.ledger.state.read().header().era,
+            Ok(Lookup::NotYet) => false,
+            Err(error) => {
+                replica.ledger.fail(error);
+                false
+            }
+        }
+    }
+
     fn own_proof(&self, height: Height) -> Option<SignedHeader> {
         self.replica.ledger.store.finality(height).ok()?.found()
     }
@@ -63,16 +77,7 @@ impl PollListener for ReportListener {
     fn on_reports(&self, polls: &Polls) {
         let Self { replica, findings, .. } = self;
         let era = replica.ledger.state.read().header().era;
-        let has = |id: HeaderId| match replica.ledger.store.header(id.height) {
-            Ok(Lookup::Found(header)) => header.digest() == id.digest,
-            // Heights fall back in a recovery, so a later era's header there is no ancestor.
-            Ok(Lookup::Pruned) => id.era <= era,
-            Ok(Lookup::NotYet) => false,
-            Err(error) => {
-                replica.ledger.fail(error);
-                false
-            }
-        };
+        let has = |id| self.has_header(id);
         let (is_word_permitted, may_testify) =
             (polls.permit_word(era, has), polls.may_testify(era, has));
         let check = polls.check(era, has);

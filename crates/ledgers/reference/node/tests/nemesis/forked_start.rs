@@ -52,6 +52,20 @@ fn a_ledger_that_is_shown_a_rival_of_its_own_header_records_the_fork_and_can_be_
 }
 
 #[test]
+fn data_from_before_a_fork_is_refused_whatever_evidence_arrives() {
+    run_test(async |cluster| {
+        let own = restart_beside_other_branch(cluster, 1000).await;
+        cluster.sleep(10_000).await;
+        let later = Header { height: Height(own.height.0 + 900), ..own };
+        let (genesis, other) = (&cluster.config.genesis, finalize(&rival(&later)));
+        let (evidence, _) = Evidence::find(genesis, finalize(&later), other, None, &[]).unwrap();
+        submit_to_all(cluster, Submission::Evidence(evidence)).await;
+        cluster.sleep(10_000).await;
+        assert!((0..4).all(|it| cluster.tip(it).is_none()), "{}", cluster.describe());
+    });
+}
+
+#[test]
 fn a_longer_branch_counts_as_a_loss_until_evidence_of_the_fork_arrives() {
     run_test(async |cluster| {
         let own = restart_beside_other_branch(cluster, 1000).await;
