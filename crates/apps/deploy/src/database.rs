@@ -82,8 +82,11 @@ impl Host {
     ) -> Result<T> {
         let server = self.database(ledger)?;
         self.with_process(NodeName::Database(ledger), &server.command(), async {
-            server.connect(Login::Superuser).await?;
-            Ok::<_, Error>(work.await)
+            let superuser = server.connect(Login::Superuser).await?;
+            let result = work.await;
+            // The server is stopped as if by a crash. This only spares its next start a failed recovery.
+            _ = superuser.batch_execute("checkpoint").await;
+            Ok::<_, Error>(result)
         })
     }
 

@@ -1,12 +1,15 @@
 //! Runs a database's or a chain's process by itself, to set it up.
 
 use std::process::Command;
+use std::time::Duration;
 
 use tidewater_net::NodeName;
 
 use crate::error::{At, Error, Result};
 use crate::host::Host;
 use crate::supervisor::{Launch, Supervisor};
+
+const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 impl Host {
     /// Runs `command` as the node `name` for as long as `work` takes.
@@ -17,17 +20,32 @@ impl Host {
         work: impl Future<Output = std::result::Result<T, E>> + Send,
     ) -> Result<T> {
         let supervisor = Supervisor::new()?;
-        let args = command.get_args().map(Into::into).collect();
-        let program = command.get_program().into();
-        supervisor.start(name, Launch { program, args, log: self.log(name) })?;
+        let start = || {
+            let args = command.get_args().map(Into::into).collect();
+            let program = command.get_program().into();
+            supervisor.start(name, Launch { program, args, log: self.log(name) })
+        };
+        start()?;
 
         // The caller may be in a runtime already, so this one gets a thread of its own.
         let run = || {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
             runtime.map(|it| it.block_on(work))
         };
-        let ended = std::thread::scope(|scope| scope.spawn(run).join());
-        ended.expect("the thread does not panic").at(self.data(name))?.map_err(|error| {
+        let ended = std::thread::scope(|scope| {
+            let worker = scope.spawn(run);
+            // PostgreSQL's first recovery fails if a crash has lost the rollback of a new unlogged
+            // table, as after a trial of the migrations. Its second succeeds.
+            while matches!(name, NodeName::Database(_)) && !worker.is_finished() {
+                if !supervisor.take_unexpected_exits().is_empty() {
+                    start()?;
+                    break;
+                }
+                std::thread::sleep(EXIT_POLL_INTERVAL);
+            }
+            Ok::<_, Error>(worker.join().expect("the thread does not panic"))
+        })?;
+        ended.at(self.data(name))?.map_err(|error| {
             supervisor
                 .unexpected_exits()
                 .first()

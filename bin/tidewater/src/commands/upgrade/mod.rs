@@ -103,7 +103,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let mut changes = passed.iter().flat_map(|(_, it)| it.changes());
     let needs_switch =
         began_under_first && changes.all(|it| it.proposal.next.new_rules().is_first());
-    let steps = next_steps::of(&host, needs_switch, &args.dir_arg);
+    let steps = next_steps::of(&host, needs_switch, &ended, &args.dir_arg);
     let guessable = guessable_heights(&passed);
     lines.extend(began_under_first.then(|| privacy::guessable(guessable.clone().into_iter())));
     if args.check {
