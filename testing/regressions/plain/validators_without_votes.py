@@ -10,7 +10,7 @@
 """promises-15: validators that have lost their votes must not tell a restored ledger that it has lost nothing.
 
 london pays frankfurt, and is then restored from a backup. Every validator gets an empty disk, or with --old the disk that it had at the backup. No node lies.
-london must sign nothing, and take no word, although only frankfurt's certificate shows the loss. --postgres makes london a PostgreSQL ledger.
+london must sign nothing, and as a reference ledger take no word, although only frankfurt's certificate shows the loss. --postgres makes london a PostgreSQL ledger.
 With --intact nothing is restored: london must wait while frankfurt is down, and both must then go on unaided.
 """
 
