@@ -1,7 +1,6 @@
 # test: heavy::newcomers_are_served_while_the_founders_are_down
-#   fails with: BUG: madrid/lisbon stood
 #   bug: core-4
-"""While the founding ledgers are down, a restarted relayer delivers nothing between two ledgers
+"""While the founding ledgers are down, a restarted relayer delivers between two ledgers
 that joined after a change of members.
 
 --control: the relayer is not restarted.

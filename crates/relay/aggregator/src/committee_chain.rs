@@ -196,6 +196,19 @@ impl CommitteeChain {
         is_later.then(|| Admission::of(&self.genesis, ledger, self.changes())).flatten()
     }
 
+    /// The number of ledgers in the newest epoch's register.
+    pub fn ledger_count(&self) -> usize {
+        self.genesis.lane_count(self.current())
+    }
+
+    /// This chain up to the last change that admits a ledger, if it has more ledgers than `known`.
+    pub fn through_admissions_after(&self, known: &Self) -> Option<Self> {
+        let ledgers = Some(self.ledger_count()).filter(|it| *it > known.ledger_count())?;
+        let has_all = |it: &AppliedChange| self.genesis.lane_count(&it.committee) == ledgers;
+        let changes = self.changes[..=self.changes.iter().position(has_all)?].to_vec();
+        Some(Self::restore(self.genesis.clone(), self.anchor().clone(), changes))
+    }
+
     /// The addresses that came with the newest committee.
     pub fn addresses(&self) -> &Addresses {
         self.changes.last().map_or(&self.anchor.addresses, |change| &change.addresses)

@@ -4,7 +4,8 @@
 //! It asks the ledgers for the committee changes that they have carried out, and verifies each
 //! along its own chain. So a ledger can withhold a change but cannot invent one, and one honest
 //! ledger is enough. A ledger lacks the changes that its recovery skipped, so those come from the
-//! validators. The result reaches the rest of the process through [`Network::latest`].
+//! validators. While no ledger answers, `ledger_search` looks for others. The result reaches the rest
+//! of the process through [`Network::latest`].
 
 use std::{convert::Infallible, io, path::Path, sync::Arc, time::Duration};
 
@@ -20,30 +21,56 @@ use tokio::{
     time::{Instant, sleep, timeout, timeout_at},
 };
 
+use crate::ledger_search::{find_ledgers, find_stored_ledgers};
 use crate::rotation_client::{Successor, ask_for_change, ask_for_successor};
-use crate::{CommitteeChain, SharedChain, TrustAnchor, rotation_file, timing::TIMERS};
+use crate::{CommitteeChain, SharedChain, TIMERS, TrustAnchor, rotation_file, stored_changes};
 
 /// How many ledgers, drawn at random, one search for revisions asks.
 const LEDGERS_PER_SEARCH: usize = 4;
-/// How long they have before the validators, who are many more, are asked too.
+/// How long the ledgers have before a costlier source of changes is tried too.
 const LEDGERS_HEAD_START: Duration = Duration::from_millis(300);
 
 /// Asks the ledgers, and returns `network` with the ledgers and assets that they prove. It waits
 /// only briefly for the rest once half have answered, and never fails. So the result may lack a
 /// newcomer: call [`confirm_register`] before saying that a ledger or an asset does not exist.
 pub async fn discover(network: &Network, dialer: &Dialer) -> Network {
-    let (chain, known) = (open_chain(network, dialer), network.latest());
-    let (ledgers, count) = (known.ledgers(), known.ledgers().len());
-    let mut reads =
-        FuturesUnordered::from_iter(ledgers.map(|it| read_current(network, dialer, &chain, it)));
+    let chain = open_chain(network, dialer);
+    loop {
+        // The addresses of founders that have left may drop every packet, so nobody waits for them.
+        let stored = async {
+            sleep(LEDGERS_HEAD_START).await;
+            find_stored_ledgers(network, &chain.get()).await
+        };
+        let asked = async {
+            match read_ledgers(network, dialer, &chain).await {
+                0 => find_ledgers(network, dialer, &chain.get()).await,
+                _ => None,
+            }
+        };
+        let found = tokio::select! {
+            Some(found) = stored => Some(found),
+            found = asked => found,
+        };
+        let Some(found) = found else { break };
+        chain.merge(&found);
+    }
+    stored_changes::save(network, &chain.get()).await;
+    network.latest()
+}
+
+/// Reads the changes of the known ledgers, and returns how many have answered.
+async fn read_ledgers(network: &Network, dialer: &Dialer, chain: &SharedChain) -> usize {
+    let known = network.latest();
+    let reads = known.ledgers().map(|it| read_current(network, dialer, chain, it));
+    let mut reads = FuturesUnordered::from_iter(reads);
     let (mut deadline, mut answers) = (Instant::now() + DEADLINE, 0);
     while let Ok(Some(read)) = timeout_at(deadline, reads.next()).await {
         answers += usize::from(read.is_ok());
-        if 2 * answers >= count {
+        if answers > 0 && 2 * answers >= known.present_ledgers().count() {
             deadline = deadline.min(Instant::now() + TIMERS.certificate_timeout);
         }
     }
-    network.latest()
+    answers
 }
 
 /// Returns `network` with every ledger and asset whose admission is decided. It fails unless a quorum
@@ -102,7 +129,8 @@ pub async fn follow_register(network: &Network, dialer: &Dialer) -> Infallible {
     let chain = &open_chain(network, dialer);
     loop {
         let latest = network.latest();
-        let polls = sources(&latest, dialer).into_iter().map(async |source| {
+        let sources = sources(&latest, dialer);
+        let polls = sources.clone().into_iter().map(async |source| {
             loop {
                 // A gateway's operator may adopt an anchor at any time.
                 chain.load_anchor().ok();
@@ -117,6 +145,7 @@ pub async fn follow_register(network: &Network, dialer: &Dialer) -> Infallible {
         tokio::select! {
             _ = latest.await_growth() => {}
             _ = join_all(polls) => {}
+            never = chain.search_for_ledgers(network, dialer, &sources) => match never {},
         }
     }
 }
@@ -274,6 +303,16 @@ async fn read_from_each_anchor(network: &Network, source: &dyn Source) -> Result
     for anchor in anchors.into_iter().flatten().chain([TrustAnchor::of(network.genesis())]) {
         let earlier = SharedChain::from(CommitteeChain::known_to(network, anchor.clone()));
         catch_up(&earlier, source).await?;
+        // A ledger that has joined does not serve the changes before its time. The stored ones count
+        // only if they admit the register's ledgers, since a replaced committee may have admitted others.
+        if network.has_joined(source.ledger())
+            && network.admission(source.ledger()).is_none()
+            && let Some(stored) = find_stored_ledgers(network, &earlier.get()).await
+            && (network.latest().register().ledgers())
+                .starts_with(stored.current_genesis().register.ledgers())
+        {
+            earlier.merge(&stored);
+        }
         network.keep_changes(anchor.epoch, &anchor.committee, earlier.get().changes());
     }
     Ok(())

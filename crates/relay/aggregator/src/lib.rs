@@ -15,6 +15,7 @@
 //! - [`request_aggregate`] asks for BLS votes, and makes one aggregate certificate.
 //! - [`SharedChain`] keeps a chain up to date from the sources and the validators.
 //! - [`discover`] and [`follow_register`] find the ledgers and assets that were added since genesis.
+//! - [`LedgerSearch`] finds those ledgers while no known ledger answers.
 
 mod anchored_genesis;
 mod batch_vote;
@@ -25,6 +26,7 @@ mod committee_sync;
 mod digest_resolver;
 mod discovery;
 mod frame_limits;
+mod ledger_search;
 mod offenders;
 mod own_key;
 pub mod rotation_client;
@@ -32,6 +34,7 @@ pub mod rotation_file;
 mod rotation_messages;
 mod service;
 mod source_aggregator;
+mod stored_changes;
 mod timing;
 mod vote_aggregator;
 mod vote_buffer;
@@ -47,6 +50,7 @@ pub use discovery::{
     await_admission, confirm_register, discover, follow_keys, follow_register, stored_admission,
 };
 pub use frame_limits::{FRAME_BYTES, MAX_VOTES_PER_FRAME, largest_checkpoint};
+pub use ledger_search::LedgerSearch;
 pub use own_key::{OwnKeyError, await_own_key};
 pub use rotation_client::{Successor, ask_for_change, ask_for_successor, largest_proposal};
 pub use rotation_messages::{

@@ -42,6 +42,8 @@ pub struct Timers {
     pub change_poll_spacing: Duration,
     /// The bound on the period that this spacing leads to. An unused connection stays open for longer.
     pub longest_change_poll: Duration,
+    /// How often a long-running process checks that some ledger answers, and else searches for others.
+    pub ledger_search: Duration,
     /// The pause before a requested vote is reported missing or requested again. An immediate
     /// answer would invite a busy loop.
     pub missing_vote_pause: Duration,
@@ -66,6 +68,7 @@ pub const TIMERS: Timers = Timers {
     change_poll: Duration::from_secs(1),
     change_poll_spacing: Duration::from_millis(25),
     longest_change_poll: Duration::from_secs(3),
+    ledger_search: Duration::from_secs(3),
     missing_vote_pause: Duration::from_millis(200),
 };
 

@@ -208,6 +208,11 @@ impl Network {
         Some(self.path.as_ref()?.with_file_name(format!("network-{:.16}.anchor", self.id())))
     }
 
+    /// Returns the file in which processes keep the committee changes that they have verified.
+    pub fn changes_path(&self) -> Option<PathBuf> {
+        Some(self.anchor_path()?.with_extension("changes"))
+    }
+
     /// Returns the file that pins a folder's network id, so that even a node without data notices a
     /// wrong network file.
     pub fn pin_path(path: &Path) -> PathBuf {

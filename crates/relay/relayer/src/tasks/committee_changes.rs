@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tidewater_net::Dialer;
+use tidewater_net::{Dialer, Network};
 use tidewater_protocol::{LedgerId, Submission};
 use tokio::time::sleep;
 
@@ -24,6 +24,11 @@ pub(super) async fn fetch(context: Arc<Context>, dialer: Dialer) {
             sleep(TIMERS.handover_poll).await;
         }
     }
+}
+
+/// Looks for ledgers that have joined, whenever none of the known ones answers.
+pub(super) async fn search_for_ledgers(context: Arc<Context>, network: Network, dialer: Dialer) {
+    match context.chain.search_for_ledgers(&network, &dialer, &context.sources).await {}
 }
 
 /// Submits the change that `ledger` must carry out next, until its handovers show that it has.

@@ -161,6 +161,9 @@ fn start(
     let mut tasks = JoinSet::new();
     tasks.spawn(subscriptions::to_committee(context.clone(), aggregator).map(Ok));
     tasks.spawn(delivery::run(context.clone(), scheduler_events).map(Ok));
+    let search =
+        committee_changes::search_for_ledgers(context.clone(), network.clone(), dialer.clone());
+    tasks.spawn(search.map(Ok));
     tasks.spawn(committee_changes::fetch(context.clone(), dialer).map(Ok));
     tasks.spawn(evidence_submit::run(context.clone(), evidence_arrivals));
     for &source in &context.served {

@@ -232,6 +232,10 @@ pub async fn run(
                 task.run(&node, &dialer, offers).await
             },
             async {
+                rotation_task::search_for_ledgers(&node, &dialer).await;
+                Ok(())
+            },
+            async {
                 key_erasure::await_and_erase(&node, &config)
                     .await
                     .map_err(Error::file(&config.vote_key))

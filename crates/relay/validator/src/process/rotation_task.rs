@@ -32,7 +32,7 @@ use super::{Error, Node, running_time::timed};
 use crate::timing::TIMERS;
 use crate::{DurableRotation, ProposalInbox, Rotation, Signer};
 use tidewater_aggregator::{
-    Offer, Reply, Request, TrustAnchor, largest_proposal,
+    LedgerSearch, Offer, Reply, Request, TrustAnchor, largest_proposal,
     rotation_client::exchange,
     rotation_file::{self, Record},
 };
@@ -304,6 +304,21 @@ impl RotationTask {
             taken.push(path);
         }
         Ok(taken)
+    }
+}
+
+/// Looks for ledgers that have joined whenever no source answers, and offers the changes that admit them.
+/// It ends when the validator retires.
+pub(super) async fn search_for_ledgers(node: &Node, dialer: &Dialer) {
+    let mut search = LedgerSearch::new(&node.network, dialer);
+    while let Some(known) = node.voter.with_signer(|it| Some(it.chain().clone())) {
+        let sources = Vec::from_iter(node.sources.lock().iter().map(|it| it.source.clone()));
+        if let Some(found) = search.run_once(&known, &sources).await {
+            for applied in &found.changes()[known.changes().len()..] {
+                node.rotation.offers.send(Offer::Change(applied.change.clone())).await.ok();
+            }
+        }
+        sleep(tidewater_aggregator::TIMERS.ledger_search).await;
     }
 }
 
