@@ -69,3 +69,53 @@ fn write(path: &Path, chain: &CommitteeChain) -> io::Result<()> {
     }
     durable_file::create_public(path, &checksummed_file::encode(VERSION, &stored))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tidewater_protocol::{LedgerId, testing};
+
+    use super::*;
+
+    /// A network's first committee, and its chain after a change of nothing, a join and another such change.
+    fn chains() -> (CommitteeChain, CommitteeChain) {
+        let net = testing::Testnet::new(4, 2);
+        let first = CommitteeChain::from_genesis(&Arc::new(net.genesis.clone()));
+        let joined = testing::adding(first.current(), &[testing::ledger_info(LedgerId(2))], &[]);
+        let mut chain = first.clone();
+        for next in [first.current(), &joined, &joined] {
+            assert_eq!(chain.extend(&net.change(chain.epoch(), chain.current(), next)), Ok(true));
+        }
+        (first, chain)
+    }
+
+    #[test]
+    fn a_search_keeps_no_change_after_the_last_admission() {
+        let (first, chain) = chains();
+        let found = chain.through_admissions_after(&first).unwrap();
+        assert_eq!((found.epoch(), found.ledger_count()), (Epoch(2), 3));
+        assert!(chain.through_admissions_after(&found).is_none());
+    }
+
+    #[test]
+    fn a_shorter_chain_takes_nothing_out_of_the_file() {
+        let (folder, (first, chain)) = (tempfile::tempdir().unwrap(), chains());
+        let (path, mut loaded) = (folder.path().join("changes"), first.clone());
+        write(&path, &chain).unwrap();
+        write(&path, &chain.through_admissions_after(&first).unwrap()).unwrap();
+        read_into(&path, &mut loaded).unwrap();
+        assert_eq!(loaded.changes(), chain.changes());
+    }
+
+    #[test]
+    fn a_stored_change_that_its_committee_did_not_decide_is_refused() {
+        let (folder, (mut first, chain)) = (tempfile::tempdir().unwrap(), chains());
+        let mut forged = chain.changes()[1].change.clone();
+        forged.proposal.epoch = Epoch(0);
+        let entry = ((Epoch(0), first.current().digest()), (Digest::default(), forged.to_bytes()));
+        let path = folder.path().join("changes");
+        std::fs::write(&path, checksummed_file::encode(VERSION, &Changes::from([entry]))).unwrap();
+        assert!(read_into(&path, &mut first).is_err() && first.changes().is_empty());
+    }
+}
