@@ -22,7 +22,7 @@ use tokio::{
 };
 
 use crate::ledger_search::{find_ledgers, find_stored_ledgers};
-use crate::rotation_client::{Successor, ask_for_change, ask_for_successor};
+use crate::rotation_client::{Successor, ask_for_change, ask_for_successor, read_ahead};
 use crate::{CommitteeChain, SharedChain, TIMERS, TrustAnchor, rotation_file, stored_changes};
 
 /// How many ledgers, drawn at random, one search for revisions asks.
@@ -245,11 +245,18 @@ pub(crate) async fn search_keys(network: Network, dialer: Dialer) {
     let from_validators = async {
         sleep(LEDGERS_HEAD_START).await;
         let mut chain = shared.get();
-        if !has_found(&chain) {
-            while ask_for_change(known.genesis(), &dialer, &mut chain, DEADLINE).await {
-                has_found(&chain);
-            }
+        if has_found(&chain) {
+            return;
         }
+        // Changes after the last revision are not kept, so the next search gets no further than this one.
+        let mut ring = chain.ring().clone();
+        let keep_if_revised = |chain: &CommitteeChain| {
+            if *chain.ring() != ring {
+                ring = chain.ring().clone();
+                has_found(chain);
+            }
+        };
+        read_ahead(known.genesis(), &dialer, &mut chain, keep_if_revised).await;
     };
     tokio::join!(from_ledgers, from_validators);
 }

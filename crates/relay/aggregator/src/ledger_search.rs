@@ -8,20 +8,13 @@
 use std::{convert::Infallible, sync::Arc};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use tidewater_connector::{
-    Source,
-    pb::{ValidatorStatusRequest, validator_client::ValidatorClient},
-    replicas::DEADLINE,
-};
+use tidewater_connector::{Source, replicas::DEADLINE};
 use tidewater_net::{Dialer, Network};
 use tidewater_protocol::{Digest, Epoch, LedgerId};
 use tokio::time::{sleep, timeout};
 
-use crate::{CommitteeChain, SharedChain, TIMERS, ask_for_change, stored_changes};
-
-/// How many members the committees that one search reads from the validators may have in all. A ledger
-/// takes as many in a day.
-const MOST_MEMBERS_AHEAD: usize = 16_384;
+use crate::rotation_client::read_ahead;
+use crate::{CommitteeChain, SharedChain, TIMERS, stored_changes};
 
 /// The search of a long-running process, which also keeps the stored changes up to date.
 pub struct LedgerSearch {
@@ -115,33 +108,8 @@ pub(crate) async fn find_ledgers(
     known: &CommitteeChain,
 ) -> Option<CommitteeChain> {
     let mut ahead = stored_changes::extend(network, known).await;
-    if ahead.ledger_count() == known.ledger_count() && reports_more_ledgers(dialer, &ahead).await {
-        let mut members = 0;
-        while members < MOST_MEMBERS_AHEAD
-            && ask_for_change(network.genesis(), dialer, &mut ahead, DEADLINE).await
-        {
-            members += ahead.current().len();
-        }
+    if ahead.ledger_count() == known.ledger_count() {
+        read_ahead(network.genesis(), dialer, &mut ahead, |_| {}).await;
     }
     ahead.through_admissions_after(known)
-}
-
-/// Whether a member of the newest committee says that it watches more ledgers than `chain` has. That is
-/// an unverified hint, which spares a network without newcomers the reading of its changes.
-async fn reports_more_ledgers(dialer: &Dialer, chain: &CommitteeChain) -> bool {
-    let mut counts = FuturesUnordered::new();
-    for member in chain.validators(chain.epoch()) {
-        let mut client = ValidatorClient::new(dialer.channel(&member.contact()));
-        counts.push(async move {
-            let status = client.status(ValidatorStatusRequest::default());
-            let status = timeout(TIMERS.rotation_request_timeout, status).await.ok()?.ok()?;
-            Some(status.into_inner().sources.len())
-        });
-    }
-    while let Some(count) = counts.next().await {
-        if count > Some(chain.ledger_count()) {
-            return true;
-        }
-    }
-    false
 }

@@ -4,12 +4,17 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use tidewater_connector::pb::{RotationMessage, rotation_client::RotationClient};
+use tidewater_connector::replicas::DEADLINE;
 use tidewater_net::{Channel, Dialer};
 use tidewater_protocol::{Bytes, Decode, Encode, Genesis, Proposal};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::timing::TIMERS;
 use crate::{CommitteeChain, Reply, Request};
+
+/// The most changes that one search reads from the validators, with no ledger to limit their rate. A
+/// ledger carries out about as many in a day, among 40 validators.
+pub const MOST_CHANGES_AHEAD: u64 = 400;
 
 /// The most members in a proposal that is decoded. Keys are slow to decode, and a Byzantine member
 /// may send many.
@@ -39,6 +44,22 @@ pub enum Successor {
     Undecided,
     /// Too few have answered.
     Unknown,
+}
+
+/// Extends `chain` by at most [`MOST_CHANGES_AHEAD`] changes that the validators show, and calls `on_change`
+/// after each. A guilty quorum can show changes without end, so the caller keeps only those that it needs.
+pub(crate) async fn read_ahead(
+    genesis: &Genesis,
+    dialer: &Dialer,
+    chain: &mut CommitteeChain,
+    mut on_change: impl FnMut(&CommitteeChain),
+) {
+    for _ in 0..MOST_CHANGES_AHEAD {
+        if !ask_for_change(genesis, dialer, chain, DEADLINE).await {
+            return;
+        }
+        on_change(chain);
+    }
 }
 
 /// Returns whether [`ask_for_successor`] has extended the chain.

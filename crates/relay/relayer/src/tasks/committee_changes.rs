@@ -18,6 +18,7 @@ use crate::timing::TIMERS;
 pub(super) async fn fetch(context: Arc<Context>, dialer: Dialer) {
     loop {
         let newest = context.chain.get().epoch();
+        context.metrics.epoch.set(newest.0.cast_signed());
         if context.views.iter().any(|it| it.history.borrow().epoch() >= newest) {
             context.chain.await_change(&dialer).await;
         } else {

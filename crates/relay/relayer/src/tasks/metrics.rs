@@ -22,6 +22,7 @@ pub(super) struct RelayerMetrics {
     pub header_lookups: Counter,
     pub pending_messages: Gauge,
     pub evidence: Gauge,
+    pub epoch: Gauge,
 }
 
 impl RelayerMetrics {
@@ -52,6 +53,7 @@ impl RelayerMetrics {
             pending_messages: all
                 .gauge("relayer_pending_messages", "Messages certified and not applied"),
             evidence: all.gauge("relayer_evidence", "Pieces of evidence held"),
+            epoch: all.gauge("relayer_epoch", "The newest epoch whose committee it has verified"),
             all,
         }
     }
