@@ -51,6 +51,16 @@ impl RateLimiter {
             .check(self.sponsors.of(transaction.account()).0, transaction.costs_at(self.time_ms))
     }
 
+    /// Like [`check`](Self::check), for a transaction that [will fail](crate::LedgerState::would_fail_on_full_lane).
+    pub fn check_failing(&self, transaction: &Transaction) -> Result<(), OverLimit> {
+        self.budgets.check(self.sponsors.of(transaction.account()).0, transaction.local_costs())
+    }
+
+    /// Like [`admit`](Self::admit), for a transaction that will fail, and so costs no lane anything.
+    pub fn admit_failing(&mut self, transaction: &Transaction) -> Result<(), OverLimit> {
+        self.budgets.admit(self.sponsors.of(transaction.account()).0, transaction.local_costs())
+    }
+
     /// Charges the transaction if it is within its sponsor's shares. Its signature must have been
     /// verified.
     pub fn admit(&mut self, transaction: &Transaction) -> Result<(), OverLimit> {

@@ -149,6 +149,11 @@ impl LedgerState {
         if RESERVED_NONCES.contains(&nonce) && !self.takes_reserved_nonces() {
             return Err(InvalidTransaction::NonceReserved { nonce });
         }
+        if self.would_fail_on_full_lane(transaction) {
+            let sponsor = self.application.sponsors.of(transaction.account());
+            let costs = transaction.local_costs();
+            return Ok(self.host.limiter().check_in_block_time(sponsor.0, costs)?);
+        }
         let time_ms = self.header().time_ms;
         if transaction.is_late(time_ms) {
             self.application.validate_late(transaction, self.relay_state())?;
@@ -165,6 +170,17 @@ impl LedgerState {
     /// the reserved nonces. On any other, no replica admits one or votes for a block with one.
     pub fn takes_reserved_nonces(&self) -> bool {
         self.application.restore.is_some()
+    }
+
+    /// Whether `transaction` is admitted although its lane is full, so that it fails and frees a gap in
+    /// its account's nonces (ledger.md, "Nonces").
+    pub fn would_fail_on_full_lane(&self, transaction: &Transaction) -> bool {
+        let (requests, costs) = (transaction.requests(), transaction.costs());
+        let sponsor = || self.application.sponsors.of(transaction.account());
+        self.application.needs_gap_of(transaction)
+            && !transaction.is_late(self.header().time_ms)
+            && self.application.validate(transaction, self.host.config()).is_ok()
+            && self.host.full_lane(sponsor(), requests, costs).is_some()
     }
 
     /// Whether a later state may accept `transaction`, which this one refuses with `error`: the

@@ -216,9 +216,11 @@ impl Transaction {
 
     /// What a block at `time_ms` charges. A late transaction sends nothing, so it costs no lane anything.
     pub fn costs_at(&self, time_ms: u64) -> &[(LedgerId, Cost)] {
-        if !self.is_late(time_ms) {
-            return self.costs();
-        }
+        if self.is_late(time_ms) { self.local_costs() } else { self.costs() }
+    }
+
+    /// The transaction's cost against its own ledger's budget, which pays for its place in a block.
+    pub fn local_costs(&self) -> &[(LedgerId, Cost)] {
         let own = self.costs().iter().find(|(ledger, _)| *ledger == self.ledger());
         own.map_or(&[], std::slice::from_ref)
     }

@@ -24,6 +24,27 @@ impl SendPermit {
 }
 
 impl Host {
+    /// A destination for which `requests`, with these `costs`, must wait until it has caught up.
+    ///
+    /// Each request must have passed [`HostConfig::check_send`](crate::HostConfig::check_send).
+    pub fn full_lane(
+        &self,
+        sponsor: AccountId,
+        requests: &[SendRequest],
+        costs: &[(LedgerId, Cost)],
+    ) -> Option<LedgerId> {
+        let checked = (self.check_backlogs(costs))
+            .and_then(|()| self.check_room(requests))
+            .and_then(|()| self.limiter.check(sponsor.0, costs));
+        match checked.err()?.limit {
+            Limit::Backlog { ledger }
+            | Limit::Window { ledger }
+            | Limit::QueuedFuel { ledger }
+            | Limit::Room { ledger } => Some(ledger),
+            _ => None,
+        }
+    }
+
     /// Fails if `requests` exceed a destination's room only by what transfers in flight hold. Those may
     /// be refunded, so the sender should wait for their outcomes (limits.md, "Room").
     ///
@@ -44,6 +65,16 @@ impl Host {
 }
 
 impl<T> BlockExecution<'_, T> {
+    /// See [`Host::full_lane`].
+    pub fn full_lane(
+        &self,
+        sponsor: AccountId,
+        requests: &[SendRequest],
+        costs: &[(LedgerId, Cost)],
+    ) -> Option<LedgerId> {
+        self.host.full_lane(sponsor, requests, costs)
+    }
+
     /// See [`Host::check_room`].
     pub fn check_room(&self, requests: &[SendRequest]) -> Result<(), OverLimit> {
         self.host.check_room(requests)

@@ -2,6 +2,7 @@
 //!
 //! This module applies inbound messages for the host, and its submodules execute transactions.
 
+mod full_lanes;
 pub(crate) mod restore;
 mod state_growth;
 mod transactions;

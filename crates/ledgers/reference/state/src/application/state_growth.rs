@@ -12,9 +12,15 @@ const NONCE_GAPS: Limit =
     Limit::Ledger("the gaps that its sender may leave in its nonces, until lower nonces are used");
 
 impl Application {
+    /// The most gaps that an account of `sponsor` may have, if it has this many `gaps` now.
+    pub(super) fn most_gaps(&self, sponsor: AccountId, gaps: usize) -> usize {
+        let affordable = (self.quotas.free(sponsor) / GAP_BYTES).min(MAX_GAPS as u64) as usize;
+        (gaps.max(FREE_GAPS) + affordable).min(MAX_GAPS)
+    }
+
     /// Whether an account of `sponsor` that has this many `gaps` may have one more.
     fn has_room_for_gap(&self, sponsor: AccountId, gaps: usize) -> bool {
-        gaps < FREE_GAPS || gaps < MAX_GAPS && self.quotas.free(sponsor) >= GAP_BYTES
+        gaps < FREE_GAPS || gaps < self.most_gaps(sponsor, gaps)
     }
 
     /// Checks that using the transaction's nonce, which is unused, would retire no recent gap.

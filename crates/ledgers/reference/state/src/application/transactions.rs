@@ -13,7 +13,7 @@ use crate::{
     TransactionVerifier,
 };
 
-type Execution<'a> = BlockExecution<'a, TransactionEvent>;
+pub(super) type Execution<'a> = BlockExecution<'a, TransactionEvent>;
 
 impl Application {
     /// The checks that need no signature, balance or budget.
@@ -103,6 +103,9 @@ impl Application {
         block: &mut Execution,
         verifier: &mut impl TransactionVerifier,
     ) {
+        if self.fail_on_full_lane(transaction, block, verifier) {
+            return;
+        }
         let (account, nonce, time_ms) =
             (transaction.account(), transaction.nonce(), block.time_ms());
         let is_late = transaction.is_late(time_ms);

@@ -299,6 +299,39 @@ fn an_account_pays_a_healthy_ledger_between_its_payments_on_a_full_lane() {
     }
 }
 
+/// Resends each `waiting` transaction that a replica would admit, and returns how many have failed.
+fn resend(net: &mut Network, waiting: &mut Vec<Transaction>) -> usize {
+    let before = waiting.len();
+    waiting.retain(|it| {
+        if net.of(A).check_transaction(it).is_err() {
+            return true;
+        }
+        assert!(net.of(A).would_fail_on_full_lane(it));
+        assert_eq!(net.of(A).rate_limiter().admit_failing(it), Ok(()));
+        let full = TransactionResult::Failed(ExecutionError::LaneFull { destination: B });
+        assert_eq!(*result(&net.execute(A, it.clone())), full);
+        false
+    });
+    before - waiting.len()
+}
+
+#[test]
+fn an_account_that_resends_its_payments_on_a_full_lane_goes_on_paying_a_healthy_one() {
+    let (mut net, notice) = with_a_full_lane();
+    let (first, mut waiting) = (net.of(A).account(ALICE).unwrap().next_nonce, Vec::new());
+    let mut failures = Vec::new();
+    for nonce in (first..).step_by(2).take(20) {
+        net.time_ms += 1000;
+        waiting.push(net.sign(A, ALICE, nonce, Action::Send(vec![notice.clone()])));
+        assert!(net.of(A).check_transaction(waiting.last().unwrap()).is_err());
+        net.execute(A, net.sign(A, ALICE, nonce + 1, Action::Send(vec![transfer(C, BOB, 1)])));
+        assert!(net.of(A).has_used(ALICE, nonce + 1), "the healthy lane's payment waits");
+        failures.push(resend(&mut net, &mut waiting));
+    }
+    // A payment fails only while its account has six of its eight gaps.
+    assert_eq!((&failures[..5], &failures[5..]), (&[0; 5][..], &[1; 15][..]));
+}
+
 #[test]
 fn a_late_transaction_gets_its_receipt_although_its_lane_is_full() {
     let (mut net, notice) = with_a_full_lane();
