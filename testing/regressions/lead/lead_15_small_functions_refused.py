@@ -1,7 +1,6 @@
 # test: a_contract_of_many_short_functions_is_deployed
-#   fails with: BUG: a valid contract of 100 short functions is refused
 #   bug: lead-15
-"""A contract within every limit of contracts.md is refused if its functions are short.
+"""A contract within every limit of contracts.md is deployed even if its functions are short.
 
 --control: the same 100 functions are padded with `nop`, so the module is larger."""
 

@@ -8,7 +8,7 @@ use super::prices;
 use super::validation::{self, InvalidContract, invalid};
 use crate::MessageError;
 use bytes::Bytes;
-use wasmi::{CompilationMode, Config, EnforcedLimits, Engine, Linker, Module, TrapCode};
+use wasmi::{CompilationMode, Config, Engine, Linker, Module, TrapCode};
 
 /// The size of the largest module.
 pub const MAX_CODE: usize = 256 << 10;
@@ -94,7 +94,6 @@ fn rules() -> Config {
         .fuel_cost(prices::bulk())
         // Lazy compilation charges the first caller, which would differ on a restarted replica.
         .compilation_mode(CompilationMode::Eager)
-        .enforced_limits(EnforcedLimits::strict())
         .allow_start_fn(false)
         .ignore_custom_sections(true)
         .set_max_recursion_depth(256)

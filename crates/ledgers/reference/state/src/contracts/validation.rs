@@ -29,6 +29,15 @@ const FEATURES: WasmFeatures = WasmFeatures::WASM2
 const MAX_TYPES: u32 = 256;
 const MAX_IMPORTS: u32 = 32;
 const MAX_EXPORTS: u32 = 32;
+const MAX_FUNCTIONS: u32 = 10_000;
+/// A deployment is priced by its length, and even an empty function takes time to compile. So a module may
+/// have this many functions, and one more for each [`BYTES_PER_FUNCTION`] of its length.
+const FREE_FUNCTIONS: u32 = 256;
+const BYTES_PER_FUNCTION: u32 = 8;
+const MAX_GLOBALS: u32 = 1000;
+const MAX_TABLES: u32 = 100;
+/// The most segments of each kind: of elements, and of data.
+const MAX_SEGMENTS: u32 = 1000;
 const MAX_PARAMETERS: usize = 16;
 const MAX_LOCALS: u32 = 256;
 const MAX_OPERANDS: u32 = 64;
@@ -205,6 +214,14 @@ pub(super) fn validate(code: &[u8]) -> Result<Measures, InvalidContract> {
             Payload::TypeSection(it) => at_most(it.count(), MAX_TYPES, "types")?,
             Payload::ImportSection(it) => at_most(it.count(), MAX_IMPORTS, "imports")?,
             Payload::ExportSection(it) => at_most(it.count(), MAX_EXPORTS, "exports")?,
+            Payload::FunctionSection(it) => {
+                let paid_for = FREE_FUNCTIONS + code.len() as u32 / BYTES_PER_FUNCTION;
+                at_most(it.count(), paid_for.min(MAX_FUNCTIONS), "functions")?
+            }
+            Payload::GlobalSection(it) => at_most(it.count(), MAX_GLOBALS, "globals")?,
+            Payload::TableSection(it) => at_most(it.count(), MAX_TABLES, "tables")?,
+            Payload::ElementSection(it) => at_most(it.count(), MAX_SEGMENTS, "element segments")?,
+            Payload::DataSection(it) => at_most(it.count(), MAX_SEGMENTS, "data segments")?,
             _ => {}
         }
         if let ValidPayload::Func(function, body) = module.payload(&payload)? {

@@ -319,6 +319,27 @@ fn code_that_breaks_the_rules_is_not_deployed() {
 }
 
 #[test]
+fn a_module_may_have_exactly_its_limit_of_each_item() {
+    for (item, most) in [
+        ("(func nop nop nop nop)", 9999),
+        // Its 2,146 bytes pay for 524 functions, with `handle`.
+        ("(func)", 523),
+        ("(global i32 (i32.const 0))", 1000),
+        (r#"(data "")"#, 1000),
+        ("(elem func)", 1000),
+    ] {
+        let is_valid = |count| {
+            let items = item.repeat(count);
+            let source = format!(
+                r#"(module (memory (export "memory") 1) (func (export "handle")) {items})"#
+            );
+            assemble(source.as_bytes()).is_ok()
+        };
+        assert_eq!([most, most + 1].map(is_valid), [true, false], "{item}");
+    }
+}
+
+#[test]
 fn code_that_goes_on_after_the_end_of_its_function_is_refused() {
     let one_function = b"\0asm\x01\0\0\0\x01\x04\x01\x60\0\0\x03\x02\x01\0";
     let end_then_a_constant = b"\x0a\x07\x01\x05\0\x0b\x41\0\x0b";
