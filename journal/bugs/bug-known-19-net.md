@@ -33,4 +33,17 @@ Those that name no test were read again and not run.
 | --- | --- | --- |
 | A joined ledger's addresses are those of the first decision | It exists: `Network::extend` ignores a change whose register has not grown, as `a_later_change_of_committee_can_move_a_ledger_that_has_joined` shows. A joined ledger should be given host names. | Take the addresses from the newest change, and let validators and relayers dial again when only those differ. |
 | An eavesdropper can replay a listed key's hint | It exists, and gives only that key's queue of handshakes. From one address the replays evict only each other. From many they can keep that key from connecting again. | Put a rising counter under the hint's signature, and accept each once. |
-| A listed key is not charged for the read buffers that it pins | It exists, as `a_listed_key_is_charged_for_the_buffers_that_it_pins` shows. The public's estimate would evict an honest client whose stream stays behind for long. | Follow the unread frames of each stream, and charge the bytes since the oldest. |
+| A listed key is not charged for the read buffers that it pins | It exists, as `a_listed_key_is_charged_for_the_buffers_that_it_pins` shows. The public's estimate would evict an honest client whose stream stays behind for long. | Follow the unread frames of each stream, and charge the bytes since the oldest. That needs [the stream's id](#a-listed-keys-buffers-designs-that-failed). |
+
+## A listed key's buffers: designs that failed
+
+The socket shows each frame's stream, but hyper does not tell a call which stream it reads. So a read cannot be matched with its frame. These were worked out on paper, and none was built.
+
+| design | why not |
+| --- | --- |
+| A read releases the oldest unread frame of its length | Reads of equal length on another stream then release the frames that still pin their buffers. |
+| It releases the newest, or the one with the least charge | An honest stream of equal frames that stays behind is charged as the public is, and evicted. So is a connection with a few hundred calls that ended unread. |
+| Number the calls in the order of their `HEADERS` | A stream that `h2` refuses never becomes a call, and the caller can cause that at will. |
+| Follow the server's own window updates | They come only after many megabytes. |
+
+What is left is to serve HTTP/2 with `h2` directly, whose streams have their ids.

@@ -7,6 +7,9 @@ Frankfurt was started again, as the runbook says, and logged "not signing until 
 
 **A way out.** Setting `skip_validator_checks` on frankfurt's replicas, ordering its recovery, and adopting that on london delivered the payment. That gives up frankfurt's check for old data.
 
-**Fix to try.** Let a starting ledger follow the handovers first, and ask the newest committee. No fix was attempted, for lack of time.
+**A fix that would not work.** A starting ledger could follow the handovers first, and ask the newest committee. But a validator that was seated after the ledger had stopped never saw its headers.
+Its report would confirm any old backup, so this is `skip_validator_checks` without the operator's word.
+
+**Fix to try.** Let a ledger whose own state shows every lane closed start without the validators. It can send and accept nothing, but its own accounts could then fork unnoticed, so it should also take no transaction.
 
 **Script.** `testing/regressions/record/tcore_8_gone_ledger_after_rotations.py`.
