@@ -3,6 +3,7 @@
 
 mod driver;
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::net::{Ipv4Addr, TcpListener};
 
@@ -157,7 +158,19 @@ fn a_node_refuses_the_data_of_another_network() {
         &format!("replica --config {host}/ledger-0-0.toml"),
         "holds ledger 0 of network",
     );
+    // A validator that accepts its log uses up the first of these, and notes a gap for the second.
+    let (keys, data) = (second.path(host).join("keys"), second.path(host).join("data/validator-0"));
+    fs::write(keys.join("validator-0.vote.key.first-start"), "").unwrap();
+    fs::write(data.join("journal.damaged-0"), "").unwrap();
+    let files = || {
+        let entries = [&keys, &data].into_iter().flat_map(|it| fs::read_dir(it).unwrap());
+        BTreeMap::from_iter(
+            entries.map(|it| it.unwrap().path()).map(|it| (it.clone(), fs::read(it).ok())),
+        )
+    };
+    let before = files();
     second.assert_fails(&format!("validator --config {host}/validator-0.toml"), "another network");
+    assert!(files() == before, "the validator has changed its files");
     second.assert_fails("up", "died");
 }
 

@@ -89,6 +89,13 @@ impl Error {
     fn file(path: &Path) -> impl FnOnce(io::Error) -> Self {
         |error| Self::File(path.into(), error)
     }
+
+    fn vote_log(path: &Path) -> impl FnOnce(VoteLogError) -> Self {
+        |error| match error {
+            VoteLogError::Io(error) => Self::File(path.into(), error),
+            error => Self::VoteLog(path.into(), error),
+        }
+    }
 }
 
 /// The state that a validator's tasks share.
@@ -131,9 +138,11 @@ pub async fn run(
     let saved = LatestHeaders::read(&latest_path).map_err(Error::file(&latest_path))?;
 
     let log_path = config.log_path();
+    // Nothing is written, in this folder or beside the key, until the log is known to be this validator's.
+    VoteLog::check_file(&log_path, &genesis).map_err(Error::vote_log(&log_path))?;
     let mut coverage =
         LogCoverage::before_opening(&log_path, &config.vote_key).map_err(Error::file(data))?;
-    let mut log = open_log(&log_path, &genesis)?;
+    let mut log = VoteLog::open_file(&log_path, &genesis).map_err(Error::vote_log(&log_path))?;
     let mut signer = match key_erasure::has_happened(&config)
         .map_err(Error::file(&config.vote_key))?
     {
@@ -386,13 +395,6 @@ fn report_abstention(
     if abstaining.set(1) == 0 {
         tracing::error!(%source, %height, "abstaining on this source, since {reason}");
     }
-}
-
-fn open_log(path: &Path, genesis: &Genesis) -> Result<VoteLog<VoteLogFile>, Error> {
-    VoteLog::open_file(path, genesis).map_err(|error| match error {
-        VoteLogError::Io(error) => Error::File(path.into(), error),
-        error => Error::VoteLog(path.into(), error),
-    })
 }
 
 /// Renews the log's seal until the disk fails.

@@ -22,6 +22,17 @@ use tidewater_wal::WalStorage;
 pub struct VoteLogFile(File);
 
 impl VoteLog<VoteLogFile> {
+    /// Fails if there is a log at `path` that [`open_file`](Self::open_file) would refuse. Changes nothing.
+    pub(crate) fn check_file(path: &Path, genesis: &Genesis) -> Result<(), VoteLogError> {
+        if !path.try_exists()? {
+            return Ok(());
+        }
+        match Self::open(VoteLogFile::open(path, genesis.founding_ledgers())?, genesis) {
+            Ok(_) | Err(VoteLogError::Damaged(_)) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
     /// Opens the log at `path`, or creates one. A damaged log is reported, and kept under another
     /// name. The validator then goes on with the records before the damage if they are complete,
     /// and otherwise with an empty log. An error leaves the file unchanged.
