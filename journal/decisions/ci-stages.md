@@ -113,7 +113,8 @@ The longest test, `evidence_at_the_end_of_a_long_chain_can_be_exported`, took 54
 `cargo package` needed a version for each dependency of the workspace, and three files that lay outside their crates, which are now reached through links. `testing/packages` unpacks the packages outside the checkout and checks that the program compiles from them.
 A debug program that was built so ran the commands of the README's first tour, on two ledgers and four validators.
 
-A package has none of the workspace's profiles or `.cargo/config.toml`. So a release build from packages has no overflow checks and does not abort on a panic, and the crates should not be published until that is settled. A build from the repository has both.
+A package has none of the workspace's profiles or `.cargo/config.toml`. So a release build from packages had no overflow checks, and did not abort on a panic.
+`packaging/crates` now packages a copy of the source, in which the program's manifest has the release profile. In the repository that would make Cargo warn on every command.
 
 The second run at 36 slots met two old races in tests, [of a skipped nonce](../bugs/a-skipped-nonce-failed-a-test.md) and [of a search for keys](../bugs/a-search-for-keys-reads-endless-changes.md). Up to 770 threads were runnable in the first. So there are now 28 slots.
 In that run `a_name_that_gets_no_answer_stops_no_lane` also missed the 30 s of its set-up. It runs 24 replicas in one slot and holds them to times, so it now runs with the deadlines and weighs six. That it was starved is inferred, and was not forced.
