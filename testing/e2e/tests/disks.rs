@@ -4,6 +4,7 @@
 
 mod driver;
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -166,10 +167,15 @@ fn every_role_refuses_a_file_of_an_unknown_version_and_leaves_it_as_it_is() {
         let (name, role) = (node.parse().unwrap(), tidewater_deploy::role(node.parse().unwrap()));
         let file = host.data(name).join(file);
         fs::write(&file, contents).unwrap();
+        let folder = || {
+            BTreeMap::from_iter(files(&host.data(name)).map(|it| (it.clone(), fs::read(it).ok())))
+        };
+        let before = folder();
         workspace.assert_fails(
             &format!("{role} --config {}", host.config(name).display()),
             "has version 99",
         );
         assert_eq!(fs::read(file).unwrap(), contents);
+        assert!(folder() == before, "{node} has changed its folder");
     }
 }

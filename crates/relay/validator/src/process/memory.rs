@@ -40,9 +40,18 @@ pub(super) struct LogCoverage {
     caught_up: Mutex<BTreeMap<LedgerId, usize>>,
 }
 
+/// The number of damaged logs when damage was last found, and each source's newest vote at that time.
+type Survivors = (u64, BTreeMap<LedgerId, (Era, Height)>);
+
+fn read_survivors(log: &Path) -> io::Result<Option<Survivors>> {
+    checksummed_file::read(&log.with_extension("survivors"), VERSION)
+}
+
 impl LogCoverage {
     /// Must come before the log is opened, so that no crash leaves a new log with its gap unrecorded.
     pub fn before_opening(log: &Path, vote_key: &Path) -> io::Result<Self> {
+        // A file of an unknown version is refused before any other is changed.
+        read_survivors(log)?;
         let (gap_file, is_new) = (log.with_extension("incomplete"), !log.try_exists()?);
         let is_first_start = keyfile::take_first_start_marker(vote_key) && is_new;
         let damaged_logs = VoteLogFile::count_damaged(log);
@@ -69,7 +78,7 @@ impl LogCoverage {
     ) -> io::Result<()> {
         let before = std::mem::replace(&mut self.damaged_logs, VoteLogFile::count_damaged(log));
         let (file, damaged) = (log.with_extension("survivors"), self.damaged_logs as u64);
-        let stored: Option<(u64, _)> = checksummed_file::read(&file, VERSION)?;
+        let stored = read_survivors(log)?;
         let is_new = is_copy || self.damaged_logs > before;
         if is_new {
             self.record_gap()?;

@@ -133,13 +133,15 @@ pub async fn run(
     let identity = keyfile::read_signing_key(&config.identity_key)?;
     let data = &config.data;
     tidewater_net::durable_file::create_folder(data).map_err(Error::file(data))?;
-    // A file of another release is refused before the log's seal is renewed.
-    let latest_path = data.join("latest");
-    let saved = LatestHeaders::read(&latest_path).map_err(Error::file(&latest_path))?;
 
     let log_path = config.log_path();
-    // Nothing is written, in this folder or beside the key, until the log is known to be this validator's.
+    // Nothing is written, in this folder or beside the key, until the folder is known to be usable.
     VoteLog::check_file(&log_path, &genesis).map_err(Error::vote_log(&log_path))?;
+    let (latest_path, book) = (data.join("latest"), data.join("addresses"));
+    let saved = LatestHeaders::read(&latest_path).map_err(Error::file(&latest_path))?;
+    let addresses = AddressBook::of_node(&network, config.dialer()?, book.clone());
+    let addresses = addresses.map_err(Error::file(&book))?;
+
     let mut coverage =
         LogCoverage::before_opening(&log_path, &config.vote_key).map_err(Error::file(data))?;
     let mut log = VoteLog::open_file(&log_path, &genesis).map_err(Error::vote_log(&log_path))?;
@@ -191,9 +193,6 @@ pub async fn run(
     });
     let listener = listen(config.listen).map_err(Error::Listen)?;
     let metrics_listener = config.metrics.map(listen).transpose().map_err(Error::Listen)?;
-    let book = data.join("addresses");
-    let addresses = AddressBook::of_node(&network, config.dialer()?, book.clone());
-    let addresses = addresses.map_err(Error::file(&book))?;
     tidewater_aggregator::follow_keys(&network, &addresses.dialer());
     let (dialer, metrics) = (addresses.dialer().with_cores(CORES_FOR_PEERS), Metrics::new());
     metrics
