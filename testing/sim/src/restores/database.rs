@@ -232,10 +232,11 @@ impl Tables {
 
     fn replay(&mut self, request: CommitRequest) -> Result<ReplayReply, ConnectorError> {
         let recorded = &request.recorded_sends;
-        let conflicts = Vec::from_iter(self.sends.values().cloned().filter(|(it, status)| {
+        let conflicts = self.sends.values().filter(|(it, status)| {
             let is_recorded = *status == Status::Waiting && recorded.contains(it);
             !is_recorded && recorded.iter().any(|other| other.id == it.id || is_same_key(it, other))
-        }));
+        });
+        let conflicts = Vec::from_iter(conflicts.cloned());
         let mut reply = ReplayReply::default();
         for (send, status) in conflicts {
             assert_eq!(status, Status::Waiting, "a recorded send conflicts with one that has left");
