@@ -89,6 +89,13 @@ impl Error {
     fn file(path: &Path) -> impl FnOnce(io::Error) -> Self {
         |error| Self::File(path.into(), error)
     }
+
+    fn vote_log(path: &Path) -> impl FnOnce(VoteLogError) -> Self {
+        |error| match error {
+            VoteLogError::Io(error) => Self::File(path.into(), error),
+            error => Self::VoteLog(path.into(), error),
+        }
+    }
 }
 
 /// The state that a validator's tasks share.
@@ -126,14 +133,18 @@ pub async fn run(
     let identity = keyfile::read_signing_key(&config.identity_key)?;
     let data = &config.data;
     tidewater_net::durable_file::create_folder(data).map_err(Error::file(data))?;
-    // A file of another release is refused before the log's seal is renewed.
-    let latest_path = data.join("latest");
-    let saved = LatestHeaders::read(&latest_path).map_err(Error::file(&latest_path))?;
 
     let log_path = config.log_path();
+    // Nothing is written, in this folder or beside the key, until the folder is known to be usable.
+    VoteLog::check_file(&log_path, &genesis).map_err(Error::vote_log(&log_path))?;
+    let (latest_path, book) = (data.join("latest"), data.join("addresses"));
+    let saved = LatestHeaders::read(&latest_path).map_err(Error::file(&latest_path))?;
+    let addresses = AddressBook::of_node(&network, config.dialer()?, book.clone());
+    let addresses = addresses.map_err(Error::file(&book))?;
+
     let mut coverage =
         LogCoverage::before_opening(&log_path, &config.vote_key).map_err(Error::file(data))?;
-    let mut log = open_log(&log_path, &genesis)?;
+    let mut log = VoteLog::open_file(&log_path, &genesis).map_err(Error::vote_log(&log_path))?;
     let mut signer = match key_erasure::has_happened(&config)
         .map_err(Error::file(&config.vote_key))?
     {
@@ -182,9 +193,6 @@ pub async fn run(
     });
     let listener = listen(config.listen).map_err(Error::Listen)?;
     let metrics_listener = config.metrics.map(listen).transpose().map_err(Error::Listen)?;
-    let book = data.join("addresses");
-    let addresses = AddressBook::of_node(&network, config.dialer()?, book.clone());
-    let addresses = addresses.map_err(Error::file(&book))?;
     tidewater_aggregator::follow_keys(&network, &addresses.dialer());
     let (dialer, metrics) = (addresses.dialer().with_cores(CORES_FOR_PEERS), Metrics::new());
     metrics
@@ -386,13 +394,6 @@ fn report_abstention(
     if abstaining.set(1) == 0 {
         tracing::error!(%source, %height, "abstaining on this source, since {reason}");
     }
-}
-
-fn open_log(path: &Path, genesis: &Genesis) -> Result<VoteLog<VoteLogFile>, Error> {
-    VoteLog::open_file(path, genesis).map_err(|error| match error {
-        VoteLogError::Io(error) => Error::File(path.into(), error),
-        error => Error::VoteLog(path.into(), error),
-    })
 }
 
 /// Renews the log's seal until the disk fails.
