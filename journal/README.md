@@ -67,7 +67,7 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [Changing the signed bytes once](decisions/signed-bytes-2.md) | current |
 | [The SQL send debits by itself](decisions/sql-send.md) | current |
 | [An era and a salt in every body](decisions/stamped-bodies.md) | current |
-| [Statements are CSV, and no field is guessed](decisions/statements.md) | current |
+| [Statements are CSV, and no field is guessed](decisions/statements.md) | replaced by [the deletion](decisions/deleting-lossy-restores.md) |
 | [Who may read](decisions/who-may-read.md) | current |
 | [Review: backups, restores, SQL sends and statements](reviews/review-restores-and-sends.md) | current |
 | [Attacking rules 2 on paper](reviews/signed-bytes-2-review.md) | current |
@@ -80,8 +80,8 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [A change of committee among 100 validators](decisions/changes-among-many.md) | current |
 | [Each destination checks what it has accepted](decisions/checkpoint-audit.md) | current |
 | [Draining a backlog: flow control and the executor](decisions/drain.md) | current |
-| [An archive for each inbound lane](decisions/inbox-archive.md) | current |
-| [The last known losses around restores](decisions/last-losses.md) | current |
+| [An archive for each inbound lane](decisions/inbox-archive.md) | replaced by [the deletion](decisions/deleting-lossy-restores.md) |
+| [The last known losses around restores](decisions/last-losses.md) | replaced by [the deletion](decisions/deleting-lossy-restores.md) |
 | [Relayers of many lanes](decisions/many-lanes.md) | current |
 | [Validators of many sources](decisions/many-sources.md) | current |
 | [The Python verifiers: two forms, native pairings and one outside checker](decisions/python-verifier-under-two-rules.md) | current |

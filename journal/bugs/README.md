@@ -446,7 +446,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [zclient-2: a revision took a database whose files were once moved for a copy](bug-zclient-2.md)
 - [zops-4: a mirror did not repair the files from before a gap](bug-zops-4.md)
 - [aclient-3: a template's copy from before revision 1 takes sends](bug-aclient-3.md)
-- [aclient-2: a chain with a slow node gets 503 for every denial (open)](bug-aclient-2.md)
+- [aclient-2: a chain with a slow node gets 503 for every denial](bug-aclient-2.md)
 - [acore-5: one equivocating replica makes its honest peers say that they cannot keep up](bug-acore-5.md)
 - [aops-4: a repair does not end although its replica is ready](bug-aops-4.md)
 - [A step of a running replica's clock goes unnoticed](a-clock-step-goes-unnoticed.md)
