@@ -481,3 +481,4 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [The SQLite example answered with another payment's id](sqlite-example-mistook-a-payment-for-a-repeat.md)
 - [An operator's word went unrecorded, and `vouch` reported a start that had not happened](word-kept-out-of-the-chain.md)
 - [A sweep of damage to a store, its mirror and a backup](damage-sweep.md)
+- [After a fork's recovery, a reader missed payments and a payment got another's receipt](answers-after-a-forks-recovery.md)

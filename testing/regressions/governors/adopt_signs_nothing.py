@@ -12,7 +12,9 @@ def play(net):
         return ["adopt reported success before the era had begun"]
     net.run("recovery", "propose", "plan.toml")
     net.order("plan.toml", 0)
-    need(until(lambda: any(it["unadopted_era"] for it in net.json("lanes")["lanes"]), 120), "the era")
+    need(
+        until(lambda: any(it["unadopted_era"] for it in net.json("lanes")["lanes"]), 120), "the era"
+    )
     net.run("nodes", "stop", "ledger/0/0..3")
     flags = ["--from", "london", "--key", net.key(1, 0), "--timeout", 5]
     done = net.show("recovery", "adopt", "plan.toml", *flags)

@@ -89,7 +89,9 @@ def play(net):
     if is_taken and SURVIVORS:
         return bugs + load.check()
     load.stop()
-    return bugs + ["london neither takes the word nor refuses it, or takes a false one"] * (is_taken is not False)
+    return bugs + ["london neither takes the word nor refuses it, or takes a false one"] * (
+        is_taken is not False
+    )
 
 
 main(play)
