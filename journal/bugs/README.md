@@ -346,7 +346,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [A command did not keep a revision that only the validators could show it](bug-unsaved-revisions.md)
 - [A session without receipts, a stream that stays behind, and a measure that blamed a validator](bug-sessions-and-streams.md)
 - [core-2: an invalid vote shielded an equivocator](bug-core-2.md)
-- [core-4: lanes between newcomers depend on a founder (open)](bug-core-4.md)
+- [core-4: lanes between newcomers depended on a founder](bug-core-4.md)
 - [tcore-10: a restarted relayer did not find revised keys](bug-tcore-10.md)
 - [core-5: a relayer's pause was charged fourfold](bug-core-5.md)
 - [sql-6: no standby took over from an agent whose disk hung](bug-sql-6.md)
@@ -472,7 +472,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [A slow chain's node made the gateway give 503](slow-chain-node-gave-503.md)
 - [A send stayed without an outcome, or kept a wrong one](bug-send-without-an-outcome.md)
 - [A skipped nonce failed the test of clients that share an account](a-skipped-nonce-failed-a-test.md)
-- [A search for revised keys reads endless changes of committee (open)](a-search-for-keys-reads-endless-changes.md)
+- [A search for revised keys read endless changes of committee](a-search-for-keys-reads-endless-changes.md)
 - [A crash between a step's commit and its showing failed two tests](a-crash-between-commit-and-show-failed-two-tests.md)
 - [A partial pay-out made a succession leave out the wrong transfer](a-partial-pay-out-shifted-claims.md)
 - [A succession's exact totals hid wrong balances](a-succession-hid-what-it-could-not-know.md)
@@ -482,3 +482,4 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [An operator's word went unrecorded, and `vouch` reported a start that had not happened](word-kept-out-of-the-chain.md)
 - [A sweep of damage to a store, its mirror and a backup](damage-sweep.md)
 - [After a fork's recovery, a reader missed payments and a payment got another's receipt](answers-after-a-forks-recovery.md)
+- [A valid contract of many short functions was refused](bug-short-functions.md)

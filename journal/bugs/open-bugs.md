@@ -5,7 +5,6 @@ The entries that [the index](README.md) marks as open have pages of their own.
 
 | entries | found by | cause | fix to try |
 | --- | --- | --- | --- |
-| wcore-2 | An outside check of the core | Discovery starts from the founders. | See [core-4](bug-core-4.md). |
 | promises-29 (what remains) | The check of the promises | By reading, the agent makes a binary search in its store for each old receipt, and a gateway's lookups then all pass their deadline together. | Refuse the lookups that cannot end in time, or keep an index of deliveries. |
 | known-18 (what remains) | The project's own guide | A step's record holds its refused messages too. Deleting it kept a restore of their source from being adopted ([database-49](bug-database-49.md)). | Delete only records without an accepted transfer, and let a lane's comparison treat a missing delivery as pruned. |
 | database-56 (what remains) | A tester of the clients, by reading | A replay rebuilds a step's returns, so the agent [cannot spread them](bug-database-56.md) over several steps. | Store a limit on returns in each step's input, and the rest in the snapshot. |
@@ -14,18 +13,16 @@ The entries that [the index](README.md) marks as open have pages of their own.
 
 ## Which open bugs have a test
 
-`git grep -e 'fails with:' -e should_panic` finds the tests that are expected to fail. One mark is of no bug: `votes_of_a_batch_that_was_never_logged_cannot_leave_with_another` checks an assertion.
+`git grep -e 'fails with:' -e should_panic` finds the tests that are expected to fail. One mark is of no bug: `votes_of_a_batch_that_was_never_logged_cannot_leave_with_another` checks an assertion. Those of rules 1 show limits that [trust.md](../../docs/concepts/trust.md) states.
 The headings below are those of the [known issues](../../README.md#known-issues). A test marked † runs no node: it gives the state machine, the store or the database what the commands, the agent or the peers would give it.
 
 ### A ledger, a lane, a node or a command stops
 
 | issue | test |
 | --- | --- |
-| A restarted relayer while the founders are down | `newcomers_are_served_while_the_founders_are_down` |
 | A recovery overtakes a revision of governors | `a_recovery_that_overtakes_a_revision_of_governors_stays_valid` † |
 | A backup that is older than the others' keys | `one_peer_with_a_backup_from_before_a_revision_restores_the_others` † |
 | A full lane stops a healthy one | `an_account_pays_a_healthy_ledger_between_its_payments_on_a_full_lane` † |
-| A contract of many short functions | `a_contract_of_many_short_functions_is_deployed` |
 | A joined ledger cannot move | `a_later_change_of_committee_can_move_a_ledger_that_has_joined` † |
 | A listed key pins memory | `a_listed_key_is_charged_for_the_buffers_that_it_pins` † |
 
@@ -44,7 +41,6 @@ No other issue under this heading has one. Most need the whole machine, and [per
 
 | issue | test |
 | --- | --- |
-| Guilty validators prolong a search for keys | `guilty_validators_cannot_prolong_a_search_for_revised_keys` |
 | Refused messages fill a database | `refused_notices_fill_no_database` |
 
 No other issue under this heading has one.
