@@ -20,11 +20,7 @@ with Net() as net:
     frankfurt = Disks(net.root, 1)
     honest = Client(net.url, reported_genesis(net.url))
     alice = honest.faucet("london", Key.generate())
-    bob = honest.faucet("frankfurt", Key.generate())
     frankfurt.snapshot()
-    # Only a block above the new era's first can be shown to be lost, so this branch is long.
-    for _ in range(200):
-        honest.pay(bob, "london/1", "1", "EUR")
     config = net.host / "relayer-0.toml"
     usual = config.read_text()
 

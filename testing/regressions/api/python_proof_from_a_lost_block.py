@@ -43,9 +43,6 @@ with Net() as net:
     net.run("nodes", "stop", "relayer/0")
     second = refused_payment()
     london.snapshot()
-    # Only a block above the new era's first can be shown to be lost, so this branch is long.
-    for _ in range(200):
-        honest.pay(alice, "frankfurt/1", "1", "EUR")
     net.run("nodes", "start", "relayer/0")
     lost = proofs(second)
     london.fork()

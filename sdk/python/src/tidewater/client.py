@@ -23,6 +23,7 @@ from .adoptions import ProvedAdoption
 from .body import Body
 from .committee_change import follow_changes, read_changes
 from .delivery import Message, MessageId
+from .descent import Descent
 from .encoding import U64_MAX, decode, encode
 from .errors import Displaced, Invalid, NonceTaken, NotSent, TooOldToSettle, Undecided, Unreplaced
 from .evidence import VerifiedEvidence, read_evidence_file
@@ -118,7 +119,6 @@ class Client:
         self._called_invalid: dict[str, Transaction] = {}
         self._never_sent: WeakSet[Transaction] = WeakSet()
         self._newest_seen: dict[int, Header] = {}
-        self._last_before_era: dict[tuple[int, int], Header] = {}
         self._adoptions: dict[tuple[int, int, int, int], ProvedAdoption] = {}
         Client._instances.add(self)
 
@@ -529,22 +529,18 @@ class Client:
         verify_consistency(old, later.row(destination).outbound, proof)
 
     def _require_block_kept(self, header: Header, since_ms: int) -> None:
-        """Requires proof that no restore before `since_ms` has lost the block of `header`.
-
-        An era's first header names its parent, which is the last block that the era has kept.
-        """
+        """Requires proof that no recovery before `since_ms` has abandoned the block of `header`."""
         if header.ledger >= len(self.genesis.ledgers):
             self.discover()
         # A chain is never restored, and its newest header is as old as its finality takes.
         if any(it.is_evm for it in self.genesis.ledgers[header.ledger :][:1]):
             return
-        last = self._header_since(header, since_ms)
-        if last.era <= header.era:
+        newest = self._header_since(header, since_ms)
+        if newest.era <= header.era:
             return
-        while last.era > header.era:
-            last = self._last_before(header.ledger, last.era)
-        is_kept = last.era == header.era and header.height <= last.height
-        require(is_kept, "OtherEra", "a receipt of a block that a restore has lost")
+        later, answer = self._newest(header.ledger, descending_from=str(header.height))
+        require(later.era >= newest.era, "OtherEra", "a header from before a recovery")
+        self._under_current_keys(partial(Descent.of(answer).verify, header, later))
 
     def _require_current(
         self, header: Header, name: MessageId, adopted: int, since_ms: int
@@ -580,17 +576,6 @@ class Client:
             lowest = min(lowest, self._adoptions[key].reopened_from)
             era = self._adoptions[key].previous_era
         return lowest
-
-    def _last_before(self, ledger: int, era: int) -> Header:
-        """The verified header from which `era` went on."""
-        if (ledger, era) not in self._last_before_era:
-            answer = self._gateway.ask(f"/v1/ledgers/{ledger}/header", start_of=era)
-            first = self._verified_header(ledger, answer, "first_of_era")
-            last = decode(SignedHeader, hexadecimal(answer, "last_before_era")).header
-            is_boundary = first.parent == last.digest() and last.era < first.era == era
-            require(is_boundary, "OtherEra", f"headers that do not begin era {era}")
-            self._last_before_era[ledger, era] = last
-        return self._last_before_era[ledger, era]
 
     def _header_since(self, known: Header, since_ms: int) -> Header:
         """A header of the ledger of `known` that is no older than `since_ms`."""

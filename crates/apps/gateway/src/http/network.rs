@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_connector::LedgerError;
 use tidewater_net::LedgerEntry;
 use tidewater_protocol::{AccountAddress, AssetInfo, Digest, Encode, LedgerKind};
-use tidewater_protocol::{Decode, Era, Lane, LedgerId, TreeHead};
+use tidewater_protocol::{Decode, Era, Height, Lane, LedgerId, TreeHead};
 use utoipa::{IntoParams, ToSchema};
 
 use super::problem::ProblemKind;
@@ -111,6 +111,17 @@ pub struct NewestHeader {
     adoption: Option<String>,
     /// The parent of that receipt's header, in hex, if the ledger has kept it.
     before_adoption: Option<String>,
+    /// If it was asked for, and a checkpoint has followed, the proof that the header descends from a block.
+    descent: Option<Descent>,
+}
+
+/// The proof that a ledger's newest header descends from an earlier block.
+#[derive(Serialize, ToSchema)]
+pub struct Descent {
+    /// Each `SignedHeader` from that block's to the next checkpoint's, in hex.
+    headers: Vec<String>,
+    /// The consistency proof from that checkpoint's trail to the newest header's, in hex.
+    trail: String,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -119,7 +130,10 @@ pub struct EarlierHead {
     /// A destination's number and an earlier `TreeHead` of the lane to it, in hex. A proof that the
     /// header extends that head shows that no restore has lost its messages.
     extending: Option<String>,
-    /// An era. The headers between which it began show which earlier blocks the ledger has kept.
+    /// A block's height. The proof that the header descends from it shows that no recovery has abandoned it.
+    #[param(value_type = Option<u64>, minimum = 1)]
+    descending_from: Option<NonZeroU64>,
+    /// An era. The headers between which it began show the last earlier block that the ledger has kept.
     #[param(value_type = Option<u64>, minimum = 1)]
     start_of: Option<NonZeroU64>,
     /// A source's number and one of its eras, as `SOURCE@ERA`. The receipt of that era's adoption shows
@@ -138,7 +152,7 @@ pub struct EarlierHead {
 pub async fn header(
     Extension(gateway): Shared,
     Path(path): Path<LedgerPath>,
-    Query(EarlierHead { extending, start_of, adoption }): Query<EarlierHead>,
+    Query(EarlierHead { extending, descending_from, start_of, adoption }): Query<EarlierHead>,
 ) -> HttpResult<Json<NewestHeader>> {
     let ledger = gateway.observer.network.register().parse_ledger(&path.ledger)?;
     let newest = gateway.observer.client.newest(ledger).await?;
@@ -154,6 +168,15 @@ pub async fn header(
             Err(LedgerError::Pruned) => return Err(LedgerError::Pruned.into()),
             proof => proof.ok().map(|it| hex::encode(it.to_bytes())),
         };
+    }
+    let mut descent = None;
+    if let Some(height) = descending_from {
+        let chain = &gateway.observer.ledger(ledger)?.chain;
+        let found = chain.descent(newest.header(), Height(height.get())).await?;
+        descent = found.map(|(headers, trail)| Descent {
+            headers: headers.iter().map(|it| hex::encode(it.proof().to_bytes())).collect(),
+            trail: hex::encode(trail.to_bytes()),
+        });
     }
     let mut boundary = [None, None];
     if let Some(era) = start_of {
@@ -181,6 +204,7 @@ pub async fn header(
         last_before_era,
         adoption: adopted,
         before_adoption,
+        descent,
     }))
 }
 

@@ -15,9 +15,11 @@ use parking_lot::Mutex;
 use tidewater_connector::{LedgerError, Source};
 use tidewater_ledger_client::{Client, Error};
 use tidewater_ledger_state::Receipt;
-use tidewater_protocol::{Era, Header, Height, Lane, VerifiedHeader};
+use tidewater_protocol::{ConsistencyProof, Era, Header, Height, Lane, VerifiedHeader};
 use tokio::sync::OnceCell;
 
+/// A block that is further from the next checkpoint is too old to be shown to be kept.
+const MAX_HEADERS_TO_CHECKPOINT: usize = 1024;
 /// The most headers of one ledger, and the least.
 const CAPACITY: RangeInclusive<usize> = 128..=2048;
 /// The rows that the caches of all ledgers hold together, within [`CAPACITY`]: about 200 MB.
@@ -138,6 +140,30 @@ impl HeaderCache {
             return Err(LedgerError::Unavailable(format!("the start of era {era} was not found")));
         }
         Ok([last, first])
+    }
+
+    /// Proves that `tip` descends from the block at `height`. Returns the headers from that block to the
+    /// next checkpoint, and the proof that the trail of `tip` extends that checkpoint's.
+    pub async fn descent(
+        &self,
+        tip: &Header,
+        height: Height,
+    ) -> Result<Option<(Vec<VerifiedHeader>, ConsistencyProof)>, LedgerError> {
+        let mut headers = Vec::new();
+        for height in height.0..=tip.height.0 {
+            if headers.len() == MAX_HEADERS_TO_CHECKPOINT {
+                return Err(LedgerError::Pruned);
+            }
+            let verified = self.source.header_at(Height(height)).await?;
+            let header = verified.header();
+            let trail = header.is_checkpoint.then(|| header.lane_head(tip.ledger));
+            headers.push(verified);
+            if let Some(trail) = trail {
+                let proof = self.source.consistency(tip.ledger, trail, tip.lane_head(tip.ledger));
+                return Ok(Some((headers, proof.await?)));
+            }
+        }
+        Ok(None)
     }
 
     /// Returns the receipt by which this ledger adopted `era` of the source of `lane`, and that block's
