@@ -484,3 +484,4 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [After a fork's recovery, a reader missed payments and a payment got another's receipt](answers-after-a-forks-recovery.md)
 - [A valid contract of many short functions was refused](bug-short-functions.md)
 - [Python took a receipt of an abandoned branch](python-takes-a-receipt-of-an-abandoned-branch.md)
+- [An abandoned payment's id names a later payment (open)](an-abandoned-payments-id-names-a-later-one.md)
