@@ -41,6 +41,9 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [The agent's journal, and the replay](decisions/agent-journal.md) | current |
 | [Two failure domains, and copies that are never mixed](decisions/failure-domains.md) | current |
 | [One history for each ledger](decisions/one-history.md) | current |
+| [Deleting the restore that lost blocks](decisions/deleting-lossy-restores.md) | current |
+| [Upgrading data that holds a restore](decisions/upgrade-after-the-deletion.md) | current |
+| [Telling a store's failover from its restore](decisions/failover-or-restore.md) | current |
 | [A ledger proves that it is whole, or its operator vouches for it](decisions/operators-word.md) | current |
 | [The gate opens only in a run of the server that the agent has checked](decisions/send-gate.md) | current |
 | [The successor of a ledger that has ended](decisions/succession.md) | current |
@@ -64,7 +67,7 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [Changing the signed bytes once](decisions/signed-bytes-2.md) | current |
 | [The SQL send debits by itself](decisions/sql-send.md) | current |
 | [An era and a salt in every body](decisions/stamped-bodies.md) | current |
-| [Statements are CSV, and no field is guessed](decisions/statements.md) | current |
+| [Statements are CSV, and no field is guessed](decisions/statements.md) | replaced by [the deletion](decisions/deleting-lossy-restores.md) |
 | [Who may read](decisions/who-may-read.md) | current |
 | [Review: backups, restores, SQL sends and statements](reviews/review-restores-and-sends.md) | current |
 | [Attacking rules 2 on paper](reviews/signed-bytes-2-review.md) | current |
@@ -77,8 +80,8 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [A change of committee among 100 validators](decisions/changes-among-many.md) | current |
 | [Each destination checks what it has accepted](decisions/checkpoint-audit.md) | current |
 | [Draining a backlog: flow control and the executor](decisions/drain.md) | current |
-| [An archive for each inbound lane](decisions/inbox-archive.md) | current |
-| [The last known losses around restores](decisions/last-losses.md) | current |
+| [An archive for each inbound lane](decisions/inbox-archive.md) | replaced by [the deletion](decisions/deleting-lossy-restores.md) |
+| [The last known losses around restores](decisions/last-losses.md) | replaced by [the deletion](decisions/deleting-lossy-restores.md) |
 | [Relayers of many lanes](decisions/many-lanes.md) | current |
 | [Validators of many sources](decisions/many-sources.md) | current |
 | [The Python verifiers: two forms, native pairings and one outside checker](decisions/python-verifier-under-two-rules.md) | current |
@@ -286,6 +289,8 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [PostgreSQL: a queue with a cursor of transaction ids](decisions/postgres.md) | current |
 | [A SQLite ledger, written from the guide alone](decisions/sqlite-example.md) | current |
 | [Running, loading and auditing databases](decisions/ledger-kinds.md) | current |
+| [A bench with standbys, failovers and pipelines](decisions/bench-as-banks-run-it.md) | current |
+| [Sending to a chain](decisions/sending-to-a-chain.md) | current |
 | [The agent: one transaction for each block](decisions/agent.md) | current |
 | [The register: a committee carries the entries added since genesis](decisions/register.md) | current |
 | [Addresses, amounts and what a home has locked](decisions/addresses-and-amounts.md) | current |

@@ -101,7 +101,8 @@ impl LedgerState {
                     Item::Transaction(it) => {
                         application.execute(it, &mut execution, verifier);
                     }
-                    Item::Submission(it) if is_key_proof(it) => {}
+                    // limits.md, "Orders": the host knows only the parent's time, which is old after a stall.
+                    Item::Submission(it) if is_key_proof(it) || is_expired(it, block.time_ms) => {}
                     Item::Submission(it) => _ = execution.apply(it, application, verifier),
                 }
             }
@@ -149,6 +150,11 @@ impl LedgerState {
         if RESERVED_NONCES.contains(&nonce) && !self.takes_reserved_nonces() {
             return Err(InvalidTransaction::NonceReserved { nonce });
         }
+        if self.would_fail_on_full_lane(transaction) {
+            let sponsor = self.application.sponsors.of(transaction.account());
+            let costs = transaction.local_costs();
+            return Ok(self.host.limiter().check_in_block_time(sponsor.0, costs)?);
+        }
         let time_ms = self.header().time_ms;
         if transaction.is_late(time_ms) {
             self.application.validate_late(transaction, self.relay_state())?;
@@ -165,6 +171,17 @@ impl LedgerState {
     /// the reserved nonces. On any other, no replica admits one or votes for a block with one.
     pub fn takes_reserved_nonces(&self) -> bool {
         self.application.restore.is_some()
+    }
+
+    /// Whether `transaction` is admitted although its lane is full, so that it fails and frees a gap in
+    /// its account's nonces (ledger.md, "Nonces").
+    pub fn would_fail_on_full_lane(&self, transaction: &Transaction) -> bool {
+        let (requests, costs) = (transaction.requests(), transaction.costs());
+        let sponsor = || self.application.sponsors.of(transaction.account());
+        self.application.needs_gap_of(transaction)
+            && !transaction.is_late(self.header().time_ms)
+            && self.application.validate(transaction, self.host.config()).is_ok()
+            && self.host.full_lane(sponsor(), requests, costs).is_some()
     }
 
     /// Whether a later state may accept `transaction`, which this one refuses with `error`: the
@@ -298,5 +315,14 @@ impl LedgerState {
     /// Each asset's totals. This adds up every balance.
     pub fn totals(&self) -> Vec<Totals> {
         self.application.accounts.totals()
+    }
+}
+
+/// Whether `submission` is a governors' order whose deadline is before `time_ms`.
+fn is_expired(submission: &Submission, time_ms: u64) -> bool {
+    match submission {
+        Submission::LimitOrder(order) => order.deadline.check(time_ms).is_err(),
+        Submission::LaneOrder(order) => order.deadline.check(time_ms).is_err(),
+        _ => false,
     }
 }
