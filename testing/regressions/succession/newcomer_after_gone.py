@@ -39,7 +39,10 @@ def check():
         within(120, lambda: net.is_ready("ledger/2/0")), "madrid waits for a ledger that is gone"
     )
     net.await_ready("ledger/0/0")
-    net.pay("london/1", "madrid/1", 5, "--wait")
+    # The announcement of madrid's cap may still be on its way, and london sends nothing before it.
+    words = "send", "transfer", "--from", "london/1", "--to", "madrid/1", "--amount", 5, "--wait"
+    has_room = within(120, lambda: "room for only" not in net.run(*words, check=False).text)
+    expect(has_room, "london never hears of madrid's cap")
     expect(within(120, lambda: net.balance("madrid/1") == 5), "madrid takes no payment")
 
 
