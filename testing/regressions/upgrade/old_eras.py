@@ -58,7 +58,7 @@ def check_nonces(net):
         send = Send((Order(1, b"2", None, Transfer(0, 3000)),))
         repeat = net.account(0, 2).sign(client.genesis.network, 0, send)
     code, answer = post(net.url, repeat)
-    expect(code in (410, 503), f"the repeat of a delivered payment gets {code}: {answer}")
+    expect(code == 410, f"the repeat of a delivered payment gets {code}: {answer}")
     for sender in ["london/2"], ["london/41", "--key", "carol.key"]:
         words = "--to", "frankfurt/2", "--amount", 30, "--nonce", 0, "--timeout", 5
         done = net.run("send", "transfer", "--from", *sender, *words, check=False)

@@ -48,8 +48,8 @@ pub enum Event {
         /// The reason.
         reason: ExecutionError,
     },
-    /// A transaction's nonce is used, and the record of what used it has been pruned. This
-    /// transaction may have used it.
+    /// A transaction's nonce is used, and the record of what used it has been pruned or lost.
+    /// This transaction may have used it.
     TooOld {
         /// The tag that the transaction was submitted with.
         tag: u64,

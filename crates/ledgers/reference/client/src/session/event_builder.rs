@@ -90,7 +90,12 @@ impl<'a> EventBuilder<'a> {
             let refusal = Decline { replica, reason, retry_after };
             let was_deferred = self.dispatch.deferred(&id).is_some();
             if let Some(pending) = self.dispatch.on_decline(&id, refusal, self.now) {
-                self.decline_finally(pending, reason, &decline.detail);
+                if reason == Declined::NonceInDoubt {
+                    let ledger = self.replicas.ledger;
+                    self.events.extend(pending.tags().map(|tag| Event::TooOld { tag, ledger }));
+                } else {
+                    self.decline_finally(pending, reason, &decline.detail);
+                }
             } else if let Some(pending) = self.dispatch.deferred(&id).filter(|_| !was_deferred) {
                 let event =
                     |tag| Event::Deferred { tag, detail: decline.detail.clone(), retry_after };

@@ -56,8 +56,9 @@ fn to_decline(id: Digest, declined: AdmissionError) -> pb::Decline {
             decline(id, pb::Declined::NonceUsed, error)
         }
         AdmissionError::NotYet(error @ InvalidTransaction::NonceInDoubt { .. }) => pb::Decline {
+            // An earlier release's client takes this reason for "try later".
             retry_after_ms: NOT_YET_RETRY_MS,
-            ..decline(id, pb::Declined::TryLater, error)
+            ..decline(id, pb::Declined::NonceInDoubt, error)
         },
         AdmissionError::NotYet(error) => pb::Decline {
             retry_after_ms: NOT_YET_RETRY_MS,

@@ -163,7 +163,8 @@ impl PendingTransaction {
 
     /// Counts the replicas that said that the transaction can never be valid.
     fn declined_as_invalid(&self) -> usize {
-        self.declines.len() - self.declined(Declined::TryLater) - self.declined(Declined::NonceUsed)
+        let others = [Declined::TryLater, Declined::NonceUsed, Declined::NonceInDoubt];
+        self.declines.iter().filter(|it| !others.contains(&it.reason)).count()
     }
 
     pub fn bytes(&self) -> &Bytes {
@@ -416,7 +417,10 @@ impl Dispatch {
         if is_full && quorums.newly_confirms(refusals) {
             self.congestion_window.on_refusal(pending.weight());
         }
-        if quorums.confirms(pending.declined_as_invalid()) {
+        // These are counted apart, so that a liar cannot turn "cannot tell" into "invalid".
+        if quorums.confirms(pending.declined_as_invalid())
+            || quorums.confirms(pending.declined(Declined::NonceInDoubt))
+        {
             self.retries.on_answer(now);
             return self.remove(id);
         } else if must_wait && pending.gives_up && decline.reason == Declined::TryLater {

@@ -69,6 +69,16 @@ fn one_replica_cannot_make_a_transaction_invalid_but_two_can() {
 }
 
 #[test]
+fn a_liar_cannot_turn_a_nonce_in_doubt_into_an_invalid_transaction() {
+    let (mut dispatch, now) = four_replicas();
+    let id = submit(&mut dispatch, 0);
+    sent(&mut dispatch, now);
+    assert!(dispatch.on_decline(&id, decline(0, Declined::NonceInDoubt), now).is_none());
+    assert!(dispatch.on_decline(&id, decline(1, Declined::Invalid), now).is_none());
+    assert!(dispatch.on_decline(&id, decline(2, Declined::NonceInDoubt), now).is_some());
+}
+
+#[test]
 fn beside_a_silent_replica_every_invalid_transaction_is_answered_at_once() {
     for silent in 0..4 {
         let (mut dispatch, start) = four_replicas();
