@@ -7,6 +7,7 @@ The status shows the other payment's body. A client that asks by the transaction
 
 **What can be fixed.** If each body had the era of its block, a message sent after the recovery would have an id of its own, and the abandoned id would get "number reused". That changes signed bytes on every kind of ledger.
 Adding the era only where ids are printed would leave the ids that were given after earlier recoveries without an answer.
+A number that an adoption has reopened could be refused as ambiguous. But the kept payment's sender asks by the same id, so each client must first be able to say which bytes it means. That would not help where the abandoned payment never arrived.
 
 **What cannot.** Both branches give out the same ids between the fork and its recovery. Only an id with a digest of the message could tell those apart.
 

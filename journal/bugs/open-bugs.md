@@ -16,6 +16,12 @@ The entries that [the index](README.md) marks as open have pages of their own.
 `git grep -e 'fails with:' -e should_panic` finds the tests that are expected to fail. One mark is of no bug: `votes_of_a_batch_that_was_never_logged_cannot_leave_with_another` checks an assertion. Those of rules 1 show limits that [trust.md](../../docs/concepts/trust.md) states.
 The headings below are those of the [known issues](../../README.md#known-issues). A test marked † runs no node: it gives the state machine, the store or the database what the commands, the agent or the peers would give it.
 
+### A wrong answer
+
+| issue | test |
+| --- | --- |
+| [An abandoned payment's id names a later one](an-abandoned-payments-id-names-a-later-one.md) | `the_id_of_a_payment_that_a_fork_lost_gets_no_later_payments_outcome` |
+
 ### A ledger, a lane, a node or a command stops
 
 | issue | test |
