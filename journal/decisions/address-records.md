@@ -1,7 +1,7 @@
 # Finding a node that has moved
 
 **The problem.** A founder's address was in every copy of `network.toml`, and a newcomer's in the change that admitted it. Moving a replica meant editing and restarting every node that dials it, and a ledger that had joined could not move at all.
-[Rules 2](../../docs/reference/protocol-2.md#5-keys-and-addresses) define a signed record, and left open how it travels. Only the chosen option was built. The counts are for 512 replicas and 100 validators.
+[Rules 2](../../docs/reference/protocol.md#addresses) define a signed record, and left open how it travels. Only the chosen option was built. The counts are for 512 replicas and 100 validators.
 
 | option | cost while nobody moves | verdict |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Building key revisions
 
-Section 5 of protocol-2.md was written before its code. These rules changed when it was built. Each is simpler than the first, or closes a gap in it.
+The part "Keys" of protocol.md was written before its code. These rules changed when it was built. Each is simpler than the first, or closes a gap in it.
 
 **A change carries its revisions, from number 1 on, under its digest.** At first a change named only the newest terms, and nodes fetched the revisions apart from it.
 A validator then had to abstain while it lacked them (the second half of rule 3.14), and every follower of the chain needed a second protocol. Terms do not name their parent, so

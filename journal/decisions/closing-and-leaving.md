@@ -1,7 +1,7 @@
 # Closing lanes, and leaving
 
 **Problem.** No ledger could leave. Payments to a dead one stayed debited, its lanes could never be pruned, `health` stayed red, and a removed validator kept its key until the deadline.
-[Section 8](../../docs/reference/protocol-2.md#8-leaving) was designed in [signed-bytes-2.md](signed-bytes-2.md). These points were decided while it was built.
+[Leaving](../../docs/reference/protocol.md#leaving) was designed in [signed-bytes-2.md](signed-bytes-2.md). These points were decided while it was built.
 
 | question | chosen | rejected, and why |
 | --- | --- | --- |

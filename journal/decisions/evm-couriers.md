@@ -10,7 +10,7 @@
 | --- | --- | --- |
 | A node limits `eth_getLogs` by blocks, results or bytes, sometimes silently. | Read each block's receipts. The block lists its transactions, so a missing receipt is noticed and read alone. The bloom filter skips other blocks. | Halving ranges on an error. It cannot split one block, and cannot see a silent cut. A sealer reads every header anyway. |
 | How many transactions a lane has in flight. | One. The next is built when it is mined, so a message waits between one and two blocks. | Several, or one timed to just before the block. The first pays about 290,000 gas for each further certificate, and the second guesses the chain's timing. Either would save up to a second. Neither was built. |
-| Validators sign one checkpoint for each request. | Leave that. A lane asks once a block. | A batch for all sources (protocol-2.md, rule 3.13). The contracts check each delivery's pairing anyway. |
+| Validators sign one checkpoint for each request. | Leave that. A lane asks once a block. | A batch for all sources (protocol.md, rule 3.13). The contracts check each delivery's pairing anyway. |
 | The gas of a delivery. | Two fixed estimates: a likely one sizes the batch, and an ample one is the limit. The gateway stops early if both are low. | `eth_estimateGas` finds the gas for the first message alone, since a short delivery succeeds. |
 | When a spare courier acts. | When the oldest waiting message is three blocks old for each rank. | When the cursor stands still: a courier that delivers one message a block would then keep the others out. |
 | Accounts. | Two for each sealer. | One: a vote to stop a lane would wait behind a delivery's nonce. |

@@ -1,6 +1,6 @@
 # Building the checkpoints of rules 2
 
-**The problem.** [Rules 2](../../docs/reference/protocol-2.md) replace a checkpoint's lists by a root, and both forms live on for ever. Every node reads those lists, and old stores must open unchanged.
+**The problem.** [Rules 2](../../docs/reference/protocol.md) replace a checkpoint's lists by a root, and both forms live on for ever. Every node reads those lists, and old stores must open unchanged.
 Only the chosen options were built. The sizes of the others are calculated.
 
 ## One type for both forms

@@ -1,6 +1,6 @@
 # Changing the signed bytes once
 
-**Summary.** [protocol-2.md](../../docs/reference/protocol-2.md) specifies rules 2. [Building it](building-the-committees-of-rules-2.md) changed some rules. Every option below was reasoned about on paper, and every size is calculated. [A review](../reviews/signed-bytes-2-review.md) then attacked it, and changed some rules.
+**Summary.** [protocol.md](../../docs/reference/protocol.md) specifies rules 2. [Building it](building-the-committees-of-rules-2.md) changed some rules. Every option below was reasoned about on paper, and every size is calculated. [A review](../reviews/signed-bytes-2-review.md) then attacked it, and changed some rules.
 
 **The problem.** A checkpoint takes 143 + 88 n bytes, which is 11,407 at 128 ledgers, and each delivery carries one. Each join repeats all the members in every later proof, 20.8 kB for 100.
 No replica or governor key can be replaced, no ledger can leave, anybody can read any payment, and an upgrade stops the network. Each cure alters signed bytes, and every such change costs three verifiers and a transition. So they change together.

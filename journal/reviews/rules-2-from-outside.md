@@ -1,6 +1,6 @@
 # Checking rules 2 from outside
 
-**Summary.** A model that wrote none of the Rust taught rules 2 to the Python client and the outside checker, from [the specification](../../docs/reference/protocol-2.md) and its authors' written answers.
+**Summary.** A model that wrote none of the Rust taught rules 2 to the Python client and the outside checker, from [the specification](../../docs/reference/protocol.md) and its authors' written answers.
 It was also the second reader of [the 26 mends](signed-bytes-2-review.md). Two of those were flawed. It then read the Rust, and found one bug, by which one Byzantine replica could stop an honest one. All three are mended.
 No run lost money, answered wrongly or named an honest validator. Every run had seven validators, on a machine with load averages of 100 to 980, so none says anything about speed.
 
@@ -16,9 +16,9 @@ No run lost money, answered wrongly or named an honest validator. Every run had 
 | 6 | 4, 6.2 | An old committee had no meaning on a genesis of rules 2. | `WrongRules`. |
 | 7 | 5, 8 | They are not built, so a later program will judge the same input differently under the same number. | Rules 2 are not final before then. |
 
-The mend of 1 gives up that all input under later rules is "not yet", and does not extend to rules 3. Section 15 says so.
+The mend of 1 gives up that all input under later rules is "not yet", and does not extend to rules 3. Section 10 says so.
 No flaw was found in the other mends or in the new `LossStatement`: its tags differ by form, `kept` binds the network, source, era and header, and a replay is `NothingLost`.
-The mends of sections 5 and 8 were only read, since no code or vector tests them.
+The mends of rules 5.x and 8.x were only read, since no code or vector tests them.
 
 ## The verifiers
 

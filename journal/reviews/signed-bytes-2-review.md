@@ -1,6 +1,6 @@
 # Attacking rules 2 on paper
 
-**Summary.** A model that had not written [protocol-2.md](../../docs/reference/protocol-2.md) attacked its first wording, that of `7ca29bb1`. Its 26 findings are mended there, and the last section lists what remains.
+**Summary.** A model that had not written [protocol.md](../../docs/reference/protocol.md) attacked its first wording, that of `7ca29bb1`. Its 26 findings are mended there, and the last section lists what remains.
 None lets a message be forged or applied twice within the fault bounds, but the second lets one faulty replica make money after a restore. All of this is on paper, except one symbolic model of paths and frontiers. The mends were attacked again only by their own author.
 Rule numbers are the same in both wordings. The examples have 40 validators, a source `S` and a destination `D`.
 
@@ -79,7 +79,7 @@ The first version of this mend cost a second delay, which is a day by default. T
 
 ## What remains
 
-Section 15 of the specification now has the first five.
+Section 10 of the specification now has the first five.
 
 - Closing recalls no certificate, so a dead peer that returns can apply a transfer whose claim was paid out. No rule at the source can prevent that.
 - An earlier committee's members who have not heard of a revision can certify the thief's header, for a destination that has not followed their handover.

@@ -1,4 +1,4 @@
-"""The bytes of protocol.md, protocol-2.md and ledger.md in docs/reference. Reads and writes them.
+"""The bytes of protocol.md and ledger.md in docs/reference. Reads and writes them.
 
 It checks that a row is under its root, and believes nothing.
 """

@@ -1,4 +1,4 @@
-"""Tagged digests, and the Merkle trees of docs/reference/protocol-2.md with their indexed paths."""
+"""Tagged digests, and the Merkle trees of docs/reference/protocol.md with their indexed paths."""
 
 from hashlib import sha256
 from struct import pack

@@ -1,4 +1,4 @@
-"""Key proofs (protocol-2.md, rules 5.1 to 5.7), for a verifier that begins at a genesis of rules 2."""
+"""Key proofs (protocol.md, rules 5.1 to 5.7), for a verifier that begins at a genesis of rules 2."""
 
 from dataclasses import dataclass
 

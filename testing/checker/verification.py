@@ -1,4 +1,4 @@
-"""The rules of protocol.md and protocol-2.md for trees, finality, certificates, handovers and evidence.
+"""The rules of protocol.md for trees, finality, certificates, handovers and evidence.
 
 Whatever breaks a rule raises ValueError. Ed25519 is libsodium's, which is stricter than ZIP-215.
 """

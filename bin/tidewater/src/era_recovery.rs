@@ -1,5 +1,5 @@
 //! Finds the recovery that began a ledger's era, which a revision of its governors must name
-//! (protocol-2.md, rule 5.11).
+//! (protocol.md, rule 5.11).
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;

@@ -1,4 +1,4 @@
-//! What `tidewater verify` says about the keys that signed a proof (protocol-2.md, rule 11.4).
+//! What `tidewater verify` says about the keys that signed a proof (protocol.md, rule 11.4).
 
 use std::collections::BTreeMap;
 

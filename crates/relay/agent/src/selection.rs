@@ -12,7 +12,7 @@ use tidewater_protocol::{AssetId, Delivery, InclusionProver, LedgerId, Sequence,
 /// Chooses the next step's submissions among those `waiting`, with at most `share` messages of each
 /// lane. The others stay in the pool.
 pub fn for_step(host: &Host, mut waiting: Vec<Submission>, share: u64) -> Vec<Submission> {
-    // protocol-2.md, rule 5.8: nothing comes before a key proof.
+    // protocol.md, rule 5.8: nothing comes before a key proof.
     waiting.sort_by_key(|it| !matches!(it, Submission::KeyProof(_)));
     // A limit order has a step to itself, since only then is its pay-out given to the connector.
     let is_order =

@@ -53,7 +53,7 @@ impl BatchVote {
             let entry = Entry { source, height, signer: *signer, digest: checkpoint.digest() };
             batches.entry(signature).or_insert_with(new).entries.push(entry);
         }
-        // protocol-2.md, rule 3.12: the digests of a batch ascend.
+        // protocol.md, rule 3.12: the digests of a batch ascend.
         for batch in batches.values_mut().filter(|it| it.rules != Rules::ONE) {
             batch.entries.sort_by_key(|entry| entry.digest);
         }

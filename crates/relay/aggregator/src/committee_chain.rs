@@ -252,7 +252,7 @@ impl CommitteeChain {
     }
 }
 
-/// Logs that the chain has reached rules that this program lacks (protocol-2.md, rule 1.7). Every poll
+/// Logs that the chain has reached rules that this program lacks (protocol.md, rule 1.7). Every poll
 /// brings that change again, so it is logged only once.
 fn report_lacking_rules(error: &VerifyError) {
     static REPORTED: Once = Once::new();

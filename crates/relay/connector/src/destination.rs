@@ -177,7 +177,7 @@ pub trait Destination: Send + Sync {
     /// Returns the evidence that the ledger has recorded. **Not verified**.
     async fn evidence(&self) -> Result<Vec<Evidence>, LedgerError>;
 
-    /// Returns the revisions that came with the recorded dispute of this `id`, if any did (protocol-2.md,
+    /// Returns the revisions that came with the recorded dispute of this `id`, if any did (protocol.md,
     /// rule 10.6). **Not verified**.
     async fn revisions_of_dispute(&self, id: Digest) -> Result<Vec<Revision>, LedgerError>;
 

@@ -20,7 +20,7 @@ pub struct ClosingLane {
 
 impl ClosingLane {
     /// The first message that is to become a claim: the `chosen` one, or else the first whose outcome is
-    /// missing or in doubt (protocol-2.md, rule 8.5).
+    /// missing or in doubt (protocol.md, rule 8.5).
     pub fn first_claimed(&self, chosen: Option<Sequence>) -> Result<Sequence> {
         let (least, decided) = (self.known.start.max(self.listed), self.known.end);
         let most = least.max(decided).max(self.confirmed);

@@ -1,4 +1,4 @@
-//! The committee changes that a recovery carries (protocol-2.md, section 6).
+//! The committee changes that a recovery carries (protocol.md, section 6).
 //!
 //! The epoch of a restored ledger's backup is not known here, so a plan lists the newest changes that fit,
 //! and the ledger keeps those that it lacks. Light clients begin at these committees, so each governor

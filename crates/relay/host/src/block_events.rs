@@ -1,4 +1,4 @@
-//! A block's events as the leaves of its Merkle tree (protocol-2.md, section 9).
+//! A block's events as the leaves of its Merkle tree (protocol.md, section 7).
 //!
 //! Under rules 2 each leaf has a secret salt, so that neither a receipt's path nor the public header
 //! confirms a guess of another event.

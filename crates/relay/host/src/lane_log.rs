@@ -1,5 +1,5 @@
 //! Lane logs: a proof that no event about one peer was left out between two signed headers
-//! (protocol-2.md, rules 9.1 to 9.6).
+//! (protocol.md, rules 9.1 to 9.6).
 
 use tidewater_protocol::{
     BatchWithProof, Decode, DecodeError, Encode, Genesis, Height, Lane, LedgerId, LogHead, LogRow,

@@ -1,4 +1,4 @@
-//! Which ledgers a process knows to be gone, so that it does not wait for them (protocol-2.md,
+//! Which ledgers a process knows to be gone, so that it does not wait for them (protocol.md,
 //! rule 8.1). A later trust anchor may bring one back, if a Byzantine quorum had marked it.
 
 use tidewater_protocol::{Committee, Epoch, LedgerId};

@@ -1,5 +1,5 @@
 //! The greatest rules that a caller's program has, which it states in a header of each request
-//! (protocol-2.md, rule 1.8). Nothing signs the number, and only the check before a switch reads it.
+//! (protocol.md, rule 1.8). Nothing signs the number, and only the check before a switch reads it.
 
 use tidewater_protocol::Rules;
 

@@ -1,4 +1,4 @@
-//! Address records: a node's signed word on where it listens (protocol-2.md, rules 5.14 and 5.15).
+//! Address records: a node's signed word on where it listens (protocol.md, rules 5.14 and 5.15).
 
 use alloc::string::String;
 use core::cmp::Reverse;

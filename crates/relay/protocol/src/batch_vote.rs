@@ -2,7 +2,7 @@
 //!
 //! A validator signs whichever checkpoints it has ready, so validators need not agree on a batch.
 //! A signature and a path count as a vote for the checkpoint at the end of that path, and no other
-//! checkpoint of the batch has to be shown (protocol.md, section 5, and protocol-2.md, section 3).
+//! checkpoint of the batch has to be shown (protocol.md, section 5).
 
 use alloc::vec::Vec;
 
@@ -171,7 +171,7 @@ pub(crate) fn claims(
             claims.push((digest, member.batch_key, signature));
         }
     }
-    // Section 5: the groups hold exactly the signers of the bitmap.
+    // Appendix A: the groups hold exactly the signers of the bitmap.
     if !found.iter().eq(signers.iter()) {
         return Err(VerifyError::SignersMismatch);
     }

@@ -1,5 +1,5 @@
 //! Committees: the validators that certify a source's checkpoints during one epoch, with that
-//! epoch's register and rules (protocol.md, section 3, and protocol-2.md, section 4).
+//! epoch's register and rules (protocol.md, section 3).
 
 use alloc::sync::Arc;
 use alloc::vec::Vec;
@@ -101,7 +101,7 @@ impl Committee {
             let signers = Signers::with_added(members, entries.clone())?;
             return Ok(Self { signers, entries, standings });
         }
-        // protocol-2.md, section 4: a register takes at most 512 KiB.
+        // protocol.md, section 3: a register takes at most 512 KiB.
         let found = entries.to_register_bytes(&standings).len();
         if found > MAX_REGISTER_BYTES {
             return Err(VerifyError::RegisterFull { found, limit: MAX_REGISTER_BYTES });

@@ -145,7 +145,7 @@ impl CommitteeChange {
         self.proposal.check_current(current)?;
         let proposal = self.proposal.digest(genesis.network);
         self.commits.verify(current, &Self::commit_digest(proposal, self.attempt))?;
-        // Section 6: the votes are of attempt 0, so that two changes convict their common signers.
+        // Appendix A: the votes are of attempt 0, so that two changes convict their common signers.
         // The exceptions were decided before that rule, and the trusted network file names each.
         if self.attempt != 0 && !genesis.earlier_changes.contains(&proposal) {
             let what = "attempt of a committee change that `earlier_changes` does not list";

@@ -1,5 +1,5 @@
-//! The head of a committee, which hashes its members and its register apart (protocol-2.md,
-//! section 4).
+//! The head of a committee, which hashes its members and its register apart (protocol.md,
+//! section 3).
 
 use crate::members::Members;
 use crate::standing::revision_tree;

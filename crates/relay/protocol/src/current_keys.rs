@@ -1,5 +1,5 @@
 //! The methods by which a [`Genesis`] gives out a ledger's current keys, and takes revisions into its
-//! [`KeyRing`] (protocol-2.md, section 5).
+//! [`KeyRing`] (protocol.md, section 6, "Keys").
 
 use alloc::vec::Vec;
 use core::cmp::Ordering;

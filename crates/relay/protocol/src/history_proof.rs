@@ -1,5 +1,5 @@
 //! History proofs: one signed header shows that many earlier checkpoints are its ledger's own
-//! (protocol-2.md, rule 2.7).
+//! (protocol.md, rule 2.7).
 
 use alloc::vec::Vec;
 

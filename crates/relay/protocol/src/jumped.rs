@@ -1,4 +1,4 @@
-//! The committee changes that a recovery jumps over (protocol-2.md, section 6).
+//! The committee changes that a recovery jumps over (protocol.md, section 6).
 //!
 //! A ledger that is recovered to a later epoch never carries out the changes before it. It keeps and
 //! serves these instead, so that no restore takes a change from the network.

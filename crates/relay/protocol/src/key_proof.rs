@@ -1,5 +1,5 @@
 //! Key proofs: a ledger's revisions, with the proof that a committee has endorsed the last
-//! (protocol-2.md, rules 5.6 and 5.7).
+//! (protocol.md, rules 5.6 and 5.7).
 //!
 //! A key proof reads no register and belongs to no version of the rules. So it reaches a ledger that
 //! cannot carry out the changes of committee that lead to it.

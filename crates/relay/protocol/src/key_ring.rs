@@ -1,5 +1,5 @@
-//! The key ring: each ledger's revisions, as far as a verifier has verified them (protocol-2.md,
-//! section 5).
+//! The key ring: each ledger's revisions, as far as a verifier has verified them (protocol.md,
+//! section 6, "Keys").
 //!
 //! A ring is part of a [`Genesis`](crate::Genesis), whose methods verify what enters it. Every check of
 //! a replica's or a governor's signature takes its keys from there.

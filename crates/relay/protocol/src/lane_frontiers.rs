@@ -1,5 +1,5 @@
 //! The frontiers of one source's lanes, by which a validator checks that a header extends the one
-//! before from the appended subtrees alone (protocol-2.md, the end of section 3).
+//! before from the appended subtrees alone (protocol.md, the end of section 5).
 
 use alloc::collections::BTreeMap;
 

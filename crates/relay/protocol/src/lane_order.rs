@@ -1,4 +1,4 @@
-//! One order that makes the same changes to many of a ledger's inbound lanes (protocol-2.md, rules 7.4
+//! One order that makes the same changes to many of a ledger's inbound lanes (protocol.md, rules 7.4
 //! and 7.5).
 
 use alloc::vec::Vec;

@@ -1,4 +1,4 @@
-//! A ledger's entry in the register (protocol.md, section 3, and protocol-2.md, section 4).
+//! A ledger's entry in the register (protocol.md, section 3).
 
 use alloc::borrow::ToOwned;
 use alloc::format;

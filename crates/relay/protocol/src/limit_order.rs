@@ -183,7 +183,7 @@ pub enum LimitChange {
         /// If true, no outage lifts the lane's window, and senders wait instead.
         always_binds: bool,
     },
-    /// Closes the lane and its reverse for good (protocol-2.md, rule 8.5). Only a
+    /// Closes the lane and its reverse for good (protocol.md, rule 8.5). Only a
     /// [`LaneOrder`](crate::LaneOrder) can hold it.
     Close {
         /// The first message of the reverse lane that becomes a claim, if it is a transfer.
@@ -214,7 +214,7 @@ impl LimitChange {
         matches!(self, Self::Skip { .. } | Self::DebitLost(_) | Self::ClaimLost(_))
     }
 
-    /// Whether a closed lane still takes it (protocol-2.md, rule 8.8).
+    /// Whether a closed lane still takes it (protocol.md, rule 8.8).
     pub fn suits_closed_lane(&self) -> bool {
         matches!(self, Self::Close { .. } | Self::PayOut { .. } | Self::Dismiss { .. })
     }

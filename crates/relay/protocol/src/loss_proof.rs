@@ -1,5 +1,5 @@
 //! The proof that a ledger has lost blocks, with which a recovery takes effect at once (protocol.md,
-//! section 6, and rule 6.4).
+//! appendix C).
 
 use alloc::vec::Vec;
 

@@ -1,5 +1,5 @@
 //! The next committee, as a proposal or a handover names it, and the rules for installing it
-//! (protocol.md, section 6, and protocol-2.md, section 4).
+//! (protocol.md, sections 3 and 6).
 
 use alloc::sync::Arc;
 use alloc::vec::Vec;

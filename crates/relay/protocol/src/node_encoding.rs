@@ -1,5 +1,5 @@
 //! The marker that tells the forms of a header or a checkpoint apart between nodes and on disk
-//! (protocol-2.md, section 2, "Between nodes").
+//! (protocol.md, section 4, "Between nodes").
 //!
 //! A value of rules 1 has no marker, so whatever an earlier release stored still decodes. It begins
 //! with its network's id, which is a hash.

@@ -1,4 +1,4 @@
-//! A destination's own word that it will never credit a transfer (protocol-2.md, rule 8.7).
+//! A destination's own word that it will never credit a transfer (protocol.md, rule 8.7).
 
 use crate::{BatchWithProof, ConsistencyProof, JointConfirmation, canonical};
 

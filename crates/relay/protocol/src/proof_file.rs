@@ -1,4 +1,4 @@
-//! The framing of proof files (protocol-2.md, section 11).
+//! The framing of proof files (protocol.md, section 11).
 //!
 //! A proof whose parts are all of rules 1 has the bytes of those rules. Any other begins with a magic
 //! number, its rules and its kind, and each of its parts then says which form it has.

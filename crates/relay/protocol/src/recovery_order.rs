@@ -1,5 +1,5 @@
 //! The stable forms of a recovery, which every program reads whatever rules they lead to
-//! (protocol-2.md, section 6).
+//! (protocol.md, section 6).
 
 use alloc::vec::Vec;
 

@@ -1,4 +1,4 @@
-//! Revisions, by which a ledger's governors replace its keys (protocol-2.md, section 5).
+//! Revisions, by which a ledger's governors replace its keys (protocol.md, section 6, "Keys").
 //!
 //! A revision is the governors' half of a replacement. The other half is a committee's endorsement.
 

@@ -1,5 +1,5 @@
 //! Rows: what a header says of the lanes with one peer, and the Merkle proof of one row
-//! (protocol-2.md, section 2).
+//! (protocol.md, section 4).
 
 use alloc::vec::Vec;
 
@@ -30,7 +30,7 @@ impl Row {
     }
 }
 
-/// Whether a ledger's two lanes with a peer still take messages (protocol-2.md, section 8).
+/// Whether a ledger's two lanes with a peer still take messages (protocol.md, section 7, "Leaving").
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum LaneState {
     /// They do.

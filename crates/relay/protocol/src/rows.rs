@@ -1,5 +1,5 @@
 //! A checkpoint's rows in either form: the lists of rules 1, or the Merkle root of rules 2 with
-//! whichever rows are at hand (protocol-2.md, section 2).
+//! whichever rows are at hand (protocol.md, section 4).
 //!
 //! No row can be read unless it is under the root. Equality ignores which rows are at hand.
 

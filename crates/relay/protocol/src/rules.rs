@@ -1,4 +1,4 @@
-//! Versions of the rules, and the encodings of values whose layout depends on them (protocol-2.md,
+//! Versions of the rules, and the encodings of values whose layout depends on them (protocol.md,
 //! section 1).
 //!
 //! Such a value has one type, which knows its own form. It has three encodings:
@@ -21,9 +21,9 @@ pub struct Rules(pub u16);
 canonical!(struct Rules(_));
 
 impl Rules {
-    /// The rules of protocol.md.
+    /// The rules of protocol.md, appendix A.
     pub const ONE: Self = Self(1);
-    /// The rules of protocol-2.md.
+    /// The rules of protocol.md.
     pub const TWO: Self = Self(2);
     /// The greatest rules that this program has.
     pub const NEWEST: Self = Self::TWO;

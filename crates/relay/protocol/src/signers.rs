@@ -1,5 +1,5 @@
-//! The part of a committee that verifies signatures: its members, and its digest (protocol-2.md,
-//! sections 4 and 10). The light client decides whether a committee is the *right* one.
+//! The part of a committee that verifies signatures: its members, and its digest (protocol.md,
+//! sections 3 and 8). The light client decides whether a committee is the *right* one.
 
 use alloc::sync::Arc;
 use alloc::vec::Vec;
@@ -36,7 +36,7 @@ impl Signers {
         members: Arc<Members>,
         added: Arc<RegisterEntries>,
     ) -> Result<Self, VerifyError> {
-        // Section 3: the added entries take at most 64 KiB.
+        // Appendix A: the added entries take at most 64 KiB.
         let found = added.to_bytes().len();
         if found > MAX_ADDED_BYTES {
             return Err(VerifyError::RegisterFull { found, limit: MAX_ADDED_BYTES });

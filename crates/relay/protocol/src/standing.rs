@@ -1,11 +1,11 @@
 //! A ledger's standing: the part of the register that a committee may change after the ledger has
-//! joined (protocol-2.md, section 4).
+//! joined (protocol.md, section 3).
 
 use alloc::collections::BTreeMap;
 
 use crate::{Digest, LedgerId, MemoryTree, canonical};
 
-/// Whether nodes still serve a ledger (protocol-2.md, section 8). No step lowers it.
+/// Whether nodes still serve a ledger (protocol.md, section 7, "Leaving"). No step lowers it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 #[cfg_attr(
     feature = "serde",

@@ -1,4 +1,4 @@
-//! Steps: the difference between a committee and its successor (protocol-2.md, section 4).
+//! Steps: the difference between a committee and its successor (protocol.md, section 3).
 //!
 //! Only one step leads from a committee to a given head, so whoever signs the head signs the step.
 

@@ -1,4 +1,4 @@
-//! The table of votes: a shorter encoding for the certificates of a bundle or a block (protocol-2.md,
+//! The table of votes: a shorter encoding for the certificates of a bundle or a block (protocol.md,
 //! rules 3.5 to 3.7).
 //!
 //! One Ed25519 vote covers many sources, so their certificates hold the same signatures. The table has

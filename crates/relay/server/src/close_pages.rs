@@ -1,4 +1,4 @@
-//! The task that gives a ledger the pages of each lane that its governors have closed (protocol-2.md,
+//! The task that gives a ledger the pages of each lane that its governors have closed (protocol.md,
 //! rule 8.6).
 //!
 //! The state holds only a lane's Merkle frontier. So each replica reads the messages from its own store,

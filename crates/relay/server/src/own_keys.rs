@@ -1,4 +1,4 @@
-//! The task that keeps a node's ring level with its ledger's (protocol-2.md, rule 5.10).
+//! The task that keeps a node's ring level with its ledger's (protocol.md, rule 5.10).
 //!
 //! A node runs with one set of replicas' keys, and starts again when a revision replaces any of them.
 //! It usually learns of that from a block. A ledger that has lost its keys, or that was restored, makes

@@ -1,5 +1,5 @@
 //! The checkpoints that a ledger has accepted, and that this node has yet to compare with their
-//! sources' own headers (protocol-2.md, rules 2.6 and 2.9).
+//! sources' own headers (protocol.md, rules 2.6 and 2.9).
 
 use std::collections::{BTreeMap, HashSet};
 

@@ -237,7 +237,7 @@ pub(crate) fn verify(ledger: &impl LiveState, proof: LossProof) -> Option<Finali
 }
 
 /// The number of this ledger's revision in its state. The keys of that or any later one may have signed a
-/// block that it has lost, and no new key can sign that block again (protocol-2.md, rule 6.4).
+/// block that it has lost, and no new key can sign that block again (protocol.md, rule 5.11).
 pub(crate) fn revision_in_state(ledger: &impl LiveState) -> u32 {
     ledger.with_recent_relay_state(|state| state.genesis().ring.number(ledger.id()))
 }

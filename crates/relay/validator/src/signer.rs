@@ -90,7 +90,7 @@ impl Signer {
         let header = block.header();
         let _span = tracing::debug_span!("sign", source = %header.ledger, height = %header.height)
             .entered();
-        // protocol-2.md, rule 5.9: the ring may have grown while the header waited for its proofs.
+        // protocol.md, rule 5.9: the ring may have grown while the header waited for its proofs.
         if block.revision() < self.keys.ring.number(header.ledger) {
             block.proof().verify(&self.keys).or(Err(SignError::RetiredKey(header.height)))?;
         }

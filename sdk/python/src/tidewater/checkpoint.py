@@ -1,4 +1,4 @@
-"""Checkpoints in both forms: section 5 of rules 1, and section 2 of rules 2.
+"""Checkpoints in both forms: appendix A for rules 1, and section 4 for rules 2.
 
 Other modules use only what the two have in common, and read a peer's lanes through `row`.
 """

@@ -1,4 +1,4 @@
-"""Committees in both forms: section 3 of rules 1, and section 4 of rules 2."""
+"""Committees in both forms: appendix A for rules 1, and section 3 for rules 2."""
 
 from dataclasses import dataclass
 from functools import cached_property

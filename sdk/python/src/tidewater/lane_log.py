@@ -1,4 +1,4 @@
-"""Rules 2, section 9: a ledger's events about one peer, with the proof that none is left out.
+"""Rules 2, section 7: a ledger's events about one peer, with the proof that none is left out.
 
 A complete log may still end too soon: it says nothing of what followed its last header.
 """

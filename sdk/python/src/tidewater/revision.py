@@ -1,4 +1,4 @@
-"""Section 5 of rules 2: the revisions by which a ledger's governors replace its keys.
+"""Section 6, "Keys": the revisions by which a ledger's governors replace its keys.
 
 Checks the governors' signatures. A committee must also have endorsed a revision.
 """

@@ -1,4 +1,4 @@
-"""Rules 2, section 2: what a header says about one peer, and the proof of that under its roots."""
+"""Rules 2, section 4: what a header says about one peer, and the proof of that under its roots."""
 
 from dataclasses import dataclass
 

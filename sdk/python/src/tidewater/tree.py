@@ -95,7 +95,7 @@ def root_of(leaves: Sequence[bytes]) -> bytes:
 
 @dataclass(frozen=True)
 class IndexedPath:
-    """An inclusion proof whose shape the leaf's index and the tree's size fix (protocol-2.md)."""
+    """An inclusion proof whose shape the leaf's index and the tree's size fix (protocol.md)."""
 
     siblings: Annotated[tuple[Digest, ...], AtMost(10)]
 

@@ -1,4 +1,4 @@
-"""Section 5: validators' signatures on a checkpoint under rules 1."""
+"""Appendix A: validators' signatures on a checkpoint under rules 1."""
 
 from dataclasses import dataclass
 from typing import Annotated

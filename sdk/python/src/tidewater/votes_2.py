@@ -1,4 +1,4 @@
-"""Rules 2, section 3: validators' signatures on a batch that holds a checkpoint."""
+"""Rules 2, section 5: validators' signatures on a batch that holds a checkpoint."""
 
 from dataclasses import dataclass
 from itertools import pairwise

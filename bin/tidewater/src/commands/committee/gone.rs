@@ -1,5 +1,5 @@
 //! The flag that proposes to mark ledgers as gone, and the check that their peers have closed their lanes
-//! (protocol-2.md, rule 8.1).
+//! (protocol.md, rule 8.1).
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! The flag that proposes to endorse revisions of ledgers' keys (protocol-2.md, rule 5.9).
+//! The flag that proposes to endorse revisions of ledgers' keys (protocol.md, rule 5.9).
 
 use std::path::PathBuf;
 

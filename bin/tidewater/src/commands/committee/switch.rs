@@ -1,5 +1,5 @@
 //! The flags that propose a switch of rules, and the check that the nodes have those rules
-//! (protocol-2.md, rule 1.8).
+//! (protocol.md, rule 1.8).
 
 use std::time::Duration;
 

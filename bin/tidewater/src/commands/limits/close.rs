@@ -39,7 +39,7 @@ pub(super) fn run(
 }
 
 /// The first message of the reverse of `lane` that is to become a claim: the `chosen` one, or else the
-/// first that the ledger still has and whose outcome is missing or in doubt (protocol-2.md, rule 8.5).
+/// first that the ledger still has and whose outcome is missing or in doubt (protocol.md, rule 8.5).
 async fn first_claimed(
     client: &Client,
     lane: Lane,

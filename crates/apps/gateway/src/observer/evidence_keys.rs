@@ -2,7 +2,7 @@
 //!
 //! A ledger keeps evidence, and the recovery of its era, as they were signed. The source may have revised its
 //! keys before, between and after those, and the numbers that signatures claim are unsigned
-//! (protocol-2.md, rule 5.12). So each revision is tried.
+//! (protocol.md, rule 5.12). So each revision is tried.
 
 use tidewater_protocol::{Attestation, Chain, Evidence, Genesis, LedgerId};
 

@@ -141,7 +141,7 @@ contract Escrow is Custody {
         for (uint64 number = start; number < end; ++number) {
             Claim memory claim = claimOf(peer, number);
             if (claim.amount == 0) continue;
-            // protocol-2.md, rule 8.7. The value of a forged refund stays in suspense.
+            // protocol.md, rule 8.7. The value of a forged refund stays in suspense.
             if (claim.isFromClosing) _limits[peer][claim.asset].suspense -= claim.amount;
             _close(peer, number);
             emit ClaimDismissed(peer, number);

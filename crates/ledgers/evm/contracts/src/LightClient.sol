@@ -47,7 +47,7 @@ contract LightClient is ILightClient {
             _tables[it.members] = _createTable(Spans.over(members), Spans.over(keys));
         }
         address table = _tables[it.members];
-        // Section 4: the list has the head's size, from which the quorum follows.
+        // Section 3: the list has the head's size, from which the quorum follows.
         require(table.code.length == 1 + Bls.G1_LENGTH * (1 + uint256(it.size)), WrongCommittee());
         _committees[it.digest] = Committee({table: table, rules: it.rules, size: it.size, ledgers: it.ledgers});
         emit Installed(it.digest);

@@ -1,4 +1,4 @@
-//! Asks a ledger for its word that it will never credit a transfer (protocol-2.md, rule 8.7).
+//! Asks a ledger for its word that it will never credit a transfer (protocol.md, rule 8.7).
 
 use tidewater_connector::{GrpcLedger, Source};
 use tidewater_ledger_state::{Body, Content};

@@ -172,7 +172,7 @@ impl Client {
     }
 
     /// The source keeps the destination's recovery as it adopted it. If the destination has revised its
-    /// keys, this takes the proof that the new ones have signed (protocol-2.md, rule 5.11).
+    /// keys, this takes the proof that the new ones have signed (protocol.md, rule 5.11).
     async fn renew_recovery(&self, receipt: &mut SourceReceipt) -> Option<()> {
         let (recovery, checkpoint) =
             (receipt.chain.recovery.as_mut()?, &receipt.certificate.checkpoint);

@@ -1,5 +1,5 @@
 //! Proof files: a proof with the admission and the key proofs that an offline verifier needs
-//! (protocol-2.md, section 11).
+//! (protocol.md, section 11).
 //!
 //! A proof is read in several requests, each verified under the key ring of its moment, but a file has one
 //! ring. So a proof is read again if a revision became known meanwhile.

@@ -89,7 +89,7 @@ impl LedgerState {
         let (application, parent) = (&mut self.application, self.host.header().clone());
         let mut execution =
             self.host.begin_stored_block(block.time_ms, block.seed, block.predates_windows);
-        // protocol-2.md, rule 5.8: key proofs come first, so no other item is judged by a retired key.
+        // protocol.md, rule 5.8: key proofs come first, so no other item is judged by a retired key.
         let is_key_proof = |it: &Submission| matches!(it, Submission::KeyProof(_));
         for proof in block.items.iter().filter_map(Item::submission).filter(|it| is_key_proof(it)) {
             _ = execution.apply(proof, application, verifier);

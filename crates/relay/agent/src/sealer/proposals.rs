@@ -71,7 +71,7 @@ fn due_changes(replay: &Replay, contracts: &ContractState) -> Vec<Action> {
             add(&lanes, order.to_bytes(), calls);
         }
     }
-    // protocol-2.md, rule 8.2: here the lanes are closing only once the contracts enforce that.
+    // protocol.md, rule 8.2: here the lanes are closing only once the contracts enforce that.
     let is_leaving = |it| state.genesis().ring.is_leaving(it);
     for (&peer, lane) in &contracts.lanes {
         if lane.state == LaneState::Open

@@ -38,7 +38,7 @@ impl Replay {
             problem: error.to_string(),
         })?;
         self.position.advance(block);
-        // protocol-2.md, rule 1.6: a program that has those rules computes another header.
+        // protocol.md, rule 1.6: a program that has those rules computes another header.
         match self.host.relay_state().unsupported_rules() {
             Some(rules) => Err(SealerError::UnsupportedRules(rules)),
             None => Ok(executed),

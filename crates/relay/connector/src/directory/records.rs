@@ -1,4 +1,4 @@
-//! The newest verified address record of each key (protocol-2.md, rule 5.15). This does no I/O.
+//! The newest verified address record of each key (protocol.md, rule 5.15). This does no I/O.
 
 use std::collections::BTreeMap;
 

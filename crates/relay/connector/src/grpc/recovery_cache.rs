@@ -6,7 +6,7 @@ use tidewater_protocol::{Genesis, LedgerId, RecoveryProof};
 pub struct RecoveryCache {
     proof: Option<RecoveryProof>,
     /// The number of the ring's revision under which `proof` is valid. The number in the proof itself is
-    /// one replica's claim (protocol-2.md, rule 5.12).
+    /// one replica's claim (protocol.md, rule 5.12).
     revision: u32,
 }
 

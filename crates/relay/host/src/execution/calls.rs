@@ -38,7 +38,7 @@ impl<T> BlockExecution<'_, T> {
             let destination =
                 if let Outgoing::Call { ledger, .. } = outgoing { ledger } else { source };
             let entry = self.host.register().ledger(destination).ok_or(MessageError::Trapped)?;
-            // protocol-2.md, section 4: a contract too keeps to the limits in its destination's entry.
+            // protocol.md, section 3: a contract too keeps to the limits in its destination's entry.
             if data.len() > entry.max_payload as usize {
                 return Err(MessageError::Trapped);
             }
@@ -57,7 +57,7 @@ impl<T> BlockExecution<'_, T> {
                 }
             };
             self.host.limits.inbound(destination).ok_or(MessageError::Trapped)?;
-            // protocol-2.md, rule 8.3: no new call goes on a lane that is closing.
+            // protocol.md, rule 8.3: no new call goes on a lane that is closing.
             if matches!(content, Content::Call { .. })
                 && !self.host.relay_state.is_open(destination)
             {

@@ -1,4 +1,4 @@
-//! When a claim that a closing made may be paid back (protocol-2.md, rule 8.7).
+//! When a claim that a closing made may be paid back (protocol.md, rule 8.7).
 //!
 //! Closing its own lanes does not keep the other ledger from applying a transfer that is on its way.
 //! So the claim is paid only when no second credit of that value can be spent in the network.

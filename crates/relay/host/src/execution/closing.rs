@@ -1,5 +1,5 @@
 //! The confirmation that closes two drained lanes, and the pages that turn the transfers on a lane which
-//! governors have closed into claims (protocol-2.md, section 8).
+//! governors have closed into claims (protocol.md, section 7, "Leaving").
 
 use std::collections::BTreeSet;
 use std::ops::Range;

@@ -86,7 +86,7 @@ impl<T> BlockExecution<'_, T> {
                 self.host.limiter.set_budget(source, budget).expect("the budget was checked");
             }
             LimitChange::Close { from } => self.host.relay_state.close_from(source, from),
-            // protocol-2.md, rule 8.3: the source may have closed on a header that lacks the announcement.
+            // protocol.md, rule 8.3: the source may have closed on a header that lacks the announcement.
             _ if !self.host.relay_state.is_open(source) => {}
             // The source must learn of a new cap or budget in order to keep to it.
             _ => _ = change.announcement().map(|it| self.append(source, &Body::announcing(it))),

@@ -24,7 +24,7 @@ impl<T> BlockExecution<'_, T> {
             Event::Settled(it) if it.destination == source => Some(it.sequences.end),
             _ => None,
         });
-        // protocol.md, section 6, "After a restore": it was restored, has sent the message, and has no outcome of it.
+        // protocol.md, appendix C: it was restored, has sent the message, and has no outcome of it.
         let is_forgotten = host.relay_state.restored_era() > Era(0)
             && of.0 < host.frontiers[source.index()].size()
             && of >= host.relay_state.outcome_log(source, &host.header).decided

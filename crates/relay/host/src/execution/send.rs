@@ -155,7 +155,7 @@ impl<T> BlockExecution<'_, T> {
             }
         }
         for SequenceRange { destination, sequences } in &spans {
-            // protocol-2.md, rule 8.3: only an open lane takes a new send.
+            // protocol.md, rule 8.3: only an open lane takes a new send.
             if !self.host.relay_state.is_open(*destination) {
                 return Err(SendError::Leaving { destination: *destination });
             }

@@ -253,7 +253,7 @@ impl Limits {
         self.check_change(lane, &order.change, is_payee_lost).map(|()| true)
     }
 
-    /// Like [`Self::check_order`], for all the orders for which `order` stands (protocol-2.md, rule 7.5).
+    /// Like [`Self::check_order`], for all the orders for which `order` stands (protocol.md, rule 7.5).
     pub fn check_lane_order(
         &self,
         order: &LaneOrder,

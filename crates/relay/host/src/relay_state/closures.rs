@@ -1,4 +1,4 @@
-//! Which of a ledger's lanes are closing or closed, and what they still take (protocol-2.md, section 8).
+//! Which of a ledger's lanes are closing or closed, and what they still take (protocol.md, section 7, "Leaving").
 
 use tidewater_protocol::{
     Header, LaneState, LedgerId, LimitChange, Sequence, Submission, VerifyError, canonical,

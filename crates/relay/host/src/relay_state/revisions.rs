@@ -1,4 +1,4 @@
-//! The ledger's key ring, and the inputs that extend it (protocol-2.md, section 5).
+//! The ledger's key ring, and the inputs that extend it (protocol.md, section 6, "Keys").
 //!
 //! The ring is part of the configuration's [`Genesis`], against which every submission is verified. A
 //! revision enters it with a key proof, with a change that this ledger carries out, or with its recovery.

@@ -1,4 +1,4 @@
-//! The governors' statement that their ledger made no block for a time (protocol-2.md, rule 10.8).
+//! The governors' statement that their ledger made no block for a time (protocol.md, rule 10.8).
 //!
 //! A dispute otherwise needs a later header of the same era. A ledger that is down, has lost its keys or has
 //! begun a new era signs none, so its governors speak for it.

@@ -1,5 +1,5 @@
-//! Appended subtrees: how a tree has grown, for a verifier that keeps its frontier (protocol-2.md,
-//! the end of section 3). They take a hash or two where a consistency proof takes a whole path.
+//! Appended subtrees: how a tree has grown, for a verifier that keeps its frontier (protocol.md,
+//! the end of section 5). They take a hash or two where a consistency proof takes a whole path.
 
 use alloc::vec::Vec;
 

@@ -1,4 +1,4 @@
-//! Indexed paths: inclusion proofs in a tree of at most 1,024 leaves (protocol-2.md).
+//! Indexed paths: inclusion proofs in a tree of at most 1,024 leaves (protocol.md).
 //!
 //! The leaf's index and the number of leaves fix the path's length and the side of each step, so one
 //! root opens to only one leaf at each index.

@@ -1,7 +1,7 @@
 //! Finds the dormant ledgers, for which a relayer runs no task: those that are gone, and do not answer.
 //!
 //! A ledger that answers is served and monitored whatever its status. Otherwise a Byzantine quorum could
-//! mark a ledger as gone, and then forge its lanes unseen (protocol-2.md, rule 8.1).
+//! mark a ledger as gone, and then forge its lanes unseen (protocol.md, rule 8.1).
 
 use std::{collections::BTreeSet, sync::Arc};
 

@@ -1,4 +1,4 @@
-//! Carries each revision of a ledger's keys to every ledger (protocol-2.md, rule 5.8).
+//! Carries each revision of a ledger's keys to every ledger (protocol.md, rule 5.8).
 //!
 //! A ledger takes a revision with the change that endorses it. But it may be slow to carry that change
 //! out, or unable to, so the revision also goes there as a key proof, which waits for nothing.

@@ -1,5 +1,5 @@
 //! The audit: each replica or agent compares the checkpoints that its ledger has accepted with their
-//! sources' own headers, and submits evidence against a false one (protocol-2.md, rules 2.6 to 2.9).
+//! sources' own headers, and submits evidence against a false one (protocol.md, rules 2.6 to 2.9).
 //!
 //! Relayers' monitors find a forgery in seconds. The audit makes sure of it in minutes, although no
 //! honest relayer runs. It asks each source once a period for all that it has accepted since, on a

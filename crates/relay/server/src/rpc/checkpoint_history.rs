@@ -1,5 +1,5 @@
 //! The digests of a ledger's own recent checkpoints, from which it answers its destinations' audits
-//! without reading its disk (protocol-2.md, rule 2.7).
+//! without reading its disk (protocol.md, rule 2.7).
 
 use std::collections::VecDeque;
 

@@ -1,4 +1,4 @@
-//! Shows stored headers with the signatures of the ledger's current keys (protocol-2.md, rule 5.11).
+//! Shows stored headers with the signatures of the ledger's current keys (protocol.md, rule 5.11).
 //!
 //! What is stored stays as it was signed. A header that needs a retired key is signed again for each reader.
 

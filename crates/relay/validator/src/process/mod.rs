@@ -336,7 +336,7 @@ impl Node {
     }
 
     /// Waits until `source` is gone and silent, or else until it is not. While it answers, a peer that was
-    /// restored from a backup may need its messages certified again (protocol-2.md, rule 8.1).
+    /// restored from a backup may need its messages certified again (protocol.md, rule 8.1).
     async fn await_dormancy(&self, source: &dyn Source, is_dormant: bool) {
         loop {
             if is_dormant {

@@ -176,7 +176,7 @@ impl RotationTask {
             let synced = synced?;
             node.voter.with_signer(|signer| {
                 signer.on_chain(synced.chain());
-                // protocol-2.md, rule 5.9: no retired key counts here once the commit vote has left.
+                // protocol.md, rule 5.9: no retired key counts here once the commit vote has left.
                 signer.on_commit_vote(synced.committed_revisions());
                 Some(())
             });

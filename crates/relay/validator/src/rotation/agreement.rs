@@ -254,7 +254,7 @@ impl Agreement {
         // expire, because a member that is locked on it can vote for nothing else.
         let is_candidate = |&index: &usize| {
             let ApprovedProposal { proposal, expires_ms, .. } = &self.state.proposals[index];
-            // protocol-2.md, rule 5.9: retired governors cannot have a rival revision endorsed.
+            // protocol.md, rule 5.9: retired governors cannot have a rival revision endorsed.
             let continues_ring =
                 proposal.revisions.iter().all(|it| self.genesis.ring.is_continued_by(it));
             (now_ms < *expires_ms && continues_ring) || self.prepared_in(index).is_some()

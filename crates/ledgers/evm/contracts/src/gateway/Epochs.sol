@@ -19,7 +19,7 @@ abstract contract Epochs is State, IGateway {
         CommitteeHead memory next = Checkpoints.parseHead(head);
         require(checkpoint.next == next.digest && checkpoint.epoch < type(uint64).max, NotAHandover());
         require(next.size >= minCommittee, CommitteeTooSmall());
-        // protocol-2.md, rule 1.3: this lane alone waits until its own ledger has the new rules.
+        // protocol.md, rule 1.3: this lane alone waits until its own ledger has the new rules.
         require(next.rules <= rules, RulesAhead(next.rules));
 
         (state.epoch, state.minNumber, state.committee) = (checkpoint.epoch + 1, checkpoint.number + 1, next.digest);

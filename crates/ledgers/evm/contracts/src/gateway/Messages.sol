@@ -89,7 +89,7 @@ abstract contract Messages is Calls {
         bool isOurs = refused < lane.sent && fields.digest(8) == rootAt(source, refused + 1);
         uint8 reason = uint8(fields.read(40, 1));
         // protocol.md, section 7, "Outcomes": a message that was applied before an adoption may have been delivered.
-        // Section 6, "After a restore": a peer repeats the refusals that it has lost.
+        // Appendix C: a peer repeats the refusals that it has lost.
         if (isOurs && reason != Reasons.APPLIED_EARLIER && !BitMaps.get(_refused[source], refused)) {
             BitMaps.set(_refused[source], refused);
             emit RefusalReceived(source, refused, to, reason);

@@ -121,7 +121,7 @@ abstract contract Sends is Outbox, IGateway {
     {
         Lane storage lane = _lane(destination);
         uint8 kind = uint8(draft.content[0]);
-        // protocol-2.md, rule 8.3: only a reply goes on a lane that is closing.
+        // protocol.md, rule 8.3: only a reply goes on a lane that is closing.
         require(lane.state == OPEN || kind == Bodies.REPLY, Leaving(destination));
         require(size <= lane.maxPayload, TooLarge(size, lane.maxPayload));
         // A message pays for its refusal, and a call for its reply too.

@@ -60,7 +60,7 @@ interface IActions {
     /// Naming the present state changes nothing.
     function setState(uint16 peer, uint8 state) external;
 
-    /// Makes a claim of a transfer that a closed lane left without an outcome (protocol-2.md, rule 8.7).
+    /// Makes a claim of a transfer that a closed lane left without an outcome (protocol.md, rule 8.7).
     function claimUnsettled(uint16 peer, uint64 transfer, address account, uint32 asset, uint96 amount) external;
 
     /// Raises the greatest version of the rules that a peer's committee may have.

@@ -2,7 +2,7 @@
 pragma solidity ^0.8.30;
 
 /// The errors of all the contracts, so that any one ABI decodes a revert of any of them.
-/// Those without a comment have the meaning of the same name in protocol.md and protocol-2.md.
+/// Those without a comment have the meaning of the same name in protocol.md.
 interface IErrors {
     error Malformed();
     error OutsideTree();

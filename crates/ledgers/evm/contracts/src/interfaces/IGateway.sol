@@ -57,14 +57,14 @@ interface IGateway is IERC7786GatewaySource, IGatewayState {
 
     /// Applies a delivery's new messages for as long as the gas lasts. A gap or an applied range changes
     /// nothing, and is no error. Any account without code may call this.
-    /// @param delivery A `Delivery` of protocol-2.md, section 7, with no prefix: an aggregate certificate, a row and a batch.
+    /// @param delivery A `Delivery` of protocol.md, section 7, with no prefix: an aggregate certificate, a row and a batch.
     /// @param signature The certificate's signature as a `BlsFull`, of 192 bytes.
     /// @return cursor The lane's cursor afterwards.
     function deliver(bytes calldata delivery, bytes calldata signature) external returns (uint64 cursor);
 
     /// Follows a source's handover, even on a paused lane. One that was followed changes nothing, and is no error.
     /// Anybody may call this.
-    /// @param certificate An aggregate `Certificate` of protocol-2.md, section 3, with no prefix.
+    /// @param certificate An aggregate `Certificate` of protocol.md, section 5, with no prefix.
     /// @param head The 102 bytes of the next committee's head.
     function follow(bytes calldata certificate, bytes calldata signature, bytes calldata head) external;
 

@@ -58,7 +58,7 @@ struct Lane {
     uint32 stopRound;
     bytes32 appliedRoot;
     bool exists;
-    /// 0 open, 1 closing, 2 closed (protocol-2.md, section 8).
+    /// 0 open, 1 closing, 2 closed (protocol.md, section 7, "Leaving").
     uint8 state;
     bool isPaused;
     bool isStopped;

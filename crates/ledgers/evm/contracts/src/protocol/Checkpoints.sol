@@ -5,7 +5,7 @@ import {IErrors} from "../interfaces/IErrors.sol";
 import {Hashes} from "./Hashes.sol";
 import {Span, Spans} from "./Span.sol";
 
-/// The fields of a checkpoint that the contracts read (protocol-2.md, section 2).
+/// The fields of a checkpoint that the contracts read (protocol.md, section 4).
 struct Checkpoint {
     bytes32 network;
     uint16 source;
@@ -19,7 +19,7 @@ struct Checkpoint {
     bytes32 rows;
 }
 
-/// The fields of a committee's head that the contracts read (protocol-2.md, section 4), and its digest.
+/// The fields of a committee's head that the contracts read (protocol.md, section 3), and its digest.
 struct CommitteeHead {
     bytes32 digest;
     uint16 rules;

@@ -5,7 +5,7 @@ import {IErrors} from "../interfaces/IErrors.sol";
 import {Checkpoints} from "./Checkpoints.sol";
 import {Span} from "./Span.sol";
 
-/// The votes of an aggregate certificate (protocol-2.md, section 3).
+/// The votes of an aggregate certificate (protocol.md, section 5).
 struct Aggregate {
     Span signature;
     Span signers;
@@ -25,7 +25,7 @@ struct Batch {
     Span right;
 }
 
-/// Splits a delivery into its parts (protocol-2.md, section 7). Nothing here verifies them.
+/// Splits a delivery into its parts (protocol.md, section 7). Nothing here verifies them.
 library Deliveries {
     uint256 private constant MAX_BODY = 2 ** 20 + 256;
     uint256 private constant MAX_CHECKPOINTS_IN_VOTE = 1024;

@@ -1,4 +1,4 @@
-//! What replicas do about the signatures of their retired keys (protocol-2.md, rules 5.10 and 5.11).
+//! What replicas do about the signatures of their retired keys (protocol.md, rules 5.10 and 5.11).
 //!
 //! The certificates that were in flight during a revision are still needed, so retired keys count until
 //! the ledger has run for a while. After that a peer's header needs current signatures. Each replica signs

@@ -1,5 +1,5 @@
 //! The engine's signature scheme: Ed25519, with a key for each position that a revision can replace
-//! (protocol-2.md, rule 5.10).
+//! (protocol.md, rule 5.10).
 //!
 //! The engine knows a replica by its first key for ever, so its log and its certificates keep their
 //! meaning. A vote counts only under the current key. A certificate may have been made before or during
