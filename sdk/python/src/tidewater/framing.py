@@ -37,7 +37,7 @@ def content_of(data: bytes) -> int | None:
 
 
 class FileContent:
-    """Rules 2, section 11: a proof that is a file. One without a new part has no magic."""
+    """protocol.md, section 11: a proof that is a file. One without a new part has no magic."""
 
     CONTENT: ClassVar[int]
 
