@@ -231,23 +231,33 @@ class Switch(Fork):
     """A network goes from rules 1 to rules 2 while nodes crash, and a quorum's keys forge in each form.
 
     Ledger 2 is down during the switch. It returns under rules 1, and applies an old forgery from a source of rules 2.
-    No ledger takes a payment under rules 1, so the lanes carry announcements, and the customers come afterwards.
+    No ledger takes a payment under rules 1, so the lanes carry announcements. The customers need every lane, and so come
+    after the recovery. Under their load, a replica returns to rules 1 with an old disk, and the replaced keys attack.
     """
 
     rules = 1
 
     async def run(self):
-        await self.beats(8)
+        net = self.network
+        await self.beats(2)
+        await asyncio.gather(
+            self.lasting(1, net.restore, net.start, "ledger/2/1"),
+            self.lasting(1, net.wipe, net.start, self.last),
+            self.lasting(1, net.kill, net.start, "ledger/0/2", "relayer/0"),
+        )
+        await self.beats(4)
+        await self.haunt(self.keys, source=2, destination=0)
+        await self.beats(4)
 
     async def prepare(self):
         net, traitors = self.network, quorum(self.size.validators)
         self.steal(traitors)
-        keys = [forgery.stolen_key(net.folder, seat) for seat in range(traitors)]
+        self.keys = keys = [forgery.stolen_key(net.folder, seat) for seat in range(traitors)]
         self.budgets = itertools.count(4_194_305)
         for lane in itertools.permutations(range(3), 2):
             await self.delivering(*lane)
-        net.back_up("ledger/1/1")
-        net.kill(*replicas(2), *self.faulty)
+        net.back_up("ledger/1/1", "ledger/2/1")
+        net.kill(*(name for name in replicas(2) if name != "ledger/2/1"), *self.faulty)
         net.start("ledger/1/1")
         await self.switch()
 
@@ -272,7 +282,6 @@ class Switch(Fork):
         await self.beats(5)
         await self.recover(net.validators[:traitors])
         await self.delivering(2, 0)
-        await self.haunt(keys, source=2, destination=0)
 
     async def switch(self):
         net, proposal = self.network, self.network.folder / "switch.toml"
