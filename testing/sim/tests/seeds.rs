@@ -67,8 +67,9 @@ fn a_recovery_under_random_faults_loses_no_message_and_repeats_none() {
 
 #[test]
 fn a_ledger_joins_under_random_faults_and_its_lanes_lose_no_message() {
-    let counters = pass(Scenario::JOIN_SEEDS.take(6));
-    assert_eq!(counters.of("joins"), 6);
+    // Two joins in five stop a ledger, and any change of traffic draws them anew. Few seeds can miss that.
+    let counters = pass(Scenario::JOIN_SEEDS.take(16));
+    assert_eq!(counters.of("joins"), 16);
     assert!(counters.of("ledgers that were down during a join") > 0);
     assert!(counters.of("messages to and from a newcomer") > 0);
 }
