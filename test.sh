@@ -15,7 +15,7 @@ source testing/tools.sh
 # The slots that a stage's Rust tests divide by their weights, which are in .config/nextest.toml.
 # A small network mostly waits, and uses less than a core.
 slots=$cores network_slots=$cores deadline_slots=$cores disk_slots=$((cores < 12 ? cores : 12))
-if has_many_cores; then network_slots=$((cores * 7 / 8)) deadline_slots=$((cores * 3 / 4)); fi
+if has_many_cores; then network_slots=$((cores * 11 / 16)) deadline_slots=$((cores * 3 / 4)); fi
 
 # Every test is a process of its own, in a session and a network namespace of its own.
 rust_tests() {
@@ -45,6 +45,7 @@ deadline='test(/^deadline::/) | binary(hostile_backlogs) | binary(leader_ahead)'
 # These have a limit or a timeout that a starved network has missed.
 deadline+=' | test(/^(a_leader_whose_blocks_seem|leaders_that_omit_work|metrics_call_no_healthy_ledger_down)/)'
 deadline+=' | test(/ten_thousand_long_polls|while_a_crowd_floods_the_handshakes|^a_waiting_delivery_does_not_keep|a_name_that_gets_no_answer/)'
+deadline+=' | test(a_network_that_prunes_during_the_run)'
 deadline="($deadline | test(/^front_running::/) | test(/^public::.*_the_agents_(store|memory)_/)) - ($drain) - ($disk)"
 # Those that start nodes, servers or databases.
 networks='package(tidewater-e2e) - binary(dependency_rules) - binary(module_cycles)'
