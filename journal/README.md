@@ -50,6 +50,7 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [Tests run the rules that ship](decisions/testing-rules-2.md) | current |
 | [The time that a backlog has left](decisions/time-left.md) | current |
 | [An outcome that the books cannot post stands, as an unposted entry](decisions/unposted-entries.md) | current |
+| [Speed after the lossy restore was deleted](measurements/after-the-deletion.md) | current |
 | [Where the time goes](measurements/where-the-time-goes.md) | current |
 
 ## Restores, privacy, the checks and the next rules
