@@ -13,9 +13,9 @@ source testing/stages.sh
 source testing/tools.sh
 
 # The slots that a stage's Rust tests divide by their weights, which are in .config/nextest.toml.
-# A small network mostly waits, and uses less than a core.
+# These are upper bounds: `when_room` holds tests back while the machine is busy.
 slots=$cores network_slots=$cores deadline_slots=$cores disk_slots=$((cores < 12 ? cores : 12))
-if has_many_cores; then network_slots=$((cores * 11 / 16)) deadline_slots=$((cores * 3 / 4)); fi
+if has_many_cores; then network_slots=$((cores * 7 / 8)) deadline_slots=$((cores * 3 / 4)); fi
 
 # Every test is a process of its own, in a session and a network namespace of its own.
 rust_tests() {
@@ -25,8 +25,13 @@ rust_tests() {
     profile=unprivileged
     echo "The tests that need root are left out: those named as_root." >&2
   fi
-  env "CARGO_TARGET_${host}_RUNNER=$PWD/testing/own-session $PWD/testing/timed" NEXTEST_TEST_THREADS="${NEXTEST_TEST_THREADS:-$slots}" \
+  env "CARGO_TARGET_${host}_RUNNER=$PWD/testing/timed" NEXTEST_TEST_THREADS="${NEXTEST_TEST_THREADS:-$slots}" \
     cargo nextest run --profile $profile --workspace --all-features --locked "$@"
+}
+
+# when_room BUSY_PERCENT SAMPLE_S AT_LEAST FILTER: starts each test only once testing/admit.py admits it.
+when_room() {
+  TIDEWATER_ADMISSION="--busy-percent $1 --sample-s $2 --at-least $3" rust_tests --filterset "$4"
 }
 
 build_tools
@@ -45,7 +50,9 @@ deadline='test(/^deadline::/) | binary(hostile_backlogs) | binary(leader_ahead)'
 # These have a limit or a timeout that a starved network has missed.
 deadline+=' | test(/^(a_leader_whose_blocks_seem|leaders_that_omit_work|metrics_call_no_healthy_ledger_down)/)'
 deadline+=' | test(/ten_thousand_long_polls|while_a_crowd_floods_the_handshakes|^a_waiting_delivery_does_not_keep|a_name_that_gets_no_answer/)'
-deadline+=' | test(a_network_that_prunes_during_the_run)'
+deadline+=' | test(a_network_that_prunes_during_the_run) | test(/^long_chains::/)'
+deadline+=' | test(/^(a_large_notice_does_not_wait_for_a_pause|a_ledger_that_is_down_blocks_no_other_payment_of_python)/)'
+deadline+=' | test(/^(a_replaced_agent_denies_nothing|an_old_hold_refuses_no_later_payment)$/)'
 deadline="($deadline | test(/^front_running::/) | test(/^public::.*_the_agents_(store|memory)_/)) - ($drain) - ($disk)"
 # Those that start nodes, servers or databases.
 networks='package(tidewater-e2e) - binary(dependency_rules) - binary(module_cycles)'
@@ -64,7 +71,7 @@ rust_documentation() { cargo test --quiet --workspace --all-features --locked --
 contracts() { crates/ledgers/evm/contracts/test.sh; }
 pure_tests() { together rust_pure rust_documentation contracts; }
 
-# These read no clock, so they run beside the stages, on the processor time that those leave.
+# These read no clock, so they run beside the first stages, on the processor time that those leave.
 simulation() { testing/when-idle testing/sim/play-seeds "$target/debug/tidewater-sim"; }
 planted_bugs() {
   altered_build planted testing/sim/plant-bugs
@@ -104,7 +111,7 @@ rust_networks() {
   prefer_memory
   # A disk carries fewer of them.
   if has_many_cores && [[ ${TMPDIR:-} != /dev/shm/* ]]; then network_slots=$((cores * 5 / 8)); fi
-  slots=${NETWORK_SLOTS:-$network_slots} rust_tests --filterset "($networks) - ($deadline) - ($drain) - ($disk)"
+  slots=${NETWORK_SLOTS:-$network_slots} when_room 65 0.4 $((cores / 4)) "($networks) - ($deadline) - ($drain) - ($disk)"
 }
 # These share the machine's ports, so they run one after another.
 python_tests() {
@@ -115,7 +122,7 @@ python_tests() {
 }
 network_tests() { together rust_networks python_tests; }
 
-rust_disks() { slots=$disk_slots rust_tests --filterset "$disk"; }
+rust_disks() { slots=$disk_slots when_room 50 3 $((cores / 16)) "$disk"; }
 checker() { testing/own-session testing/isolate testing/checker/run "${TIDEWATER_BIN:-$target/debug/tidewater}"; }
 gateway() {
   prefer_memory
@@ -132,11 +139,11 @@ disk_and_outside_tests() { together rust_disks checker gateway rolling_upgrade; 
 # Nothing else runs beside these two, and their weights never add up to more cores than there are.
 deadline_tests() {
   prefer_memory
-  slots=$deadline_slots rust_tests --filterset "$deadline"
+  slots=$deadline_slots when_room 50 5 $((cores / 10)) "$deadline"
 }
 drain_tests() {
   if has_many_cores; then slots=$((cores * 5 / 8)); fi
-  rust_tests --filterset "$drain"
+  when_room 35 5 1 "$drain"
 }
 
 need_disk
@@ -146,9 +153,9 @@ if [ $# = 0 ]; then background next_release planted_bugs simulation packages; fi
 stage pure_tests
 if [ $# = 0 ]; then
   stage network_tests
-  await next_release
+  # Even idle work slows a test, since cores share their caches and a host may ration its time.
+  await next_release planted_bugs simulation packages
   stage disk_and_outside_tests
-  await planted_bugs simulation packages
   stage deadline_tests
   stage drain_tests
 fi

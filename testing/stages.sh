@@ -16,7 +16,7 @@ begin() {
   rm -rf "$TIDEWATER_TIMES" "$logs"
   mkdir -p "$TIDEWATER_TIMES" "$logs"
   row jobs result start_s wall_s processor_s free_disk_gib job
-  row tests exit_code start_s wall_s user_s system_s program test
+  row tests exit_code start_s wall_s user_s system_s program test waited_s
   row machine time_s busy_percent stolen_percent runnable free_disk_gib free_memory_gib
   set -m
   sample_machine </dev/null >/dev/null 2>&1 &

@@ -1,0 +1,66 @@
+"""Admission control for tests: waits until the machine has room for one more.
+
+Waiting tests queue for one lock. Its holder measures the processor's use, so that at most one test
+starts in each sample, and its load can show before the next is admitted.
+"""
+
+import argparse
+import fcntl
+import os
+import time
+from pathlib import Path
+
+# With a test's own 900 s, this stays below the slow-timeout of .config/nextest.toml.
+LONGEST_WAIT_S = 600
+
+
+def ticks() -> tuple[int, int]:
+    """Returns the busy and the total time of the cores that this process may use."""
+    cores = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+    busy = total = 0
+    for name, *fields in map(str.split, Path("/proc/stat").read_text().splitlines()):
+        if name in cores:
+            user, nice, system, idle, iowait, irq, softirq, steal = map(int, fields[:8])
+            # Nice time is that of the background jobs, which give way to a test.
+            used = user + system + iowait + irq + softirq + steal
+            busy += used
+            total += used + nice + idle
+    return busy, total
+
+
+def busy_percent(sample_s: float) -> float:
+    busy_before, total_before = ticks()
+    time.sleep(sample_s)
+    busy, total = ticks()
+    return 100 * (busy - busy_before) / max(total - total_before, 1)
+
+
+def count_running(folder: Path) -> int:
+    """Counts the admitted tests that still run, and forgets the others."""
+    for test in folder.glob("*.pid"):
+        if not Path("/proc", test.stem).exists():
+            test.unlink()
+    return len(list(folder.glob("*.pid")))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", type=Path, help="where the tests keep their queue")
+    parser.add_argument("--busy-percent", type=int, required=True, help="admit below this use")
+    parser.add_argument("--sample-s", type=float, required=True, help="measure for this long")
+    parser.add_argument("--at-least", type=int, required=True, help="run this many at any use")
+    options = parser.parse_args()
+
+    give_up = time.monotonic() + LONGEST_WAIT_S
+    options.folder.mkdir(exist_ok=True)
+    with (options.folder / "lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        while count_running(options.folder) >= max(options.at_least, 1):
+            if busy_percent(options.sample_s) < options.busy_percent or time.monotonic() > give_up:
+                break
+        # The caller runs the test, and lives as long as that does.
+        (options.folder / f"{os.getppid()}.pid").touch()
+
+
+if __name__ == "__main__":
+    main()
