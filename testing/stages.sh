@@ -17,7 +17,7 @@ begin() {
   mkdir -p "$TIDEWATER_TIMES" "$logs"
   row jobs result start_s wall_s processor_s free_disk_gib job
   row tests exit_code start_s wall_s user_s system_s program test waited_s
-  row machine time_s busy_percent stolen_percent runnable free_disk_gib free_memory_gib
+  row machine time_s busy_percent stolen_percent runnable free_disk_gib free_memory_gib background_percent
   set -m
   sample_machine </dev/null >/dev/null 2>&1 &
   set +m
@@ -42,7 +42,7 @@ sample_machine() {
     ticks=$(($(IFS=+ && echo "${new[*]:1:8}") - ($(IFS=+ && echo "${old[*]:1:8}"))))
     row machine "$(now)" $((100 - 100 * (new[4] + new[5] - old[4] - old[5]) / ticks)) \
       $((100 * (new[8] - old[8]) / ticks)) "$(awk '/^procs_running/ { print $2 }' /proc/stat)" \
-      "$(free_disk_gib)" "$(free_memory_gib)"
+      "$(free_disk_gib)" "$(free_memory_gib)" $((100 * (new[2] - old[2]) / ticks))
     old=("${new[@]}")
   done
 }
