@@ -64,7 +64,7 @@ def restart_with(change):
 
 def all_ready():
     is_ready = lambda: all(monitor(net, f"ledger/{ledger}/{it}", "/readyz") for ledger in (0, 1) for it in range(4))
-    until(is_ready, 90) or failed("a replica is not ready")
+    until(is_ready) or failed("a replica is not ready")
 
 
 def paid(*fates):
@@ -88,7 +88,7 @@ def payroll(nonces=itertools.count()):
     body = one[:52] + (8192).to_bytes(4) + one[56:-64] * 8192
     signed = body + account.key.sign(b"\0" + tagged("tidewater/transaction/2", network, body))
     is_final = lambda: http(f"{net.url}/v1/transactions", {"transaction": signed.hex()})[0] in (200, 410)
-    until(is_final, 60) or failed("a payroll was not taken")
+    until(is_final) or failed("a payroll was not taken")
 
 
 def fill(is_done):
@@ -226,7 +226,7 @@ def join():
         net.run("limits", "set", lane, "--asset", "GBP", "--cap", "1000", *net.governors(owner))
         net.run("limits", "resume", lane, *net.governors(owner))
     oracle.truth |= {((0, 2), "paused"): [False], ((2, 0), "paused"): [False], (2, 2, "balance"): [0]}
-    until(lambda: net.json("limits", "show", "0")["lanes"][-1]["assets"][2]["reverse_room"] != "0.00", 60) or failed("no room")
+    until(lambda: net.json("limits", "show", "0")["lanes"][-1]["assets"][2]["reverse_room"] != "0.00") or failed("no room")
     oracle.pay("applied", 0, 2)
     oracle.ask("after a join", must_tell=True)
     net.run("nodes", "stop", "ledger/2/0..3")

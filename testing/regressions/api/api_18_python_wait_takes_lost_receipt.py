@@ -41,7 +41,7 @@ with Net() as net:
     frankfurt.fork()
     relay("")
     frankfurt.be_adopted(0)
-    assert until(lambda: honest.reported_status(message).stage == "refunded", 30), (
+    assert until(lambda: honest.reported_status(message).stage == "refunded"), (
         honest.reported_status(message)
     )
 

@@ -53,13 +53,13 @@ with Net() as net:
     london.snapshot()
     for _ in range(12):
         net.pay("london/1", "frankfurt/1")
-    assert until(lambda: len(seen) == 13, 30), (seen, errors)
+    assert until(lambda: len(seen) == 13), (seen, errors)
     is_away.set()
     london.fork()
     london.be_adopted(1)
     paid = [net.pay("london/2", "frankfurt/7", "100")["message"] for _ in range(14)]
     is_away.clear()
-    assert until(lambda: errors or paid[-1] in seen, 30)
+    assert until(lambda: errors or paid[-1] in seen)
     until(lambda: errors, 5)
     missed = [it for it in paid if it not in seen[13:]]
     print("delivered:", paid, "\n`follow` gave:", seen, "\nerrors:", errors)

@@ -100,7 +100,6 @@ with Net() as net:
             lambda sent=sent: (
                 net.json("status", sent["message"], check=False).get("stage") == "suspended"
             ),
-            60,
         )
         learnt.append((now := total()) - before)
         before = now

@@ -39,9 +39,9 @@ with Net() as net:
         send("frankfurt/1")
     london.snapshot()
     last = [send("frankfurt/1") for _ in range(12)][-1]["message"]
-    assert until(lambda: net.json("status", last).get("stage") == "certified", 30)
+    assert until(lambda: net.json("status", last).get("stage") == "certified")
     net.run("nodes", "start", "relayer/0")
-    assert until(lambda: net.json("status", last).get("stage") == "applied", 30)
+    assert until(lambda: net.json("status", last).get("stage") == "applied")
     london.fork()
     london.be_adopted(1)
     new = [send(to, "--wait", "--timeout", 90) for to in ["frankfurt/nobody", "frankfurt/7"] * 5]

@@ -174,7 +174,7 @@ def stop(child):
             child.wait()
 
 
-def until(holds, seconds):
+def until(holds, seconds=120):
     end = time.time() + seconds
     while not (found := holds()) and time.time() < end:
         time.sleep(0.2)

@@ -36,7 +36,7 @@ with Net() as net:
             saved = done.returncode == 0 and decode(OutcomeProof, file.read_bytes())
             return saved and saved.verify(honest.genesis).outcome == outcome
 
-        assert until(is_saved, 90), outcome
+        assert until(is_saved), outcome
         return message, file.read_bytes()
 
     def proofs(message):
@@ -53,7 +53,7 @@ with Net() as net:
     def descent(height):
         return http(f"{net.url}/v1/ledgers/0/header?descending_from={height}")[1].get("descent")
 
-    assert until(lambda: descent(refund_block.header.height), 30)
+    assert until(lambda: descent(refund_block.header.height))
     of_the_lost_branch = descent(refund_block.header.height)
     london.fork()
     london.be_adopted(1)

@@ -17,7 +17,7 @@ with Net() as net:
     assert net.up()
     pay = lambda _: http(f"{net.url}/v1/faucet/transfers", {"source": 0, "from": 1, "destination": 1, "to": 1, "amount": "1"})
     assert pay(0)[0] == 200
-    assert until(lambda: net.json("health", check=False)["ledgers"][0]["not_ready"] == [], 60)
+    assert until(lambda: net.json("health", check=False)["ledgers"][0]["not_ready"] == [])
     link.cut()
     net.run("nodes", "stop", "ledger/0/1")
     time.sleep(1)

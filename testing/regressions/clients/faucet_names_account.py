@@ -15,7 +15,7 @@ with Net() as net:
     net.up(*SMALL) or sys.exit(2)
     if "--control" not in sys.argv:
         net.run("limits", "set", "london/frankfurt", "--cap", "5", *net.governors(1))
-        until(lambda: http(f"{net.url}/v1/messages/frankfurt/london/0/receipt")[0] == 200, 30) or sys.exit(2)
+        until(lambda: http(f"{net.url}/v1/messages/frankfurt/london/0/receipt")[0] == 200) or sys.exit(2)
     count = http(f"{net.url}/v1/network")[1]["ledgers"][1]["accounts"]
     code, answer = http(f"{net.url}/v1/faucet/accounts", {"ledger": "frankfurt", "key": KEY})
     opened = [n for n in range(count, count + 4) if http(f"{net.url}/v1/ledgers/frankfurt/accounts/{n}")[1].get("key") == KEY]

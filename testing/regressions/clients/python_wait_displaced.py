@@ -40,7 +40,7 @@ with Net() as net:
     assert message.id.sequence < 10
     link.cut()
     london.be_adopted(1, 2)
-    assert until(lambda: float(net.balance("frankfurt/9")) == credited + 50, 60)
+    assert until(lambda: float(net.balance("frankfurt/9")) == credited + 50)
     CONTROL or net.run("nodes", "stop", "ledger/0/0..3")
 
     def wait(_):

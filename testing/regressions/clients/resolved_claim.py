@@ -10,7 +10,7 @@ with Net() as net:
     net.run("limits", "set", "frankfurt/london", "--cap", "0", *net.governors(0))
     sent = [net.json("send", "transfer", "--from", "london/1", "--to", "frankfurt/nobody", "--amount", it)["message"] for it in (1, 2, 3)]
     stages = lambda: [net.json("status", it, check=False).get("stage", "unknown") for it in sent]
-    assert until(lambda: stages() == ["suspended"] * 3, 60)
+    assert until(lambda: stages() == ["suspended"] * 3)
     net.run("limits", "pay-out", "frankfurt/london", "--claim", 0, *net.governors(0))
     net.run("limits", "dismiss", "frankfurt/london", "--claim", 2, *net.governors(0))
     true = ["resolved", "suspended", "resolved"]

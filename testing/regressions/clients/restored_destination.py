@@ -18,7 +18,7 @@ with Net() as net:
     net.down()
     link = Cut(net, ledger=1, replica=0)
     assert net.up()
-    assert until(lambda: net.json("health", check=False)["ledgers"][1]["not_ready"] == [], 60)
+    assert until(lambda: net.json("health", check=False)["ledgers"][1]["not_ready"] == [])
 
     # london must not learn the outcome, or that would stand. So an earlier message to it has to wait.
     net.run("limits", "pause", "frankfurt/london", *net.governors(0))
@@ -39,7 +39,7 @@ with Net() as net:
         net.run("limits", "resume", "frankfurt/london", *net.governors(0))
         frankfurt.be_adopted(0, 2)
         stage = lambda: net.json("status", "london/frankfurt/0", check=False).get("stage")
-        assert until(lambda: stage() == "refunded", 60), stage()
+        assert until(lambda: stage() == "refunded"), stage()
     finally:
         os.kill(stale, signal.SIGCONT)
     if "--control" in sys.argv:

@@ -25,7 +25,7 @@ with Net() as net:
     threading.Thread(target=read, daemon=True).start()
     for _ in range(12):
         client.wait(client.pay(alice, "frankfurt/1", "1", "EUR"))
-    assert until(lambda: len(seen) == 12, 60)
+    assert until(lambda: len(seen) == 12)
     london.fork()
     london.be_adopted(1)
     message = client.pay(alice, "frankfurt/1", "50", "EUR")

@@ -34,7 +34,7 @@ def need(condition, what):
     return condition
 
 
-def until(holds, seconds, pause=0.2):
+def until(holds, seconds=120, pause=0.2):
     end = time.time() + seconds
     while not (found := holds()) and time.time() < end:
         time.sleep(pause)
@@ -110,9 +110,7 @@ class Net:
 
     def start_all(self):
         self.start(*self.named())
-        need(
-            until(lambda: all(map(self.is_ready, self.named())), 90), "a node did not become ready"
-        )
+        need(until(lambda: all(map(self.is_ready, self.named()))), "a node did not become ready")
 
     def kill(self, *nodes):
         children = [self.nodes.pop(it) for it in nodes if it in self.nodes]

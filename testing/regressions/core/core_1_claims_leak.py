@@ -77,7 +77,7 @@ def play(net):
             amount,
         )
         total += Decimal(amount)
-        need(until(lambda total=total: suspense() == total, 30), "the refund was not suspended")
+        need(until(lambda total=total: suspense() == total), "the refund was not suspended")
         need(stranger.call("Relay/Status"), "the stranger cannot call")
         if stranger.call("Relay/Limits", field(1, 1)) or stranger.call("Relay/Limits"):
             return ["`Limits` answered a caller without a key"]

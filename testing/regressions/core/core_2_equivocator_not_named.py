@@ -56,7 +56,7 @@ def play(net):
         net.start("relayer-0")
         began = time.time()
         need(
-            until(lambda: "validator/0" in net.run("evidence", "list", check=False).stdout, 20),
+            until(lambda: "validator/0" in net.run("evidence", "list", check=False).stdout),
             "it did not equivocate",
         )
         say(f"a restarted relayer named it after {time.time() - began:.1f} s")

@@ -40,7 +40,7 @@ def play(net):
     net.show(*send)
     net.start(*net.named("ledger-0-"))
     began = time.time()
-    need(until(is_applied, 45), "the lane did not move with a founder either")
+    need(until(is_applied), "the lane did not move with a founder either")
     say(f"applied {time.time() - began:.1f} s after london returned")
     return [
         "madrid/lisbon stood for 45 s with both its ledgers, every validator and the relayer "

@@ -70,14 +70,13 @@ def play(net):
             )
 
         need(
-            until(lambda: send() and any(it["frozen"] for it in net.json("lanes")["lanes"]), 60),
+            until(lambda: send() and any(it["frozen"] for it in net.json("lanes")["lanes"])),
             "nothing froze",
         )
         net.kill("relayer-1")
         need(
             until(
                 lambda: any(0 in it["held_by"] for it in net.json("evidence", "list")["evidence"]),
-                30,
             ),
             "london has no evidence",
         )
@@ -87,7 +86,7 @@ def play(net):
             net.run("recovery", "order", "plan.toml", "--key", key)
     net.change("--add-asset", "MILES:frankfurt:0")
     need(
-        until(lambda: net.json("committee", "show")["ledgers"][1]["epoch"] == 1, 30),
+        until(lambda: net.json("committee", "show")["ledgers"][1]["epoch"] == 1),
         "frankfurt's handover",
     )
     net.run(*pay(20))

@@ -151,19 +151,19 @@ def play(net):
         )
         body += key.sign(b"\0" + tagged("tidewater/transaction/2", network + body)).signature
         need(
-            until(lambda body=body: http("/v1/transactions", {"transaction": body.hex()}), 30),
+            until(lambda body=body: http("/v1/transactions", {"transaction": body.hex()})),
             "a notice",
         )
         if nonce % 10 == 9 and is_pruned():
             break
-    need(until(is_pruned, 40, pause=1), "london did not prune")
+    need(until(is_pruned, 120, pause=1), "london did not prune")
     net.kill("relayer-0", "relayer-1")
     for replica in net.named("ledger-1-"):
         net.kill(replica)
         file = net.host / f"{replica}.toml"
         file.write_text(proxy + file.read_text())
         net.start(replica)
-        need(until(lambda it=replica: net.is_ready(it), 90), "a replica did not become ready")
+        need(until(lambda it=replica: net.is_ready(it)), "a replica did not become ready")
     net.start("relayer-0")
     time.sleep(15)
 

@@ -19,7 +19,7 @@ with Bank("reference,postgres") as net:
         return next((it for it in timeline if it["stage"] == "acknowledged"), None)
 
     sent = net.json("send", "transfer", "--from", "london/0", "--to", "frankfurt/7", "--amount", "5", "--wait")
-    true = need(until(lambda: (step := acknowledged()) and step["clock"] == "block" and step, 30), "no acknowledgement")
+    true = need(until(lambda: (step := acknowledged()) and step["clock"] == "block" and step), "no acknowledgement")
     (net.root / "filler").write_bytes(os.urandom(1 << 20))
 
     def traffic():

@@ -21,11 +21,11 @@ with Bank() as net:
     pay(london, "before", "frankfurt")
     need(ended(london), "the first payment")
     receipt = f"{net.url}/v1/messages/london/frankfurt/0/receipt"
-    need(until(lambda: http(receipt)[0] == 200, 30), "the first receipt")
+    need(until(lambda: http(receipt)[0] == 200), "the first receipt")
 
     applied = lambda: one(frankfurt.app, "select count(*) from tidewater.received")
     sql(london.app, "select id from ledger.pay_many(array(select tidewater.request(n::text, '0', 'frankfurt', '7', 'EUR', 0.01) from generate_series(1, 10000) n))")
-    need(until(lambda: applied() > 1, 90), "the backlog does not move")
+    need(until(lambda: applied() > 1), "the backlog does not move")
     began, first = time.time(), applied()
     codes = [http(it)[0] for it in (receipt, f"{net.url}/v1/messages/london/frankfurt/0")]
     paused = net.run("limits", "pause", "london/frankfurt", *net.governors(1), "--timeout", 45, check=False)

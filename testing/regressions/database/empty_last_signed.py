@@ -17,7 +17,7 @@ with Bank() as net:
     arguments = ["postgres", "agent", "--config", config, "--url-file", net.host / "keys/ledger-0-0.url"]
     if old := os.environ.get("TIDEWATER_OLD_BIN"):
         net.children.append(earlier := subprocess.Popen([old, *arguments], cwd=net.root))
-        need(until(file.exists, 30), "the earlier standby made no file")
+        need(until(file.exists), "the earlier standby made no file")
         time.sleep(2), stop(earlier)
     else:
         file.touch()

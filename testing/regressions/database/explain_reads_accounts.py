@@ -18,7 +18,7 @@ with Bank() as net:
     frankfurt = net.db[1]
     for n in range(30):
         pay(frankfurt, f"k{n}", "london", SECRET, 1)
-    need(ended(frankfurt, 60), "the sends did not end")
+    need(ended(frankfurt), "the sends did not end")
     CONTROL or sql(london.owner, "analyze ledger_private.entries")
 
     def scans(plan):

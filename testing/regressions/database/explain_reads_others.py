@@ -21,7 +21,7 @@ with Bank() as net:
     sql(london.root, "create role mallory login password 'm' in role tidewater_app")
     london.passwords["mallory"] = "m"
     sql(london.app, "select ledger.pay('k', '0', 'frankfurt', %s, 'EUR', 10, %s)", *SECRET.values())
-    need(ended(london, 60), "the send did not end")
+    need(ended(london), "the send did not end")
     with psycopg.connect(london.url("mallory"), autocommit=True, cursor_factory=psycopg.ClientCursor) as db:
         need(not db.execute("select from tidewater.sends").fetchall(), "mallory sees the row itself")
 

@@ -10,10 +10,10 @@ with Bank() as net:
         create function ledger_private.on_entry() returns trigger language plpgsql as $$ begin
             insert into ledger_private.audit values (new.amount); return new; end $$;
         create trigger on_entry before insert on ledger_private.entries for each row execute function ledger_private.on_entry()""")
-    pay(london, "warm", "frankfurt"), need(ended(london, 60), "the lane does not work")
+    pay(london, "warm", "frankfurt"), need(ended(london), "the lane does not work")
     sql(frankfurt.owner, "alter table ledger_private.audit rename to away")
     pay(london, "held", "frankfurt")
-    need(until(lambda: '"ledger_private.audit" does not exist' in net.log("database-1"), 30), "the lane was not held")
+    need(until(lambda: '"ledger_private.audit" does not exist' in net.log("database-1")), "the lane was not held")
     time.sleep(12)
     causes = []
 

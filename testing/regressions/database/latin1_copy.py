@@ -23,7 +23,7 @@ with Bank("postgres,postgres") as net:
     log = lambda: net.log("ledger-1-0")[seen:]
 
     pay(london, "first", "frankfurt")
-    need(until(lambda: status(london, "first") == "delivered" or "UTF8" in log(), 60), "the moved ledger does not work")
+    need(until(lambda: status(london, "first") == "delivered" or "UTF8" in log()), "the moved ledger does not work")
     if status(london, "first") != "delivered":
         verdict(True, "the agent takes a database whose encoding is not UTF8")
     pay(london, "Rent: 10 €", "frankfurt"), pay(london, "later", "frankfurt")

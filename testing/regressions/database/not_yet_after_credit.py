@@ -42,13 +42,13 @@ with Bank() as net:
     threading.Thread(target=serve, args=(server, frankfurt.port), daemon=True).start()
     (net.host / "keys/ledger-1-0.url").write_text(frankfurt.url("ledger_agent", server.getsockname()[1]))
     net.restart("ledger/1/0")
-    pay(london, "before", "frankfurt"), need(ended(london, 60), "the first payment")
+    pay(london, "before", "frankfurt"), need(ended(london), "the first payment")
     url = f"{net.url}/v1/messages/london/frankfurt"
-    need(until(lambda: http(f"{url}/0/receipt")[0] == 200, 30), "the first receipt")
+    need(until(lambda: http(f"{url}/0/receipt")[0] == 200), "the first receipt")
 
     opening = balance(frankfurt, "7")
     pay(london, "the late one", "frankfurt")
-    need(until(lambda: sql(frankfurt.app, "select from tidewater.received where sequence = 1 and refusal is null"), 60), "no credit")
+    need(until(lambda: sql(frankfurt.app, "select from tidewater.received where sequence = 1 and refusal is null")), "no credit")
     need(is_slow.is_set(), "the step was not delayed")
     print(f"tidewater.received shows message 1, and the balance has risen by {balance(frankfurt, '7') - opening}")
     code, answer = http(f"{url}/1/receipt")

@@ -71,7 +71,7 @@ with Bank("postgres,reference") as net:
     pay(london, "before", "frankfurt")
     need(ended(london, 60), "the first agent did not run")
     start_agent(net, "second", second_port, london.agent)
-    need(until(lambda: "stands by" in (net.root / "second.err").read_text(), 30), "the second agent does not stand by")
+    need(until(lambda: "stands by" in (net.root / "second.err").read_text()), "the second agent does not stand by")
 
     # On the first agent's side, the ledger's address leads to that agent throughout.
     side = net.root / "side"
@@ -79,7 +79,7 @@ with Bank("postgres,reference") as net:
     text = (net.dir / "network.toml").read_text()
     (side / "network.toml").write_text(need(f':{address}"' in text and text.replace(f':{address}"', f':{first_port}"'), "no address"))
     _, near = net.explorer("--dir", side)
-    need(until(lambda: http(f"{near}/v1/messages/london/frankfurt/0/receipt?confirmed=true")[0] == 200, 30), "the second gateway")
+    need(until(lambda: http(f"{near}/v1/messages/london/frankfurt/0/receipt?confirmed=true")[0] == 200), "the second gateway")
 
     first.kill() if CONTROL else setattr(link, "is_cut", True)
     virtual_ip.point_at(second_port)

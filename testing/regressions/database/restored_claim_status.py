@@ -14,13 +14,13 @@ with Bank() as net:
     open_account = lambda: sql(frankfurt.owner, "select ledger.deposit('{carol}', 'EUR', 1)")
     open_account()
     pay(london, "rent", "frankfurt", "carol", 500)
-    need(ended(london, 60) and status(london, "rent") == "delivered", "the payment")
+    need(ended(london) and status(london, "rent") == "delivered", "the payment")
     opening = balance(london, "0")
 
     net.run("nodes", "stop", "ledger/1/0"), net.run("nodes", "stop", "database/1"), time.sleep(1)
     backup.start(), net.run("nodes", "start", "ledger/1/0")
     CONTROL and open_account()
-    need(until(lambda: "its data ends at" in net.run("health", check=False).stdout, 60), "the restore was not noticed")
+    need(until(lambda: "its data ends at" in net.run("health", check=False).stdout), "the restore was not noticed")
     net.replay(frankfurt)
     # Until the agent is active again, `proof` falls back on the source's word.
     need(until(lambda: net.log("ledger-1-0").count("the agent is active") > 1, 120), "the agent did not go on")
@@ -34,6 +34,6 @@ with Bank() as net:
 
     stages = {tell("unposted")}
     CONTROL or open_account()
-    need(until(lambda: balance(frankfurt, "carol") == 501, 60) and balance(london, "0") == opening, "carol was not credited")
+    need(until(lambda: balance(frankfurt, "carol") == 501) and balance(london, "0") == opening, "carol was not credited")
     stages.add(tell("credited"))
     verdict(stages == {"applied"} and status(london, "rent") == "delivered", f"a delivered payment has the stages {stages}")

@@ -28,7 +28,7 @@ with Bank() as net:
             sql(london.app, "select ledger.transfer(%s, '0', 'frankfurt', '7', 100)", f"invoice-{n}")
         except psycopg.Error as error:
             print("the call failed, which is safe:", error)
-    need(ended(london, 60), "the sends did not end")
+    need(ended(london), "the sends did not end")
     debited, credited = before[0] - balance(london, "0"), balance(frankfurt, "7") - before[1]
     print(sql(london.app, "select status, count(*) from tidewater.sends group by 1"), f"debited {debited}, credited {credited}")
     verdict(debited == credited == 1000, "first sends with a subquery as an argument were reported as repeats, so they left with no debit")

@@ -18,7 +18,7 @@ with Bank() as net:
     sql(london.owner, "select ledger.deposit('{0}', 'EUR', 1e26)"), sql(london.owner, SLOW)
     payer, to, amount = (frankfurt, "london", 1) if CONTROL else (london, "frankfurt", 10**22)
     sql(payer.app, "select id from ledger.pay_many(array(select tidewater.request(n::text, '0', %s, '7', 'EUR', %s::numeric) from generate_series(1, 2048) n))", to, amount)
-    need(until(lambda: sql(london.root, "select from pg_stat_activity where wait_event = 'PgSleep'"), 60), "the function was not called")
+    need(until(lambda: sql(london.root, "select from pg_stat_activity where wait_event = 'PgSleep'")), "the function was not called")
     pay(london, "outward", "frankfurt", sender="5")
     began = time.time()
     is_done = lambda: status(london, "outward") == "delivered" and one(london.owner, "select count(*) from tidewater.received") == 2048

@@ -41,7 +41,7 @@ with Bank() as net:
         subprocess.run(["cp", "-a", london.folder, backup.data], check=True)
         net.run("nodes", "start", "database/0")
         ready = [program("pg_isready"), "--quiet", "--dbname", london.root]
-        need(until(lambda: subprocess.run(ready).returncode == 0, 90), "the server")
+        need(until(lambda: subprocess.run(ready).returncode == 0), "the server")
     else:
         backup.copy_of(london.root, standby=False)
         dump = subprocess.check_output([program("pg_dump"), "-Fc", london.root])
@@ -64,11 +64,11 @@ with Bank() as net:
         net.run("nodes", "start", "database/0")
     else:
         backup.start()
-    need(until(lambda: "its data ends at" in net.run("health", check=False).stdout, 90), "health")
+    need(until(lambda: "its data ends at" in net.run("health", check=False).stdout), "health")
     net.restart("ledger/0/0")
     net.replay(london)
     net.restart("ledger/0/0")
-    need(until(lambda: try_pay(london, "new", "frankfurt", "9"), 90), "a new send")
+    need(until(lambda: try_pay(london, "new", "frankfurt", "9")), "a new send")
     need(ended(london, 120), "its outcome")
     time.sleep(1)
     stopping.set()

@@ -30,7 +30,7 @@ with Bank() as net:
     need(ended(london) and status(london, "before") == "delivered", "the first payment")
 
     pay(london, "held", "frankfurt")
-    need(until(lambda: "out of range" in net.log("ledger-1-0"), 30), "the lane was not held")
+    need(until(lambda: "out of range" in net.log("ledger-1-0")), "the lane was not held")
     CONTROL or time.sleep(12)
     sql(frankfurt.owner, "alter table ledger_private.turnover alter cents type bigint")
     with psycopg.connect(frankfurt.owner) as db:

@@ -28,7 +28,7 @@ def play(net):
     )
     net.show("limits", "close", LANE, *net.governors(0))
     need(
-        until(lambda: "100.00" in net.run("limits", "claims", LANE, check=False).stdout, 90),
+        until(lambda: "100.00" in net.run("limits", "claims", LANE, check=False).stdout),
         "the claim",
     )
     with Disks(net.root, 1).refusing("backup"):

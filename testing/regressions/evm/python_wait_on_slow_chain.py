@@ -37,7 +37,7 @@ def chain_listens():
 def play(net):
     need(not chain_listens(), "a free port, as under testing/isolate")
     net.children.append(subprocess.Popen(ANVIL.split()))
-    need(until(chain_listens, 60), "the chain")
+    need(until(chain_listens), "the chain")
     (net.root / "topology.toml").write_text(TOPOLOGY)
     net.run("init", "topology.toml")
     owner = net.run("evm", "key", "owner.key").stdout.strip()

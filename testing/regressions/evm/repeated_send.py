@@ -52,7 +52,7 @@ def play(net):
     time_out_a_broadcast(net, chain)
     if net.show(*pay, "london/5").returncode == 1:
         yield "`send` calls a payment refused that the node has taken"
-    need(until(lambda: net.money("london/5") == paid, 30), "the payment")
+    need(until(lambda: net.money("london/5") == paid), "the payment")
 
     for payer, expiry, fee in [("london/0", ["--expires-in", 600], "0x0"), ("london/1", [], "0x1")]:
         chain.ask("evm_setIntervalMining", 0)

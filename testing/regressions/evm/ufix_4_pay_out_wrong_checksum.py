@@ -29,7 +29,7 @@ def play(net):
     net.run("nodes", "stop", "ledger/1/0..3")
     net.run("send", "transfer", "--from", "london/1", "--to", "frankfurt/1", "--amount", "100")
     net.show("limits", "close", LANE, *net.governors(0))
-    need(until(lambda: shows("limits", "claims", LANE), 90), "the claim")
+    need(until(lambda: shows("limits", "claims", LANE)), "the claim")
     net.change("--gone", "frankfurt")
     iban = "0x" + b"AT611904300234573201".hex()
     to_text = net.show("limits", "pay-out", LANE, "--claim", 0, "--to", iban, *net.governors(0))

@@ -16,10 +16,10 @@ def play(net):
     net.run("recovery", "propose", "old.toml")
     net.order("old.toml", 0)
     lane = lambda: next(it for it in net.json("lanes")["lanes"] if it["source"] == 0)
-    need(until(lambda: lane()["unadopted_era"], 30), "london's era did not begin")
+    need(until(lambda: lane()["unadopted_era"]), "london's era did not begin")
     if not CONTROL:
         net.change(*change)
-        need(until(lambda: all(it.get("epoch") == 1 for it in net.json("committee", "show")["ledgers"]), 60), "the handover")
+        need(until(lambda: all(it.get("epoch") == 1 for it in net.json("committee", "show")["ledgers"])), "the handover")
         until(lambda: False, 3)
     net.run("recovery", "trust", "plan.toml", "--key", *map(net.vote_key, range(3, 7)))
     for governor in (0, 1):

@@ -51,7 +51,7 @@ def play(net):
     net.start("snapshot_ms = 1000", retention=RETENTION, keep=keep)
     draw, load = random.Random(1), Load(net, (0, 1))
     data = [net.host / f"data/ledger-0-{it}" for it in range(4)]
-    need(until(lambda: all((it / "store/seal").exists() for it in data), 90), "the seals")
+    need(until(lambda: all((it / "store/seal").exists() for it in data)), "the seals")
     (net.root / "notice").write_text("x" * 1_000_000)
     threading.Thread(target=fill_segments, args=(net, load), daemon=True).start()
     need(until(lambda: len(list(data[0].glob("store/blocks-*"))) > 1, 120), "a second segment")

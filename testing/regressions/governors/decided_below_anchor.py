@@ -25,7 +25,7 @@ def play(net):
         for ledger in (0, 1):
             net.order("plan.toml", ledger)
         for ledger, source in ((0, "frankfurt"), (1, "london")):
-            need(until(lambda: "has adopted" in net.adopt("plan.toml", ledger, source, run=net.show).stdout, 30), "the adoption")
+            need(until(lambda: "has adopted" in net.adopt("plan.toml", ledger, source, run=net.show).stdout), "the adoption")
         need(net.settled(), "the recovery did not settle")
     is_said = net.show(*approve, 20).returncode == 0
     need(net.settled(), "the committee did not settle")

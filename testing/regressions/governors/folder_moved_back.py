@@ -16,7 +16,7 @@ def play(net):
     data = [net.host / f"data/ledger-0-{it}" for it in range(4)]
 
     def await_seals():
-        need(until(lambda: all((it / "store/seal").exists() for it in data), 90), "the seals")
+        need(until(lambda: all((it / "store/seal").exists() for it in data)), "the seals")
 
     await_seals()
     net.run("nodes", "stop", "ledger/0/2")

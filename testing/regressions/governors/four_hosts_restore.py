@@ -27,7 +27,7 @@ def play(net):
         net.spawn("up", "--host", host.name, "--dir", host, name=host.name)
     need(net.up(), "up")
     load = Load(net, (0, 1))
-    need(until(lambda: all(any(it.glob("data/*/store/seal")) for it in hosts), 90), "the seals")
+    need(until(lambda: all(any(it.glob("data/*/store/seal")) for it in hosts)), "the seals")
     need(net.show("backup", "monday", "--dir", "h3").returncode == 0, "the backup")
     time.sleep(5)
     for n, host in enumerate(hosts):

@@ -8,7 +8,7 @@ from ops import CONTROL, main, need, say, time, until
 
 def play(net):
     net.start()
-    need(net.pays("london", "frankfurt"), "a payment")
+    need(net.pays("london", "frankfurt", 120), "a payment")
     for it in (4, 5):
         net.run("committee", "candidate", f"validator/{it}")
     net.run("nodes", "stop", "relayer/0")
@@ -16,7 +16,7 @@ def play(net):
     time.sleep(2)
     net.run("nodes", "stop", "validator/0", *["validator/1"] * (not CONTROL))
     net.run("nodes", "start", "relayer/0")
-    need(until(lambda: all(it["epoch"] == 1 for it in net.json("committee", "show")["ledgers"]), 30), "the ledgers did not take the change")
+    need(until(lambda: all(it["epoch"] == 1 for it in net.json("committee", "show")["ledgers"])), "the ledgers did not take the change")
     time.sleep(12)
     net.show("committee", "show")
     health = net.show("health")

@@ -16,7 +16,7 @@ def play(net):
     for ledger in (0, 1):
         net.order("plan.toml", ledger)
     for ledger, source in ((0, "frankfurt"), (1, "london")):
-        need(until(lambda: "has adopted" in net.adopt("plan.toml", ledger, source, run=net.show).stdout, 30), "the adoption")
+        need(until(lambda: "has adopted" in net.adopt("plan.toml", ledger, source, run=net.show).stdout), "the adoption")
     need(net.settled(), "the recovery did not settle")
 
     (folder := net.root / "madrid").mkdir()
@@ -32,7 +32,7 @@ def play(net):
         net.spawn("replica", "--config", folder / f"ledger-2-{it}.toml", name=f"madrid-{it}")
     net.change("--add-ledger", "madrid.ledger")
     ledgers = lambda: net.json("lanes", check=False).get("ledgers", [])
-    need(until(lambda: len(ledgers()) == 3, 30), "the committee did not admit madrid")
+    need(until(lambda: len(ledgers()) == 3), "the committee did not admit madrid")
     is_live = until(lambda: any(it["name"] == "madrid" and it["live"] for it in ledgers()), 30)
     print((net.root / "madrid-0.err").read_text()[-300:])
     return ["madrid was admitted after a recovery of the committee, and its replicas still wait for their admission"] * (not is_live)

@@ -17,9 +17,9 @@ def play(net):
     need(net.settled(), "the join")
     net.run("limits", "set", "london/madrid", "--asset", "EUR", "--cap", 50000, *net.governors(2))
     net.run("limits", "resume", "london/madrid", *net.governors(2)), net.run("limits", "resume", "madrid/london", *net.governors(0))
-    need(until(lambda: net.pays("london", "madrid"), 60), "a lane to madrid")
+    need(until(lambda: net.pays("london", "madrid")), "a lane to madrid")
     net.backup(0, "backup")
-    need(until(lambda: works("balance", "london/7"), 60), "london did not restart")
+    need(until(lambda: works("balance", "london/7")), "london did not restart")
     books = lambda: net.money("london/7") + net.money("madrid/7")
     opening = books()
     net.run("send", "transfer", "--from", "london/7", "--to", "madrid/7", "--amount", 500, "--wait")
@@ -30,7 +30,7 @@ def play(net):
         shutil.rmtree(it)
     net.run("nodes", "start", validators), net.restore(0, "backup")
     is_noticed = lambda: "was restored" in net.run("health", check=False).stdout
-    need(until(lambda: is_noticed() or works("balance", "london/7"), 90), "london neither started nor reported its loss")
+    need(until(lambda: is_noticed() or works("balance", "london/7")), "london neither started nor reported its loss")
     net.show("health")
     if is_noticed():
         return []

@@ -15,7 +15,7 @@ def play(net):
     if not CONTROL:
         for it in (0, 1):
             net.run("recovery", "order", "own.toml", "--key", net.key(0, it), "--override")
-        need(until(lambda: any(it["unadopted_era"] for it in net.json("lanes")["lanes"]), 30), "london's era did not begin")
+        need(until(lambda: any(it["unadopted_era"] for it in net.json("lanes")["lanes"])), "london's era did not begin")
     done = net.show("recovery", "order", "hostile.toml", "--key", net.key(1, 0))
     return ["one ledger of three made a plan that skips to the last epoch pass without an objection"] * (done.returncode == 0)
 

@@ -23,21 +23,21 @@ def play(net):
     for it in folders():
         shutil.copytree(it, net.root / it.name)
     net.run("nodes", "start", london, validators)
-    need(until(signs, 60), "london did not restart")
+    need(until(signs), "london did not restart")
     opening = books()
     net.run("send", "transfer", "--from", "london/7", "--to", "frankfurt/7", "--amount", 500, "--wait", "--timeout", 60)
     net.run("nodes", "stop", "relayer/0", london, validators)
     for it in folders():
         shutil.rmtree(it), shutil.copytree(net.root / it.name, it)
     net.run("nodes", "start", london, validators)
-    need(until(lambda: is_noticed() and len(list(net.host.glob("data/ledger-0-*/shown-proofs"))) == 4, 60), "london did not notice its loss")
+    need(until(lambda: is_noticed() and len(list(net.host.glob("data/ledger-0-*/shown-proofs"))) == 4), "london did not notice its loss")
 
     net.run("nodes", "stop", london, "ledger/1/0..3"), net.run("nodes", "start", london)
-    need(until(lambda: is_noticed() or signs(), 90), "london neither started nor reported its loss")
+    need(until(lambda: is_noticed() or signs()), "london neither started nor reported its loss")
     if is_noticed():
         return []
     net.run("nodes", "start", "ledger/1/0..3")
-    need(until(lambda: net.run("balance", "frankfurt/7", check=False).returncode == 0, 60), "frankfurt did not restart")
+    need(until(lambda: net.run("balance", "frankfurt/7", check=False).returncode == 0), "frankfurt did not restart")
     return [f"the restored ledger forgot the proof of its loss, and {books() - opening} are doubled"]
 
 

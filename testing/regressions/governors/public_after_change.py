@@ -14,7 +14,7 @@ from ops import CONTROL, is_free, main, need, stop, until
 def newcomer_is_reached(net, public):
     """A validator that joins later has no entry in the file, so the public's copy names it under `[addresses]`."""
     net.run("committee", "candidate", "validator/4")
-    need(until((net.host / "logs/validator-4.log").exists, 20), "the candidate did not start")
+    need(until((net.host / "logs/validator-4.log").exists), "the candidate did not start")
     net.run("nodes", "stop", "validator/4")
     config, file = net.host / "validator-4.toml", net.root / "public/network.toml"
     config.write_text(config.read_text() + f'public = "{public}"\n')
@@ -40,10 +40,10 @@ def play(net):
     relayer = relay()
     need(net.pays("london", "frankfurt", 30), "the public's relayer delivers nothing before the change")
     health = lambda: net.show("health", "--dir", "public").returncode == 0
-    need(until(health, 20), "the public's `health` fails before the change")
+    need(until(health), "the public's `health` fails before the change")
     if not CONTROL:
         net.change("--add-asset", "GOLD:london:0")
-        need(until(lambda: all(it["epoch"] == 1 for it in net.json("committee", "show")["ledgers"]), 30), "the ledgers did not end the epoch")
+        need(until(lambda: all(it["epoch"] == 1 for it in net.json("committee", "show")["ledgers"])), "the ledgers did not end the epoch")
     need(net.settled(), "the handover")
     stop(relayer)
     relay()

@@ -20,10 +20,10 @@ def play(net):
     log = open(net.root / "leaver.log", "w")
     leaver = subprocess.Popen([program, "validator", "--config", net.host / "validator-0.toml"], user=user, stdout=log, stderr=log)
     net.children.append(leaver)
-    need(until(lambda: "the validator is up" in (net.root / "leaver.log").read_text(), 30), "the leaver did not start")
+    need(until(lambda: "the validator is up" in (net.root / "leaver.log").read_text()), "the leaver did not start")
     net.change("--remove", "validator/0", "--add", "validator-4.member")
     need(net.settled(), "the handover")
-    need(until(lambda: not key.exists() or leaver.poll() is not None, 40), "the leaver neither retired nor ended")
+    need(until(lambda: not key.exists() or leaver.poll() is not None), "the leaver neither retired nor ended")
     say((net.root / "leaver.log").read_text().splitlines()[-1])
     return ["a leaver whose key is read-only ended, and its vote key is still on the disk"] * key.exists()
 

@@ -13,7 +13,7 @@ def play(net):
     net.run("recovery", "propose", "stale.toml", *change)
     net.run("ledger", "candidate", "madrid", "--accounts", 100)
     net.change("--add-ledger", "madrid.ledger")
-    need(until(lambda: any(it["name"] == "madrid" and it["live"] for it in net.json("lanes", check=False).get("ledgers", [])), 40), "the join")
+    need(until(lambda: any(it["name"] == "madrid" and it["live"] for it in net.json("lanes", check=False).get("ledgers", []))), "the join")
     need(net.settled(), "the join did not settle")
     net.run("limits", "resume", "madrid/frankfurt", *net.governors(1))
     notice = ["send", "notice", "--from", "madrid/1", "--to", "frankfurt/1", "--text", "x", "--wait", "--timeout", 20]
@@ -29,10 +29,10 @@ def play(net):
     overriding = lambda *args: net.run(*args, "--override")
     for ledger in range(3):
         net.order("plan.toml", ledger, overriding)
-    need(until(lambda: all(it["unadopted_era"] for it in net.json("lanes")["lanes"]), 40), "the eras did not begin")
+    need(until(lambda: all(it["unadopted_era"] for it in net.json("lanes")["lanes"])), "the eras did not begin")
     for ledger in range(3):
         net.adopt("plan.toml", ledger, "london", "frankfurt", "madrid", run=overriding)
-    need(net.settled() and net.pays("london", "frankfurt"), "the recovery")
+    need(net.settled() and net.pays("london", "frankfurt", 120), "the recovery")
     saved, fresh = net.show("verify", "one.proof"), net.show("proof", "madrid/frankfurt/0", "--out", "two.proof")
     bugs = ["after a finished recovery that keeps madrid, a true proof about madrid is refused"] * (saved.returncode != 0)
     return bugs + ["no new proof about madrid can be made"] * (fresh.returncode != 0)

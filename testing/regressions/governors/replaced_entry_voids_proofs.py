@@ -14,7 +14,7 @@ def play(net):
     need(net.settled(), "the first join")
     net.run("ledger", "candidate", "madrid", "--accounts", 100)
     net.change("--add-ledger", "madrid.ledger")
-    need(until(lambda: any(it["name"] == "madrid" and it["live"] for it in net.json("lanes", check=False).get("ledgers", [])), 40), "the join")
+    need(until(lambda: any(it["name"] == "madrid" and it["live"] for it in net.json("lanes", check=False).get("ledgers", []))), "the join")
     need(net.settled(), "the second join")
     net.run("limits", "resume", "madrid/frankfurt", *net.governors(1))
     net.run("send", "notice", "--from", "madrid/1", "--to", "frankfurt/1", "--text", "x", "--wait")

@@ -345,7 +345,7 @@ def anchor(net):
             net.adopt("plan.toml", ledger, source, run=net.show)
             return net.pays(source, ledger, 10)
 
-        need(until(is_adopted, 60), f"the adoption of {source} by ledger {ledger}")
+        need(until(is_adopted), f"the adoption of {source} by ledger {ledger}")
 
     net.start("recovery_delay_ms = 1000", cap=10**12, validators=5, is_open=True)
     revise(net, replicas=range(3), seats=[0])

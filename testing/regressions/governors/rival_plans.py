@@ -14,7 +14,7 @@ def play(net):
         net.run("recovery", "propose", plan, "--remove", f"validator/{leaver}", "--add", f"validator-{newcomer}.member")
     for ledger in (0, 1):
         net.order("a.toml", ledger)
-    need(until(lambda: all(it["unadopted_era"] for it in net.json("lanes")["lanes"]), 30), "the eras did not begin")
+    need(until(lambda: all(it["unadopted_era"] for it in net.json("lanes")["lanes"])), "the eras did not begin")
     if not CONTROL:
         net.run("recovery", "trust", "a.toml", "--key", *keys)
     net.run("recovery", "trust", "b.toml", "--override", "--key", *keys)

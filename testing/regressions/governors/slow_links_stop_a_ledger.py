@@ -59,7 +59,7 @@ def play(net):
     height = lambda: net.json("lanes", check=False)["ledgers"][0].get("height")
     heights = []
     for _ in range(6):
-        time.sleep(8), heights.append(need(until(height, 60), "the ledger's height")), say("height", heights[-1], "links", len(proxy.open) // 2)
+        time.sleep(8), heights.append(need(until(height), "the ledger's height")), say("height", heights[-1], "links", len(proxy.open) // 2)
     say(net.run("health", check=False).stdout[:700])
     proxy.delay, began = 0, time.time()
     say("after the heal, paid:", net.pays("london", "frankfurt", 30), "after", round(time.time() - began, 1))

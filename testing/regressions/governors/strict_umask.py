@@ -13,14 +13,14 @@ def play(net):
     need(os.getuid() == 0, "this needs root")
     net.start()
     net.run("committee", "candidate", "validator/4")
-    need(until(lambda: net.vote_key(4).with_name("validator-4.vote.key.proposals").exists(), 30), "the candidate did not start")
+    need(until(lambda: net.vote_key(4).with_name("validator-4.vote.key.proposals").exists()), "the candidate did not start")
     net.run("nodes", "stop", "validator/3")
     net.chown(USER, USER)
     log = net.root / "validator.log"
     command = [shutil.copy(BIN, net.root), "validator", "--config", net.host / "validator-3.toml"]
     validator = subprocess.Popen(command, user=USER, group=USER, extra_groups=[], stdout=subprocess.DEVNULL, stderr=open(log, "w"))
     net.children.append(validator)
-    need(until(lambda: "the validator is up" in log.read_text(), 30), "the validator did not start")
+    need(until(lambda: "the validator is up" in log.read_text()), "the validator did not start")
 
     net.run("committee", "propose", "next.toml", "--remove", "validator/0", "--add", "validator-4.member")
     net.run("committee", "approve", "next.toml", "--key", net.vote_key(1), net.vote_key(2))

@@ -12,9 +12,9 @@ def play(net):
     if not CONTROL:
         net.run("recovery", "propose", "plan.toml"), net.order("plan.toml", 0)
         has_begun = lambda: any(it["unadopted_era"] for it in net.json("health", check=False).get("lanes", []))
-        need(until(has_begun, 60), "the new era")
+        need(until(has_begun), "the new era")
     said = lambda: net.show("status", f"london/{'ab' * 32}").stderr
-    found = need(until(lambda: (it := said()) and ("too old" in it or "not final yet" in it) and it, 60), "`status`")
+    found = need(until(lambda: (it := said()) and ("too old" in it or "not final yet" in it) and it), "`status`")
     return ["a ledger that has lost and pruned nothing says too old to know"] * ("too old" in found)
 
 

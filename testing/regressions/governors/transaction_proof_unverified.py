@@ -14,11 +14,11 @@ def play(net):
     for ledger in (0, 1):
         net.order("plan.toml", ledger)
     for ledger, source in ((0, "frankfurt"), (1, "london")):
-        need(until(lambda: "has adopted" in net.adopt("plan.toml", ledger, source, run=net.show).stdout, 30), "the adoption")
+        need(until(lambda: "has adopted" in net.adopt("plan.toml", ledger, source, run=net.show).stdout), "the adoption")
     need(net.settled(), "the recovery did not settle")
     net.run("ledger", "candidate", "madrid", "--accounts", 100)
     net.change("--add-ledger", "madrid.ledger")
-    need(until(lambda: any(it["name"] == "madrid" and it["live"] for it in net.json("lanes", check=False).get("ledgers", [])), 30), "the join")
+    need(until(lambda: any(it["name"] == "madrid" and it["live"] for it in net.json("lanes", check=False).get("ledgers", []))), "the join")
     notice = net.json("send", "notice", "--from", "madrid/1", "--to", "frankfurt/1", "--text", "x")
     sent = notice["transaction"]
     outcome = net.json("proof", sent, "--out", "one.proof")["outcome"]

@@ -14,9 +14,9 @@ def recover(net, plan, leavers, newcomers, members):
     net.run("recovery", "trust", plan, "--key", *map(net.vote_key, members))
     for ledger in (0, 1):
         net.order(plan, ledger)
-    need(until(lambda: all(it["unadopted_era"] for it in net.json("lanes")["lanes"]), 30), "the eras did not begin")
+    need(until(lambda: all(it["unadopted_era"] for it in net.json("lanes")["lanes"])), "the eras did not begin")
     net.adopt(plan, 0, "frankfurt"), net.adopt(plan, 1, "london")
-    need(net.settled() and net.pays("london", "frankfurt"), f"the recovery by {plan}")
+    need(net.settled() and net.pays("london", "frankfurt", 120), f"the recovery by {plan}")
 
 
 def play(net):

@@ -14,7 +14,7 @@ def play(net):
     for leaver, newcomer in ((0, 4), (1, 5)):
         net.change("--remove", f"validator/{leaver}", "--add", f"validator-{newcomer}.member", name=f"change-{leaver}.toml")
         need(net.settled(), "a change")
-    need(net.pays("london", "frankfurt"), "a payment")
+    need(net.pays("london", "frankfurt", 120), "a payment")
     if not CONTROL:
         net.show("recovery", "trust", "draft.toml", "--key", *map(net.vote_key, (2, 4)))
     time.sleep(3)

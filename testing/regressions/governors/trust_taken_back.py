@@ -21,7 +21,7 @@ def play(net):
         net.run("recovery", "trust", plan, "--override", "--key", *keys)
         time.sleep(3)
     net.run("nodes", "start", "relayer/0", "ledger/0..1/0..3")
-    need(until(lambda: net.pays("london", "frankfurt"), 30), "a payment")
+    need(until(lambda: net.pays("london", "frankfurt")), "a payment")
     net.show("committee", "show")
     net.run("committee", "propose", "next.toml", "--add-asset", "SEK:london:2")
     is_decided = net.show("committee", "approve", "next.toml", "--timeout", 25, "--key", *keys).returncode == 0

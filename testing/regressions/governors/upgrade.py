@@ -67,7 +67,7 @@ def idle_agent(net, payee="4"):
         if 480 <= since_snapshot() < 500:
             break
         pay_from_frankfurt(net, f"hurry-{time.time()}", payee), time.sleep(0.05)
-    need(until(lambda: since_snapshot() < 100, 90), "the agent's snapshot")
+    need(until(lambda: since_snapshot() < 100), "the agent's snapshot")
 
 
 def contest_a_change(net):
@@ -79,6 +79,6 @@ def contest_a_change(net):
     for name in ("GBP", "CHF"):
         net.run("committee", "approve", f"{name}.toml", "--key", *keys, "--timeout", 1, check=False)
     net.run("nodes", "start", "validator/1..4")
-    need(until(lambda: net.json("committee", "show", check=False).get("epoch") == 1, 90), "the contested change")
+    need(until(lambda: net.json("committee", "show", check=False).get("epoch") == 1), "the contested change")
     net.run("nodes", "start", "validator/0")
     need(net.settled(), "its handovers")

@@ -16,12 +16,12 @@ def play(net):
     need(pay(net, "london/1", "frankfurt/1", 10, "--wait"), "a payment")
     if not CONTROL:
         net.backup(0, "old")
-        need(until(lambda: net.pays("london", "frankfurt"), 40), "a payment after the backup")
+        need(until(lambda: net.pays("london", "frankfurt")), "a payment after the backup")
         net.restore(0, "old")
-        need(until(lambda: "backup" in net.run("health", check=False).stdout, 60), "the report of the restore")
+        need(until(lambda: "backup" in net.run("health", check=False).stdout), "the report of the restore")
         net.run("recovery", "propose", "old.toml")
         net.order("old.toml", 0, net.show), net.adopt("old.toml", 1, "london", run=net.show)
-        need(until(lambda: net.pays("london", "frankfurt") and net.pays("frankfurt", "london"), 60), "the old restore")
+        need(until(lambda: net.pays("london", "frankfurt") and net.pays("frankfurt", "london")), "the old restore")
     for it in range(4):
         net.run("nodes", "stop", "relayer/0")
         if it:

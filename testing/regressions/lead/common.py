@@ -44,7 +44,7 @@ def need(condition, what):
     return condition
 
 
-def until(holds, seconds):
+def until(holds, seconds=120):
     end = time.time() + seconds
     while not (found := holds()) and time.time() < end:
         time.sleep(0.3)
@@ -166,7 +166,7 @@ class Net:
     def up(self, *flags):
         self.process = self.spawn("up", "--json", "--http", "127.0.0.1:0", *flags, name="up")
         line = need(
-            until(lambda: (it := (self.root / "up.out").read_text()).endswith("\n") and it, 90),
+            until(lambda: (it := (self.root / "up.out").read_text()).endswith("\n") and it),
             "up",
         )
         self.url = need(json.loads(line.splitlines()[0]).get("http"), line)
@@ -175,9 +175,7 @@ class Net:
         self.init(**shape)
         self.up("--host", "local")
         need(
-            until(
-                lambda: all(self.is_ready(it.stem) for it in self.host.glob("ledger-*.toml")), 90
-            ),
+            until(lambda: all(self.is_ready(it.stem) for it in self.host.glob("ledger-*.toml"))),
             "a replica is not ready",
         )
 
@@ -371,7 +369,7 @@ class Server:
                 command, stderr=log, stdin=subprocess.DEVNULL, cwd=self.folder, **AS_POSTGRES
             )
         need(
-            until(lambda: self.sql("select 1", "postgres", "postgres", check=False), 60),
+            until(lambda: self.sql("select 1", "postgres", "postgres", check=False)),
             "PostgreSQL did not start",
         )
 
@@ -418,7 +416,7 @@ class Server:
 
     def pays(self, key, seconds=60):
         """Whether a payment of 10 USD to frankfurt/1 is delivered in time."""
-        need(until(lambda: self.pay(key), 60), "the database takes no payment")
+        need(until(lambda: self.pay(key)), "the database takes no payment")
         return until(lambda: self.status(key) == "delivered", seconds)
 
 

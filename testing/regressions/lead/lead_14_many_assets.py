@@ -28,7 +28,7 @@ def play(net):
     ]
     net.run("committee", "propose", "next.toml", *flags)
     net.run("committee", "approve", "next.toml", "--key", *net.host.glob("keys/*.vote.key"))
-    need(until(lambda: count() == wanted, 60), "the assets did not join")
+    need(until(lambda: count() == wanted), "the assets did not join")
     net.pay("london/1", "frankfurt/1", 1, "--wait")
     stop(net.process)
 

@@ -37,7 +37,7 @@ def play(net):
     old.rename(net.data(0))
     done = net.show("restore", "--ledger", "london")
     net.run("nodes", "start", "ledger/0/0")
-    need(until(lambda: net.has_lost_blocks(0), 60), "health does not show the loss")
+    need(until(lambda: net.has_lost_blocks(0)), "health does not show the loss")
     return ['`restore` says "has lost nothing" of a ledger that has lost a delivered payment'] * (
         "has lost nothing" in done.text
     )

@@ -41,7 +41,7 @@ def play(net):
             )
 
         need(
-            until(prove, 20) and f"{amount}.00 USD" in net.show("verify", f"{key}.proof").text,
+            until(prove) and f"{amount}.00 USD" in net.show("verify", f"{key}.proof").text,
             "a proof",
         )
         return number

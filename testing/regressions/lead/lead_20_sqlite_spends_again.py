@@ -63,7 +63,6 @@ def play(net):
     need(
         until(
             lambda: os.path.exists(path) and ledger("open", "alice") and net.is_ready("ledger-0-0"),
-            60,
         ),
         "the connector",
     )
@@ -71,12 +70,12 @@ def play(net):
     opening = net.money("frankfurt/2")
     copy("ledger.db", "backup.db")
     send = ledger("send", "alice", "frankfurt", 2, "EUR", 10000, "first")
-    need(until(lambda: ledger("status", send) == "delivered", 30), "the payment")
+    need(until(lambda: ledger("status", send) == "delivered"), "the payment")
 
     stop(connector)
     copy("backup.db", "ledger.db")
     serve()
-    need(until(lambda: "refuses to sign" in net.log("ledger-0-0"), 60), "the agent did not notice")
+    need(until(lambda: "refuses to sign" in net.log("ledger-0-0")), "the agent did not notice")
 
     def spend():
         return ledger("send", "alice", "frankfurt", 2, "EUR", 10000, "second")
@@ -90,7 +89,7 @@ def play(net):
     ]
     net.run("agent", "replay", *flags)
     net.run("agent", "open-gate", *flags)
-    need(until(lambda: net.is_ready("ledger-0-0"), 60), "the agent did not go on")
+    need(until(lambda: net.is_ready("ledger-0-0")), "the agent did not go on")
     send = spend() if CONTROL or not send else send
     balance, credited = (
         int(ledger("balance", "alice", "EUR")) / 100,

@@ -36,7 +36,7 @@ def play(net):
             if not CONTROL:
                 keys = net.host.glob("keys/*.vote.key")
                 net.run("committee", "approve", "next.toml", "--key", *keys)
-                need(until(has_joined, 60), "the asset did not join")
+                need(until(has_joined), "the asset did not join")
         finally:
             is_over.set()
     return sorted({error for it in readers for error in it.result()})

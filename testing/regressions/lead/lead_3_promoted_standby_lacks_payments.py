@@ -41,7 +41,7 @@ def play(net):
     finally:
         os.kill(receiver, signal.SIGKILL)
 
-    need(until(lambda: all(it.sql("select 1", check=False) for it in (a, b)), 60), "the standbys")
+    need(until(lambda: all(it.sql("select 1", check=False) for it in (a, b))), "the standbys")
     # A guide without a query allows either.
     query = re.search(r"^select .* as wal_bytes;$", GUIDE.read_text(), re.MULTILINE) or ["select 0"]
     chosen = b if CONTROL else max(a, b, key=lambda it: int(it.sql(query[0])))
@@ -51,7 +51,7 @@ def play(net):
     say("on the promoted standby, the delivered payment is:", chosen.status("after") or "absent")
     if chosen.status("after"):
         return need(chosen.pays("later"), "a payment after the failover") and []
-    need(until(lambda: "refuses to sign" in net.log("ledger-0-0"), 60), "the agent did not notice")
+    need(until(lambda: "refuses to sign" in net.log("ledger-0-0")), "the agent did not notice")
     return [
         "a promoted synchronous standby lacks a delivered payment, and the agent refuses to sign"
     ]

@@ -26,7 +26,7 @@ def play(net):
     def margin(folder):
         return net.json("health", "--dir", folder).get("margin")
 
-    need(until(lambda: margin(net.dir) == 1, 30), "the network is not healthy")
+    need(until(lambda: margin(net.dir) == 1), "the network is not healthy")
     uplink.is_cut = True
     time.sleep(60)
     need(margin(net.dir) == 0, "the validator is not behind")

@@ -15,7 +15,7 @@ def play(net):
     net.replicas = (1, 1, len(list(net.host.glob("ledger-2-*.toml"))))
     net.run("committee", "propose", "next.toml", "--add-ledger", "madrid.ledger")
     net.run("committee", "approve", "next.toml", "--key", *net.host.glob("keys/*.vote.key"))
-    need(until(lambda: net.run("balance", "madrid/1", check=False).returncode == 0, 60), "the join")
+    need(until(lambda: net.run("balance", "madrid/1", check=False).returncode == 0), "the join")
     need(net.show("backup", "monday").text.count("copied and verified") == 3, "the first backup")
 
     ledger = 1 if CONTROL else 2

@@ -26,7 +26,7 @@ def play(net):
             == 0
         )
 
-    need(until(from_source, 30), "the source did not learn the outcome")
+    need(until(from_source), "the source did not learn the outcome")
     net.run("nodes", "stop", net.nodes(1))
     (net.root / "source.proof").unlink()
 

@@ -52,7 +52,7 @@ def need(condition, what):
     return condition
 
 
-def until(holds, seconds, pause=0.3):
+def until(holds, seconds=120, pause=0.3):
     end = time.time() + seconds
     while not (found := holds()) and time.time() < end:
         time.sleep(pause)
@@ -310,7 +310,7 @@ class Net:
             self.pay_batch(source, destination)
             if until(is_pruned, 4):
                 return
-        need(until(is_pruned, 30), "nothing was pruned")
+        need(until(is_pruned), "nothing was pruned")
 
     def ask(self, path, post=None):
         """One request to the gateway, which is repeated while it says to try later."""

@@ -48,7 +48,7 @@ def play(net):
         )
     net.run("committee", "propose", "next.toml", "--add-ledger", "madrid.ledger")
     net.run("committee", "approve", "next.toml", "--key", *net.host.glob("keys/*.vote.key"))
-    need(until(lambda: all(any(it.glob("data/*/store/seal")) for it in machines), 60), "the join")
+    need(until(lambda: all(any(it.glob("data/*/store/seal")) for it in machines)), "the join")
 
     net.run("backup", "monday", "--dir", machines[2])
     stop(replicas[2])

@@ -35,7 +35,7 @@ def play(net):
         file.write(b"D")
     if not CONTROL:
         net.run("nodes", "start", "ledger/0/3")
-        need(until(lambda: list(store.glob("damaged-*")), 30), "the damage was not found")
+        need(until(lambda: list(store.glob("damaged-*"))), "the damage was not found")
         time.sleep(3)
         net.run("nodes", "stop", "ledger/0/3")
 
@@ -46,7 +46,7 @@ def play(net):
         return "was restored from an old backup" in net.run("health", check=False).text
 
     need(
-        until(lambda: is_lost() or net.money("frankfurt/3") > opening, 60),
+        until(lambda: is_lost() or net.money("frankfurt/3") > opening),
         "london neither runs nor reports a loss",
     )
     if not is_lost():

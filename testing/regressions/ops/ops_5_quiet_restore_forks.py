@@ -35,7 +35,7 @@ def play(net):
         return "was restored from an old backup" in net.run("health", check=False).text
 
     need(
-        until(lambda: net.is_ready("ledger/0/0") or is_lost(), 60),
+        until(lambda: net.is_ready("ledger/0/0") or is_lost()),
         "london neither runs nor reports a loss",
     )
     if not is_lost():
@@ -47,7 +47,7 @@ def play(net):
         done = net.run("vouch", "--ledger", "london", check=False)
         return (done.returncode == 0 or "no word overrides that" in done.text) and done
 
-    if need(until(answer, 60), "an answer to the word").returncode != 0:
+    if need(until(answer), "an answer to the word").returncode != 0:
         london.restore("newest")
         london.vouch()
     time.sleep(5)

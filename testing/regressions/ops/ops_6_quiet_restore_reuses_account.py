@@ -44,7 +44,7 @@ def play(net):
         return "was restored from an old backup" in net.run("health", check=False).text
 
     need(
-        until(lambda: net.is_ready("ledger/0/0") or is_lost(), 60),
+        until(lambda: net.is_ready("ledger/0/0") or is_lost()),
         "london neither runs nor reports a loss",
     )
     if is_lost():

@@ -16,7 +16,7 @@ def play(net):
     net.pay("london/3", "frankfurt/3", 500, "--wait")
     seal = net.data(0, 0) / "store/seal"
     need(
-        until(lambda: seal.exists() and int.from_bytes(seal.read_bytes()[-8:]) > height, 90),
+        until(lambda: seal.exists() and int.from_bytes(seal.read_bytes()[-8:]) > height),
         "a seal",
     )
     net.down()

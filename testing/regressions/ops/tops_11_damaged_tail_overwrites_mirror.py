@@ -27,7 +27,7 @@ def play(net):
         file.seek(len(whole) - 20)
         file.write(bytes([whole[-20] ^ 1]))
     net.run("nodes", "start", NAME)
-    need(until(lambda: net.is_ready(NAME), 60), "the start")
+    need(until(lambda: net.is_ready(NAME)), "the start")
     is_kept = all((it / name).read_bytes().startswith(whole) for it in folders)
     return [f"{name} has lost its last record"] * (not is_kept)
 

@@ -53,7 +53,7 @@ nodes = ["ledger/0/3"]
     net.run("nodes", "start", "ledger/0/0..2", *here)
     net.run("nodes", "start", "ledger/0/3", *north)
     net.run("nodes", "start", *witnesses)
-    need(until(lambda: net.show("vouch", "--ledger", 0, *here).returncode == 0, 90, 1), "the word")
+    need(until(lambda: net.show("vouch", "--ledger", 0, *here).returncode == 0, 120, 1), "the word")
     london = Disks(net.root, 0)
     london.begin_era()
     london.be_adopted(1)

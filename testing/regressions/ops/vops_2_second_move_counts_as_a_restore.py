@@ -30,11 +30,11 @@ def play(net):
         net.run("nodes", "stop", "ledger/0/0")
         subprocess.run(["sh", "-ec", script], cwd=net.host, check=True)
         net.run("nodes", "start", "ledger/0/0")
-        need(until(lambda: net.page("ledger/0/0", "/metrics"), 60), "the replica's start")
+        need(until(lambda: net.page("ledger/0/0", "/metrics")), "the replica's start")
 
     net.start(replicas=(1, 1))
     need(net.pays("london", "frankfurt", 60), "a payment")
-    need(until((net.data(0, 0) / "store/seal").exists, 60), "the store's seal")
+    need(until((net.data(0, 0) / "store/seal").exists), "the store's seal")
     while_stopped("cp -a data/ledger-0-0 old")
     need(net.all_ready(), "the restart")
     net.run("nodes", "stop", "validator/0..3")
@@ -44,7 +44,7 @@ def play(net):
         current = net.json("restore", "--ledger", "london")["ledgers"][0]["current"]
         return ["a move has made an old store current"] * bool(current)
     net.run("nodes", "start", "validator/0..3")
-    need(until(lambda: is_lost() or net.is_ready("ledger/0/0"), 90), "neither runs nor refuses")
+    need(until(lambda: is_lost() or net.is_ready("ledger/0/0")), "neither runs nor refuses")
     if is_lost():
         return ["london has lost nothing, and yet its operator must vouch for it"]
     return ["london pays nobody"] * (not net.pays("london", "frankfurt", 60))

@@ -33,7 +33,7 @@ def play(net):
 
     net.start(replicas=(1, 1))
     need(net.pays("london", "frankfurt", 60), "a payment")
-    need(until((net.data(0, 0) / "store/seal").exists, 60), "the store's seal")
+    need(until((net.data(0, 0) / "store/seal").exists), "the store's seal")
     # The loss would be noticed if a lane moved, or if the mark were copied later than the log.
     net.run("nodes", "stop", "relayer/0")
     [pid] = (it["pid"] for it in net.json("nodes")["nodes"] if it["name"] == "ledger/0/0")
@@ -45,7 +45,7 @@ def play(net):
     sh(f"rm -r {FILES}; tar xf copy.tar")
     net.show("restore", "--ledger", "london")
     net.run("nodes", "start", "ledger/0/0", "relayer/0")
-    need(until(lambda: net.is_ready("ledger/0/0") or is_lost(), 60), "neither runs nor refuses")
+    need(until(lambda: net.is_ready("ledger/0/0") or is_lost()), "neither runs nor refuses")
     if is_lost():
         Disks(net.root, 0).expect_refusal()
         return []

@@ -28,7 +28,7 @@ def snapshots():
 def take_a_snapshot():
     before = snapshots()
     net.payrolls(0, account=38)
-    until(lambda: snapshots() - before, 30) or failed("london took no snapshot")
+    until(lambda: snapshots() - before) or failed("london took no snapshot")
     time.sleep(1)
 
 
@@ -55,31 +55,31 @@ with Net() as net:
     # London first prunes its oldest blocks, so that an empty disk needs a state sync. From then on the retention is the default.
     net.start_from("accounts = 80\nkeep_bytes = 0\nretention_s = 1\n[parameters]\nsnapshot_ms = 1000\n")
     take_a_snapshot()
-    until(lambda: net.has_pruned(0), 60) or failed("london has not pruned")
+    until(lambda: net.has_pruned(0)) or failed("london has not pruned")
     time.sleep(3)
     net.down()
     for config in net.host.glob("ledger-*.toml"):
         config.write_text(re.sub(r"(?m)^retention_s.*\n", "", config.read_text()))
     net.start(*["--load", "100"] * INTACT)
     message, began = pay(), time.time()
-    until(is_whole, 30) or failed(f"before any fault: {answers()}")
+    until(is_whole) or failed(f"before any fault: {answers()}")
     net.payrolls(0, count=1, account=38)  # a lane keeps the page of its last acknowledged message
     last = pay()
-    until(lambda: net.get(f"/v1/messages/{last}")[1].get("source_outcome"), 30) or failed("no acknowledgement")
+    until(lambda: net.get(f"/v1/messages/{last}")[1].get("source_outcome")) or failed("no acknowledgement")
     take_a_snapshot()
     for replica in range(4):
         name, log = f"ledger/0/{replica}", net.host / f"logs/ledger-0-{replica}.log"
         starts = log.read_text().count("caught up; voting")
         net.run("nodes", "stop", name)
         if INTACT and replica == 3:
-            first = until(lambda: london().get("height"), 30) or failed("london has no height")
+            first = until(lambda: london().get("height")) or failed("london has no height")
             until(lambda: (london().get("height") or 0) > first + FAR_BEHIND_BLOCKS, 200) or failed("london is too slow")
             take_a_snapshot()
         elif not CONTROL:
             shutil.rmtree(net.host / f"data/ledger-0-{replica}")
         net.run("nodes", "start", name)
         is_back = lambda: log.read_text().count("caught up; voting") > starts and monitor(net, name, "/readyz") and london().get("not_ready") == []
-        until(is_back, 90) or failed(f"{name} is not ready")
+        until(is_back) or failed(f"{name} is not ready")
         CONTROL or "restored from the peers' snapshot" in log.read_text() or failed(f"{name} made no state sync")
         time.sleep(4)
         print(f"{time.time() - began:.0f} s, {name} is back: {answers()}", flush=True)

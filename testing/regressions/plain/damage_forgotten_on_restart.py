@@ -27,7 +27,7 @@ with Net() as net:
         shutil.copytree(it, net.root / it.name)
     logs = {it: it.read_bytes() for it in data("validator-*/journal")}
     nodes("start", LONDON)
-    until(is_signing, 40) and send(7, "--wait") or failed("the payment after the backup")
+    until(is_signing) and send(7, "--wait") or failed("the payment after the backup")
     paid = net.balance("0/7"), net.balance("1/7")
     nodes("stop", "relayer/0", LONDON, FRANKFURT, VALIDATORS)
     for it in saved:
@@ -37,16 +37,16 @@ with Net() as net:
         path.write_bytes(b"".join(new[at:at + 512] if new[at:at + 512] == old[at:at + 512] else bytes(512) for at in range(0, len(new), 512)))
         path.with_name("latest").unlink(missing_ok=True)
     nodes("start", VALIDATORS)
-    until(are_up, 30) or failed("the validators found no damage")
+    until(are_up) or failed("the validators found no damage")
     if not CONTROL:
         nodes("stop", VALIDATORS), nodes("start", VALIDATORS)
-        until(are_up, 30) or failed("the validators never restarted")
+        until(are_up) or failed("the validators never restarted")
     nodes("start", LONDON)
     signs = until(is_signing, 20)
     print(net.run("health", check=False).stdout)
     if signs:
         send(8) or failed("london is ready, but confirms nothing")
         nodes("start", FRANKFURT)
-        until(lambda: net.get("/v1/ledgers/1/accounts/7")[0] == 200, 40) or failed("frankfurt never came back")
+        until(lambda: net.get("/v1/ledgers/1/accounts/7")[0] == 200) or failed("frankfurt never came back")
         print(f"london/7 and frankfurt/7 had {paid} after the payment, and now have {net.balance('0/7'), net.balance('1/7')}")
     verdict(not signs, "it looked for a restored ledger that signed on the word of validators whose logs are known to be damaged")

@@ -17,7 +17,7 @@ with Net() as net:
     net.run("nodes", "stop", "ledger/0/0")
     shutil.rmtree(net.host / "data/ledger-0-0")
     net.run("nodes", "start", "ledger/0/0")
-    until(lambda: "--vote-without-log" in net.run("health", check=False).stdout, 60) or failed("health did not ask for the word")
+    until(lambda: "--vote-without-log" in net.run("health", check=False).stdout) or failed("health did not ask for the word")
     if not CONTROL:
         net.run("nodes", "stop", "ledger/0/0")
     word = net.spawn("replica", "--config", net.host / "ledger-0-0.toml", "--vote-without-log", name="word")

@@ -24,7 +24,7 @@ def take_a_snapshot():
     snapshots = lambda: {it.name for it in (net.host / "data/ledger-1-0/store").glob("snapshot-*") if re.fullmatch(r"snapshot[-0-9]*", it.name)}
     before = snapshots()
     net.payrolls(1, account=38)
-    until(lambda: snapshots() - before, 30) or failed("frankfurt took no snapshot")
+    until(lambda: snapshots() - before) or failed("frankfurt took no snapshot")
 
 
 def examine():
@@ -40,7 +40,7 @@ with Net() as net:
     # Frankfurt first prunes its oldest blocks, as any ledger in use has, so that an empty disk needs a state sync.
     net.run("send", "transfer", "--from", "london/5", "--to", "frankfurt/5", "--amount", "1", "--wait")
     take_a_snapshot()
-    until(lambda: net.has_pruned(1), 60) or failed("frankfurt has not pruned")
+    until(lambda: net.has_pruned(1)) or failed("frankfurt has not pruned")
 
     (net.root / "conspiracy.toml").write_text(f"validators = {json.dumps([str(net.host / f'validator-{it}.toml') for it in range(3)])}\n")
     (net.host / "stranger.conf").write_text('network = "network.toml"\n')
@@ -57,10 +57,10 @@ with Net() as net:
     forger = subprocess.Popen([Path(common.BIN).with_name("tidewater-harness"), "attack", "relayer", *flags], cwd=net.root, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     net.children.append(forger)
     tick = lambda: net.run("send", "transfer", "--from", "frankfurt/6", "--to", "london/6", "--amount", "1", check=False)
-    until(lambda: money("frankfurt/0") > opening, 40) or failed("no forgery was applied")
+    until(lambda: money("frankfurt/0") > opening) or failed("no forgery was applied")
     forger.kill()
     net.run("nodes", "start", "relayer/0")
-    until(lambda: tick() and lanes()[0]["frozen"] and "guilty" in net.run("evidence", "list").stdout, 40) or failed("the committee was not convicted")
+    until(lambda: tick() and lanes()[0]["frozen"] and "guilty" in net.run("evidence", "list").stdout) or failed("the committee was not convicted")
     payee = money("frankfurt/7")
     message = net.json("send", "transfer", "--from", "london/7", "--to", "frankfurt/7", "--amount", "500")["message"]
     int(message.split("/")[-1]) < lanes()[0]["applied"] or failed(f"{message} was not displaced")
@@ -75,7 +75,7 @@ with Net() as net:
         net.run("nodes", "stop", name)
         CONTROL or shutil.rmtree(net.host / f"data/ledger-1-{replica}")
         net.run("nodes", "start", name)
-        until(lambda: log.read_text().count("caught up; voting") > starts and frankfurt().get("not_ready") == [], 90) or failed(f"{name} is not ready")
+        until(lambda: log.read_text().count("caught up; voting") > starts and frankfurt().get("not_ready") == []) or failed(f"{name} is not ready")
         CONTROL or "restored from the peers' snapshot" in log.read_text() or failed(f"{name} made no state sync")
         time.sleep(2)
         print(f"{name} is ready:")
@@ -89,7 +89,7 @@ with Net() as net:
     for ledger in (0, 1):
         for index in (0, 1):
             net.run("recovery", "order", "plan.toml", *key(ledger, index))
-    until(lambda: all(it["unadopted_era"] for it in lanes()), 30) or failed("the eras did not begin")
+    until(lambda: all(it["unadopted_era"] for it in lanes())) or failed("the eras did not begin")
     for ledger in (0, 1):
         for index in (0, 1):
             done = net.run("recovery", "adopt", "plan.toml", "--from", LEDGERS[1 - ledger], *key(ledger, index), check=False)

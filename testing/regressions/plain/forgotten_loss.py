@@ -28,7 +28,7 @@ def lose_a_payment(*backed_up):
     for it in (saved := data(*backed_up)):
         shutil.copytree(it, net.root / it.name)
     nodes("start", LONDON, "validator/0..3", "relayer/0")
-    until(is_signing, 40) and send(7, "--wait", "--timeout", "60") or failed("the payment after the backup")
+    until(is_signing) and send(7, "--wait", "--timeout", "60") or failed("the payment after the backup")
     paid = net.balance("0/7")
     nodes("stop", "relayer/0", LONDON, "validator/0..3")
     for it in data("ledger-0-*", "validator-*"):
@@ -42,7 +42,7 @@ with Net() as net:
     net.start(*SMALL)
     paid = lose_a_payment("ledger-0-*", "validator-*")
     nodes("start", "validator/0..3", LONDON, "relayer/0")
-    until(lambda: "and refuses to sign" in health(), 30) or failed("london did not notice its loss")
+    until(lambda: "and refuses to sign" in health()) or failed("london did not notice its loss")
     time.sleep(2)
     paused = [] if CONTROL else net.signal(signal.SIGSTOP, *(f"ledger/1/{it}" for it in range(4)))
     if "--restart" in sys.argv:

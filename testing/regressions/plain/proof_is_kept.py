@@ -12,7 +12,7 @@ with Net() as net:
     net.start(*SMALL)
     sent = net.json("send", "transfer", "--from", "london/1", "--to", "frankfurt/nobody", "--amount", "70", "--wait", check=False)
     message = sent.get("message") or failed(sent)
-    until(lambda: net.json("proof", message, check=False).get("outcome") == "failed and refunded", 60) or failed("no refund")
+    until(lambda: net.json("proof", message, check=False).get("outcome") == "failed and refunded") or failed("no refund")
     (file,) = net.root.glob("*.proof")
     shows_refund = lambda: net.run("verify", file, "--accept", "refunded", check=False).returncode == 0
     shows_refund() or failed("the first proof does not verify")

@@ -86,5 +86,5 @@ with Net() as net:
     threading.Thread(target=serve, args=(socket.create_server(("127.0.0.1", port)), hidden), daemon=True).start()
     delay_s = 0 if CONTROL else float(os.environ.get("DELAY_S", 0.2))
     net.run("nodes", "start", "ledger/0/3")
-    until(lambda: monitor(net, "ledger/0/3", "/readyz"), 30) or failed("london/3 is not ready")
+    until(lambda: monitor(net, "ledger/0/3", "/readyz")) or failed("london/3 is not ready")
     verdict((oldest := held()["oldest"]) == 0, f"london/3 is ready and has every message, and the oldest is said to be {oldest}")

@@ -17,11 +17,11 @@ with Net() as net:
     not_ready = lambda: net.json("health", check=False).get("ledgers", [{}, {}])[1].get("not_ready")
     pay("london", "frankfurt")
     for replica in range(4):
-        until(lambda: not_ready() == [], 90) or failed("frankfurt's replicas are not ready")
+        until(lambda: not_ready() == []) or failed("frankfurt's replicas are not ready")
         net.signal(signal.SIGSTOP, f"ledger/1/{replica}")
         pay("frankfurt", "london")
         time.sleep(RETENTION_S + 4)
         net.signal(signal.SIGCONT, f"ledger/1/{replica}")
-    until(lambda: not_ready() == [], 90) or failed("frankfurt's replicas are not ready")
+    until(lambda: not_ready() == []) or failed("frankfurt's replicas are not ready")
     done = net.run("recovery", "examine", "frankfurt", check=False)
     verdict("1 applied, 1 compared" in done.stdout, f"after each replica was paused in turn, `examine` says: {(done.stdout + done.stderr).strip()}")

@@ -16,7 +16,7 @@ with Net() as net:
         file.write_text("".join(line for line in file.read_text().splitlines(True) if "validator/3" not in line))
         net.pid("validator/3") is None or failed("the process id is still listed")
         command = net.spawn("nodes", "stop", "validator/3", name="stop")
-        until((net.host / "run/validator-3.stopped").exists, 60) or failed("the stop was not asked for")
+        until((net.host / "run/validator-3.stopped").exists) or failed("the stop was not asked for")
         is_early = until(lambda: command.poll() is not None, 2)
     finally:
         net.process.send_signal(signal.SIGCONT)

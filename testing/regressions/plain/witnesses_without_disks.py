@@ -25,7 +25,7 @@ def lose_a_payment(*backed_up):
     for it in (saved := data(*backed_up)):
         shutil.copytree(it, net.root / it.name)
     nodes("start", LONDON, "validator/0..3", "relayer/0")
-    until(is_signing, 40) and send(7, "--wait", "--timeout", "60") or failed("the payment after the backup")
+    until(is_signing) and send(7, "--wait", "--timeout", "60") or failed("the payment after the backup")
     paid = net.balance("0/7")
     nodes("stop", "relayer/0", LONDON, "validator/0..3")
     for it in data("ledger-0-*", "validator-*"):

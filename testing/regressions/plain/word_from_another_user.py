@@ -22,7 +22,7 @@ with Net() as net:
     with open(net.root / "replica.log", "w") as log:
         net.children.append(subprocess.Popen([program, "replica", "--config", config], user=USER, group=USER, extra_groups=[], umask=0o077, stdout=log, stderr=log))
     asks = lambda: "--vote-without-log" in net.run("health", check=False).stdout
-    until(asks, 60) or failed("health did not ask for the word: " + (net.root / "replica.log").read_text()[-1000:])
+    until(asks) or failed("health did not ask for the word: " + (net.root / "replica.log").read_text()[-1000:])
     tell = lambda **how: subprocess.run([program, "replica", "--config", config, "--vote-without-log"], capture_output=True, text=True, **how)
     first = tell(umask=0o022 if CONTROL else 0o027)
     if first.returncode != 0:

@@ -13,7 +13,7 @@ with Lab() as net:
     net.run("committee", "propose", "next.toml", "--remove", "validator/0", "--add", "validator-4.member")
     net.spawn("committee", "approve", "next.toml", "--key", *net.host.glob("keys/validator-[0-3].vote.key"), name="approve")
     is_done = lambda: "retired" in net.log("validator-0") or "is up" in net.log("validator-0").partition("Input/output")[2]
-    until(is_done, 90) or failed("the leaver did not retire: " + net.log("validator-0")[-600:])
+    until(is_done) or failed("the leaver did not retire: " + net.log("validator-0")[-600:])
     time.sleep(5), net.down()
     if read(key) == secret: failed("the key was not erased")
     print("Before the reboot the key file is", "zeroed" if key.exists() else "gone")

@@ -9,6 +9,6 @@ with Lab() as net, open("/dev/full", "w") as full:
     os.environ["LD_PRELOAD"] = ""  # no model of the disk is needed
     out = subprocess.DEVNULL if os.environ.get("CONTROL") else full
     net.children.append(up := subprocess.Popen([common.BIN, "up", "--http", "127.0.0.1:0", *SMALL], cwd=net.root, stdout=out, stderr=full))
-    until(lambda: up.poll() is not None or net.pay(timeout=5), 90) or failed("no payment")
+    until(lambda: up.poll() is not None or net.pay(timeout=5)) or failed("no payment")
     until(lambda: up.poll() is not None, 15)
     verdict([f"`up` ended with {up.poll()}, and all its nodes with it, because it could not print"] * (up.poll() is not None))

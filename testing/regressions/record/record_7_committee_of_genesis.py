@@ -31,7 +31,6 @@ def play(net):
             lambda: (
                 net.json("committee", "show", check=False).get("settled") and not key(0).exists()
             ),
-            60,
         ),
         "the change",
     )

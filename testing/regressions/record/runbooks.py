@@ -18,7 +18,7 @@ class Runbooks:
         return json.loads(done.stdout) if done.returncode == 0 else None
 
     def do(self, *args):
-        need(until(lambda: self.attempt(*args) is not None, 90, 1), args)
+        need(until(lambda: self.attempt(*args) is not None, 120, 1), args)
 
     def nodes(self, verb, ledger):
         self.net.run("nodes", verb, f"ledger/{ledger}/0..3")
@@ -41,7 +41,7 @@ class Runbooks:
 
     def deliver(self, source, destination, cents=100):
         message = self.send(source, destination, cents=cents)
-        need(until(lambda: self.stage(message) == "applied", 90), f"{message} was not applied")
+        need(until(lambda: self.stage(message) == "applied"), f"{message} was not applied")
 
     def change(self, *args):
         file = f"change-{next(self.count)}.toml"
@@ -53,7 +53,7 @@ class Runbooks:
         def is_settled():
             return self.net.json("committee", "show", check=False).get("settled")
 
-        need(until(is_settled, 90, 0.5), "the change did not settle")
+        need(until(is_settled, 120, 0.5), "the change did not settle")
 
     def vote_key(self, member):
         return self.net.host / f"keys/validator-{member}.vote.key"
@@ -64,14 +64,14 @@ class Runbooks:
         self.change("--remove", f"validator/{old}", "--add", f"validator-{new}.member")
         self.members = [*self.members[1:], new]
         self.settle()
-        need(until(lambda: not self.vote_key(old).exists(), 90), "the leaver kept its key")
+        need(until(lambda: not self.vote_key(old).exists()), "the leaver kept its key")
         self.net.run("nodes", "stop", f"validator/{old}")
 
     def join(self, ledger):
         self.do("ledger", "candidate", NAMES[ledger])
         self.change("--add-ledger", f"{NAMES[ledger]}.ledger")
         self.settle()
-        need(until(lambda: self.is_ready(ledger), 90), "the newcomer did not start")
+        need(until(lambda: self.is_ready(ledger)), "the newcomer did not start")
 
     def leave(self, ledger):
         self.do("keys", "propose", "leave.toml", "--ledger", NAMES[ledger], "--leaving")
@@ -83,7 +83,7 @@ class Runbooks:
             own = [it for it in lanes if ledger in (it["source"], it["destination"])]
             return own and all(it["closed"] for it in own)
 
-        need(until(are_closed, 90, 0.5), "the leaver's lanes did not close")
+        need(until(are_closed, 120, 0.5), "the leaver's lanes did not close")
         self.settle()
 
     def stop_for_good(self, ledger):

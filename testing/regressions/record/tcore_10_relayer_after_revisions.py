@@ -27,7 +27,7 @@ def play(net):
         books.do("keys", "sign", file, *net.governors(ledger))
         books.change("--revision", file)
         books.settle()
-        need(until(lambda: not any(it.exists() for it in keys), 90), "the keys were not taken up")
+        need(until(lambda: not any(it.exists() for it in keys)), "the keys were not taken up")
 
     def awaits_adoption():
         return any(it["unadopted_era"] for it in net.json("health", check=False).get("lanes", []))
@@ -37,7 +37,7 @@ def play(net):
         books.do("recovery", "propose", plan)
         for it in 0, 1:
             books.do("recovery", "order", plan, "--key", net.key(ledger, it))
-        need(until(awaits_adoption, 90), "the new era did not begin")
+        need(until(awaits_adoption), "the new era did not begin")
         for it in 0, 1:
             books.do("recovery", "adopt", plan, "--from", NAMES[ledger], "--key", net.key(peer, it))
         books.deliver(ledger, peer)

@@ -27,8 +27,8 @@ def play(net):
 
     opening = books.balance(0, 1)
     mistyped = books.send(0, 1, "9999", 10000)
-    need(until(lambda: net.ask(f"/v1/messages/{mistyped}/receipt")[0] == 200, 60), "no receipt")
-    need(until(lambda: net.get(f"/v1/messages/{mistyped}")["source_outcome"], 60), "no outcome")
+    need(until(lambda: net.ask(f"/v1/messages/{mistyped}/receipt")[0] == 200), "no receipt")
+    need(until(lambda: net.get(f"/v1/messages/{mistyped}")["source_outcome"]), "no outcome")
     until(lambda: books.balance(0, 1) == opening, 30)
     net.show("status", mistyped)
     net.show("limits", "claims", "london/frankfurt")

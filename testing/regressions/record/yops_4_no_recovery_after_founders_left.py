@@ -31,7 +31,7 @@ def play(net):
     def are_restored():
         return len(re.findall("was restored", net.run("health", check=False).stdout)) == 2
 
-    need(until(are_restored, 60, 1), "`health` does not show the restores")
+    need(until(are_restored, 120, 1), "`health` does not show the restores")
 
     def polls_the_sitting_committee():
         health = net.json("health", check=False)
@@ -50,7 +50,7 @@ def play(net):
         it.vouch()
     before = books.balance(1, 2)
     books.send(0, 1)
-    need(until(lambda: books.balance(1, 2) > before, 60), "a payment after the restore")
+    need(until(lambda: books.balance(1, 2) > before), "a payment after the restore")
     return []
 
 

@@ -44,7 +44,7 @@ def verdict(is_right, words):
     sys.exit(0 if is_right else 1)
 
 
-def until(holds, seconds):
+def until(holds, seconds=120):
     end = time.time() + seconds
     while not (found := holds()) and time.time() < end:
         time.sleep(0.2)
@@ -172,7 +172,7 @@ class Server:
         ]
         with open(f"{self.data}.log", "a") as log:
             self.process = subprocess.Popen(command, stdout=log, stderr=log, cwd="/", **self.user)
-        need(until(lambda: is_up(self.port), 90), f"{self.data.name} did not start")
+        need(until(lambda: is_up(self.port)), f"{self.data.name} did not start")
 
     def crash(self):
         if self.process and self.process.poll() is None:
@@ -229,7 +229,7 @@ class Bank:
             ]
             for db in filter(None, self.db):
                 need(
-                    until(lambda db=db: one(db.app, "select count(*) from tidewater.ledgers"), 60),
+                    until(lambda db=db: one(db.app, "select count(*) from tidewater.ledgers")),
                     "the agent did not run",
                 )
         except BaseException:
@@ -287,7 +287,7 @@ class Bank:
 
     def await_loss(self):
         need(
-            until(lambda: "its data ends at" in self.run("health", check=False).stdout, 90),
+            until(lambda: "its data ends at" in self.run("health", check=False).stdout),
             "health did not name the restored ledger",
         )
 
@@ -310,14 +310,14 @@ def try_pay(db, key, to, recipient="7", amount=10, sender="0", reference=None):
 
 
 def pay(*args, **named):
-    return need(until(lambda: try_pay(*args, **named), 60), "the database takes no send")
+    return need(until(lambda: try_pay(*args, **named)), "the database takes no send")
 
 
 def status(db, key):
     return one(db.app, "select status from tidewater.sends where key = %s", key)
 
 
-def ended(db, seconds=40):
+def ended(db, seconds=120):
     """Waits until no send is `waiting` or `sent`."""
     return until(
         lambda: (

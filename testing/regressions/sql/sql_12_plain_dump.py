@@ -51,6 +51,6 @@ with Bank() as net:
     except psycopg.errors.InsufficientPrivilege:
         verdict(REVOKED, "install left the applications without their privileges")
     verdict(
-        not REVOKED and ended(london) and status(london, "rent") == "delivered",
+        not REVOKED and ended(london, 40) and status(london, "rent") == "delivered",
         "install undid the owner's revocation" if REVOKED else "the agent delivers nothing",
     )

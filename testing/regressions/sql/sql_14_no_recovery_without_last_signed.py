@@ -25,7 +25,7 @@ with Bank() as net:
         pay(london, "lost", "frankfurt", sender="1")
         need(ended(london), "the lost payment")
     copied = one(london.root, STEP)
-    need(until(lambda: one(london.root, STEP) > copied + 3, 60), "steps after the backup")
+    need(until(lambda: one(london.root, STEP) > copied + 3), "steps after the backup")
 
     net.run("nodes", "stop", "ledger/0/0")
     net.run("nodes", "stop", "database/0")

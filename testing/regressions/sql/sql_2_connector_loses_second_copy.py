@@ -49,7 +49,7 @@ with Bank("connector,postgres") as net:
     config.write_text(config.read_text().replace("single_copy = true", ""))
     flag.touch()
     net.children.append(subprocess.Popen([*ledger, "serve"], env=env))
-    need(until(lambda: os.path.exists(env["TIDEWATER_SOCKET"]), 60), "the connector did not start")
+    need(until(lambda: os.path.exists(env["TIDEWATER_SOCKET"])), "the connector did not start")
     subprocess.run([*ledger, "open", "alice"], env=env, check=True, capture_output=True)
     net.run("nodes", "start", "ledger/0/0")
     pay(frankfurt, "with a copy", "london", "alice")

@@ -35,7 +35,6 @@ with Bank(checkpoint_ms=1000) as net:
     need(
         until(
             lambda: sql(london.root, "select from pg_stat_replication where sync_state = 'sync'"),
-            30,
         ),
         "the standby is not synchronous",
     )
@@ -66,7 +65,7 @@ with Bank(checkpoint_ms=1000) as net:
         time.sleep(0.1)
     name_standbys("")
     said = net.root / "agent.err"
-    need(until(lambda: "no synchronous standby" in said.read_text(), 30), "the agent did not wait")
+    need(until(lambda: "no synchronous standby" in said.read_text()), "the agent did not wait")
     time.sleep(2)
     arrived = one(
         frankfurt.app, "select count(*) from tidewater.received where reference = 'second'"
@@ -91,7 +90,7 @@ with Bank(checkpoint_ms=1000) as net:
         return (net.root / "again.err").read_text()
 
     need(
-        until(lambda: "refuses to sign" in log() or "is active" in log(), 60),
+        until(lambda: "refuses to sign" in log() or "is active" in log()),
         "the agent did not start",
     )
     lost = re.search(r"signed at height (\d+)", log())

@@ -32,7 +32,7 @@ with Bank() as net:
     london, frankfurt = net.db
     sql(london.root, "alter system set max_prepared_transactions = 10")
     net.run("nodes", "stop", "database/0"), net.run("nodes", "start", "database/0")
-    need(until(lambda: is_up(london.port), 60), "the server did not return")
+    need(until(lambda: is_up(london.port)), "the server did not return")
     # After a restart, a database takes sends only once its agent has made a step.
     pay(london, "restarted", "frankfurt", recipient="9", sender="1")
     opening = balance(london, "0"), balance(frankfurt, "7")

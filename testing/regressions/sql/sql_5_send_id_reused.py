@@ -19,7 +19,7 @@ with Bank() as net:
     backup.copy_of(london.root)
     net.run("nodes", "stop", "relayer/0")
     ids = {pay(london, f"salary-{n}", "frankfurt", "8", 2000): f"salary-{n}" for n in range(50)}
-    need(until(lambda: status(london, "salary-49") == "sent", 30), "the salaries were not sent")
+    need(until(lambda: status(london, "salary-49") == "sent"), "the salaries were not sent")
 
     net.run("nodes", "stop", "database/0")
     backup.start()

@@ -75,11 +75,11 @@ with Bank() as net:
     )
     net.run("nodes", "stop", "ledger/0/0")
     active, active_port = start_agent("active", LD_PRELOAD=str(library), DISK_HANGS=str(flag))
-    need(until(lambda: is_ready(active_port), 60), "the agent did not start")
+    need(until(lambda: is_ready(active_port)), "the agent did not start")
     need("hang.so" in Path(f"/proc/{active.pid}/maps").read_text(), "the library was not loaded")
     standby, standby_port = start_agent("standby")
     need(
-        until(lambda: "stands by" in (net.root / "standby.err").read_text(), 30),
+        until(lambda: "stands by" in (net.root / "standby.err").read_text()),
         "the standby did not start",
     )
     pay(frankfurt, "before", "london")

@@ -69,19 +69,19 @@ def stop_server():
     pids = [it for (it,) in sql(london.root, "select pid from pg_stat_activity")]
     net.run("nodes", "stop", "database/0")
     need(
-        until(lambda: not any(os.path.exists(f"/proc/{it}/cwd") for it in pids), 30),
+        until(lambda: not any(os.path.exists(f"/proc/{it}/cwd") for it in pids)),
         "the server did not stop",
     )
 
 
 def await_no_session():
     sessions = "select from pg_stat_activity where datname = 'ledger'"
-    need(until(lambda: not sql(admin, sessions), 60), "the agent's sessions did not end")
+    need(until(lambda: not sql(admin, sessions)), "the agent's sessions did not end")
 
 
 def start_server():
     net.run("nodes", "start", "database/0")
-    need(until(lambda: is_up(london.port), 60), "the server did not start")
+    need(until(lambda: is_up(london.port)), "the server did not start")
 
 
 with Bank() as net:

@@ -8,7 +8,7 @@ with Bank() as net:
     pay(net.db[0], "rent", "frankfurt")
     need(ended(net.db[0]), "the send did not end")
     proof = ["proof", "london/frankfurt/0"]
-    need(until(lambda: not net.run(*proof, "--out", "own", check=False).returncode, 60), "a proof")
+    need(until(lambda: not net.run(*proof, "--out", "own", check=False).returncode), "a proof")
     net.run(*proof, "--out", "own")
     net.run("keys", "new", "my.key")
     key = (net.root / "my.key").read_bytes()

@@ -18,7 +18,7 @@ with Bank() as net:
     CONTROL or sql(london.root, "alter system set max_wal_senders = 0")
     net.run("nodes", "stop", "database/0")
     net.run("nodes", "start", "database/0")
-    need(until(lambda: is_up(london.port), 60), "the server did not return")
+    need(until(lambda: is_up(london.port)), "the server did not return")
     net.run("nodes", "start", "ledger/0/0", check=False)
     pay(frankfurt, "one", "london")
     ended(frankfurt, 15)

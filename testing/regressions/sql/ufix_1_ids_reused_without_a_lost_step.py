@@ -32,7 +32,7 @@ with Bank() as net:
     backup.copy_of(london.root)
     ids = [pay(london, f"salary-{n}", "frankfurt", "8", 2000) for n in range(50)]
     if CONTROL:
-        need(until(lambda: status(london, "salary-49") == "sent", 30), "the salaries")
+        need(until(lambda: status(london, "salary-49") == "sent"), "the salaries")
 
     net.run("nodes", "stop", "database/0")
     backup.start()

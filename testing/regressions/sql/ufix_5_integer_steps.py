@@ -29,7 +29,7 @@ with Bank() as net:
     net.await_loss()
     net.replay(london)
     pay(frankfurt, "new", "london")
-    need(ended(frankfurt, 90), "the payment did not end")
+    need(ended(frankfurt), "the payment did not end")
     outcome = status(frankfurt, "new")
     is_posted = len(sql(london.owner, "table ledger_private.lines")) == 2
     verdict(outcome == "delivered" and is_posted, f"after the restore a good payment is {outcome}")

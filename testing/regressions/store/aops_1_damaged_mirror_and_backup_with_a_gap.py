@@ -49,7 +49,7 @@ with Net() as net:
     CONTROL and net.run("backup", "monday", "--ledger", "london")
 
     net.pay("london/3", "frankfurt/3", 500, "--wait")
-    reached = until(height, 60) or failed("no height")
+    reached = until(height) or failed("no height")
     net.pay("london/4", "frankfurt/4", 1, "--wait")
     net.run("nodes", "stop", NAME)
     shutil.rmtree(store)

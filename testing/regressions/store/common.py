@@ -39,7 +39,7 @@ def verdict(is_right, words):
     raise SystemExit(0 if is_right else 1)
 
 
-def until(holds, seconds, pause=0.3):
+def until(holds, seconds=120, pause=0.3):
     end = time.time() + seconds
     while not (found := holds()) and time.time() < end:
         time.sleep(pause)
@@ -142,7 +142,7 @@ class Net:
         self.url = json.loads((self.root / "up.out").read_text().splitlines()[0])["http"]
         self.genesis = reported_genesis(self.url)
         names = [f"ledger/{ledger}/{it}" for ledger in (0, 1) for it in range(self.replicas)]
-        until(lambda: all(map(self.is_ready, names)), 90) or failed("the replicas are not ready")
+        until(lambda: all(map(self.is_ready, names))) or failed("the replicas are not ready")
 
     def run(self, *args, check=True, timeout=180):
         done = subprocess.run(

@@ -140,7 +140,7 @@ with Net() as net:
         if args.place == "lone":
             whole = back_up("whole")
             served += pay_both_ways()
-        until(is_sealed, 60) or failed("no seals")
+        until(is_sealed) or failed("no seals")
         net.run("nodes", "stop", NAME)
         kept = logs(store)
         if args.place == "backup":

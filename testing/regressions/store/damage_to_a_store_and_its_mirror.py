@@ -27,7 +27,7 @@ with Net() as net:
     net.notices(0, 2)
     net.pay("london/7", "frankfurt/7", 500, "--wait")
     paid = net.balance("london/7")
-    until(lambda: all((it / "seal").exists() for it in folders), 30) or failed("no seals")
+    until(lambda: all((it / "seal").exists() for it in folders)) or failed("no seals")
     net.run("nodes", "stop", NAME)
     names = ["identity-0", "blocks-0-1-0", "history-1-1"]
 
@@ -71,7 +71,7 @@ with Net() as net:
         flip(folder / names[1], at)
     before = contents(folders[0]) | contents(folders[1])
     net.spawn("replica", "replica", "--config", net.config(NAME))
-    until(lambda: net.metric(NAME, "storage_repairing"), 60) or failed("no repair began")
+    until(lambda: net.metric(NAME, "storage_repairing")) or failed("no repair began")
     is_kept = all(before <= contents(it) for it in folders)
     verdict(
         is_kept and not net.is_ready(NAME),

@@ -30,7 +30,7 @@ with Net() as net:
         flip(store / "identity-0", 30)
         time.sleep(2.5)
         net.run("nodes", "start", stopped, check=False)
-        until(lambda name=name: net.is_ready(name), 60) or failed("not ready")
+        until(lambda name=name: net.is_ready(name)) or failed("not ready")
         if not until(lambda store=store: not any(store.glob("damaged-*")), 30):
             verdict(
                 False,

@@ -45,7 +45,7 @@ with Net() as net:
 
     net.set(NAME, "mirror", None)
     net.run("nodes", "start", NAME)
-    until(lambda: net.is_ready(NAME), 60) or failed("no start without the mirror")
+    until(lambda: net.is_ready(NAME)) or failed("no start without the mirror")
     say("confirmed and applied:", net.pay("london/7", "frankfurt/7", 500, "--wait")["message"])
     paid = net.balance("london/7")
     net.run("nodes", "stop", NAME)

@@ -29,7 +29,7 @@ with Net() as net:
     net.notices(0, 45)
     say("final on london:", net.pay("london/7", "frankfurt/7", 500)["message"])
     net.notices(0, 65)
-    until(lambda: len(list(store.glob("snapshot-*[0-9]"))) == 2, 20) or failed("no snapshots")
+    until(lambda: len(list(store.glob("snapshot-*[0-9]"))) == 2) or failed("no snapshots")
     net.run("nodes", "stop", NAME)
 
     def ordered(pattern):

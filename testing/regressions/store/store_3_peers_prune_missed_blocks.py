@@ -28,7 +28,7 @@ with Net() as net:
         client.wait(client.pay(net.account(0, 7), "frankfurt/7", "500", "EUR"))
     net.notices(0, 3)
     reached = height("ledger/0/0")
-    until(lambda: height(KEEPER) >= reached, 60) or failed("london/3 lags")
+    until(lambda: height(KEEPER) >= reached) or failed("london/3 lags")
     CONTROL or net.run("nodes", "stop", KEEPER)
     net.notices(0, 1)
     left_at = height("ledger/0/0")
@@ -38,7 +38,7 @@ with Net() as net:
 
     for _ in range(40):
         have_pruned() or net.notices(0, 8)
-    until(have_pruned, 60) or failed("the other replicas have not pruned")
+    until(have_pruned) or failed("the other replicas have not pruned")
 
     for when in ("after its state sync", "after a restart"):
         net.run("nodes", "start", KEEPER)

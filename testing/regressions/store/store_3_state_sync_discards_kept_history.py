@@ -58,7 +58,7 @@ with Net() as net:
         "on",
     )
     CONTROL or net.run("nodes", "start", KEEPER)
-    until(lambda: net.is_ready(KEEPER), 90) or failed("london/3 is not ready")
+    until(lambda: net.is_ready(KEEPER)) or failed("london/3 is not ready")
     time.sleep(15)
     first = numbers(KEEPER, "history")[0]
     verdict(

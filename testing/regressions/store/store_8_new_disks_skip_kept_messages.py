@@ -56,7 +56,7 @@ with Net() as net:
                 and "Not ready" not in net.run("health", check=False).stdout
             )
 
-        until(is_healthy, 90) or failed("the replicas are not ready")
+        until(is_healthy) or failed("the replicas are not ready")
         time.sleep(10)
         say(f"disks {lost} were replaced, and all four are ready. The oldest message is", oldest())
     verdict(

@@ -48,7 +48,7 @@ with Net() as net:
         net.up()
     net.pay("london/3", "frankfurt/3", 500, "--wait")
     paid = net.balance("london/3")
-    until(lambda: all((it / "seal").exists() for it in folders), 30) or failed("no seals")
+    until(lambda: all((it / "seal").exists() for it in folders)) or failed("no seals")
     net.run("nodes", "stop", NAME)
     for file in [] if CONTROL else [it / "blocks-0-1-0" for it in folders]:
         file.write_bytes(file.read_bytes().replace(b"EARLY-1", b"DARLY-1"))
@@ -60,7 +60,7 @@ with Net() as net:
     restore = ("restore", "monday", "--ledger", "london")
     if "--running" in sys.argv and not CONTROL:
         net.run("nodes", "start", NAME)
-        until(lambda: net.metric(NAME, "storage_repairing"), 60) or failed("no repair began")
+        until(lambda: net.metric(NAME, "storage_repairing")) or failed("no repair began")
         done = net.run(*restore, check=False)
         if not done.returncode or "are running" not in done.stderr:
             verdict(False, f"beside the waiting replica, `restore` gives {done}")

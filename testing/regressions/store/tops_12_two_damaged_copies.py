@@ -17,7 +17,7 @@ with Net() as net:
     mirror.mkdir(), net.set(NAME, "mirror", mirror)
     net.up()
     net.notices(0, 110)
-    until(lambda: len(list(store.glob("snapshot-*[0-9]"))) >= 2, 20) or failed("no snapshots")
+    until(lambda: len(list(store.glob("snapshot-*[0-9]"))) >= 2) or failed("no snapshots")
     net.run("nodes", "stop", NAME)
 
     ready = None

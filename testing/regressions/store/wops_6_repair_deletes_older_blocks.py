@@ -28,7 +28,7 @@ with Net() as net:
     net.notices(0, 3)
     net.pay("london/9", "frankfurt/9", 1, "--wait", "--reference", "EARLY")
     net.notices(0, 60)
-    until(lambda: any(store.glob("snapshot-*[0-9]")), 60) or failed("no snapshot")
+    until(lambda: any(store.glob("snapshot-*[0-9]"))) or failed("no snapshot")
     net.run("backup", "monday", "--ledger", "london")
     net.pay("london/9", "frankfurt/9", 1, "--wait")
     net.run("nodes", "stop", NAME)

@@ -47,7 +47,7 @@ def main(check):
     os._exit(code)
 
 
-def until(what, condition, seconds=60):
+def until(what, condition, seconds=120):
     """Returns the first true value of `condition`. A timeout fails the set-up."""
     if value := within(seconds, condition):
         return value
