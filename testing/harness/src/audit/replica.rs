@@ -1,5 +1,5 @@
 //! The audit's client of one replica. A request that fails is retried a few times, since a busy
-//! machine drops connections. Nothing here verifies a reply.
+//! machine drops connections, and for longer while the replica backfills. Nothing here verifies a reply.
 
 use std::{ops::Range, time::Duration};
 
@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail};
 use futures::{Stream, stream};
 use tidewater_connector::replicas::Stub;
 use tidewater_ledger_rpc::LedgerStub;
-use tidewater_ledger_rpc::pb;
+use tidewater_ledger_rpc::pb::{self, diagnostics_client::DiagnosticsClient};
 use tidewater_ledger_state::limits::LaneSummary;
 use tidewater_net::{
     Dialer, MAX_FRAME, Network, NodeName,
@@ -16,13 +16,15 @@ use tidewater_net::{
 use tidewater_protocol::{
     BatchWithProof, Certificate, Decode, Evidence, Header, LedgerId, LedgerKind, SignedHeader,
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{load::unix_us, stats::ClockReading};
 
 pub(super) const ATTEMPTS: u32 = 40;
 pub(super) const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(30);
+/// How long a backfill is awaited. It has no promised deadline, and takes half a minute on a starved machine.
+const LONGEST_BACKFILL: Duration = Duration::from_secs(120);
 const READ_BYTES: u32 = 2 << 20;
 
 /// Every replica of every ledger.
@@ -59,15 +61,15 @@ impl Replica {
     where
         F: Future<Output = Result<Response<T>, Status>>,
     {
-        let mut attempts = 1..ATTEMPTS;
-        loop {
-            match patiently(question(self.client.clone())).await {
-                Err(status) if is_passing(&status) && attempts.next().is_some() => {
-                    sleep(BETWEEN_ATTEMPTS).await;
-                }
-                answer => return answer.map(Response::into_inner),
-            }
-        }
+        let answer = with_retries(|| question(self.client.clone()), || self.is_backfilling());
+        answer.await.map(Response::into_inner)
+    }
+
+    /// Whether it says that it is still fetching the history from before its snapshot.
+    async fn is_backfilling(&self) -> bool {
+        let mut client = DiagnosticsClient::new(self.client.channel.clone());
+        let condition = patiently(client.condition(pb::ConditionRequest::default())).await;
+        condition.is_ok_and(|it| it.get_ref().backfilling)
     }
 
     /// Its newest header and which inbound lanes are frozen, if it answers within a second.
@@ -226,6 +228,30 @@ impl Replica {
     }
 }
 
+/// Repeats a request that fails for a passing reason. A failure during a backfill is not counted,
+/// until [`LONGEST_BACKFILL`] has passed.
+async fn with_retries<T, F, B>(
+    request: impl Fn() -> F,
+    is_backfilling: impl Fn() -> B,
+) -> Result<T, Status>
+where
+    F: Future<Output = Result<T, Status>>,
+    B: Future<Output = bool>,
+{
+    let (mut attempts, began) = (1..ATTEMPTS, Instant::now());
+    loop {
+        let status = match patiently(request()).await {
+            Err(status) if is_passing(&status) => status,
+            answer => return answer,
+        };
+        let is_excused = began.elapsed() < LONGEST_BACKFILL && is_backfilling().await;
+        if !is_excused && attempts.next().is_none() {
+            return Err(status);
+        }
+        sleep(BETWEEN_ATTEMPTS).await;
+    }
+}
+
 async fn patiently<T>(answer: impl Future<Output = Result<T, Status>>) -> Result<T, Status> {
     timeout(PATIENCE, answer).await.unwrap_or(Err(Status::deadline_exceeded("no answer")))
 }
@@ -236,4 +262,32 @@ pub(super) fn is_not_found(error: &anyhow::Error) -> bool {
 
 fn is_passing(status: &Status) -> bool {
     !matches!(status.code(), Code::NotFound | Code::InvalidArgument | Code::DeadlineExceeded)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Asks a replica that refuses for `refuses_s` seconds, and backfills for `backfills_s`.
+    async fn is_answered(refuses_s: u64, backfills_s: u64) -> bool {
+        let began = Instant::now();
+        let request = || async move {
+            let is_back = began.elapsed().as_secs() >= refuses_s;
+            is_back.then_some(()).ok_or_else(|| Status::unavailable("ask another"))
+        };
+        with_retries(request, || async move { began.elapsed().as_secs() < backfills_s })
+            .await
+            .is_ok()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_audit_waits_for_a_slow_backfill() {
+        assert!(is_answered(60, 60).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_audit_gives_up_on_an_endless_backfill_and_on_any_other_lasting_refusal() {
+        assert!(!is_answered(140, 140).await);
+        assert!(!is_answered(11, 0).await);
+    }
 }
