@@ -37,14 +37,16 @@ CREATE TABLE IF NOT EXISTS agent (id INTEGER PRIMARY KEY, lease INTEGER, last_re
 CREATE TABLE IF NOT EXISTS keys (sender BLOB, key BLOB, send INTEGER UNIQUE, PRIMARY KEY (sender, key));
 CREATE TABLE IF NOT EXISTS gate (id INTEGER PRIMARY KEY, run TEXT, checked_run TEXT, replayed_from INTEGER);
 CREATE TABLE IF NOT EXISTS unposted (effect BLOB);
+CREATE TABLE IF NOT EXISTS times (send INTEGER PRIMARY KEY, sent_ms INTEGER, ended_ms INTEGER);
 INSERT OR IGNORE INTO agent VALUES (1, 0, x'');
 INSERT OR IGNORE INTO gate VALUES (1, '', '', 0);
 """
 
 # The fields of an `Outgoing`. The last is the one that `max_bytes` counts.
-OUTGOING = ["id", "key", "destination", "sender", "recipient", "asset", "amount", "data"]
-SELECT_SENDS = """SELECT id, coalesce(key, x''), destination, sends.sender, recipient, asset, amount, data
-    FROM sends LEFT JOIN keys ON send = id"""
+OUTGOING = ["id", "key", "destination", "sender", "recipient", "asset", "amount", "extra", "data"]
+SELECT_SENDS = """SELECT id, coalesce(key, x''), destination, sends.sender, recipient, asset, amount,
+    CAST(coalesce(sent_ms, '') AS BLOB), data
+    FROM sends LEFT JOIN keys ON keys.send = id LEFT JOIN times ON times.send = id"""
 
 
 def connect():
@@ -108,20 +110,22 @@ def send(sender, destination, recipient, asset, amount, data="", key=""):
         new.amount, new.data, new.key = amount, data.encode(), key.encode()
         if row := db.execute(SELECT_SENDS + " WHERE keys.sender = ? AND key = ?", [sender, new.key]).fetchone():
             new.id = row[0]
-            return new.id if new == outgoing(row) else sys.exit(f"The key belongs to send {new.id}, which differs.")
+            is_repeat = contents(new) == contents(outgoing(row))
+            return new.id if is_repeat else sys.exit(f"The key belongs to send {new.id}, which differs.")
         if not has_account(db, sender) or get_balance(db, sender, asset) < int(amount or 0):
             sys.exit("The sender has no account, or too small a balance.")
         return insert_send(db, new, "waiting")
 
 
 def insert_send(db: sqlite3.Connection, new: pb.Outgoing, state: str) -> int | None:
-    """Stores a send with its key, and debits its sender. One without an id gets the next."""
+    """Stores a send with its key, and debits its sender. One without an id gets the next. `extra` is its time."""
     if new.asset:
         add_to_balance(db, new.sender, new.asset, -int(new.amount))
     row = [new.id or None, new.destination, new.sender, new.recipient, new.asset, new.amount, new.data, state]
     send_id = db.execute("INSERT INTO sends VALUES (?, ?, ?, ?, ?, ?, ?, ?, NULL)", row).lastrowid
     if new.key:
         db.execute("INSERT INTO keys VALUES (?, ?, ?)", [new.sender, new.key, send_id])
+    db.execute("REPLACE INTO times VALUES (?, ?, NULL)", [send_id, int(new.extra or time.time_ns() // 10**6)])
     return send_id
 
 
@@ -129,10 +133,16 @@ def outgoing(row: tuple[int | str | bytes, ...]) -> pb.Outgoing:
     return pb.Outgoing(**dict(zip(OUTGOING, row, strict=True)))
 
 
+def contents(send: pb.Outgoing) -> list[object]:
+    """All of a send but its time, which a repeat need not have."""
+    return [getattr(send, name) for name in OUTGOING if name != "extra"]
+
+
 def show_send(column, send_id):
-    """Returns a send's `state` or `sequence`. Its message id is THIS_LEDGER/DESTINATION/SEQUENCE."""
+    """Returns a send's `state`, `sequence` or one of its times. Its message id is THIS_LEDGER/DESTINATION/SEQUENCE."""
     with transaction(write=False) as db:
-        row = db.execute(f"SELECT {column} FROM sends WHERE id = ?", [send_id]).fetchone()
+        query = f"SELECT {column} FROM sends LEFT JOIN times ON send = id WHERE id = ?"
+        row = db.execute(query, [send_id]).fetchone()
     return row[0] if row else sys.exit("There is no such send.")
 
 
@@ -191,6 +201,12 @@ def post(db: sqlite3.Connection, effects: list[pb.Effect]) -> None:
         db.execute("INSERT INTO unposted VALUES (?)", [effects[index].SerializeToString()])
 
 
+def set_end_time(db: sqlite3.Connection, send_id: int, time_ms: int) -> None:
+    """Dates an outcome by its step, and not by the clock, so that a replay gives the same date."""
+    upsert = "INSERT INTO times VALUES (?, NULL, ?) ON CONFLICT (send) DO UPDATE SET ended_ms = excluded.ended_ms"
+    db.execute(upsert, [send_id, time_ms])
+
+
 def begin_step(db: sqlite3.Connection, request: pb.CommitRequest, context: grpc.ServicerContext) -> None:
     """Checks a step, and handles the fields that `Commit` and `Replay` treat alike."""
     check_lease(db, request.lease, context)
@@ -205,17 +221,17 @@ def begin_step(db: sqlite3.Connection, request: pb.CommitRequest, context: grpc.
         db.execute("UPDATE sends SET state = 'numbered', sequence = ? WHERE id = ?", [item.sequence, item.send])
     for item in request.returned:
         return_send(db, item.send)
+        set_end_time(db, item.send, request.time_ms)
     # Outcomes move no value: a refused transfer's amount comes back in a refund effect.
-    sql = "UPDATE sends SET state = ? WHERE state = ? AND destination = ? AND sequence BETWEEN ? AND ?"
-    for item in request.unknown:
-        db.execute(sql, ["unknown", "numbered", item.destination, item.start, item.before - 1])
-    for item in request.refused:
-        db.execute(sql, ["refused", "numbered", item.destination, item.sequence, item.sequence])
-    for item in request.settled:
-        db.execute(sql, ["delivered", "numbered", item.destination, item.start, item.before - 1])
-    for item in request.corrections:
-        for state in ("numbered", "delivered", "unknown"):
-            db.execute(sql, ["refused", state, item.destination, item.sequence, item.sequence])
+    changes = [("unknown", "numbered", it.destination, it.start, it.before - 1) for it in request.unknown]
+    changes += [("refused", "numbered", it.destination, it.sequence, it.sequence) for it in request.refused]
+    changes += [("delivered", "numbered", it.destination, it.start, it.before - 1) for it in request.settled]
+    for state in ("numbered", "delivered", "unknown"):
+        changes += [("refused", state, it.destination, it.sequence, it.sequence) for it in request.corrections]
+    sql = "UPDATE sends SET state = ? WHERE state = ? AND destination = ? AND sequence BETWEEN ? AND ? RETURNING id"
+    for change in changes:
+        for (send_id,) in db.execute(sql, change).fetchall():
+            set_end_time(db, send_id, request.time_ms)
 
 
 def put_back(db: sqlite3.Connection, request: pb.CommitRequest, context: grpc.ServicerContext) -> pb.ReplayReply:
@@ -225,7 +241,7 @@ def put_back(db: sqlite3.Connection, request: pb.CommitRequest, context: grpc.Se
         query = SELECT_SENDS + " WHERE id IN (?, (SELECT send FROM keys WHERE sender = ? AND key = ?))"
         found = [outgoing(row) for row in db.execute(query, [recorded.id, recorded.sender, recorded.key])]
         take = "UPDATE sends SET state = 'taken' WHERE id = ? AND state = 'waiting'"
-        if found == [recorded] and db.execute(take, [recorded.id]).rowcount:
+        if [contents(it) for it in found] == [contents(recorded)] and db.execute(take, [recorded.id]).rowcount:
             continue
         for other in found:
             if not (request.cancels_conflicts and db.execute(take, [other.id]).rowcount):
@@ -331,6 +347,7 @@ def serve():
 
 COMMANDS = {"serve": serve, "open": open_account, "balance": balance, "send": send}
 COMMANDS |= {"status": partial(show_send, "state"), "sequence": partial(show_send, "sequence")}
+COMMANDS |= {"sent-ms": partial(show_send, "sent_ms"), "ended-ms": partial(show_send, "ended_ms")}
 
 if __name__ == "__main__":
     if len(sys.argv) < 2 or sys.argv[1] not in COMMANDS:

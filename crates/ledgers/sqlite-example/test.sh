@@ -99,6 +99,8 @@ ledger open bob >/dev/null
 "$tidewater" send transfer --from frankfurt/1 --to london/bob --asset EUR --amount 9.00 --wait --timeout 120 >/dev/null
 paid=$(ledger send bob frankfurt 8 EUR 400 'Invoice 4' invoice-4)
 await delivered ledger status "$paid"
+sent_ms=$(ledger sent-ms "$paid") ended_ms=$(ledger ended-ms "$paid")
+[ "$ended_ms" -gt $((sent_ms - 2000)) ]
 kill -KILL "$connector"
 wait "$connector" 2>/dev/null || true
 copy backup.db ledger.db
@@ -118,7 +120,9 @@ await "$paid" ledger send bob frankfurt 8 EUR 400 'Invoice 4' invoice-4
 await delivered ledger status "$paid"
 await 500 ledger balance bob EUR
 await 10000000004.00 reference_balance frankfurt/8
-echo "ok      a backup is brought forward as \`health\` says, and a repeated key pays nothing"
+await "$sent_ms" ledger sent-ms "$paid"
+await "$ended_ms" ledger ended-ms "$paid"
+echo "ok      a backup is brought forward as \`health\` says, with its times, and a repeated key pays nothing"
 
 # Nothing was applied twice: alice holds exactly what frankfurt's two accounts have lost together.
 await 800 ledger balance alice EUR

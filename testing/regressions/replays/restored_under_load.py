@@ -123,11 +123,11 @@ def compare_books(restored, twin, step):
     left = f"select id from tidewater.sends where id = any ({lost}) and status <> 'waiting'"
     expect(not twin.sql(left), "the restored database lacks a send that has left")
     for query in [
-        f"""select send, debit, credit, asset, amount from ledger_private.entries
+        f"""select at, send, debit, credit, asset, amount from ledger_private.entries
             where coalesce(step, 0) <= {step} and coalesce(send, 0) <> all ({lost})""",
-        f"""select step, kind, source, era, sequence, recipient, amount, reference, send, refusal
-            from tidewater_private.all_received where step <= {step}""",
-        f"""select send, step, status, reason
+        f"""select step, kind, source, era, sequence, recipient, amount, reference, send, refusal,
+            at from tidewater_private.all_received where step <= {step}""",
+        f"""select send, step, status, reason, at
             from tidewater_private.all_outcomes where step <= {step}""",
     ]:
         ours, theirs = (sorted(it.sql(query).splitlines()) for it in (restored, twin))

@@ -398,7 +398,8 @@ impl State {
         signed_from: &[u64],
     ) -> CommitRequest {
         let (step, takes) = (self.step() + 1, input.takes.to_request());
-        let mut request = CommitRequest { step, takes, ..std::mem::take(&mut self.next) };
+        let time_ms = input.time_ms.max(self.host.header().time_ms);
+        let mut request = CommitRequest { step, time_ms, takes, ..std::mem::take(&mut self.next) };
         if self.since_snapshot.0 >= SNAPSHOT_STEPS || self.since_snapshot.1 >= SNAPSHOT_BYTES {
             request.releases =
                 self.stored.release(&self.host, &self.outcomes, config, (keep_bytes, signed_from));

@@ -46,8 +46,8 @@ do $create$ begin
         select coalesce(jsonb_object_agg(recipient, case when closed then 'declined' else 'unknown_recipient' end), '{}')
         into refusals from checked where closed is not false;
 
-        insert into ledger_private.entries (send, debit, credit, asset, amount, step, is_summarized)
-        select send, 'clearing:' || source, recipient, asset, amount, step, true
+        insert into ledger_private.entries (at, send, debit, credit, asset, amount, step, is_summarized)
+        select tidewater_private.credit_time(fields.index), send, 'clearing:' || source, recipient, asset, amount, step, true
         from (select (e).* from (select unnest(effects) as e) given) fields
         where amount > 0 and (recipient not in (select jsonb_object_keys(refusals))
                               or kind = 'return' and refusals ->> recipient = 'declined');

@@ -76,8 +76,8 @@ begin
                 perform ledger_private.debit(p.sender collate "C", p.asset, trim_scale(p.amount));
             end if;
         end if;
-        insert into ledger_private.entries (send, debit, credit, asset, amount, step, is_summarized)
-        values (p.send, p.sender, 'clearing:' || p.destination, p.asset, trim_scale(p.amount), null, true);
+        insert into ledger_private.entries (at, send, debit, credit, asset, amount, step, is_summarized)
+        values (tidewater_private.debit_time(p.send), p.send, p.sender, 'clearing:' || p.destination, p.asset, trim_scale(p.amount), null, true);
         index := p.index;
         account := p.sender;
         return next;
@@ -120,8 +120,8 @@ begin
             end;
         end if;
     end loop;
-    insert into ledger_private.entries (send, debit, credit, asset, amount, step, is_summarized)
-    select send, sender, 'clearing:' || destination, asset, trim_scale(amount), null, true
+    insert into ledger_private.entries (at, send, debit, credit, asset, amount, step, is_summarized)
+    select tidewater_private.debit_time(send), send, sender, 'clearing:' || destination, asset, trim_scale(amount), null, true
     from unnest(payments) given where asset is not null and refusals[given.index] is null;
     return query select given.index, sender, refusals[given.index] from unnest(payments) given;
 end $$;

@@ -62,6 +62,8 @@ declare
     raises constant text := nullif(current_setting('tidewater.raises', true), '');
     types constant text := current_setting('tidewater.column_types', true);
     shown_step constant text := current_setting('tidewater.step', true);
+    step_time constant text := current_setting('tidewater.step_time', true);
+    credit_times constant text := current_setting('tidewater.credit_times', true);
     relations oid[];
     definitions text[];
     changed regclass;
@@ -84,7 +86,8 @@ begin
     end if;
     -- This call is kept, and with it any RESET ALL in the owner's code.
     perform set_config('tidewater.raises', raises, true), set_config('tidewater.column_types', types, false),
-            set_config('tidewater.step', shown_step, true);
+            set_config('tidewater.step', shown_step, true), set_config('tidewater.step_time', step_time, true),
+            set_config('tidewater.credit_times', credit_times, true);
     fetch earlier into relations, definitions;
     close earlier;
     select relation into changed from unnest(relations, definitions) used (relation, definition)

@@ -126,8 +126,8 @@ begin
         select * from jsonb_to_recordset(request -> 'assets') a (name text, decimals integer, home text)
         on conflict (name) do update set decimals = excluded.decimals, home = excluded.home;
     end if;
-    insert into tidewater_private.records (log, position, data)
-    select log, position, blobs[max(place)] from unnest(logs, positions) with ordinality r (log, position, place)
+    insert into tidewater_private.records (log, position, stored_at, data)
+    select log, position, tidewater_private.step_time(), blobs[max(place)] from unnest(logs, positions) with ordinality r (log, position, place)
     group by log, position
     on conflict (log, position) do update set data = excluded.data, stored_at = excluded.stored_at;
     -- A deletion starts where the last one ended, so that it does not read dead rows again.
@@ -167,7 +167,7 @@ begin
     if request @> '{"needs_second_copy": true}' then
         perform tidewater_private.require_standby();
     end if;
-    perform set_config('tidewater.raises', request ->> 'raises', true);
+    perform set_config('tidewater.raises', request ->> 'raises', true), set_config('tidewater.step_time', request ->> 'time_ms', true);
     last := tidewater_private.begin_step(held_lease, this_step, request, logs, positions, blobs);
     last.step := this_step;
     if not is_replay then

@@ -76,7 +76,7 @@ create or replace function tidewater_private.record_refusals(effects tidewater_p
 language plpgsql set plan_cache_mode = force_generic_plan as $$
 begin
     insert into tidewater_private.received
-    select (e).*, statement_timestamp(), reason, detail, coalesce((eras ->> (e).index::text)::numeric, 0)
+    select (e).*, tidewater_private.credit_time((e).index), reason, detail, coalesce((eras ->> (e).index::text)::numeric, 0)
     from (select effects[index + 1] as e, reason, detail from unnest(refusals) where reason is not null offset 0) given;
     if return_count > 0 then
         perform tidewater_private.postpone_returns(effects[:return_count], (
@@ -86,10 +86,11 @@ end $$;
 
 -- Stores the `size` effects that are not null, and returns whether there are any.
 create or replace function tidewater_private.store_batch(this_step bigint, size integer, effects tidewater_private.effect[],
-                                                         eras jsonb) returns boolean
+                                                         eras jsonb, times timestamptz[]) returns boolean
 language plpgsql set plan_cache_mode = force_generic_plan as $$
 begin
-    insert into tidewater_private.received_batches (step, size, effects, eras) select this_step, size, effects, eras where size > 0;
+    insert into tidewater_private.received_batches (step, at, size, effects, eras, times)
+    select this_step, tidewater_private.step_time(), size, effects, eras, times where size > 0;
     return found;
 end $$;
 
@@ -110,6 +111,7 @@ declare
     earlier tidewater_private.effect[] := tidewater_private.due_returns(this_step, request);
     return_count constant integer := cardinality(earlier);
     first_message constant integer := return_count + cardinality(credits);
+    times constant timestamptz[] := case when first_message > 0 then tidewater_private.set_credit_times(earlier, credits) end;
     eras jsonb := coalesce(request -> 'eras', '{}');
     overdue constant jsonb := case when request -> 'overdue' <> '{}' then tidewater_private.with_room(request -> 'overdue') else '{}' end;
     -- The effects that are left out of the call of the owner's function.
@@ -188,5 +190,5 @@ begin
     foreach refusal in array failed loop
         effects[refusal.index + 1] := null;
     end loop;
-    found := tidewater_private.store_batch(this_step, cardinality(effects) - cardinality(failed), effects, eras);
+    found := tidewater_private.store_batch(this_step, cardinality(effects) - cardinality(failed), effects, eras, times);
 end $$;

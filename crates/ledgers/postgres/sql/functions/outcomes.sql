@@ -26,8 +26,8 @@ $$;
 create or replace function tidewater_private.end_ranges(this_step bigint, ranges jsonb, new_status text) returns void
 language plpgsql as $$
 begin
-    insert into tidewater_private.outcomes (send, more, step, status)
-    select open.sends[1], open.sends[2:], this_step, new_status
+    insert into tidewater_private.outcomes (send, more, step, at, status)
+    select open.sends[1], open.sends[2:], this_step, tidewater_private.step_time(), new_status
     from (select destination, unnest(range_agg(int8range(start, before))) as numbers
           from jsonb_to_recordset(ranges) given (destination text, start bigint, before bigint)
           where start < before group by destination) s,
@@ -48,12 +48,12 @@ begin
             select max(run.sends[1]) as send from tidewater_private.numbered_sends(r.destination, r.sequence, r.sequence) run) newest
         where newest.send is not null
     ), first_outcomes as (
-        insert into tidewater_private.outcomes (send, step, status, reason, detail)
-        select send, this_step, 'refused', reason, detail from corrected where status is null
+        insert into tidewater_private.outcomes (send, step, at, status, reason, detail)
+        select send, this_step, tidewater_private.step_time(), 'refused', reason, detail from corrected where status is null
         on conflict do nothing
     )
-    insert into tidewater_private.corrections (send, step, reason, detail)
-    select send, this_step, reason, detail from corrected where status in ('delivered', 'unknown')
+    insert into tidewater_private.corrections (send, step, at, reason, detail)
+    select send, this_step, tidewater_private.step_time(), reason, detail from corrected where status in ('delivered', 'unknown')
     on conflict do nothing;
 end $$;
 
@@ -77,11 +77,11 @@ begin
     end if;
 
     if request -> 'returned' <> '[]' or request -> 'refused' <> '[]' then
-        insert into tidewater_private.outcomes (send, step, status, reason, detail)
-        select r.send, this_step, 'returned', r.reason, r.detail
+        insert into tidewater_private.outcomes (send, step, at, status, reason, detail)
+        select r.send, this_step, tidewater_private.step_time(), 'returned', r.reason, r.detail
         from jsonb_to_recordset(request -> 'returned') r (send bigint, reason text, detail text)
         union all
-        select open.sends[1], this_step, 'refused', r.reason, r.detail
+        select open.sends[1], this_step, tidewater_private.step_time(), 'refused', r.reason, r.detail
         from jsonb_to_recordset(request -> 'refused') r (destination text, sequence bigint, reason text, detail text),
              tidewater_private.numbered_sends(r.destination, r.sequence, r.sequence) run,
              tidewater_private.without_outcome(run.sends) open

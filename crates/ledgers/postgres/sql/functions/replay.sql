@@ -55,6 +55,7 @@ language sql as $$
 $$;
 
 -- Returns sends that have left the queue to their senders, and frees their ids and keys. Their rows stay, under negative ids.
+-- The replay decides this itself, so the outcomes have the server's time.
 create or replace function tidewater_private.cancel_sends(ids bigint[], shown_step bigint) returns void
 language plpgsql set enable_seqscan = off as $$
 declare
@@ -106,9 +107,10 @@ begin
     if payments <> '{}' then
         failures := tidewater_private.try_debits(payments);
         insert into tidewater_private.unposted (step, index, kind, ledger, sender, recipient, asset, amount, reference, send,
-                                                retry_at, detail)
+                                                retry_at, detail, at)
         select shown_step, -index, 'debit', destination, sender, recipient, asset, amount, reference, send,
-               tidewater_private.next_offer(now(), failures ->> index::text), failures ->> index::text
+               tidewater_private.next_offer(now(), failures ->> index::text), failures ->> index::text,
+               tidewater_private.debit_time(send)
         from unnest(payments) where failures ? index::text;
         perform setval('tidewater_private.sends_id_seq',
                        (select greatest(max(send), nextval('tidewater_private.sends_id_seq')) from unnest(payments)));

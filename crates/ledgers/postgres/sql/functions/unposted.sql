@@ -62,7 +62,7 @@ begin
     insert into tidewater_private.unposted
     select (e).step, (e).index, (e).kind, (e).source, (e).sequence, coalesce((eras ->> (e).index::text)::numeric, 0),
            (e).sender, (e).recipient, (e).asset, (e).amount, (e).reference, (e).send, now(),
-           tidewater_private.next_offer(now(), detail), detail
+           tidewater_private.next_offer(now(), detail), detail, tidewater_private.credit_time((e).index)
     from (select effects[index + 1] as e, coalesce(detail, reason) as detail from unnest(failed) offset 0) given;
 end $$;
 
@@ -82,12 +82,16 @@ end $$;
 create or replace function tidewater_private.try_debits(payments tidewater_private.payment[]) returns jsonb
 language plpgsql set lock_timeout = '20ms' as $$
 declare
+    shown_step constant text := current_setting('tidewater.step', true);
+    step_time constant text := current_setting('tidewater.step_time', true);
     failures tidewater.result[];
 begin
     set constraints all deferred;
     failures := tidewater_private.debit_each(
         array(select p from unnest(payments) p order by sender collate "C", asset collate "C", send), false);
     set constraints all immediate;
+    -- The owner's code may have run RESET ALL.
+    perform set_config('tidewater.step', shown_step, true), set_config('tidewater.step_time', step_time, true);
     return (select coalesce(jsonb_object_agg(index, case when tidewater_private.is_utf8(error) then left(error, 1000)
                                                          else 'SQLSTATE ' || error_code end), '{}')
             from unnest(failures));

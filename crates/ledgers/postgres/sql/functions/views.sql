@@ -45,8 +45,9 @@ select send, step, at, 'refused' as status, reason, detail from tidewater_privat
 create or replace view tidewater_private.all_received as
 select * from tidewater_private.received
 union all
-select b.step, e.index, e.kind, e.source, e.sequence, e.sender, e.recipient, e.asset, e.amount, e.reference, e.send, b.at,
-       null as refusal, null as detail, case when b.eras is not null then coalesce((b.eras ->> e.index::text)::numeric, 0) end as era
+select b.step, e.index, e.kind, e.source, e.sequence, e.sender, e.recipient, e.asset, e.amount, e.reference, e.send,
+       coalesce(b.times[e.index + 1], b.at) as at, null as refusal, null as detail,
+       case when b.eras is not null then coalesce((b.eras ->> e.index::text)::numeric, 0) end as era
 from tidewater_private.received_batches b, unnest(b.effects) e where e.index is not null;
 
 create or replace view tidewater_private.all_sends as

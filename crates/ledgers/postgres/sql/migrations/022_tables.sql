@@ -1,7 +1,10 @@
--- From version 21 to 22: replays, unposted entries, corrected outcomes, and the eras of received messages.
+-- From version 21 to 22: replays, unposted entries, corrected outcomes, times, and the eras of received messages.
 
 -- This fences an agent of an earlier release, which then finds the new version.
 update tidewater_private.lease set lease = 0;
+
+-- A send's debit can know this time without a lookup (times.sql). `now()` is the later one after a procedure has committed.
+alter table tidewater_private.sends alter sent_at set default greatest(statement_timestamp(), now());
 
 -- These are gone, or their signatures have changed.
 drop function if exists tidewater_private.initialize_gate, tidewater_private.is_copy, tidewater_private.files_made_at,
@@ -35,6 +38,7 @@ create table tidewater_private.unposted (
     since timestamptz not null default now(),
     retry_at timestamptz not null default '-infinity',  -- '-infinity' until it has failed by itself
     detail text,        -- why it is not posted
+    at timestamptz,     -- the time of its step, or of its send. Null for an opening balance
     primary key (step, index)
 ) with (vacuum_truncate = off);
 create index on tidewater_private.unposted (retry_at, step, index);
@@ -56,7 +60,7 @@ create table tidewater_private.put_back (
 create table tidewater_private.corrections (
     send bigint primary key,
     step bigint not null,
-    at timestamptz not null default statement_timestamp(),
+    at timestamptz not null,
     reason text,
     detail text
 ) with (vacuum_truncate = off);
@@ -73,5 +77,7 @@ alter table tidewater_private.sender_locks alter hash set statistics 0;
 alter table tidewater_private.received add era numeric;
 -- By an effect's index, its era unless that is 0.
 alter table tidewater_private.received_batches add eras jsonb;
+-- In the order of the effects, the time of each that an earlier step has decided (times.sql).
+alter table tidewater_private.received_batches add times timestamptz[];
 
 alter type tidewater_private.step_result add attribute keys text[], add attribute extras text[];

@@ -16,6 +16,13 @@ const BOOKS: &str = "select account, asset, round(balance, 2) from ledger.balanc
     select id, key, sender, recipient, amount, reference, expires_at, sequence, status, reason from tidewater.sends order by id;
     select step, kind, source, era, sequence, recipient, amount, send, refusal from tidewater.received order by step, index";
 
+/// Every time that the rows of sends and effects show.
+const TIMES: &str = "select id, sent_at, ended_at from tidewater.sends order by id;
+    select send, status, at from tidewater.outcomes order by step, send;
+    select kind, sequence, send, refusal, at from tidewater.received order by 1, 2, 3;
+    select send, debit, credit, at from ledger.entries where debit not like 'equity:%' order by 1, 2, 3, 4";
+const DAY_MS: u64 = 24 * 3600 * 1000;
+
 /// A ledger whose steps are recorded, and its backup.
 struct Twins {
     original: Ledger,
@@ -127,6 +134,82 @@ async fn a_replayed_backup_has_its_twins_books_and_a_repeated_key_pays_nothing()
     assert_eq!(twins.backup.agent.take(9).await, []);
     twins.assert_same_books().await;
     assert_eq!(twins.status().await.unposted, 0);
+}
+
+#[tokio::test]
+async fn a_replay_changes_no_time_even_of_an_entry_that_is_posted_later() {
+    let mut twins = Twins::start().await;
+    let on_day = |day, request| CommitRequest { time_ms: day * DAY_MS + 1, ..request };
+    // Only the original has the account `dora` before the replay.
+    let local = "select ledger.deposit('{dora}', 'EUR', 500)";
+    run(&twins.original.owner, local).await;
+    run(&twins.original.owner, "select ledger.assign('{dora}', 'ledger_app', null)").await;
+    run(&twins.original.app, &pay("delivered", "dora", "1")).await;
+    run(&twins.original.app, &pay("refused", "alice", "1")).await;
+    let set = ["unknown", "corrected", "returned"].map(|key| request(key, "bob", "1"));
+    run(&twins.original.app, &pay_many(set)).await;
+    let credits = [transfer(0, "bob", 700), transfer(1, "nobody", 9), transfer(2, "dora", 5)];
+    twins.step(on_day(1, CommitRequest { takes: taking(9).takes, ..applying(credits) })).await;
+    let number = |send| Numbered { send, destination: "paris".into(), sequence: send };
+    let numbered = (1..=4).map(number).collect();
+    let returned = vec![Returned { send: 5, ..Default::default() }];
+    twins.step(on_day(2, CommitRequest { numbered, returned, ..Default::default() })).await;
+    let range = |start, before| vec![Settled { destination: "paris".into(), start, before }];
+    let refusal =
+        |sequence| vec![Refused { destination: "paris".into(), sequence, ..Default::default() }];
+    let (unknown, refused, settled) = (range(3, 4), refusal(2), range(0, 5));
+    twins.step(on_day(3, CommitRequest { unknown, refused, settled, ..Default::default() })).await;
+    let corrections = refusal(4);
+    twins.step(on_day(4, CommitRequest { corrections, ..Default::default() })).await;
+
+    twins.replay(false).await.unwrap();
+    assert_eq!(twins.status().await.unposted, 2);
+    let owner = &twins.backup.owner;
+    run(owner, &format!("{local}; select tidewater_private.retry_unposted()")).await;
+    for ledger in [&mut twins.original, &mut twins.backup] {
+        ledger.agent.step(on_day(5, applying([transfer(3, "bob", 1)]))).await;
+    }
+    let owner = &twins.backup.owner;
+    assert_eq!(run(owner, TIMES).await, run(&twins.original.owner, TIMES).await);
+    let days = "set timezone = 'UTC';
+        select string_agg(to_char(at, 'DD.MS'), ' ' order by sequence) from tidewater.received;
+        select string_agg(to_char(ended_at, 'DD'), ' ' order by id) from tidewater.sends";
+    assert_eq!(run(owner, days).await, "02.001 02.001 02.001 06.001 03.001\n04 04 04 05 03");
+
+    // The receipt that was posted late is as old as its step, so that a listener has time to read it.
+    run(owner, "select tidewater_private.prune('1970-01-05 00:00Z')").await;
+    let kept = "select count(*) from tidewater.sends where key = 'returned';
+                select sequence from tidewater.received order by 1";
+    assert_eq!(run(owner, kept).await, "0\n2\n3");
+}
+
+#[tokio::test]
+async fn a_return_that_waits_keeps_the_time_of_its_outcome_and_its_backoff_uses_the_servers_clock()
+{
+    let mut ledger = Ledger::start().await;
+    run(&ledger.app, &pay("rent", "alice", "1")).await;
+    ledger.agent.take(9).await;
+    let check = "alter table ledger_private.entries add constraint shut check (false) not valid";
+    run(&ledger.owner, check).await;
+    // The agent's clock is centuries ahead.
+    let (time_ms, returned) = (100_000 * DAY_MS, vec![Returned { send: 1, ..Default::default() }]);
+    ledger.agent.step(CommitRequest { time_ms, returned, ..Default::default() }).await;
+    assert_eq!(ledger.balance("alice").await, "999.00");
+    run(&ledger.owner, "alter table ledger_private.entries drop constraint shut").await;
+    ledger.agent.step(CommitRequest { time_ms: time_ms + DAY_MS, ..Default::default() }).await;
+    let times = "select extract(epoch from at)::bigint / 86400 from tidewater.received union all
+                 select extract(epoch from at)::bigint / 86400 from ledger.entries where debit = 'clearing:paris'";
+    assert_eq!(run(&ledger.app, times).await, "100000\n100000");
+}
+
+#[tokio::test]
+async fn an_application_cannot_choose_the_time_of_its_debit() {
+    let ledger = Ledger::start().await;
+    run(&ledger.app, "set tidewater.step = 1; set tidewater.step_time = 1000").await;
+    run(&ledger.app, &pay("rent", "alice", "1")).await;
+    let is_now = "select at = sent_at and at > now() - interval '1 day'
+                  from ledger.entries join tidewater.sends on id = send";
+    assert_eq!(run(&ledger.app, is_now).await, "t");
 }
 
 #[tokio::test]

@@ -148,7 +148,7 @@ const VERSION_21: &str = concat!(
     include_str!("../../sql/example/020_tables.sql"),
     include_str!("../../sql/example/021_tables.sql"),
     include_str!("../released/version_21/example_accounts.sql"),
-    include_str!("../../sql/example/credits.sql"),
+    include_str!("../released/version_21/example_credits.sql"),
     include_str!("../released/version_21/example_views.sql"),
     include_str!("../released/version_21/example_pay.sql"),
     include_str!("../released/version_21/roles.sql"),
