@@ -486,3 +486,4 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [Python took a receipt of an abandoned branch](python-takes-a-receipt-of-an-abandoned-branch.md)
 - [An abandoned payment's id names a later payment (open)](an-abandoned-payments-id-names-a-later-one.md)
 - [The repeat of a lost payment got 503 for good](a-lost-nonce-got-503-for-good.md)
+- [A replay changed a payment's date](a-replay-changed-a-payments-date.md)
