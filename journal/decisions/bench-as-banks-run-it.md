@@ -17,7 +17,7 @@ A failover ends with the promotion, so pointing the other standby at the new pri
 
 **What failed.** On several hosts an agent reached its database while that was still being set up, was refused its password, and exited. An agent's host now waits until it can log in.
 
-**What it found.** An agent that restarted while an old primary was running again tried that one first, and waited 18 s for its commit. It now prefers a host that has a standby. During a second failover none has one, so it still waits there. Nothing is lost.
+**What it found.** An agent that restarted while an old primary was running again tried that one first, and waited 18 s for its commit. It now prefers a host that has a standby. During a second failover none has one at first, so it keeps probing the others while it waits.
 
 ## The listener's query
 
