@@ -139,7 +139,7 @@ async fn a_replayed_backup_has_its_twins_books_and_a_repeated_key_pays_nothing()
 #[tokio::test]
 async fn a_replay_changes_no_time_even_of_an_entry_that_is_posted_later() {
     let mut twins = Twins::start().await;
-    let on_day = |day, request| CommitRequest { time_ms: day * DAY_MS + 1, ..request };
+    let on_day = |day: u64, request| CommitRequest { time_ms: day * DAY_MS + 1, ..request };
     // Only the original has the account `dora` before the replay.
     let local = "select ledger.deposit('{dora}', 'EUR', 500)";
     run(&twins.original.owner, local).await;
