@@ -242,6 +242,8 @@ def put_back(db: sqlite3.Connection, request: pb.CommitRequest, context: grpc.Se
         found = [outgoing(row) for row in db.execute(query, [recorded.id, recorded.sender, recorded.key])]
         take = "UPDATE sends SET state = 'taken' WHERE id = ? AND state = 'waiting'"
         if [contents(it) for it in found] == [contents(recorded)] and db.execute(take, [recorded.id]).rowcount:
+            if recorded.extra:  # The stored send may be a later repeat.
+                db.execute("UPDATE times SET sent_ms = ? WHERE send = ?", [int(recorded.extra), recorded.id])
             continue
         for other in found:
             if not (request.cancels_conflicts and db.execute(take, [other.id]).rowcount):

@@ -55,7 +55,8 @@ class RestoreTest(unittest.TestCase):
     def test_a_recorded_send_that_waits_in_the_backup_is_debited_once(self):
         connector = self.funded()
         send = ledger.send("alice", "frankfurt", "7", "EUR", "30")
-        self.assertEqual(self.replay(connector, id=send, amount="30").inserted, [])
+        self.assertEqual(self.replay(connector, id=send, amount="30", extra=b"1000").inserted, [])
+        self.assertEqual(ledger.show_send("sent_ms", send), 1000)
         self.assertEqual(ledger.balance("alice", "EUR"), 70)
 
     def test_a_send_that_only_equals_a_recorded_one_is_debited_beside_it(self):

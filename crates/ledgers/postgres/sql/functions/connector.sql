@@ -126,8 +126,10 @@ begin
         select * from jsonb_to_recordset(request -> 'assets') a (name text, decimals integer, home text)
         on conflict (name) do update set decimals = excluded.decimals, home = excluded.home;
     end if;
+    -- `prune` compares this time with both the sends' and the steps', so the later one keeps every proof.
     insert into tidewater_private.records (log, position, stored_at, data)
-    select log, position, tidewater_private.step_time(), blobs[max(place)] from unnest(logs, positions) with ordinality r (log, position, place)
+    select log, position, greatest(now(), tidewater_private.step_time()), blobs[max(place)]
+    from unnest(logs, positions) with ordinality r (log, position, place)
     group by log, position
     on conflict (log, position) do update set data = excluded.data, stored_at = excluded.stored_at;
     -- A deletion starts where the last one ended, so that it does not read dead rows again.
