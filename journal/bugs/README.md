@@ -487,3 +487,4 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [An abandoned payment's id names a later payment (open)](an-abandoned-payments-id-names-a-later-one.md)
 - [The repeat of a lost payment got 503 for good](a-lost-nonce-got-503-for-good.md)
 - [A send that the gate overtook failed with an undocumented state](send-overtaken-by-the-gate.md)
+- [A replay changed a payment's date](a-replay-changed-a-payments-date.md)
