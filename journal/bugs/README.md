@@ -484,5 +484,5 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [After a fork's recovery, a reader missed payments and a payment got another's receipt](answers-after-a-forks-recovery.md)
 - [A valid contract of many short functions was refused](bug-short-functions.md)
 - [Python took a receipt of an abandoned branch](python-takes-a-receipt-of-an-abandoned-branch.md)
-- [An abandoned payment's id names a later payment (open)](an-abandoned-payments-id-names-a-later-one.md)
+- [An abandoned payment's id named a later payment](an-abandoned-payments-id-names-a-later-one.md)
 - [The repeat of a lost payment got 503 for good](a-lost-nonce-got-503-for-good.md)

@@ -20,7 +20,6 @@ The headings below are those of the [known issues](../../README.md#known-issues)
 
 | issue | test |
 | --- | --- |
-| [An abandoned payment's id names a later one](an-abandoned-payments-id-names-a-later-one.md) | `the_id_of_a_payment_that_a_fork_lost_gets_no_later_payments_outcome` |
 
 ### A ledger, a lane, a node or a command stops
 

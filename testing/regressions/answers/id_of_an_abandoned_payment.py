@@ -1,5 +1,4 @@
 # test: open::the_id_of_a_payment_that_a_fork_lost_gets_no_later_payments_outcome
-#   fails with: has a later payment's outcome
 """A fork abandons a payment that never left london. After the recovery, another gets its number.
 
 Whoever kept only the first one's id must not hear that it was applied.
@@ -16,10 +15,26 @@ def check():
     lost = [net.pay("london/1", "frankfurt/1", 500) for _ in range(3)]
     london.fork()
     london.be_adopted(1)
-    later = net.pay("london/2", "frankfurt/2", 1, "--wait", "--timeout", 120).partition("@")[0]
+    kept = net.pay("london/2", "frankfurt/2", 1, "--wait", "--timeout", 120)
+    later = kept.partition("@")[0]
     need(later in lost, f"{later} has a new number")
     status = net.get(f"/v1/messages/{later}")[1]
     expect(status.get("stage") != "applied", f"{later} has a later payment's outcome: {status}")
+
+    # The last of these numbers has not been used again, and its payment will never come.
+    for message in later, lost[-1]:
+        for route in "", "/receipt", "/proof":
+            answer = net.get(f"/v1/messages/{message}{route}")[1]
+            expect(answer.get("type") == "/problems/ambiguous", f"{message}{route} gets {answer}")
+        for command in "status", "proof":
+            done = net.run(command, message, check=False)
+            expect(done.code != 0 and "cannot tell" in done.text, f"`{command}` says {done.text}")
+
+    expect(net.json("status", kept)["stage"] == "applied", f"{kept} has no outcome")
+    expect(net.json("proof", kept)["outcome"] == "delivered", f"{kept} has no proof")
+    client = net.client()
+    paid = str(client.pay(net.account(0, 3), "frankfurt/3", "1", "EUR").id)
+    expect(client.wait(paid).refused is None, f"Python's id {paid} has no outcome")
 
 
 main(check)

@@ -26,7 +26,7 @@ use crate::query_target::QueryTarget;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A message, as SOURCE/DESTINATION/SEQUENCE (with @ERA if its id has one), or a transaction, as LEDGER/HASH
+    /// A message, as SOURCE/DESTINATION/SEQUENCE (with @ERA and ~DIGEST if its id has them), or a transaction, as LEDGER/HASH
     #[arg(value_name = "MESSAGE|TRANSACTION")]
     target: String,
 

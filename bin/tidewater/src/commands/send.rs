@@ -14,7 +14,7 @@ use tidewater_cli::Output;
 use tidewater_deploy::NetworkDir;
 use tidewater_gateway::{MessageReceipt, Stage};
 use tidewater_ledger_client::Client;
-use tidewater_ledger_state::{Action, Body, MAX_DATA, Payload, SendRequest};
+use tidewater_ledger_state::{Action, MAX_DATA, Payload, SendRequest};
 use tidewater_protocol::{Bytes, Height, LedgerId, LedgerKind, Message};
 
 use crate::connection::{retry, seconds, with_client};
@@ -213,7 +213,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         let sent = send(&sender, dir, client, order).await?;
         let (height, bytes) = (sent.height, &sent.message);
         let source = names::ledger(bytes.id.lane.source);
-        let id = bytes.id.in_era(Body::era(&bytes.body));
+        let id = client.name_of(bytes).await;
         let message = names::message(id);
         let next = |command| args.dir_arg.suggest(&format!("{command} {message}"));
         let mut text =

@@ -20,7 +20,7 @@ use crate::table::{Table, comma_separated};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A message, as SOURCE/DESTINATION/SEQUENCE (with @ERA if its id has one), or a transaction, as LEDGER/HASH
+    /// A message, as SOURCE/DESTINATION/SEQUENCE (with @ERA and ~DIGEST if its id has them), or a transaction, as LEDGER/HASH
     #[arg(value_name = "MESSAGE|TRANSACTION")]
     target: String,
 

@@ -51,7 +51,7 @@ pub struct MessageBody {
 /// A message's id and body.
 #[derive(Serialize, ToSchema)]
 pub struct Contents {
-    /// The message's id, as `SOURCE/DESTINATION/SEQUENCE`, with `@ERA` after a restore.
+    /// The message's id, as `SOURCE/DESTINATION/SEQUENCE`, perhaps with `@ERA` and `~DIGEST`.
     #[schema(value_type = String)]
     pub message: MessageName,
     /// The body, or null if the bytes are not a valid body.

@@ -6,7 +6,7 @@ use tidewater_aggregator::anchored_genesis;
 use tidewater_ledger_client::TransactionId;
 use tidewater_ledger_state::{
     BoundReceipt, LedgerEvent, MessageError, MessageFailure, Receipt, TransactionEvent,
-    TransactionResult, restored_era_of,
+    TransactionResult,
 };
 use tidewater_net::Network;
 use tidewater_protocol::{Encode, Era, Lane, MessageId, MessageName, Register, Sequence};
@@ -159,7 +159,7 @@ pub struct TransactionReceipt {
     outcome: Outcome,
     /// The sequence numbers that the transaction's messages were given.
     pub spans: Vec<Span>,
-    /// The era of the ledger's last restore. Unless it is 0, those messages' ids end in `@ERA`.
+    /// The era of the transaction's block. Unless it is 0, those messages' ids end in `@ERA`.
     pub era: u64,
     /// The number of the contract or account that the transaction created.
     pub created: Option<u64>,
@@ -228,7 +228,7 @@ impl TransactionReceipt {
             time_ms: header.time_ms,
             outcome,
             spans: spans.collect(),
-            era: restored_era_of(*nonce, header.era).0,
+            era: header.era.0,
             created,
             reason,
             receipt: const_hex::encode(receipt.to_bytes()),

@@ -18,7 +18,7 @@ const REFRESH_MS = 1000;
 const STALE_MS = 5000;
 const PAGES = [
   [/^$/, overview],
-  [/^message\/([\w-]+)\/([\w-]+)\/(\d+(?:@\d+)?)$/, message],
+  [/^message\/([\w-]+)\/([\w-]+)\/(\d+(?:@\d+)?(?:~[0-9a-f]{16})?)$/, message],
   [/^lane\/([\w-]+)\/([\w-]+)$/, lane],
   [/^account\/([\w-]+)\/([^/]+)(?:\/([^/]+))?$/, account],
   [/^transaction\/([\w-]+\/[\da-f]{64})$/i, transaction],

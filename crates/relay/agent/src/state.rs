@@ -474,7 +474,6 @@ impl State {
         };
 
         self.queues.enqueue(&self.host, &self.asset_names, result.sends, &mut self.next);
-        self.next.numbered_era = self.host.relay_state().restored_era().0;
         let register = self.host.register().clone();
         let mut block =
             self.host.begin_stored_block(input.time_ms, input.seed, input.predates_windows);
@@ -489,6 +488,7 @@ impl State {
             block.record_operators_word(Height(step - 1));
         }
         let output = block.finish(digest, input.checkpoint_requested);
+        self.next.numbered_era = output.header.era.0;
         self.owes_checkpoint =
             !output.header.is_checkpoint && output.events.iter().any(Event::needs_checkpoint);
 

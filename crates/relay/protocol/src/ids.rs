@@ -170,14 +170,16 @@ impl FromStr for MessageId {
 
 /// A message's id as people and programs are given it: `SOURCE/DESTINATION/SEQUENCE@ERA`, with no `@0`.
 ///
-/// A restored source uses its lost numbers again, so a [`MessageId`] is only a place in a lane. This names
-/// the one message that the source had in that place in `era` (ledger.md, "Ids").
+/// A source that was restored or has forked uses numbers again, so a [`MessageId`] is only a place in a lane.
+/// This names the message that the source had in that place in `era` (ledger.md, "Ids").
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct MessageName {
     /// The message's place.
     pub id: MessageId,
     /// An era of the source, from that of its last restore to that in which it sent the message.
     pub era: Era,
+    /// The first 8 bytes of the message's leaf hash, written `~DIGEST`. They tell a fork's branches apart.
+    pub digest: Option<u64>,
 }
 
 serde_as_text!(MessageName);
@@ -185,15 +187,32 @@ serde_as_text!(MessageName);
 impl MessageId {
     /// The name of the message that had this place in `era`.
     pub fn in_era(self, era: Era) -> MessageName {
-        MessageName { id: self, era }
+        MessageName { id: self, era, digest: None }
     }
 }
 
 impl MessageName {
-    /// Parses the part after the lane: `SEQUENCE` or `SEQUENCE@ERA`.
+    /// Parses the part after the lane: `SEQUENCE` or `SEQUENCE@ERA`, and then perhaps `~DIGEST`.
     pub fn on(lane: Lane, text: &str) -> Option<Self> {
+        let is_digest = |hex: &str| hex.len() == 16 && hex.bytes().all(|it| it.is_ascii_hexdigit());
+        let (text, digest) = match text.split_once('~').filter(|(_, hex)| is_digest(hex)) {
+            Some((text, hex)) => (text, Some(u64::from_str_radix(hex, 16).ok()?)),
+            None => (text, None),
+        };
         let (sequence, era) = text.split_once('@').unwrap_or((text, "0"));
-        Some(MessageId { lane, sequence: sequence.parse().ok()? }.in_era(era.parse().ok()?))
+        let id = MessageId { lane, sequence: sequence.parse().ok()? };
+        Some(Self { id, era: era.parse().ok()?, digest })
+    }
+
+    /// This name with the digest of the message whose body is `body`, which then names no other.
+    pub fn with_digest_of(self, body: &[u8]) -> Self {
+        let digest = self.id.leaf_hash(body).0.first_chunk().copied().map(u64::from_be_bytes);
+        Self { digest, ..self }
+    }
+
+    /// Whether this name has the digest of another body than `body`.
+    pub fn rules_out(self, body: &[u8]) -> bool {
+        self.digest.is_some() && self != self.with_digest_of(body)
     }
 }
 
@@ -207,9 +226,10 @@ impl From<MessageId> for MessageName {
 impl fmt::Display for MessageName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.era {
-            Era(0) => self.id.fmt(f),
-            era => write!(f, "{}@{era}", self.id),
+            Era(0) => self.id.fmt(f)?,
+            era => write!(f, "{}@{era}", self.id)?,
         }
+        self.digest.map_or(Ok(()), |digest| write!(f, "~{digest:016x}"))
     }
 }
 

@@ -326,8 +326,9 @@ class Client:
         A `Problem` of kind `recovered` then says that its receipt is from before a recovery that
         reopened the number. Ask again with the `Message`.
         `Displaced` needs the source's answer. Without one, other bytes end in `TimeoutError`.
-        A message that a restore has lost ends in `TooOld`, or in a `Problem` of kind
-        `number-reused`. It may well have taken effect.
+        A message that a restore or a fork has lost ends in `TooOld`, or in a `Problem` of kind
+        `number-reused`. It may well have taken effect. A name that both branches of a fork may
+        have given out ends in one of kind `ambiguous`.
         """
         if not isinstance(message, Message):
             name = self._name(message)
@@ -340,10 +341,10 @@ class Client:
         # That receipt may be of a history that a recovery has replaced, or is about to.
         is_ours = False
         try:
-            applied, outcome = self._applied(message.id)
+            applied, outcome = self._applied(message)
             if applied != message:
                 # Only the source can tell whether it has a recovery that reopens the number.
-                applied, outcome = self._applied(message.id, must_be_current=True, confirmed="true")
+                applied, outcome = self._applied(message, must_be_current=True, confirmed="true")
             is_ours = applied == message or _says_the_same(applied, message)
         except Problem as problem:
             if problem.kind != "displaced":
@@ -359,19 +360,19 @@ class Client:
         raise Problem({"type": "/problems/number-reused", "detail": detail})
 
     def _applied(
-        self, name: MessageId, *, must_be_current: bool = False, **query: str
+        self, subject: Message | MessageId, *, must_be_current: bool = False, **query: str
     ) -> tuple[Message, Outcome]:
         """A receipt that an adoption has replaced is still true of its own bytes."""
-        path, since_ms = f"/v1/messages/{name}/receipt", _now_ms() - ERA_TTL_MS
+        name, since_ms = self._name(subject), _now_ms() - ERA_TTL_MS
         # At least one poll must end within the patience, so that its "not yet" is heard.
         wait_ms = min(10_000, int(self._patience_s * 1000 / 3))
-        answer = self._gateway.ask(path, wait_ms=wait_ms, **query)
+        answer = self._ask_about(subject, "/receipt", wait_ms=wait_ms, **query)
         outcome = next(self._outcomes(answer, name, since_ms))
         batch_with_proof = decode(BatchWithProof, hexadecimal(answer, "excerpt"))
         receipt = decode(Receipt, hexadecimal(answer, "receipt"))
         self._under_current_keys(BoundReceipt(batch_with_proof, receipt).verify)
         applied = batch_with_proof.message()
-        require(applied.id == name, "WrongMessage", applied.id)
+        require(applied.has_name(name), "WrongMessage", applied.id)
         # A receipt from before the adoption of the id's era is of a message that a restore lost.
         adopted = receipt.signed_header.header.row(name.source).adopted
         require(adopted >= name.era, "OtherEra", f"a receipt from before era {name.era}")
@@ -420,13 +421,13 @@ class Client:
 
     def _proof(self, message: Message | MessageId | str) -> OutcomeProof:
         name = self._name(message)
-        answer = self._gateway.ask(f"/v1/messages/{name}/proof")
+        answer = self._ask_about(message, "/proof")
         proof, genesis = read_proof_file(hexadecimal(answer, "proof"), self.genesis)
         proved = proof.verify(genesis).message
         if isinstance(message, Message):
             is_meant = proved == message or _says_the_same(proved, message)
         else:
-            is_meant = proved.id == name and proved.id.era <= name.era
+            is_meant = proved.has_name(name) and proved.id.era <= name.era
         require(is_meant and name.era <= proof.source_era(), "WrongMessage", proved.id)
         return proof
 
@@ -472,7 +473,18 @@ class Client:
         """How far it has come, when it reached each stage, and what it waits for."""
         if isinstance(subject, Transaction):
             return Status.of(self._gateway.ask(f"/v1/transactions/{subject.id()}/status"))
-        return Status.of(self._gateway.ask(f"/v1/messages/{self._name(subject)}"))
+        return Status.of(self._ask_about(subject, ""))
+
+    def _ask_about(
+        self, message: Message | MessageId | str, route: str, **query: str | int
+    ) -> dict[str, Any]:
+        """Asks a route of a message. If a fork has made its id ambiguous, its bytes decide."""
+        try:
+            return self._gateway.ask(f"/v1/messages/{self._name(message)}{route}", **query)
+        except Problem as problem:
+            if problem.kind != "ambiguous" or not isinstance(message, Message):
+                raise
+            return self._gateway.ask(f"/v1/messages/{message.exact_id()}{route}", **query)
 
     def _name(self, message: Message | MessageId | str) -> MessageId:
         """Text is an id as the commands print it, such as `london/frankfurt/17@1`."""

@@ -24,7 +24,7 @@ LONGEST_BODY = (1 << 20) + 256
 
 @dataclass(frozen=True)
 class MessageId:
-    """`SOURCE/DESTINATION/SEQUENCE`, with `@ERA` after a restore: docs/reference/ledger.md, "Ids".
+    """`SOURCE/DESTINATION/SEQUENCE`, perhaps with `@ERA` and `~DIGEST`: ledger.md, "Ids".
 
     Its encoding and `==` cover only the place in the lane, which is all that a receipt shows.
     """
@@ -33,22 +33,25 @@ class MessageId:
     destination: int
     sequence: int
     era: int = field(default=0, compare=False)
+    digest: str = field(default="", compare=False)
 
     @staticmethod
     def parse(text: str, genesis: Genesis | None = None) -> "MessageId":
         """Reads an id such as `0/1/17@2`. One with ledgers' names needs the network's `genesis`."""
-        if not (parts := re.fullmatch(r"([^/]+)/([^/]+)/([0-9]+)(?:@([0-9]+))?", text.strip())):
+        form = r"([^/]+)/([^/]+)/([0-9]+)(?:@([0-9]+))?(?:~([0-9a-f]{16}))?"
+        if not (parts := re.fullmatch(form, text.strip())):
             raise ValueError(f"a message is written like london/frankfurt/17, not {text!r}")
         if not genesis and not re.fullmatch("[0-9]+", parts[1] + parts[2]):
             how = "use `MessageId.parse(text, client.genesis)`, or give the client the text itself"
             raise ValueError(f"only a network knows the ledgers that {text!r} names: {how}")
         ledgers = genesis.ledgers if genesis else ()
         source, destination = (number_of("ledger", ledgers, it) for it in parts.group(1, 2))
-        return MessageId(source, destination, int(parts[3]), int(parts[4] or 0))
+        return MessageId(source, destination, int(parts[3]), int(parts[4] or 0), parts[5] or "")
 
     def __str__(self) -> str:
         place = f"{self.source}/{self.destination}/{self.sequence}"
-        return f"{place}@{self.era}" if self.era else place
+        name = f"{place}@{self.era}" if self.era else place
+        return f"{name}~{self.digest}" if self.digest else name
 
     @staticmethod
     def read_from(reader: Reader) -> "MessageId":
@@ -61,11 +64,19 @@ class MessageId:
 @dataclass(frozen=True)
 class Message:
     id: MessageId
-    """Its era is always the body's."""
+    """Its era is at least the body's."""
     body: Rest
 
     def __post_init__(self) -> None:
-        object.__setattr__(self, "id", replace(self.id, era=era_of(self.body)))
+        object.__setattr__(self, "id", replace(self.id, era=max(self.id.era, era_of(self.body))))
+
+    def exact_id(self) -> MessageId:
+        """Its id with its digest, which no message of a fork's other branch has."""
+        return replace(self.id, digest=self.leaf()[:8].hex())
+
+    def has_name(self, name: MessageId) -> bool:
+        """Whether it has the place of `name`, and its digest if `name` has one."""
+        return self.id == name and name.digest in ("", self.exact_id().digest)
 
     def leaf(self) -> bytes:
         return leaf(encode(self))

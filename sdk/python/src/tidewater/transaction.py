@@ -113,7 +113,7 @@ class Transaction:
         salt = bodies.salt(self.signature[32:], order.destination, sequence)
         said = decode(bodies.Body, order.body(self.account))
         body = replace(said, version=bodies.VERSION, era=era, salt=salt)
-        return Message(MessageId(self.ledger, order.destination, sequence), encode(body))
+        return Message(MessageId(self.ledger, order.destination, sequence, block_era), encode(body))
 
 
 @dataclass(frozen=True)

@@ -324,6 +324,7 @@ async fn limits_calls(all: &mut Attempts, node: Channel, lanes: Lanes) {
             pb::LimitsRequest { backups_of: lane, ..plain },
             pb::LimitsRequest { era_starts_of: lane, ..plain },
             pb::LimitsRequest { eras_of: lane, ..plain },
+            pb::LimitsRequest { era_ends_of: lane, ..plain },
         ] {
             all.add("Relay/Limits", needs, relay.limits(request).await);
         }

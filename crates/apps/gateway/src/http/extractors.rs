@@ -124,8 +124,8 @@ pub struct MessagePath {
     /// The destination's name or number.
     #[param(example = "frankfurt")]
     destination: String,
-    /// The sequence number, with `@ERA` if the id has that.
-    #[param(example = "0", pattern = "^[0-9]+(@[0-9]+)?$")]
+    /// The sequence number, with `@ERA` and `~DIGEST` if the id has them.
+    #[param(example = "0", pattern = "^[0-9]+(@[0-9]+)?(~[0-9a-f]{16})?$")]
     sequence: String,
 }
 

@@ -35,6 +35,7 @@ pub enum ProblemKind {
     NonceUsed,
     Displaced,
     NumberReused,
+    Ambiguous,
     Recovered,
     Pruned,
     Invalid,
@@ -53,6 +54,7 @@ impl ProblemKind {
             Self::NonceUsed => (409, "/problems/nonce-used", "Nonce used"),
             Self::Displaced => (409, "/problems/displaced", "Displaced"),
             Self::NumberReused => (409, "/problems/number-reused", "Number reused"),
+            Self::Ambiguous => (409, "/problems/ambiguous", "Ambiguous id"),
             Self::Recovered => (409, "/problems/recovered", "Recovered"),
             Self::Pruned => (410, "/problems/pruned", "Too old to know"),
             Self::Invalid => (422, "/problems/invalid", "Invalid transaction"),
@@ -135,6 +137,7 @@ impl From<Error> for Problem {
                 ProblemKind::Pruned
             }
             Error::NumberReused { .. } => ProblemKind::NumberReused,
+            Error::Ambiguous { .. } => ProblemKind::Ambiguous,
             Error::Displaced(_) => ProblemKind::Displaced,
             Error::Ledger(LedgerError::Unavailable(_)) => ProblemKind::Unavailable,
             Error::Ledger(LedgerError::Refused(_)) => ProblemKind::Forbidden,

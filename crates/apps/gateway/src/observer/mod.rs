@@ -187,7 +187,7 @@ impl Observer {
     }
 
     async fn resolution(&self, name: MessageName) -> Result<Resolution, Error> {
-        self.resolver().resolve(name, SourceCheck::IfItAnswers).await
+        self.resolver().resolve_kept(name, SourceCheck::IfItAnswers).await
     }
 
     pub(crate) async fn tip(&self, ledger: LedgerId) -> Result<Arc<Header>, Error> {

@@ -43,11 +43,11 @@ pub enum Error {
          The lane was forged, or its source lost history"
     )]
     Displaced(MessageId),
-    /// The source was restored from a backup, and has since given the message's number to another.
+    /// The source has lost the message in a restore or a fork, and has given its number to another.
     #[error(
-        "message {asked} is not in its source's history: that ledger was restored from a backup, and has \
-         since used the number for {by}. If {asked} was sent, the restore has lost it, which does not mean \
-         that it had no effect"
+        "message {asked} is not in its source's history: that ledger was restored from a backup or has \
+         forked, and has used the number for {by}. If {asked} was sent, it was lost with its block, which \
+         does not mean that it had no effect"
     )]
     NumberReused {
         /// The id that was asked about.
@@ -55,10 +55,23 @@ pub enum Error {
         /// The message that has the number now.
         by: MessageName,
     },
-    /// The source was restored from a backup that lacks the message, if that was ever sent.
+    /// Both branches of the source's fork may have given out this id.
+    #[error(
+        "cannot tell which message {asked} is: its source was recovered from a fork, whose abandoned branch \
+         may have given that id to a message, and that message may have taken effect{}",
+        .kept.map(kept_hint).unwrap_or_default()
+    )]
+    Ambiguous {
+        /// The id that was asked about.
+        asked: MessageName,
+        /// An id of the kept branch's message with that number, if the source shows one.
+        kept: Option<MessageName>,
+    },
+    /// A restore or a fork of the source has lost the message, if that was ever sent.
     #[error(
         "message {0} is not in its source's history, and never will be: that ledger was restored from a \
-         backup. If it was sent, the restore has lost it, which does not mean that it had no effect"
+         backup or has forked. If it was sent, it was lost with its block, which does not mean that it had \
+         no effect"
     )]
     MayBeLost(MessageName),
     /// The transaction's nonce is used, and the record of what used it is pruned or lost.
@@ -70,6 +83,13 @@ pub enum Error {
     /// The ledger does not have the answer yet, has pruned it, or cannot tell.
     #[error(transparent)]
     Ledger(#[from] LedgerError),
+}
+
+fn kept_hint(kept: MessageName) -> String {
+    format!(
+        ". The kept branch's message is {kept}. Ask about that one only if the source still shows your \
+         transaction or send, with this number"
+    )
 }
 
 impl Error {
@@ -110,7 +130,7 @@ impl Error {
             Self::NotApplied(MessageName { id, .. })
             | Self::MayBeLost(MessageName { id, .. })
             | Self::Displaced(id) => text.replacen(&id.to_string(), &register.message_name(*id), 1),
-            Self::NumberReused { asked, .. } => {
+            Self::NumberReused { asked, .. } | Self::Ambiguous { asked, .. } => {
                 text.replace(&asked.id.to_string(), &register.message_name(asked.id))
             }
             _ => text,

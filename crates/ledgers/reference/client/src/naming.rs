@@ -9,12 +9,19 @@ use tidewater_protocol::{Era, MessageBatch, MessageName, TreeHead};
 
 use crate::{Client, Error};
 
-/// Fails if `batch`, which holds the one message with the number of `name`, was sent after a later restore.
+/// Fails if `batch`, which holds the one message with the number of `name`, was sent after a later restore, or
+/// lacks the digest in `name`.
 fn check_not_reused(name: MessageName, batch: &MessageBatch) -> Result<(), Error> {
-    match batch.iter().map(|(_, body)| Body::era(body)).find(|era| *era > name.era) {
-        Some(era) => Err(Error::NumberReused { asked: name, by: name.id.in_era(era) }),
-        None => Ok(()),
+    for (_, body) in batch.iter() {
+        let by = name.id.in_era(Body::era(body));
+        if by.era > name.era {
+            return Err(Error::NumberReused { asked: name, by });
+        }
+        if name.rules_out(body) {
+            return Err(Error::NumberReused { asked: name, by: by.with_digest_of(body) });
+        }
     }
+    Ok(())
 }
 
 /// Whether `bound` was made before its ledger had adopted the era of `name`, and so is another message's.
@@ -112,14 +119,16 @@ impl Client {
     ) -> Result<OutcomeProof, Error> {
         check_proof_is_of(name, &proof)?;
         let (messages, seen_in) = subject(&proof);
-        self.check_identity(name, messages, seen_in).await.map(|()| proof)
+        self.check_identity(name, messages, seen_in).await?;
+        self.unless_ambiguous(name, seen_in, Ok(proof)).await
     }
 
     /// Fails if the source has been restored since the era of `name`, and no longer has that message.
     /// "Not yet" would then be false: it can never come, and it may have taken effect.
     pub async fn check_not_lost(&self, name: MessageName) -> Result<(), Error> {
         let (id, source) = (name.id, name.id.lane.source);
-        if self.restored_era(source).await? <= name.era {
+        // Whoever has a digest has seen the message sent, so any recovery may have abandoned it.
+        if name.digest.is_none() && self.restored_era(source).await? <= name.era {
             return Ok(());
         }
         let tip = self.newest(source).await?;

@@ -129,7 +129,16 @@ impl Client {
         &self,
         name: impl Into<MessageName>,
     ) -> Result<(SourceReceipt, VerifiedSourceReceipt), Error> {
-        let name @ MessageName { id, .. } = name.into();
+        let name = name.into();
+        self.unless_ambiguous(name, Era(0), Box::pin(self.kept_source_receipt(name)).await).await
+    }
+
+    /// Like [`source_receipt`](Self::source_receipt), for a caller that rules out an ambiguous id itself.
+    pub async fn kept_source_receipt(
+        &self,
+        name: MessageName,
+    ) -> Result<(SourceReceipt, VerifiedSourceReceipt), Error> {
+        let id = name.id;
         let source = self.ledger(id.lane.source)?;
         let destination = id.lane.destination.0.into();
         let request = pb::OutcomeRequest { destination, sequence: id.sequence.0 };
@@ -258,8 +267,10 @@ impl Client {
     /// added the keys of ledgers that have joined or revised them.
     pub async fn prove(&self, name: impl Into<MessageName>) -> Result<OutcomeProof, Error> {
         let name = name.into();
-        let proof = self.unless_lost(name, self.strongest_proof(name).await).await?;
-        self.proof_of(name, proof).await
+        match self.unless_lost(name, self.strongest_proof(name).await).await {
+            Ok(proof) => self.proof_of(name, proof).await,
+            Err(error) => self.unless_ambiguous(name, Era(0), Err(error)).await,
+        }
     }
 
     /// The proof that shows most of the message that the source has under the number of `name`.
@@ -301,7 +312,7 @@ impl Client {
                 }
                 Ok(proof)
             }
-            _ => match self.source_receipt(name).await {
+            _ => match self.kept_source_receipt(name).await {
                 Ok((receipt, _)) => Ok(OutcomeProof::FromSource(receipt)),
                 Err(_) => {
                     Ok(OutcomeProof::Sent { signed_header: tip.proof().clone(), batch: sent? })

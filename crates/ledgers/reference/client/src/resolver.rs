@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use futures::future::{BoxFuture, ready};
 use tidewater_connector::LedgerError;
 use tidewater_ledger_state::BoundReceipt;
-use tidewater_protocol::{BatchWithProof, Header, Lane, LedgerId, MessageBatch, MessageName};
+use tidewater_protocol::{BatchWithProof, Era, Header, Lane, LedgerId, MessageBatch, MessageName};
 use tokio::time::{error::Elapsed, timeout};
 
 use crate::displacement::{Answers, judge};
@@ -72,7 +72,7 @@ impl<'a> Resolver<'a> {
         name: MessageName,
         check: SourceCheck,
     ) -> Result<BoundReceipt, Error> {
-        match self.resolve(name, check).await? {
+        let receipt = match self.resolve_kept(name, check).await? {
             Resolution::Applied(bound) => Ok(*bound),
             Resolution::Displaced(_) => Err(Error::Displaced(name.id)),
             Resolution::Pruned => Err(LedgerError::Pruned.into()),
@@ -82,12 +82,33 @@ impl<'a> Resolver<'a> {
                 let answers = Answers { source, destination, is_ours: None, may_reopen: false };
                 answers.resolve().and(Err(Error::NotApplied(name)))
             }
+        };
+        let adopted = receipt.as_ref().map_or(Era(0), adopted_era);
+        match check {
+            SourceCheck::Skipped => receipt,
+            _ => self.client.unless_ambiguous(name, adopted, receipt).await,
         }
     }
 
     /// Finds what became of message `name`. One that is [pending](Resolution::Pending) need not have
     /// been sent.
     pub async fn resolve(
+        &self,
+        name: MessageName,
+        check: SourceCheck,
+    ) -> Result<Resolution, Error> {
+        let found = self.resolve_kept(name, check).await?;
+        let adopted = match &found {
+            _ if check == SourceCheck::Skipped => return Ok(found),
+            Resolution::Applied(it) | Resolution::Displaced(it) => adopted_era(it),
+            Resolution::Pending | Resolution::Pruned => Era(0),
+        };
+        self.client.unless_ambiguous(name, adopted, Ok(found)).await
+    }
+
+    /// Like [`resolve`](Self::resolve), for an id that is not [ambiguous](Error::Ambiguous), such as one
+    /// from a current receipt.
+    pub async fn resolve_kept(
         &self,
         name: MessageName,
         check: SourceCheck,
@@ -99,6 +120,10 @@ impl<'a> Resolver<'a> {
         }
         match self.compare_with_source(name, check == SourceCheck::Required).await? {
             Resolution::Applied(it) if predates(&it, name) => Ok(Resolution::Pending),
+            Resolution::Applied(it) if it.batch.messages.iter().any(|it| name.rules_out(it.1)) => {
+                let why = "other bytes were applied, and the source does not show its own";
+                Err(LedgerError::Unavailable(why.into()).into())
+            }
             Resolution::Applied(it) => {
                 self.client.check_identity(name, &it.batch.messages, adopted_era(&it)).await?;
                 Ok(Resolution::Applied(it))
@@ -177,6 +202,9 @@ impl<'a> Resolver<'a> {
                 let seen_era = self.client.ledger(id.lane.source)?.seen_era();
                 let is_unadopted =
                     tip.adopted.get(id.lane.source.index()).is_some_and(|it| *it < seen_era);
+                if tip.adopted.get(id.lane.source.index()).is_some_and(|it| *it > name.era) {
+                    Box::pin(self.client.check_unambiguous(name, false)).await?;
+                }
                 // The first receipt may be a stale replica's, from before an adoption.
                 (error, self.client.agreed_status(id).await?, is_frozen || is_unadopted)
             }

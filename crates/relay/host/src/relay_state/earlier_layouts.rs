@@ -84,6 +84,7 @@ pub(super) fn convert(reader: &mut Reader) -> Result<History, DecodeError> {
     let (epochs, has_restores) = Epochs::decode_with_flag(reader)?;
     let mut history = History { epochs, ..History::default() };
     history.conversion.lacks_refunds = true;
+    history.past_restores.last_era = history.epochs.era();
     if has_restores {
         read_restores(reader, &mut history)?;
     }
@@ -126,7 +127,9 @@ fn read_restores(reader: &mut Reader, history: &mut History) -> Result<(), Decod
     type Transfers =
         (Position, Position, Vec<LostTransfer>, (u64, Option<Position>), BTreeSet<Position>);
     let (waiting, records): (ByLedger<Waiting>, ByLedger<Vec<Record>>);
-    (history.past_restores.era, waiting, records, history.peer_logs) = reader.read()?;
+    (history.past_restores.era, waiting, records) = reader.read()?;
+    let logs = &mut history.peer_logs;
+    (logs.outcomes, logs.eras, logs.announced_at) = reader.read()?;
     let transfers: ByLedger<Transfers> = reader.read()?;
     history.past_restores.sent = transfers.into_iter().map(|(peer, it)| (peer, it.1.1)).collect();
     let lanes = &mut history.conversion.restored_lanes;

@@ -9,6 +9,7 @@ mod closures;
 mod confirmations;
 mod earlier_layouts;
 mod epochs;
+mod era_ends;
 mod era_log;
 mod evidence_log;
 mod history;
@@ -38,6 +39,7 @@ use confirmations::Confirmations;
 pub use earlier_layouts::UNFINISHED_RESTORE;
 use epochs::Epochs;
 pub use epochs::{EpochChange, EraStart, ScheduledRecovery};
+pub use era_ends::EraEnd;
 pub use era_log::EraLog;
 use evidence_log::EvidenceLog;
 pub use history::History;
@@ -125,6 +127,7 @@ impl RelayState {
             let first = EpochState::starting(&config.genesis, source, epoch, committee);
             self.clients[source.index()].restart(first);
             self.reopen_replaced(source);
+            self.peer_logs.era_ends.remove(&source);
         }
         self.add_light_clients();
         Some(self.config.clone())

@@ -29,6 +29,8 @@ canonical!(struct BackupSummary { confirmed, skipped, released });
 pub(super) struct PastRestores {
     /// The era that this ledger's last such restore began, or 0.
     pub era: Era,
+    /// The last era that an earlier release began, by any recovery, or 0.
+    pub last_era: Era,
     /// By source, the messages without which it went on.
     pub skipped: BTreeMap<LedgerId, Vec<Range<Sequence>>>,
     /// By source, how many claims its lost history may have had. A lane without an entry may have had any.
@@ -40,7 +42,7 @@ pub(super) struct PastRestores {
     pub stamped_only: BTreeMap<LedgerId, (Arc<BTreeSet<Digest>>, Sequence)>,
 }
 
-canonical!(struct PastRestores { era, skipped, claims, sent, stamped_only });
+canonical!(struct PastRestores { era, last_era, skipped, claims, sent, stamped_only });
 
 impl RelayState {
     /// The era that this ledger began when it last abandoned lost blocks. It is 0 if it never has.

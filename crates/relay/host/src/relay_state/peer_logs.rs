@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use tidewater_protocol::{Era, Header, LedgerId, MessageId, Sequence, canonical};
 
-use super::{EraLog, OutcomeLog, RelayState};
+use super::{EraEnd, EraLog, OutcomeLog, RelayState};
 use crate::Event;
 
 #[derive(Clone, Default)]
@@ -16,9 +16,11 @@ pub(super) struct PeerLogs {
     pub eras: BTreeMap<LedgerId, EraLog>,
     /// By source, the number of its last announcement of a limit.
     pub announced_at: BTreeMap<LedgerId, Sequence>,
+    /// By source, what each adoption of its recoveries found.
+    pub era_ends: BTreeMap<LedgerId, Vec<EraEnd>>,
 }
 
-canonical!(struct PeerLogs { outcomes, eras, announced_at });
+canonical!(struct PeerLogs { outcomes, eras, announced_at, era_ends });
 
 impl RelayState {
     /// The outcomes of the messages to `destination`, where `header` is the last block's.

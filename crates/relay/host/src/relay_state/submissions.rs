@@ -8,7 +8,7 @@ use tidewater_protocol::{
     Submission, VerifiedCertificate, VerifyError, Versioned,
 };
 
-use super::RelayState;
+use super::{EraEnd, RelayState};
 use crate::{Body, Event, HostConfig, Verifier};
 
 impl RelayState {
@@ -251,16 +251,24 @@ impl RelayState {
         self.check_listing(source, &adoption.resumption)?;
         let passes_over = self.may_pass_over(adoption);
         let client = self.client(source)?;
+        let (era, cursor, committee) = (client.era(), client.cursor(), client.committee().clone());
         client.adopt(adoption, &config.genesis)?;
         if !adoption.resumption.is_last_page() {
             return Ok(true);
         }
         events.push(Event::HandoverFollowed { source, epoch: client.epoch() });
         events.push(Event::Adopted { source, era: client.era(), from: client.applied() });
+        let (next_era, reopened) = (client.era(), Some(client.cursor()).filter(|it| *it < cursor));
+        // Of an era that was skipped, this ledger has seen neither end.
+        let keeps_committee = next_era > era.next()
+            || committee.members() == adoption.proof.recovery.committee.members();
         self.on_resumed(source, passes_over);
         self.reset_refusals(source, passes_over);
         let sent = Sequence(adoption.proof.signed_header.header.lane_head(config.ledger).size);
         self.log_beginning(source, adoption.proof.recovery.era, sent);
+        let ended =
+            EraEnd { era, next_era, end: sent, reopened, keeps_committee, ..EraEnd::default() };
+        self.log_era_end(source, ended);
         // Section 7, "evidence": a fork of the new era that was recorded before the adoption
         // freezes the lane now.
         let (client, era) = (&mut self.clients[source.index()], adoption.proof.recovery.era);

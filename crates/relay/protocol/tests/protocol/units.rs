@@ -67,6 +67,10 @@ fn a_number_is_valid_wherever_a_name_is() {
         (id.to_string(), register.message_name(id)),
         ("0/1/17".into(), "london/frankfurt/17".into())
     );
+    let exact = id.with_digest_of(b"body");
+    assert_eq!(register.parse_message(&register.message_name(exact)).unwrap(), exact);
+    assert!(exact.rules_out(b"other") && !exact.rules_out(b"body") && !id.rules_out(b"other"));
+    assert!(register.parse_message("0/1/17~ab").is_err());
     let restored = register.parse_message("london/1/17@2").unwrap();
     assert_eq!(register.message_name(restored), "london/frankfurt/17@2");
     assert_eq!((restored.id, "0/1/17@2".parse().ok()), (id.id, Some(restored)));

@@ -60,6 +60,7 @@ impl<L: FinalChain> Frontend<L> {
         let (backups, outcomes) = (ledger(request.backups_of)?, ledger(request.outcomes_to)?);
         let chain = self.ledger.clone();
         let (eras, starts) = (ledger(request.eras_of)?, ledger(request.era_starts_of)?);
+        let ends = ledger(request.era_ends_of)?;
         let read = self.query_host(connection, move |host| {
             Some(Ok(if let Some((source, of)) = claims.zip(request.resolved_refund_of) {
                 let is_resolved = host.relay_state().was_refund_resolved(source, Sequence(of));
@@ -75,6 +76,9 @@ impl<L: FinalChain> Frontend<L> {
             } else if let Some(destination) = starts {
                 let headers = host.relay_state().recoveries().iter().map(|it| &it.header);
                 Vec::from_iter(headers.map(|it| (it.era, it.lane_head(destination)))).to_bytes()
+            } else if let Some(other) = ends {
+                let relay = host.relay_state();
+                (relay.outbound_era_ends(other), relay.inbound_era_ends(other)).to_bytes()
             } else if let Some(other) = backups {
                 let released = chain.released(other);
                 BackupSummary { released, ..host.relay_state().backup_summary(other) }.to_bytes()

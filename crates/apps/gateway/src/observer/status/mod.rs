@@ -27,7 +27,7 @@ pub(super) const SEARCH: Duration = Duration::from_secs(10);
 /// All that is known of a message.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct Status {
-    /// The message's id, as `SOURCE/DESTINATION/SEQUENCE`, with `@ERA` after a restore.
+    /// The message's id, as `SOURCE/DESTINATION/SEQUENCE`, perhaps with `@ERA` and `~DIGEST`.
     #[schema(value_type = String)]
     pub message: MessageName,
     /// The transaction that sent the message, unless that is pruned or its ledger does not answer.
@@ -130,7 +130,9 @@ impl Observer {
     /// Returns a message's status. Fails with "not yet" if the source has not sent such a message.
     pub async fn status(&self, name: impl Into<MessageName>) -> Result<Status, Error> {
         let name = name.into();
-        let read = Box::pin(self.read_message(name)).await?;
+        let read = Box::pin(self.read_message(name)).await;
+        let adopted = read.as_ref().map(|it| it.adopted).unwrap_or_default();
+        let read = self.client.unless_ambiguous(name, adopted, read).await?;
         let mut status = self.describe(name, &read, read.facts.decide());
         if read.facts.may_be_renumbered {
             return Ok(Status {

@@ -26,6 +26,8 @@ pub struct Readings {
     pub block: Option<Arc<Header>>,
     /// The age of the destination's newest block.
     pub destination_age_ms: Option<u64>,
+    /// The source's newest era that the destination was seen to have adopted.
+    pub adopted: Era,
     /// The destination's report on the lane.
     pub inbound: Option<InboundLane>,
     /// The source's report on the reverse lane.
@@ -58,7 +60,7 @@ impl Observer {
         let (from, to) = (self.snapshot(lane.source), self.snapshot(lane.destination));
         let (from, to, found) = join3(from, to, self.resolution(name)).await;
         if let Err(error) = &found
-            && (error.is_loss() || error.is_refusal())
+            && (error.is_loss() || error.is_refusal() || matches!(error, Error::Ambiguous { .. }))
         {
             return Err(error.clone());
         }
@@ -135,7 +137,7 @@ impl Observer {
             || matches!(found, Ok(Resolution::Applied(_)));
         let may_be_renumbered = !has_bytes
             && tip.as_ref().is_some_and(|it| it.era > name.era)
-            && self.client.was_restored(lane.source).await != Ok(false);
+            && (name.digest.is_some() || self.client.was_restored(lane.source).await != Ok(false));
         let adopted = to.as_ref().and_then(|it| it.tip.adopted.get(lane.source.index()));
         let votes = block.as_ref().and(observations.as_ref()).and_then(|it| it.vote_count.as_ref());
         let facts = Facts {
@@ -154,7 +156,15 @@ impl Observer {
             is_frozen: inbound.is_some_and(|it| it.frozen),
             is_unadopted: tip.as_ref().zip(adopted).is_some_and(|(tip, era)| tip.era > *era),
         };
+        // The receipt may be newer than the cached header.
+        let applied_in = match &found {
+            Ok(Resolution::Applied(it)) => {
+                it.receipt.signed_header.header.adopted.get(lane.source.index())
+            }
+            _ => None,
+        };
         Ok(Readings {
+            adopted: adopted.max(applied_in).copied().unwrap_or_default(),
             facts,
             found,
             tip,
@@ -174,7 +184,7 @@ impl Observer {
 
     /// Asks the source alone for a message's outcome. `None` if it cannot tell, or does not answer.
     async fn source_outcome(&self, message: MessageName) -> Option<SourceOutcome> {
-        let asked = timeout(REPLY_TIMEOUT, self.client.source_receipt(message));
+        let asked = timeout(REPLY_TIMEOUT, self.client.kept_source_receipt(message));
         let (receipt, verified) = asked.await.ok()?.ok()?;
         let Header { height, time_ms, .. } = receipt.signed_header.header;
         let as_read = || ready(Ok(OutcomeProof::FromSource(receipt.clone())));

@@ -1,0 +1,31 @@
+# test: a_databases_send_has_an_id_of_its_own_after_a_recovery
+"""A database recovers as it would from a fork, whose abandoned branch may have used its next number.
+
+The id in `tidewater.sends` gets the send's outcome, the bare number is refused, and an older id holds.
+"""
+
+from fixture import Disks, Network, expect, main, until
+
+
+def check():
+    net = Network.local("postgres,reference", replicas=1, recovery_delay=0)
+    london, database = Disks(net.root, 0), net.database(0)
+
+    def pay(key):
+        database.sql(f"select ledger.pay('{key}', '1', 'frankfurt', '1', 'EUR', 5, '')")
+        row = f"from tidewater.sends where key = '{key}' and status = 'delivered'"
+        name = f"select 'london/frankfurt/' || sequence || '@' || era {row}"
+        return until("the delivery", lambda: database.sql(name))
+
+    before = pay("before")
+    london.begin_era()
+    london.be_adopted(1)
+    after = pay("after")
+    for message in before, after:
+        status = net.json("status", message, check=False)
+        expect(status.get("stage") == "applied", f"{message} gets {status}")
+    bare = net.run("status", after.partition("@")[0], check=False).text
+    expect("cannot tell which" in bare and after in bare, f"the bare number gets {bare}")
+
+
+main(check)

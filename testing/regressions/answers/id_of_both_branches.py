@@ -1,0 +1,55 @@
+# test: an_id_that_both_branches_of_a_fork_gave_out_gets_neither_outcome
+"""Before its recovery, each branch of london's fork gives one id to a payment of its own.
+
+That id is refused. Each payer still gets the truth with the bytes or the digest of its message, and
+the id of a payment from before the fork holds.
+"""
+
+import re
+
+from fixture import Bug, Disks, Network, expect, main, need
+from tidewater import Problem
+
+
+def expect_problem(kind, ask, message):
+    try:
+        raise Bug(f"{message} gets {ask(message)}")
+    except Problem as problem:
+        expect(problem.kind == kind, f"{message} gets {problem}")
+
+
+def check():
+    net = Network.local("reference,reference", replicas=1, recovery_delay=0)
+    london, kept = Disks(net.root, 0), []
+
+    def pay(account):
+        return net.client().pay(net.account(0, account), "frankfurt/1", "5", "EUR")
+
+    shared = net.pay("london/1", "frankfurt/1", 1, "--wait")
+    london.snapshot()
+    lost = pay(2)
+    net.client().wait(lost)
+    london.fork(meanwhile=lambda: kept.append(pay(3)))
+    name, client = str(lost.id), net.client()
+    need(str(kept[0].id) == name, f"{kept[0].id} has a new number")
+    early = net.run("status", name, check=False).text
+    expect("cannot tell which" in early, f"before the adoption, {name} gets {early}")
+
+    london.be_adopted(1)
+    expect(client.wait(kept[0]).refused is None, "the kept payment has no outcome")
+    for ask in client.wait, client.proof, client.reported_status:
+        expect_problem("ambiguous", ask, name)
+        expect_problem("number-reused", ask, lost)
+    expect(client.proof(kept[0]).receipts, "the kept payment has no proof")
+    expect(client.reported_status(kept[0]).stage == "applied", "the kept payment has no status")
+
+    refusal = net.run("status", name, check=False).text
+    exact = need(re.search(r"london/frankfurt/\d+~[0-9a-f]{16}", refusal), refusal)[0]
+    expect(exact.endswith(kept[0].exact_id().digest), f"{exact} is not the kept payment")
+    for message in exact, shared:
+        expect(net.json("status", message)["stage"] == "applied", f"{message} has no outcome")
+        expect(net.json("proof", message)["outcome"] == "delivered", f"{message} has no proof")
+        expect(client.wait(message).refused is None, f"Python has no outcome of {message}")
+
+
+main(check)
