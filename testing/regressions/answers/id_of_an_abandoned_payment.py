@@ -1,4 +1,4 @@
-# test: open::the_id_of_a_payment_that_a_fork_lost_gets_no_later_payments_outcome
+# test: the_id_of_a_payment_that_a_fork_lost_gets_no_later_payments_outcome
 """A fork abandons a payment that never left london. After the recovery, another gets its number.
 
 Whoever kept only the first one's id must not hear that it was applied.
