@@ -65,7 +65,7 @@ fn governors_wait_out_the_delay_bind_no_other_ledger_and_replay_nothing() {
     assert_eq!(link.truth().era, Era(1), "a plan works once");
 
     pay(workspace, 0, 1, 10, "");
-    workspace.wait_for("status 0/1/1", "/waiting/cause", "adoption");
+    workspace.wait_for("status 0/1/1@1", "/waiting/cause", "adoption");
     workspace.send("transfer --from 1/6 --to 0/6 --amount 0.01");
     assert_eq!(balance(workspace), 1);
 
@@ -88,7 +88,7 @@ fn governors_wait_out_the_delay_bind_no_other_ledger_and_replay_nothing() {
     assert_eq!(balance(workspace), 111);
     workspace.wait_for("status 0/1/0", "/stage", "applied");
 
-    workspace.run("proof 0/1/2 --out after.proof");
+    workspace.run("proof 0/1/2@1 --out after.proof");
     assert_eq!(workspace.run("verify after.proof")["rests_on_governors"], true);
     let said = workspace.command("verify after.proof").output().unwrap().stdout;
     assert!(String::from_utf8_lossy(&said).contains("governors"));
