@@ -1,7 +1,7 @@
 # test: a_databases_send_has_an_id_of_its_own_after_a_recovery
-"""A database recovers as it would from a fork, whose abandoned branch may have used its next number.
+"""A database recovers as from a fork, whose abandoned branch may have used its next number.
 
-The id in `tidewater.sends` gets the send's outcome, the bare number is refused, and an older id holds.
+The id in `tidewater.sends` gets its outcome, the bare number is refused, and an older id holds.
 """
 
 from fixture import Disks, Network, expect, main, until

@@ -5,7 +5,7 @@ use tidewater_aggregator::{anchored_genesis, request_aggregate};
 use tidewater_connector::LedgerError;
 use tidewater_ledger_client::Error;
 use tidewater_ledger_state::OutcomeProof;
-use tidewater_protocol::{Chain, Delivery, Header, MessageName, MessageProof};
+use tidewater_protocol::{Chain, Delivery, Era, Header, MessageName, MessageProof};
 
 use crate::{Observer, observer::sent};
 
@@ -15,7 +15,10 @@ impl Observer {
     pub async fn prove_with_aggregate(&self, name: MessageName) -> Result<OutcomeProof, Error> {
         let id = name.id;
         let (genesis, to) = (self.network.genesis(), id.lane.destination);
-        let tip = self.client.unless_lost(name, self.client.tip_for_proof(id).await).await?;
+        let tip = match self.client.unless_lost(name, self.client.tip_for_proof(id).await).await {
+            Ok(tip) => tip,
+            Err(error) => return self.client.unless_ambiguous(name, Era(0), Err(error)).await,
+        };
         // Fails at once if the message has been pruned.
         self.client.sent(id, tip.header().lane_head(to)).await?;
 
