@@ -12,7 +12,7 @@ def check():
     london, database = Disks(net.root, 0), net.database(0)
 
     def pay(key):
-        database.sql(f"select ledger.pay('{key}', '1', 'frankfurt', '1', 'EUR', 5, '')")
+        database.sql(f"select ledger.pay('{key}', '0', 'frankfurt', '1', 'EUR', 5)", "ledger_app")
         row = f"from tidewater.sends where key = '{key}' and status = 'delivered'"
         name = f"select 'london/frankfurt/' || sequence || '@' || era {row}"
         return until("the delivery", lambda: database.sql(name))
