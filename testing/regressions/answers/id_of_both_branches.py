@@ -7,8 +7,10 @@ the id of a payment from before the fork holds.
 
 import re
 
-from fixture import Bug, Disks, Network, expect, main, need
+from fixture import Bug, Disks, Network, expect, main, need, until
 from tidewater import Problem
+
+EXACT_ID = r"(london/frankfurt|0/1)/\d+~[0-9a-f]{16}"
 
 
 def expect_problem(kind, ask, message):
@@ -24,6 +26,9 @@ def check():
 
     def pay(account):
         return net.client().pay(net.account(0, account), "frankfurt/1", "5", "EUR")
+
+    def prove_from_source(message):
+        return net.run("proof", message, "--from-source", "-o", "source.proof", check=False)
 
     shared = net.pay("london/1", "frankfurt/1", 1, "--wait")
     london.snapshot()
@@ -44,12 +49,20 @@ def check():
     expect(client.reported_status(kept[0]).stage == "applied", "the kept payment has no status")
 
     refusal = net.run("status", name, check=False).text
-    exact = need(re.search(r"london/frankfurt/\d+~[0-9a-f]{16}", refusal), refusal)[0]
+    exact = need(re.search(EXACT_ID, refusal), refusal)[0]
     expect(exact.endswith(kept[0].exact_id().digest), f"{exact} is not the kept payment")
     for message in exact, shared:
         expect(net.json("status", message)["stage"] == "applied", f"{message} has no outcome")
         expect(net.json("proof", message)["outcome"] == "delivered", f"{message} has no proof")
         expect(client.wait(message).refused is None, f"Python has no outcome of {message}")
+
+    # Only frankfurt knows where the branches part, so without it a proof needs the digest.
+    until("london's proof", lambda: prove_from_source(shared).code == 0)
+    net.run("nodes", "stop", "ledger/1/0")
+    refusal = prove_from_source(shared).text
+    exact = re.search(EXACT_ID, refusal)
+    expect(exact and "does not answer" in refusal, f"without frankfurt, {shared} gets {refusal}")
+    expect(prove_from_source(exact[0]).code == 0, f"london alone cannot prove {exact[0]}")
 
 
 main(check)

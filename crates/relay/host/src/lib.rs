@@ -58,8 +58,8 @@ pub use lane_position::{LanePosition, lane_position};
 pub use ledger::{Call, CallOutput, Ledger, Outgoing, Recipient};
 pub use parsed_batch::{Credit, PREFETCH_MESSAGES, ParsedBatch};
 pub use relay_state::{
-    BackupSummary, EpochChange, EraEnd, EraLog, EraStart, History, KEPT_REFUSALS, LeafRun,
-    OutcomeLog, RelayState, ScheduledRecovery, UNFINISHED_RESTORE, settlement_position,
+    BackupSummary, EpochChange, EraEnd, EraLog, EraStart, History, KEPT_REFUSALS, LaneEras,
+    LeafRun, OutcomeLog, RelayState, ScheduledRecovery, UNFINISHED_RESTORE, settlement_position,
 };
 pub use send_request::{Costs, MAX_HOPS, Payload, SendRequest, send_costs};
 pub use size_retention::{Extent, StorageUsage};

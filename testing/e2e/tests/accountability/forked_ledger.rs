@@ -141,6 +141,10 @@ fn a_forked_ledger_goes_on_in_a_new_era_with_the_same_committee() {
     let _cut = Cut::of(workspace, "");
     fork(workspace, &["validator", "relayer"], "");
     await_evidence(workspace);
+    // Each branch has a payment 0/1/1, and ledger 1 has applied the first branch's.
+    for question in ["status 0/1/1", "proof 0/1/1"] {
+        eventually(|| workspace.attempt(question).1.to_string().contains("cannot tell which"));
+    }
     assert_eq!(workspace.run("recovery propose plan.toml")["epoch"], 0);
     assert_eq!(govern(workspace, "order", 0)["in_effect"], true);
     let adopted = govern(workspace, "adopt", 1);

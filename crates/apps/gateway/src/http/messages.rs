@@ -116,7 +116,7 @@ impl Gateway {
         name: MessageName,
         check: SourceCheck,
     ) -> Result<MessageReceipt, Error> {
-        let bound = self.observer.resolver().receipt(name, check).await?;
+        let bound = self.observer.receipt(name, check).await?;
         let mut shown = MessageReceipt::bound(&bound).ok_or_else(stray_receipt)?;
         shown.file = file_with_keys(&bound.receipt, &self.observer.network);
         Ok(shown)

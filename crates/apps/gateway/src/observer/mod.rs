@@ -20,6 +20,7 @@ pub mod lanes;
 pub mod limits;
 pub mod one_host;
 pub mod reach;
+mod receipt;
 pub mod recovery;
 mod refunds;
 pub mod replica_problems;
@@ -92,6 +93,8 @@ pub struct Ledger {
     tip: Cached<Result<(Arc<Header>, Instant), Error>>,
     clock: LedgerClock,
     snapshot: SharedRead<Option<LedgerSnapshot>>,
+    /// The sources of the frozen lanes into the ledger.
+    frozen: Cached<Vec<LedgerId>>,
     /// The ledger's own evidence, which explains why its inbound lanes are frozen.
     pub summaries: Cached<Arc<[EvidenceSummary]>>,
     pub limits: SharedRead<Result<Arc<[LaneReport]>, Error>>,
@@ -148,6 +151,7 @@ impl Observer {
             tip: Cached::with_ttl(TIP_TTL),
             clock: LedgerClock::default(),
             snapshot: SharedRead::default(),
+            frozen: Cached::with_ttl(EVIDENCE_TTL),
             summaries: Cached::with_ttl(EVIDENCE_TTL),
             committee_history: Mutex::new(CommitteeHistory::new(network.genesis().clone(), id)),
             history_read: SharedRead::default(),

@@ -57,14 +57,14 @@ pub enum Error {
     },
     /// Both branches of the source's fork may have given out this id.
     #[error(
-        "cannot tell which message {asked} is: its source was recovered from a fork, whose abandoned branch \
-         may have given that id to a message, and that message may have taken effect{}",
+        "cannot tell which message {asked} is: its source has forked or was recovered as from a fork. \
+         Each branch may have given that id to a message, and either may have taken effect{}",
         .kept.map(kept_hint).unwrap_or_default()
     )]
     Ambiguous {
         /// The id that was asked about.
         asked: MessageName,
-        /// An id of the kept branch's message with that number, if the source shows one.
+        /// An id of only the message that the source has now under that number, if it shows one.
         kept: Option<MessageName>,
     },
     /// A restore or a fork of the source has lost the message, if that was ever sent.
@@ -85,10 +85,10 @@ pub enum Error {
     Ledger(#[from] LedgerError),
 }
 
-fn kept_hint(kept: MessageName) -> String {
+pub(crate) fn kept_hint(kept: MessageName) -> String {
     format!(
-        ". The kept branch's message is {kept}. Ask about that one only if the source still shows your \
-         transaction or send, with this number"
+        ". The message that the source has now is {kept}. Ask about that id if the source still shows \
+         your transaction or send with this number"
     )
 }
 

@@ -120,6 +120,12 @@ impl Client {
         check_proof_is_of(name, &proof)?;
         let (messages, seen_in) = subject(&proof);
         self.check_identity(name, messages, seen_in).await?;
+        let lane = name.id.lane;
+        let witness = match proof {
+            OutcomeProof::Settled { .. } => lane.destination,
+            _ => lane.source,
+        };
+        Box::pin(self.check_not_forked(name, witness)).await?;
         self.unless_ambiguous(name, seen_in, Ok(proof)).await
     }
 
@@ -131,7 +137,7 @@ impl Client {
         if name.digest.is_none() && self.restored_era(source).await? <= name.era {
             return Ok(());
         }
-        let tip = self.newest(source).await?;
+        let tip = self.ledger(source)?.newest_on_chain().await?;
         let head = tip.header().lane_head(id.lane.destination);
         if head.size <= id.sequence.0 {
             return Err(Error::MayBeLost(name));

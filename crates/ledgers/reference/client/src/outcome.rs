@@ -130,7 +130,9 @@ impl Client {
         name: impl Into<MessageName>,
     ) -> Result<(SourceReceipt, VerifiedSourceReceipt), Error> {
         let name = name.into();
-        self.unless_ambiguous(name, Era(0), Box::pin(self.kept_source_receipt(name)).await).await
+        let found = Box::pin(self.kept_source_receipt(name)).await;
+        let found = self.unless_ambiguous(name, Era(0), found).await?;
+        Box::pin(self.check_not_forked(name, name.id.lane.source)).await.map(|()| found)
     }
 
     /// Like [`source_receipt`](Self::source_receipt), for a caller that rules out an ambiguous id itself.

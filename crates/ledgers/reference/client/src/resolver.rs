@@ -203,7 +203,8 @@ impl<'a> Resolver<'a> {
                 let is_unadopted =
                     tip.adopted.get(id.lane.source.index()).is_some_and(|it| *it < seen_era);
                 if tip.adopted.get(id.lane.source.index()).is_some_and(|it| *it > name.era) {
-                    Box::pin(self.client.check_unambiguous(name, false)).await?;
+                    let asks_source = error == LedgerError::Pruned.into();
+                    Box::pin(self.client.check_unambiguous(name, asks_source)).await?;
                 }
                 // The first receipt may be a stale replica's, from before an adoption.
                 (error, self.client.agreed_status(id).await?, is_frozen || is_unadopted)

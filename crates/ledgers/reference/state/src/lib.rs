@@ -51,11 +51,11 @@ pub use sponsors::Sponsors;
 pub use state::{Account, ExecutedBlock, LedgerState};
 pub use tidewater_host::{
     AccountAddress, AccountId, Applied, AssetId, BackupSummary, BlockFuel, Body, Content,
-    EpochChange, EraEnd, EraLog, EraStart, EventSalt, Extent, InvalidSend, LeafRun, MAX_DATA,
-    MAX_FUEL, MAX_HOPS, MAX_SUBMISSIONS, MessageError, MessageFailure, Outcome, OutcomeLog,
-    Payload, RelayState, ScheduledRecovery, SendRequest, SequenceRange, Settled, SourceReceipt,
-    Stamp, StorageUsage, UncachedVerifier, VerifiedSourceReceipt, Verifier, budget, limits,
-    settlement_position,
+    EpochChange, EraEnd, EraLog, EraStart, EventSalt, Extent, InvalidSend, LaneEras, LeafRun,
+    MAX_DATA, MAX_FUEL, MAX_HOPS, MAX_SUBMISSIONS, MessageError, MessageFailure, Outcome,
+    OutcomeLog, Payload, RelayState, ScheduledRecovery, SendRequest, SequenceRange, Settled,
+    SourceReceipt, Stamp, StorageUsage, UncachedVerifier, VerifiedSourceReceipt, Verifier, budget,
+    limits, settlement_position,
 };
 pub use tidewater_host::{Event, LaneExcerpt, LanePosition, UNFINISHED_RESTORE, lane_position};
 pub use transaction::{

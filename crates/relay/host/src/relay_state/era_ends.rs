@@ -1,6 +1,8 @@
 //! How each era ended on a lane, so that a reader can tell whether a fork's two branches may have
 //! given one id to two messages (ledger.md, "Ids").
 
+use std::collections::BTreeSet;
+
 use tidewater_protocol::{Era, Evidence, LedgerId, Sequence, canonical};
 
 use super::RelayState;
@@ -37,10 +39,36 @@ impl EraEnd {
     }
 }
 
+/// What one of a lane's two ledgers knows of the eras of the lane's source.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LaneEras {
+    /// The source's present era, or the one that the destination has adopted.
+    pub era: Era,
+    /// How the earlier eras ended, oldest first.
+    pub ends: Vec<EraEnd>,
+    /// The eras of which this ledger's evidence holds two conflicting headers.
+    pub forked: BTreeSet<Era>,
+}
+
+canonical!(struct LaneEras { era, ends, forked });
+
 impl RelayState {
+    /// What this ledger knows of the eras on its lanes to and from `peer`, in that order.
+    pub fn lane_eras(&self, peer: LedgerId) -> (LaneEras, LaneEras) {
+        let of = |source, era, ends| {
+            let forks = self.evidence().iter().filter(|it| it.is_fork() && it.source() == source);
+            LaneEras { era, ends, forked: forks.map(|it| it.subject().era).collect() }
+        };
+        let adopted = self.clients.get(peer.index()).map(|it| it.era()).unwrap_or_default();
+        (
+            of(self.config.ledger, self.era(), self.outbound_era_ends(peer)),
+            of(peer, adopted, self.inbound_era_ends(peer)),
+        )
+    }
+
     /// The ends of this ledger's eras on its lane to `destination`, oldest first. An earlier release's
     /// restores are left out, since the messages after those have a stamp of their own.
-    pub fn outbound_era_ends(&self, destination: LedgerId) -> Vec<EraEnd> {
+    fn outbound_era_ends(&self, destination: LedgerId) -> Vec<EraEnd> {
         let mut committee = self.config.admission.start(&self.config.genesis).1;
         let (mut era, mut first, mut ends) = (Era(0), Sequence(0), Vec::new());
         for start in self.recoveries() {
@@ -62,7 +90,7 @@ impl RelayState {
     }
 
     /// The ends of the eras of `source` that this ledger has adopted under this release, oldest first.
-    pub fn inbound_era_ends(&self, source: LedgerId) -> Vec<EraEnd> {
+    fn inbound_era_ends(&self, source: LedgerId) -> Vec<EraEnd> {
         let ends = self.peer_logs.era_ends.get(&source).into_iter().flatten();
         Vec::from_iter(ends.map(|it| self.with_evidence(source, *it)))
     }

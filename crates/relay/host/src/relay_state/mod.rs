@@ -39,7 +39,7 @@ use confirmations::Confirmations;
 pub use earlier_layouts::UNFINISHED_RESTORE;
 use epochs::Epochs;
 pub use epochs::{EpochChange, EraStart, ScheduledRecovery};
-pub use era_ends::EraEnd;
+pub use era_ends::{EraEnd, LaneEras};
 pub use era_log::EraLog;
 use evidence_log::EvidenceLog;
 pub use history::History;

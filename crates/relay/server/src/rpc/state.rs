@@ -77,8 +77,7 @@ impl<L: FinalChain> Frontend<L> {
                 let headers = host.relay_state().recoveries().iter().map(|it| &it.header);
                 Vec::from_iter(headers.map(|it| (it.era, it.lane_head(destination)))).to_bytes()
             } else if let Some(other) = ends {
-                let relay = host.relay_state();
-                (relay.outbound_era_ends(other), relay.inbound_era_ends(other)).to_bytes()
+                host.relay_state().lane_eras(other).to_bytes()
             } else if let Some(other) = backups {
                 let released = chain.released(other);
                 BackupSummary { released, ..host.relay_state().backup_summary(other) }.to_bytes()

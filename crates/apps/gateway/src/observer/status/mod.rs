@@ -133,6 +133,17 @@ impl Observer {
         let read = Box::pin(self.read_message(name)).await;
         let adopted = read.as_ref().map(|it| it.adopted).unwrap_or_default();
         let read = self.client.unless_ambiguous(name, adopted, read).await?;
+        // That a message waits is true of both branches of a fork, but an outcome is only one's.
+        let lane = name.id.lane;
+        let witness = match read.found {
+            Ok(Resolution::Applied(_) | Resolution::Displaced(_)) => {
+                read.facts.is_frozen.then_some(lane.destination)
+            }
+            _ => read.source_outcome.as_ref().map(|_| lane.source),
+        };
+        if let Some(witness) = witness {
+            Box::pin(self.client.check_not_forked(name, witness)).await?;
+        }
         let mut status = self.describe(name, &read, read.facts.decide());
         if read.facts.may_be_renumbered {
             return Ok(Status {
