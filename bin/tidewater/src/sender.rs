@@ -24,7 +24,7 @@ use tidewater_ledger_client::{Accepted, Client, Error, Salt, TransactionId};
 use tidewater_ledger_rpc::pb::Declined;
 use tidewater_ledger_state::{
     Action, Body, LedgerEvent, Receipt, SendRequest, Transaction, TransactionEvent,
-    TransactionResult, restored_era_of,
+    TransactionResult,
 };
 use tidewater_net::keyfile;
 use tidewater_protocol::{LedgerId, SigningKey};
@@ -254,7 +254,7 @@ impl Sender {
         {
             let head = header.lane_head(name.lane.destination);
             let sent = retry(self.timeout, is_transient, async || client.sent(*name, head).await);
-            let name = names::message(name.in_era(restored_era_of(nonce, header.era)));
+            let name = names::message(name.in_era(header.era));
             let unknown = |cause| {
                 Undecided(format!(
                     "nonce {nonce} sent message {name}, which cannot be read: {cause}"

@@ -4,7 +4,8 @@
 Whoever kept only the first one's id must not hear that it was applied.
 """
 
-from fixture import Disks, Network, expect, main, need
+from fixture import Bug, Disks, Network, expect, main, need
+from tidewater import TooOld
 
 
 def check():
@@ -13,6 +14,7 @@ def check():
     london.snapshot()
     net.stop("relayer/0")
     lost = [net.pay("london/1", "frankfurt/1", 500) for _ in range(3)]
+    unsent = net.client().pay(net.account(0, 4), "frankfurt/1", "5", "EUR")
     london.fork()
     london.be_adopted(1)
     kept = net.pay("london/2", "frankfurt/2", 1, "--wait", "--timeout", 120)
@@ -31,10 +33,16 @@ def check():
             expect(done.code != 0 and "cannot tell" in done.text, f"`{command}` says {done.text}")
 
     expect(net.json("status", kept)["stage"] == "applied", f"{kept} has no outcome")
-    expect(net.json("proof", kept)["outcome"] == "delivered", f"{kept} has no proof")
+    expect(net.json("proof", kept, "-o", "kept.proof")["outcome"] == "delivered", "no proof")
+    verified = net.json("verify", "kept.proof")["contents"]["message"]
+    expect(verified == kept, f"the proof of {kept} is verified as {verified}")
     client = net.client()
     paid = str(client.pay(net.account(0, 3), "frankfurt/3", "1", "EUR").id)
-    expect(client.wait(paid).refused is None, f"Python's id {paid} has no outcome")
+    expect(str(client.wait(paid).message) == paid, f"Python's outcome of {paid} has another id")
+    try:
+        raise Bug(f"the abandoned {unsent.id} gets {client.wait(unsent)}")
+    except TooOld:
+        pass
 
 
 main(check)

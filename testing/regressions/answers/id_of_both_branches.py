@@ -27,6 +27,10 @@ def check():
     def pay(account):
         return net.client().pay(net.account(0, account), "frankfurt/1", "5", "EUR")
 
+    def notify(text, *options):
+        ends = "--from", "london/1", "--to", "frankfurt/1"
+        net.run("send", "notice", *ends, "--text", text, *options)
+
     def prove_from_source(message):
         return net.run("proof", message, "--from-source", "-o", "source.proof", check=False)
 
@@ -34,6 +38,7 @@ def check():
     london.snapshot()
     lost = pay(2)
     net.client().wait(lost)
+    notify("abandoned", "--wait")
     london.fork(meanwhile=lambda: kept.append(pay(3)))
     name, client = str(lost.id), net.client()
     need(str(kept[0].id) == name, f"{kept[0].id} has a new number")
@@ -55,6 +60,10 @@ def check():
         expect(net.json("status", message)["stage"] == "applied", f"{message} has no outcome")
         expect(net.json("proof", message)["outcome"] == "delivered", f"{message} has no proof")
         expect(client.wait(message).refused is None, f"Python has no outcome of {message}")
+
+    notify("kept", "--wait")
+    notices = [it["message"] for it in net.get("/v1/ledgers/1/accounts/1/notices")[1]["items"]]
+    expect(notices[1:] == [f"{notices[0]}@1"], f"the two branches' notices are {notices}")
 
     # Only frankfurt knows where the branches part, so without it a proof needs the digest.
     until("london's proof", lambda: prove_from_source(shared).code == 0)

@@ -13,7 +13,7 @@ use serde_json::json;
 use tidewater_aggregator::anchored_genesis;
 use tidewater_cli::Output;
 use tidewater_gateway::Contents;
-use tidewater_ledger_client::TransactionId;
+use tidewater_ledger_client::{TransactionId, era_shown_by};
 use tidewater_ledger_state::{
     Attester, ExecutionError, LedgerEvent, OutcomeProof, ProvenOutcome, Receipt, TransactionEvent,
     TransactionResult, VerifiedOutcome,
@@ -158,7 +158,10 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
             (finality.header().checkpoint(), None, "Signed by a quorum of its replicas".into())
         }
     };
-    let (contents, reason) = (Contents::of(message.id, &message.body, &register), outcome.reason());
+    let (mut contents, reason) =
+        (Contents::of(message.id, &message.body, &register), outcome.reason());
+    // Without its era, the id may be that of a message which a fork has abandoned.
+    contents.message.era = contents.message.era.max(era_shown_by(&proof));
     let rests_on_governors = signers.is_some() && checkpoint.era > Era(0);
     let from_source = matches!(proof, OutcomeProof::FromSource(_));
     let verb = if from_source { "Applied" } else { "Sent" };

@@ -7,6 +7,7 @@ import argparse
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
+from dataclasses import replace
 from pathlib import Path
 
 from .committee_change import read_anchors
@@ -67,10 +68,11 @@ def main() -> int:
         proven = proof.verify(genesis)
     reason = f" ({proven.reason})" if proven.reason else ""
     units = Units(proof.with_added(genesis))
-    print(f"Message {units.message_name(proven.message.id)}: {proven.outcome}{reason}.")
+    # Without its era, the id may be that of a message which a fork has abandoned.
+    name = replace(proven.message.id, era=max(proven.message.id.era, proof.source_era()))
+    print(f"Message {units.message_name(name)}: {proven.outcome}{reason}.")
     print(f"It is {units.describe(proven.message)}")
     if proof.rests_on_governors:
-        name = proven.message.id
         certified = name.destination if isinstance(proof.shown, FromSource) else name.source
         print(f"This rests on the word of ledger {units.ledger_name(certified)}'s governors.")
     return 0 if proven.outcome.startswith(tuple(ACCEPTS[name] for name in accepted)) else 3

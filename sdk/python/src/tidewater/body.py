@@ -116,9 +116,14 @@ class Disclaimer:
 Content = Transfer | Notice | Call | Refusal | Reply | Announcement | RepeatedRefusal | Disclaimer
 
 
+def is_stamped(data: bytes) -> bool:
+    """Whether a body begins with its era and its salt."""
+    return data[:1] == bytes([VERSION]) and len(data) >= 25
+
+
 def era_of(data: bytes) -> int:
     """The era in a body's stamp, or 0 if it has none. The rest of the body may be malformed."""
-    return int.from_bytes(data[1:9]) if data[:1] == bytes([VERSION]) and len(data) >= 25 else 0
+    return int.from_bytes(data[1:9]) if is_stamped(data) else 0
 
 
 def salt(seed: bytes, destination: int, sequence: int) -> bytes:

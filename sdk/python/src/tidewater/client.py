@@ -20,7 +20,7 @@ from urllib.parse import quote
 from weakref import WeakSet
 
 from .adoptions import ProvedAdoption
-from .body import Body
+from .body import Body, is_stamped
 from .committee_change import follow_changes, read_changes
 from .delivery import Message, MessageId
 from .descent import Descent
@@ -332,10 +332,10 @@ class Client:
         """
         if not isinstance(message, Message):
             name = self._name(message)
-            applied, outcome = self._applied(name, must_be_current=True)
+            applied, outcome = self._applied(name, must_be_current=not name.digest)
             require(applied.id.era <= name.era, "WrongMessage", applied.id)
             return outcome
-        applied, outcome = self._applied(message.id, any_bytes="true")
+        applied, outcome = self._applied(message, any_bytes="true")
         if applied == message:
             return outcome
         # That receipt may be of a history that a recovery has replaced, or is about to.
@@ -378,7 +378,7 @@ class Client:
         require(adopted >= name.era, "OtherEra", f"a receipt from before era {name.era}")
         if must_be_current:
             self._require_current(receipt.signed_header.header, name, adopted, since_ms)
-        return applied, replace(outcome, message=applied.id)
+        return applied, replace(outcome, message=replace(name, era=max(name.era, applied.id.era)))
 
     def follow(
         self, source: int | str, destination: int | str, start: int = 0
@@ -414,7 +414,8 @@ class Client:
         proof = self._proof(message)
         for receipt in proof.receipts:
             self._require_block_kept(receipt.signed_header.header, since_ms)
-        if isinstance(proof.shown, Settled) and not isinstance(message, Message):
+        has_bytes = isinstance(message, Message) or self._name(message).digest
+        if isinstance(proof.shown, Settled) and not has_bytes:
             header = proof.shown.receipt.signed_header.header
             self._require_current(header, self._name(message), proof.source_era(), since_ms)
         return proof
@@ -483,6 +484,9 @@ class Client:
             return self._gateway.ask(f"/v1/messages/{self._name(message)}{route}", **query)
         except Problem as problem:
             if problem.kind != "ambiguous" or not isinstance(message, Message):
+                raise
+            # A body without a stamp, such as `Order.body`, need not be the bytes that were sent.
+            if not is_stamped(message.body):
                 raise
             return self._gateway.ask(f"/v1/messages/{message.exact_id()}{route}", **query)
 

@@ -48,7 +48,7 @@ pub use error::Error;
 pub use forks::Forks;
 pub use lane_diff::{Difference, LaneDiff};
 pub use lookup::MessageStatus;
-pub use naming::check_proof_is_of;
+pub use naming::{check_proof_is_of, era_shown_by};
 pub use non_delivery::ClosedTransfer;
 pub use proof_file::LedgerProof;
 pub use reads::{Notice, NoticeCursor, NoticePage};

@@ -43,6 +43,11 @@ pub fn check_proof_is_of(name: MessageName, proof: &OutcomeProof) -> Result<(), 
     (seen_in >= name.era).then_some(()).ok_or_else(|| Error::era_not_seen(name))
 }
 
+/// The era of its source in which `proof` shows its message. With it, the message's id names no other.
+pub fn era_shown_by(proof: &OutcomeProof) -> Era {
+    subject(proof).1
+}
+
 /// The message of a proof, and the era of its source in which the proof shows it.
 fn subject(proof: &OutcomeProof) -> (&MessageBatch, Era) {
     let (batch, seen_in) = match proof {

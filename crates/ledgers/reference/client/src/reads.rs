@@ -35,7 +35,7 @@ pub struct Notice {
     pub height: Height,
     /// The message that carried the notice.
     pub id: MessageId,
-    /// The era in that message's id.
+    /// The era in that message's id. An adoption reopens numbers, so it is the one that was adopted then.
     pub era: Era,
     /// The sender's address on the source.
     pub from: AccountAddress,
@@ -50,7 +50,7 @@ impl Notice {
         Some(Self {
             height: Height(place.height),
             id: MessageId { lane, sequence: Sequence(place.sequence) },
-            era: Body::era(&notice.body),
+            era: Era(notice.adopted).max(Body::era(&notice.body)),
             from: AccountAddress::new(body.from).ok()?,
             text: notice.body.slice_ref(body.content.data()),
         })

@@ -85,7 +85,8 @@ impl<'a> Resolver<'a> {
         };
         let adopted = receipt.as_ref().map_or(Era(0), adopted_era);
         match check {
-            SourceCheck::Skipped => receipt,
+            // The caller compares applied bytes itself, but an abandoned message would never come.
+            SourceCheck::Skipped if !matches!(receipt, Err(Error::NotApplied(_))) => receipt,
             _ => self.client.unless_ambiguous(name, adopted, receipt).await,
         }
     }

@@ -89,7 +89,8 @@ impl Falsify for pb::ContractReply {
 impl Falsify for pb::NoticesReply {
     fn falsify(&mut self, _: &Falsifier) {
         let place = pb::NoticePlace { height: self.height, source: 0, sequence: u64::MAX };
-        self.notices = vec![pb::Notice { place: Some(place), body: forgery::BODY.to_bytes() }];
+        self.notices =
+            vec![pb::Notice { place: Some(place), body: forgery::BODY.to_bytes(), adopted: 0 }];
     }
 }
 

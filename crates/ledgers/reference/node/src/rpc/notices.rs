@@ -91,7 +91,12 @@ impl RpcState {
                     source: lane.source.0.into(),
                     sequence: sequence.0,
                 };
-                notices.push(pb::Notice { place: Some(place), body: body.to_vec().into() });
+                let adopted = record.header.adopted.get(lane.source.index()).map_or(0, |it| it.0);
+                notices.push(pb::Notice {
+                    place: Some(place),
+                    body: body.to_vec().into(),
+                    adopted,
+                });
                 bytes += body.len();
                 if bytes > NOTICE_BYTES {
                     return Ok(notices);
