@@ -4,6 +4,7 @@
 The id in `tidewater.sends` gets its outcome, the bare number is refused, and an older id holds.
 """
 
+from definite import command
 from fixture import Disks, Network, expect, main, until
 
 
@@ -22,9 +23,9 @@ def check():
     london.be_adopted(1)
     after = pay("after")
     for message in before, after:
-        status = net.json("status", message, check=False)
+        status = command(net, "status", message)
         expect(status.get("stage") == "applied", f"{message} gets {status}")
-    bare = net.run("status", after.partition("@")[0], check=False).text
+    bare = str(command(net, "status", after.partition("@")[0]))
     expect("cannot tell which" in bare and after in bare, f"the bare number gets {bare}")
 
 

@@ -4,6 +4,7 @@
 Whoever kept only the first one's id must not hear that it was applied.
 """
 
+from definite import command, route
 from fixture import Bug, Disks, Network, expect, main, need
 from tidewater import TooOld
 
@@ -20,20 +21,20 @@ def check():
     kept = net.pay("london/2", "frankfurt/2", 1, "--wait", "--timeout", 120)
     later = kept.partition("@")[0]
     need(later in lost, f"{later} has a new number")
-    status = net.get(f"/v1/messages/{later}")[1]
+    status = route(net, f"/v1/messages/{later}")
     expect(status.get("stage") != "applied", f"{later} has a later payment's outcome: {status}")
 
     # The last of these numbers has not been used again, and its payment will never come.
     for message in later, lost[-1]:
-        for route in "", "/receipt", "/proof":
-            answer = net.get(f"/v1/messages/{message}{route}")[1]
-            expect(answer.get("type") == "/problems/ambiguous", f"{message}{route} gets {answer}")
-        for command in "status", "proof":
-            done = net.run(command, message, check=False)
-            expect(done.code != 0 and "cannot tell" in done.text, f"`{command}` says {done.text}")
+        for part in "", "/receipt", "/proof":
+            answer = route(net, f"/v1/messages/{message}{part}")
+            expect(answer.get("type") == "/problems/ambiguous", f"{message}{part} gets {answer}")
+        for verb in "status", "proof":
+            said = command(net, verb, message)
+            expect("cannot tell which" in said.get("error", ""), f"`{verb}` says {said}")
 
-    expect(net.json("status", kept)["stage"] == "applied", f"{kept} has no outcome")
-    expect(net.json("proof", kept, "-o", "kept.proof")["outcome"] == "delivered", "no proof")
+    expect(command(net, "status", kept)["stage"] == "applied", f"{kept} has no outcome")
+    expect(command(net, "proof", kept, "-o", "kept.proof")["outcome"] == "delivered", "no proof")
     verified = net.json("verify", "kept.proof")["contents"]["message"]
     expect(verified == kept, f"the proof of {kept} is verified as {verified}")
     client = net.client()

@@ -7,6 +7,7 @@ the id of a payment from before the fork holds.
 
 import re
 
+from definite import command, route
 from fixture import Bug, Disks, Network, expect, main, need, until
 from tidewater import Problem
 
@@ -27,22 +28,22 @@ def check():
     def pay(account):
         return net.client().pay(net.account(0, account), "frankfurt/1", "5", "EUR")
 
-    def notify(text, *options):
+    def notify(text):
         ends = "--from", "london/1", "--to", "frankfurt/1"
-        net.run("send", "notice", *ends, "--text", text, *options)
+        net.run("send", "notice", *ends, "--text", text, "--wait", "--timeout", 120)
 
     def prove_from_source(message):
         return net.run("proof", message, "--from-source", "-o", "source.proof", check=False)
 
-    shared = net.pay("london/1", "frankfurt/1", 1, "--wait")
+    shared = net.pay("london/1", "frankfurt/1", 1, "--wait", "--timeout", 120)
     london.snapshot()
     lost = pay(2)
     net.client().wait(lost)
-    notify("abandoned", "--wait")
+    notify("abandoned")
     london.fork(meanwhile=lambda: kept.append(pay(3)))
     name, client = str(lost.id), net.client()
     need(str(kept[0].id) == name, f"{kept[0].id} has a new number")
-    early = net.run("status", name, check=False).text
+    early = str(command(net, "status", name))
     expect("cannot tell which" in early, f"before the adoption, {name} gets {early}")
 
     london.be_adopted(1)
@@ -53,25 +54,25 @@ def check():
     expect(client.proof(kept[0]).receipts, "the kept payment has no proof")
     expect(client.reported_status(kept[0]).stage == "applied", "the kept payment has no status")
 
-    refusal = net.run("status", name, check=False).text
-    exact = need(re.search(EXACT_ID, refusal), refusal)[0]
+    exact = until("the kept id", lambda: re.search(EXACT_ID, str(command(net, "status", name))))[0]
     expect(exact.endswith(kept[0].exact_id().digest), f"{exact} is not the kept payment")
     for message in exact, shared:
-        expect(net.json("status", message)["stage"] == "applied", f"{message} has no outcome")
-        expect(net.json("proof", message)["outcome"] == "delivered", f"{message} has no proof")
+        expect(command(net, "status", message)["stage"] == "applied", f"{message} has no outcome")
+        expect(command(net, "proof", message)["outcome"] == "delivered", f"{message} has no proof")
         expect(client.wait(message).refused is None, f"Python has no outcome of {message}")
 
-    notify("kept", "--wait")
-    notices = [it["message"] for it in net.get("/v1/ledgers/1/accounts/1/notices")[1]["items"]]
+    notify("kept")
+    notices = [it["message"] for it in route(net, "/v1/ledgers/1/accounts/1/notices")["items"]]
     expect(notices[1:] == [f"{notices[0]}@1"], f"the two branches' notices are {notices}")
 
     # Only frankfurt knows where the branches part, so without it a proof needs the digest.
     until("london's proof", lambda: prove_from_source(shared).code == 0)
     net.run("nodes", "stop", "ledger/1/0")
-    refusal = prove_from_source(shared).text
-    exact = re.search(EXACT_ID, refusal)
-    expect(exact and "does not answer" in refusal, f"without frankfurt, {shared} gets {refusal}")
-    expect(prove_from_source(exact[0]).code == 0, f"london alone cannot prove {exact[0]}")
+    exact = until(
+        "an id with a digest", lambda: re.search(EXACT_ID, prove_from_source(shared).text)
+    )
+    expect("does not answer" in exact.string, f"without frankfurt, {shared} gets {exact.string}")
+    until("london's proof alone", lambda: prove_from_source(exact[0]).code == 0)
 
 
 main(check)

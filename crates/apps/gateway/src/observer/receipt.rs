@@ -20,7 +20,7 @@ impl Observer {
         let (receipt, is_frozen) = futures::join!(resolver.receipt(name, check), is_frozen);
         // Evidence of a fork freezes the lane, so no other lane needs this read.
         if is_frozen && matches!(receipt, Ok(_) | Err(Error::Displaced(_))) {
-            Box::pin(self.client.check_not_forked(name, lane.destination)).await?;
+            Box::pin(self.client.check_not_forked(name, lane.destination, true)).await?;
         }
         receipt
     }

@@ -124,17 +124,22 @@ impl Client {
 
     /// Fails if `witness`, which is one of the lane's ledgers and has shown an outcome of `name`, holds
     /// two conflicting headers of an era that it has not seen end. They do not show where they part.
+    /// A witness without a quorum counts as holding none, unless the lane `is_frozen`.
     pub async fn check_not_forked(
         &self,
         name: MessageName,
         witness: LedgerId,
+        is_frozen: bool,
     ) -> Result<(), Error> {
         let id = name.id;
-        if name.digest.is_none()
-            && let Ok(LaneEras { era, ends, forked }) = self.lane_eras(id.lane, witness).await
-            && forked.contains(&era)
-            && ends.last().is_none_or(|it| it.end <= id.sequence)
-        {
+        if name.digest.is_some() {
+            return Ok(());
+        }
+        let LaneEras { era, ends, forked } = match self.lane_eras(id.lane, witness).await {
+            Err(_) if is_frozen => return Err(undecided("destination", None)),
+            eras => eras.unwrap_or_default(),
+        };
+        if forked.contains(&era) && ends.last().is_none_or(|it| it.end <= id.sequence) {
             let shown = self.kept_message(id).await.ok();
             let kept = shown.map(|(it, _)| name.with_digest_of(&it.body));
             return Err(Error::Ambiguous { asked: name, kept });

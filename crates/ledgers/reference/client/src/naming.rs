@@ -130,7 +130,7 @@ impl Client {
             OutcomeProof::Settled { .. } => lane.destination,
             _ => lane.source,
         };
-        Box::pin(self.check_not_forked(name, witness)).await?;
+        Box::pin(self.check_not_forked(name, witness, false)).await?;
         self.unless_ambiguous(name, seen_in, Ok(proof)).await
     }
 

@@ -132,7 +132,7 @@ impl Client {
         let name = name.into();
         let found = Box::pin(self.kept_source_receipt(name)).await;
         let found = self.unless_ambiguous(name, Era(0), found).await?;
-        Box::pin(self.check_not_forked(name, name.id.lane.source)).await.map(|()| found)
+        Box::pin(self.check_not_forked(name, name.id.lane.source, false)).await.map(|()| found)
     }
 
     /// Like [`source_receipt`](Self::source_receipt), for a caller that rules out an ambiguous id itself.

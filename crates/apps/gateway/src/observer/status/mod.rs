@@ -142,7 +142,8 @@ impl Observer {
             _ => read.source_outcome.as_ref().map(|_| lane.source),
         };
         if let Some(witness) = witness {
-            Box::pin(self.client.check_not_forked(name, witness)).await?;
+            Box::pin(self.client.check_not_forked(name, witness, witness == lane.destination))
+                .await?;
         }
         let mut status = self.describe(name, &read, read.facts.decide());
         if read.facts.may_be_renumbered {
