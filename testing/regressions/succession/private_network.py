@@ -80,7 +80,7 @@ def check():
     expect(Decimal(balance) == opening + 27, f"madrid's account has {balance}")
 
     insist(net, "backup", "madrid-backup", "--ledger", "madrid")
-    copies = sorted(net.root.rglob("ledger-3.opening"))
+    copies = need(sorted(net.root.rglob("accounts-3.opening")), "madrid has no opening file")
     expect(net.dir not in [it.parent for it in copies], "the balances lie beside the public files")
     for path in copies:
         expect(path.stat().st_mode & 0o077 == 0, f"other users can read {path}")
