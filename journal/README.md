@@ -287,6 +287,7 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [A readability test](reviews/readability.md) | current |
 | [Random plays of the runbooks](reviews/random-runbooks.md) | current |
 | [The last recorded check of the promises](reviews/last-recorded-check.md) | current |
+| [One history for each ledger, from outside](reviews/one-history-from-outside.md) | current |
 | [PostgreSQL: a queue with a cursor of transaction ids](decisions/postgres.md) | current |
 | [A SQLite ledger, written from the guide alone](decisions/sqlite-example.md) | current |
 | [Running, loading and auditing databases](decisions/ledger-kinds.md) | current |

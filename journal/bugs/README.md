@@ -476,6 +476,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [A crash between a step's commit and its showing failed two tests](a-crash-between-commit-and-show-failed-two-tests.md)
 - [A partial pay-out made a succession leave out the wrong transfer](a-partial-pay-out-shifted-claims.md)
 - [A succession's exact totals hid wrong balances](a-succession-hid-what-it-could-not-know.md)
+- [A successor debited the wrong account](a-succession-trusted-a-copy-of-another-history.md)
 - [An EVM ledger executed an order after its deadline](bug-expired-order-on-a-chain.md)
 - [One Byzantine replica could stall the collection of missing proofs for hours](missing-proofs-wait-for-a-liar.md)
 - [The SQLite example answered with another payment's id](sqlite-example-mistook-a-payment-for-a-repeat.md)

@@ -20,7 +20,7 @@ Each play had two reference ledgers, a database, four validators and debug progr
 ## What it found
 
 - [A successor debited the wrong account](../bugs/a-succession-trusted-a-copy-of-another-history.md), by reading. That is fixed.
-- [A replayed payment has the time of the replay](../bugs/a-replay-changes-a-payments-time.md). That is open.
+- [A replay changed a payment's date](../bugs/a-replay-changed-a-payments-date.md). That is fixed.
 - A succession printed 319 and 360 orders for its peers' governors, since each run of claims with one advice takes an order. That was for a few seconds of payments, of which unusually many are refused. One order that follows all the advice would do.
 - `succession.md` misnamed the file `accounts-N.opening`, and left out the closing of the successor's lanes. Both are mended. A test of that file's privacy had the same wrong name, and so checked nothing.
 - Only `restore-a-database.md` fits on a page, with under 600 words. `succession.md` and `backups.md` have 1,000, `upgrade.md` 1,350, `recovery.md` 1,450 and `damage.md` 1,500.

@@ -118,7 +118,12 @@ class HttpCustomer(Customer):
     def submit(self, batch):
         if not batch[0].signed:
             orders = tuple(
-                Order(self.destination, it.payee.encode(), None, Transfer(0, it.cents, it.key.encode()))
+                Order(
+                    self.destination,
+                    it.payee.encode(),
+                    None,
+                    Transfer(0, it.cents, it.key.encode()),
+                )
                 for it in batch
             )
             signed = self.account.sign(self.network, next(self.nonces), Send(orders))
@@ -209,7 +214,9 @@ class SqlCustomer(Customer):
         query = "select key, id, status, sequence, era from tidewater.sends"
         by_key = {it.key: it for it in payments}
         with self.connect() as link:
-            rows = link.execute(f"{query} where sender = %s and key = any(%s)", (self.payer, [*by_key]))
+            rows = link.execute(
+                f"{query} where sender = %s and key = any(%s)", (self.payer, [*by_key])
+            )
             for key, id, status, sequence, era in rows:
                 it = by_key.pop(key)
                 if status != "waiting":
@@ -256,7 +263,9 @@ class SetCustomer(SqlCustomer):
 
     def send(self, link, batch):
         requests = ", ".join(["tidewater.request(%s, %s, %s, %s, 'EUR', %s, %s)"] * len(batch))
-        query = f"select id, error_code, error from ledger.pay_many(array[{requests}]) order by index"
+        query = (
+            f"select id, error_code, error from ledger.pay_many(array[{requests}]) order by index"
+        )
         rows = link.execute(query, [each for it in batch for each in self.arguments(it)]).fetchall()
         for _, code, error in rows:
             if code not in (None, GATE_IS_SHUT):

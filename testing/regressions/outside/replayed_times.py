@@ -1,5 +1,4 @@
-# test: open::a_replayed_payment_keeps_the_time_at_which_it_arrived_or_ended
-#   fails with: has the time of the replay
+# test: a_replayed_payment_keeps_the_time_at_which_it_arrived_or_ended
 """A database pays and is paid after its backup. The replay must keep those rows' times."""
 
 from decimal import Decimal

@@ -168,8 +168,9 @@ def failover(stage):
     config = net.config(AGENT)
     config.write_text(config.read_text().replace("single_copy = true\n", ""))
     point_agent_at(stage, primary, *standbys.values())
-    for it in (each for it in senders(stage) for each in it.payments):
-        it.told.pop("was_lost", None)
+    for sender in senders(stage):
+        for payment in sender.payments:
+            payment.told.pop("was_lost", None)
 
     for _ in range(2):
         stage.advance()

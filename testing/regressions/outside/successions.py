@@ -93,7 +93,9 @@ def open_madrid(stage, file):
     for peer in PEERS:
         extract = f"madrid.succession/for-{NAMES[peer]}.json"
         net.run("ledger", "check", extract, "--key", net.key(peer))
-        stage.insist("limits", "open", NAMES[peer], "--from", "madrid", *CAP, *stage.governors(peer))
+        stage.insist(
+            "limits", "open", NAMES[peer], "--from", "madrid", *CAP, *stage.governors(peer)
+        )
     if ENDED == FRANKFURT:
         unposted = "select count(*) from tidewater_private.unposted"
         until("the opening balances", lambda: books.sql(unposted) == "0")

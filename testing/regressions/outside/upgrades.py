@@ -115,10 +115,15 @@ def take_snapshots(stage):
         before, count = snapshots(), 0
         ends = "--from", f"{NAMES[ledger]}/20", "--to", "frankfurt/1"
         while snapshots() <= before:
-            done = net.run("send", "notice", *ends, "--file", "ONE_MEGABYTE", "--deadline", "@1", check=False)
+            done = net.run(
+                "send", "notice", *ends, "--file", "ONE_MEGABYTE", "--deadline", "@1", check=False
+            )
             count += 1
             expect(count < 150, f"P369: notices bring no snapshot: {done.text}")
-        say(f"{NAMES[ledger]} has a snapshot after {count} notices, of which the last said:", done.text)
+        say(
+            f"{NAMES[ledger]} has a snapshot after {count} notices, of which the last said:",
+            done.text,
+        )
     while books.sql(AGENTS_SNAPSHOT) == agents_snapshot:
         expect(time.monotonic() < began + 600, "P369: ten minutes bring the agent no snapshot")
         if "--hurry" in sys.argv:
@@ -133,7 +138,9 @@ def take_snapshots(stage):
 
 def past(stage, customers):
     """What the accounts of those who paid during a restore hold, and the ids of their keys."""
-    ends = [(it.source, it.payer) for it in customers] + [(it.destination, it.payee) for it in customers]
+    ends = [(it.source, it.payer) for it in customers] + [
+        (it.destination, it.payee) for it in customers
+    ]
     payers = ",".join(it.payer for it in customers)
     rows = f"select key, id, status from tidewater.sends where sender = any('{{{payers}}}')"
     sends = dict(it.split("|", 1) for it in stage.books[FRANKFURT].sql(rows).split())
