@@ -28,7 +28,7 @@ def check():
     net = Network.local("reference,postgres", replicas=1)
     original = net.database(1)
     backup = Server(copy_of=original)
-    net.pay("london/1", "frankfurt/7", 5, "--wait")
+    net.pay("london/1", "frankfurt/7", 5, "--wait", "--timeout", 180)
     original.sql("select ledger.pay('invoice', '1', 'london', '1', 'EUR', 3)", "ledger_app")
     before = until("the outcome", lambda: times(original))
 
