@@ -359,7 +359,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [Bugs that were found, and how](bugs.md)
 - [A faster relayer stopped every outcome (the first half of safety-5)](faster-relayer.md)
 - [tcore-5: closing a lane forgot refused payments](bug-tcore-5.md)
-- [tcore-8: a gone ledger cannot start again after changes of committee (open)](bug-tcore-8.md)
+- [tcore-8: a gone ledger could not start again after changes of committee](bug-tcore-8.md)
 - [tops-12: two damaged copies did not always repair each other](bug-tops-12.md)
 - [Python and the faucet paid an address whose checksum is wrong](bug-evm-checksum.md)
 - [Within one set, a failed row's key could not be used again](bug-key-of-a-failed-row.md)

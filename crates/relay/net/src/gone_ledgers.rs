@@ -25,6 +25,11 @@ impl Network {
         });
     }
 
+    /// The newest committee that this process has verified, with its epoch.
+    pub fn newest_committee(&self) -> Option<(Epoch, Committee)> {
+        self.latest.borrow().committee.clone().map(|((_, epoch), committee)| (epoch, committee))
+    }
+
     /// Whether the newest committee that this process has verified marks `ledger` as gone.
     pub fn is_gone(&self, ledger: LedgerId) -> bool {
         self.latest.borrow().is_gone(ledger)

@@ -14,14 +14,17 @@ use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use tidewater_aggregator::discover;
 use tidewater_connector::pb::{
     self, Memory, diagnostics_client::DiagnosticsClient, validator_client::ValidatorClient,
 };
 use tidewater_net::{Channel, Contact, Dialer, Network};
 use tidewater_protocol::{
-    Checkpoint, Decode, Height, LedgerId, SignedHeader, VerifyingKey, faults, quorum,
+    Checkpoint, Committee, Decode, Epoch, Height, LedgerId, SignedHeader, VerifyingKey, faults,
+    quorum,
 };
 
+use crate::departed::{departed, excusing, has_left};
 use crate::fork;
 use crate::ledger::LiveState;
 use crate::restore_check::{HeaderId, Poll, Polls, Report};
@@ -47,6 +50,11 @@ pub trait Validators: Send + Sync + 'static {
         validator: &Contact,
         source: LedgerId,
     ) -> BoxFuture<'static, Option<pb::LatestReply>>;
+
+    /// Returns the newest committee that the other ledgers prove, with its epoch.
+    fn newest_committee(&self) -> BoxFuture<'static, Option<(Epoch, Committee)>> {
+        Box::pin(std::future::ready(None))
+    }
 
     /// Returns the transport to the other ledgers. Without one, they all count as silent.
     fn witnesses(&self) -> Option<&dyn Witnesses> {
@@ -112,6 +120,11 @@ impl Witnesses for Sockets {
 }
 
 impl Validators for Sockets {
+    fn newest_committee(&self) -> BoxFuture<'static, Option<(Epoch, Committee)>> {
+        let (network, dialer) = (self.network.clone(), self.dialer.clone());
+        Box::pin(async move { discover(&network, &dialer).await.newest_committee() })
+    }
+
     fn witnesses(&self) -> Option<&dyn Witnesses> {
         Some(self)
     }
@@ -235,6 +248,8 @@ async fn poll_once(
     let witnesses = WitnessPoll::new(ledger, validators.witnesses(), newcomers);
     let (mut joined, mut signed) = (Vec::new(), BTreeMap::new());
     let mut asking_witnesses = pin!(witnesses.run());
+    let mut finding_departed = pin!(await_departures(ledger, validators, &members));
+    let mut departed = Vec::new();
     let first_lead_ms = wall_clock_lead_ms(runtime, validators);
     while runtime.now() < end {
         // Either the wall clock has been set, or the monotonic one has stood still, as in a suspended machine.
@@ -243,7 +258,9 @@ async fn poll_once(
             return None;
         }
         let is_starting = listener.is_starting();
-        let is_in_doubt = reports.values().any(|it: &Report| it.memory != Memory::Current);
+        let is_in_doubt = !departed.is_empty()
+            || reports.values().any(|it: &Report| it.memory != Memory::Current);
+        let may_excuse = is_starting && departed.is_empty() && ledger.with_host(has_left);
         let needs_witnesses = is_starting && (is_in_doubt || listener.waives_silence());
         tokio::select! {
             biased;
@@ -257,6 +274,10 @@ async fn poll_once(
                     listener.on_wall_clock_error(first_lead_ms.saturating_sub(median_ms));
                     has_clock.store(true, Relaxed);
                 }
+                continue;
+            }
+            found = &mut finding_departed, if may_excuse => {
+                departed = found;
                 continue;
             }
             never = &mut asking_witnesses, if needs_witnesses => match never {},
@@ -274,7 +295,7 @@ async fn poll_once(
             return None;
         }
         if is_starting {
-            let reports = reports.values().cloned().collect();
+            let reports = excusing(&reports, &departed);
             let mut polls = Polls {
                 own: Poll { reports, quorum: quorum(members.len()) },
                 witnesses: witnesses.testimony(),
@@ -304,6 +325,25 @@ async fn poll_once(
         }
     }
     Some(signed)
+}
+
+/// Waits until a later committee is found to lack some of the ledger's `members`, and returns their indices.
+async fn await_departures(
+    ledger: &impl LiveState,
+    validators: &dyn Validators,
+    members: &[Contact],
+) -> Vec<usize> {
+    loop {
+        // A departed member that still runs has its time to answer first.
+        ledger.runtime().sleep(VALIDATOR_TIMEOUT).await;
+        let newest = validators.newest_committee().await;
+        let own_epoch = ledger.with_recent_relay_state(|state| state.epoch());
+        let later = newest.filter(|(epoch, _)| *epoch > own_epoch);
+        let found = later.map(|(_, committee)| departed(members, &committee)).unwrap_or_default();
+        if !found.is_empty() {
+            return found;
+        }
+    }
 }
 
 /// How far the wall clock is ahead of the monotonic one.
