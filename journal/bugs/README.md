@@ -483,6 +483,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [A sweep of damage to a store, its mirror and a backup](damage-sweep.md)
 - [After a fork's recovery, a reader missed payments and a payment got another's receipt](answers-after-a-forks-recovery.md)
 - [A valid contract of many short functions was refused](bug-short-functions.md)
+- [`ledger succeed` refused to run while no ledger knew of a newcomer](a-succession-missed-a-newcomer.md)
 - [Python took a receipt of an abandoned branch](python-takes-a-receipt-of-an-abandoned-branch.md)
 - [An abandoned payment's id names a later payment (open)](an-abandoned-payments-id-names-a-later-one.md)
 - [The repeat of a lost payment got 503 for good](a-lost-nonce-got-503-for-good.md)

@@ -46,7 +46,7 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
         }
         Subcommand::Succeed(args) => {
             let caller = dir_arg.for_governor(args.key.as_ref());
-            with_client(&caller, async |dir, client| succeed::run(args, dir, client, out).await)
+            with_client(&caller, async |dir, _| succeed::run(args, dir, out).await)
         }
         Subcommand::Check(args) => {
             let caller = dir_arg.for_governor(args.key.as_ref());

@@ -57,7 +57,14 @@ pub struct Args {
     out: Option<PathBuf>,
 }
 
-pub async fn run(args: Args, dir: &NetworkDir, client: &Client, out: Output) -> Result<ExitCode> {
+pub async fn run(args: Args, dir: &NetworkDir, out: Output) -> Result<ExitCode> {
+    // The validators may know of a newcomer of which no running ledger has heard.
+    let (chain, next) = GovernanceClient::of(dir).chain_and_successor().await?;
+    chain.publish_to(dir.network());
+    let dir = &dir.latest();
+    crate::names::set_register(dir.network().register());
+    let client = &Client::new(dir.network(), dir.dialer());
+
     let (register, successor) = (dir.network().register(), &args.successor);
     let ended = register.parse_ledger(&args.ledger)?;
     ensure!(register.find_ledger(successor).is_none(), "there is a ledger {successor} already");
@@ -82,18 +89,12 @@ pub async fn run(args: Args, dir: &NetworkDir, client: &Client, out: Output) -> 
         !(*it == ended || stand_ins.contains_key(it) || without.contains(it) || is_past(*it))
     };
     let asked = Vec::from_iter(register.ledger_ids().filter(is_asked));
-    let (governance, mut unmarked) = (GovernanceClient::of(dir), Vec::new());
-    let (chain, next) = governance.chain_and_successor().await?;
-    let sitting = chain.current();
-    ensure!(
-        chain.genesis().at(sitting).ledger_count() <= register.ledger_ids().count(),
-        "the committee has admitted a ledger that this run has not found: run it again"
-    );
+    let (sitting, mut unmarked) = (chain.current(), Vec::new());
     // If no ledger runs and the validators are silent, the whole network has ended, and nobody can mark anything.
     if !asked.is_empty() || stand_ins.is_empty() || matches!(next, Successor::Undecided) {
         let absent = stand_ins.keys().chain(&without).chain([&ended]);
         unmarked.extend(absent.filter(|it| !sitting.is_gone(**it)).copied());
-        committees.extend(governance.known_committees().await?);
+        committees.extend(GovernanceClient::of(dir).known_committees().await?);
     }
 
     let own_end = |peer| copy.bare_lane_end(peer);
