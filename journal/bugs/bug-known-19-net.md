@@ -25,13 +25,17 @@ A ledger can therefore neither have a key erased early nor keep it alive, and re
 
 **What remains.** Two faults together can still erase a key early after a restart: a clock that is a week ahead beside a ledger whose time is too, or a clock that was a week behind when the leaver learned of the change.
 
+## No longer a stop: a joined ledger's addresses are those of the first decision
+
+`Network::extend` ignores a change whose register has not grown, as `a_later_change_of_committee_can_move_a_ledger_that_has_joined` still shows. No command proposes such a change.
+A node now announces its own address, and `every_replica_of_a_joined_ledger_moves_with_no_change_of_committee` moves a whole newcomer in that way. A second way would need every process to dial again, for no gain.
+
 ## Still open
 
 Those that name no test were read again and not run.
 
 | item | what we found | fix to try |
 | --- | --- | --- |
-| A joined ledger's addresses are those of the first decision | It exists: `Network::extend` ignores a change whose register has not grown, as `a_later_change_of_committee_can_move_a_ledger_that_has_joined` shows. A joined ledger should be given host names. | Take the addresses from the newest change, and let validators and relayers dial again when only those differ. |
 | An eavesdropper can replay a listed key's hint | It exists, and gives only that key's queue of handshakes. From one address the replays evict only each other. From many they can keep that key from connecting again. | Put a rising counter under the hint's signature, and accept each once. |
 | A listed key is not charged for the read buffers that it pins | It exists, as `a_listed_key_is_charged_for_the_buffers_that_it_pins` shows. The public's estimate would evict an honest client whose stream stays behind for long. | Follow the unread frames of each stream, and charge the bytes since the oldest. That needs [the stream's id](#a-listed-keys-buffers-designs-that-failed). |
 

@@ -29,7 +29,6 @@ The headings below are those of the [known issues](../../README.md#known-issues)
 | A recovery overtakes a revision of governors | `a_recovery_that_overtakes_a_revision_of_governors_stays_valid` † |
 | A backup that is older than the others' keys | `one_peer_with_a_backup_from_before_a_revision_restores_the_others` † |
 | A full lane stops a healthy one | `an_account_pays_a_healthy_ledger_between_its_payments_on_a_full_lane` † |
-| A joined ledger cannot move | `a_later_change_of_committee_can_move_a_ledger_that_has_joined` † |
 | A listed key pins memory | `a_listed_key_is_charged_for_the_buffers_that_it_pins` † |
 
 No other issue under this heading has one.

@@ -141,7 +141,7 @@ fn a_configuration_of_another_version_is_refused_before_its_fields_are_read() {
 }
 
 #[test]
-#[should_panic(expected = "it keeps its first address")] // Known issue known-19
+#[should_panic(expected = "it keeps its first address")] // A limit: see docs/operating/moving.md
 fn a_later_change_of_committee_can_move_a_ledger_that_has_joined() {
     let network = Network::new(network_file()).unwrap();
     let address_after_a_change_to = |address: &str| {
