@@ -24,9 +24,9 @@ use tidewater_cli::Output;
 use tidewater_deploy::NetworkDir;
 use tidewater_gateway::Observer;
 use tidewater_governance::Survey;
-use tidewater_ledger_client::Client;
+use tidewater_ledger_client::{Client, DiffScope};
 use tidewater_net::ValidatorEntry;
-use tidewater_protocol::{Era, Genesis, LedgerId};
+use tidewater_protocol::{Era, Genesis, LedgerId, Sequence};
 
 use self::plan::{Governor, Plan};
 use self::report::Report;
@@ -62,6 +62,9 @@ enum Subcommand {
         /// [default: all]
         #[arg(long, value_name = "LEDGERS", num_args = 1..)]
         from: Vec<String>,
+        /// Leave out the forged messages before this sequence number, to go on with a long list
+        #[arg(long, value_name = "NUMBER", default_value_t = 0)]
+        first: u64,
     },
     /// Write a recovery plan that names the new era's committee: the current one, with any changes
     Propose {
@@ -133,9 +136,9 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
     with_client(&dir_arg.for_governor(governor), async |dir, client| {
         let governance = &GovernanceClient::of(dir);
         match subcommand {
-            Subcommand::Examine { ledger, from } => {
+            Subcommand::Examine { ledger, from, first } => {
                 let ledger = dir.network().register().parse_ledger(&ledger)?;
-                examine(ledger, &sources(dir, &from)?, client, out).await
+                examine(ledger, &sources(dir, &from)?, Sequence(first), client, out).await
             }
             Subcommand::Propose { plan, change_args, entries_of, revive, overriding } => {
                 let [holders, revived] = [entries_of, revive].map(|names| {
@@ -170,15 +173,20 @@ fn sources(dir: &NetworkDir, from: &[String]) -> Result<Vec<LedgerId>> {
 async fn examine(
     destination: LedgerId,
     sources: &[LedgerId],
+    first: Sequence,
     client: &Client,
     out: Output,
 ) -> Result<()> {
     const PATIENCE: Duration = Duration::from_secs(30);
     let sources = Vec::from_iter(sources.iter().copied().filter(|id| *id != destination));
-    let diffs = client.diff_lanes(destination, &sources);
+    let scope = DiffScope { first, is_for_adoption: false, ..DiffScope::default() };
+    let diffs = client.diff_lanes_within(destination, &sources, scope);
     let examinations = while_answering(client, destination, PATIENCE, diffs).await?;
     let reports = Vec::from_iter(examinations.iter().map(Report::of));
-    let text = Vec::from_iter(reports.iter().map(Report::to_string)).join("\n");
+    let mut text = Vec::from_iter(reports.iter().map(Report::to_string)).join("\n");
+    if first > Sequence(0) {
+        text.insert_str(0, &format!("Forged messages before number {first} are left out.\n"));
+    }
     out.result(&json!({ "lanes": reports }), text)
 }
 

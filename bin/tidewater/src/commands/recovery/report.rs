@@ -7,8 +7,7 @@ use std::fmt;
 use serde::Serialize;
 use tidewater_gateway::Contents;
 use tidewater_ledger_client::{Difference, LaneDiff};
-use tidewater_ledger_state::{Body, Content};
-use tidewater_protocol::{AssetId, Bytes, Decimal, Height, Lane, MessageId};
+use tidewater_protocol::{Bytes, Decimal, Height, Lane, MessageId, Sequence};
 
 use crate::message_text::describe_message;
 use crate::names;
@@ -20,8 +19,18 @@ pub struct Report {
     applied: u64,
     compared: u64,
     differences: Vec<Row>,
-    /// The total value of those messages, by the asset's name.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    more: Option<More>,
+    /// The total value of the forged messages, listed or not, by the asset's name.
     worth: BTreeMap<String, Totals>,
+}
+
+/// The forged messages that follow a full list.
+#[derive(Serialize)]
+struct More {
+    first: Sequence,
+    count: u64,
+    may_be_too_high: bool,
 }
 
 #[derive(Serialize)]
@@ -47,18 +56,8 @@ struct Totals {
 
 impl Report {
     pub fn of(&LaneDiff { lane, applied, compared, ref differences, .. }: &LaneDiff) -> Self {
-        let (mut rows, mut worth) = (Vec::new(), BTreeMap::<_, [u128; 2]>::new());
-        let register = names::register();
-        for (&sequence, Difference { height, forged, refusal, displaced }) in differences {
-            let made_value = refusal.is_none_or(|refusal| refusal.is_refunded);
-            if let Some((asset, amount)) = value(forged).filter(|_| made_value) {
-                let sum = &mut worth.entry(asset).or_default()[0];
-                *sum = sum.saturating_add(amount);
-            }
-            if let Some((asset, amount)) = displaced.as_ref().and_then(value) {
-                let sum = &mut worth.entry(asset).or_default()[1];
-                *sum = sum.saturating_add(amount);
-            }
+        let (mut rows, register) = (Vec::new(), names::register());
+        for (&sequence, Difference { height, forged, refusal, displaced }) in differences.listed() {
             let id = MessageId { lane, sequence };
             let contents = |body: &Bytes| Contents::of(id, body, &register);
             let refund = refusal.and_then(|refusal| refusal.refund());
@@ -70,26 +69,26 @@ impl Report {
                 displaced: displaced.as_ref().map(contents),
             });
         }
-        let worth = worth.into_iter().map(|(asset, sums)| {
-            let [forged, displaced] = sums.map(|sum| register.decimal(asset, sum));
+        let more = differences.unlisted().map(|it| More {
+            first: it.first,
+            count: it.count,
+            may_be_too_high: it.may_be_too_high,
+        });
+        let worth = differences.worth().into_iter().map(|(asset, sums)| {
+            let [forged, displaced] =
+                [sums.forged, sums.displaced].map(|sum| register.decimal(asset, sum));
             (register.asset_name(asset), Totals { forged, displaced })
         });
-        Self { lane, applied, compared, differences: rows, worth: worth.collect() }
-    }
-}
-
-fn value(body: &Bytes) -> Option<(AssetId, u128)> {
-    match Body::parse(body)?.content {
-        Content::Transfer { asset, amount, .. }
-        | Content::Refusal { refund: Some((asset, amount)), .. } => Some((asset, amount)),
-        _ => None,
+        Self { lane, applied, compared, differences: rows, more, worth: worth.collect() }
     }
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { lane, applied, compared, differences, worth } = self;
-        let (lane, forged) = (names::lane(lane.source, lane.destination), differences.len());
+        let Self { lane, applied, compared, differences, more, worth } = self;
+        let [source, destination] = [lane.source, lane.destination].map(names::ledger);
+        let lane = names::lane(lane.source, lane.destination);
+        let forged = differences.len() as u64 + more.as_ref().map_or(0, |it| it.count);
         writeln!(
             f,
             "Lane {lane}: {applied} applied, {compared} compared with the source's, {forged} forged."
@@ -98,6 +97,18 @@ impl fmt::Display for Report {
             writeln!(f, "The other {} are older than what the ledgers keep.", applied - compared)?;
         }
         differences.iter().try_for_each(|row| row.fmt(f))?;
+        if let Some(More { first, count, may_be_too_high }) = more {
+            writeln!(
+                f,
+                "\nThe totals include {count} more, which `recovery examine {destination} --from {source} --first {first}` goes on to list."
+            )?;
+            if *may_be_too_high {
+                writeln!(
+                    f,
+                    "An earlier adoption has replaced some of those, so the totals may be too high."
+                )?;
+            }
+        }
         let mut table = Table::new(["asset", "forged", "displaced"]);
         for (asset, Totals { forged, displaced }) in worth {
             table.row([asset.clone(), format!("{forged:#}"), format!("{displaced:#}")]);

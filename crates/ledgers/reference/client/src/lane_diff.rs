@@ -14,7 +14,7 @@ use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, future::ready, stre
 use parking_lot::Mutex;
 use tidewater_connector::{GrpcLedger, LedgerError, Source, replicas::Replicas};
 use tidewater_governance::{AppliedSuffix, RecoveredLane, plan_resumption};
-use tidewater_ledger_state::{Applied, LedgerEvent, MessageFailure};
+use tidewater_ledger_state::{Applied, LedgerEvent};
 use tidewater_protocol::{
     BatchWithProof, ConsistencyProof, Delivery, Era, Header, Height, Lane, LedgerId, LedgerKind,
     MAX_EVM_REOPENED, MAX_REOPENED, MemoryTree, Resumption, Sequence, TreeHead,
@@ -22,21 +22,27 @@ use tidewater_protocol::{
 use tokio::sync::OnceCell;
 
 use crate::blocks::{CONCURRENT_BLOCKS, blocks_or_excerpts, check_readable, deliveries};
+use crate::differences::{Difference, Differences};
 use crate::{Client, Error, FinalBlock};
 
 const READ_BYTES: usize = 4 << 20;
 
-/// A message that a destination applied and its source did not send.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Difference {
-    /// The destination's block that applied the forgery.
-    pub height: Height,
-    /// The forgery's body.
-    pub forged: Bytes,
-    /// Why the forgery failed on the destination, if it did. Its refund is forged value too.
-    pub refusal: Option<MessageFailure>,
-    /// The body of the true message with that sequence number, if the source has sent one.
-    pub displaced: Option<Bytes>,
+/// What a comparison keeps in memory.
+#[derive(Clone, Copy, Debug)]
+pub struct DiffScope {
+    /// Differences before this sequence number are left out.
+    pub first: Sequence,
+    /// About how many bytes of differences are listed, of all lanes together.
+    pub listed_bytes: usize,
+    /// Whether the result will serve for [`Client::resumption`]. It then has the Merkle tree of the
+    /// forged messages, which takes 64 bytes for each.
+    pub is_for_adoption: bool,
+}
+
+impl Default for DiffScope {
+    fn default() -> Self {
+        Self { first: Sequence(0), listed_bytes: 64 << 20, is_for_adoption: true }
+    }
 }
 
 /// The differences between the two ends of one lane.
@@ -49,7 +55,7 @@ pub struct LaneDiff {
     /// How many applied messages were compared with the source's. The rest have been pruned.
     pub compared: u64,
     /// The applied messages that differ from the source's.
-    pub differences: BTreeMap<Sequence, Difference>,
+    pub differences: Differences,
     /// The head of the destination's tree of applied messages.
     applied_head: TreeHead,
     /// The source's era that the destination has adopted.
@@ -62,14 +68,14 @@ pub struct LaneDiff {
 }
 
 impl LaneDiff {
-    fn new(lane: Lane, applied_head: TreeHead, adopted: Era) -> Self {
+    fn new(lane: Lane, applied_head: TreeHead, adopted: Era, listed_bytes: usize) -> Self {
         Self {
             lane,
             adopted,
             applied: applied_head.size,
             applied_head,
             compared: 0,
-            differences: BTreeMap::new(),
+            differences: Differences::new(listed_bytes),
             seen: Sequence(0),
             suffix: None,
         }
@@ -80,9 +86,8 @@ impl LaneDiff {
         let Finding { sequences, differences, is_compared, batch } = finding;
         self.suffix =
             batch.and_then(|it| AppliedSuffix::extended(self.suffix.take(), &it, sequences.end));
-        self.differences.extract_if(sequences.clone(), |_, _| true).for_each(drop);
-        let is_applied = |sequence: &Sequence| sequence.0 < self.applied;
-        self.differences.extend(differences.into_iter().filter(|(number, _)| is_applied(number)));
+        self.differences.truncate(sequences.start);
+        self.differences.append(differences);
         let unseen = sequences.start.max(self.seen).0..sequences.end.0.min(self.applied);
         self.compared += if is_compared { unseen.end.saturating_sub(unseen.start) } else { 0 };
         self.seen = sequences.end.max(self.seen);
@@ -92,7 +97,7 @@ impl LaneDiff {
 /// The result of comparing one delivery.
 struct Finding {
     sequences: Range<Sequence>,
-    differences: Vec<(Sequence, Difference)>,
+    differences: Differences,
     is_compared: bool,
     /// The delivery's messages, if they were applied in the lane's current era under a forged head.
     batch: Option<BatchWithProof>,
@@ -101,7 +106,7 @@ struct Finding {
 impl Finding {
     /// Returns the finding that all of `sequences` match the source.
     fn of(sequences: Range<Sequence>) -> Self {
-        Self { sequences, differences: Vec::new(), is_compared: true, batch: None }
+        Self { sequences, differences: Differences::new(0), is_compared: true, batch: None }
     }
 }
 
@@ -119,6 +124,10 @@ struct LaneEnds {
     source_head: TreeHead,
     /// The source's era that the destination has adopted.
     adopted: Era,
+    /// The sequence numbers whose differences count.
+    examined: Range<Sequence>,
+    /// The scope, with this lane's share of the bytes.
+    scope: DiffScope,
 }
 
 impl Client {
@@ -129,10 +138,21 @@ impl Client {
         destination: LedgerId,
         sources: &[LedgerId],
     ) -> Result<Vec<LaneDiff>, Error> {
+        self.diff_lanes_within(destination, sources, DiffScope::default()).await
+    }
+
+    /// Like [`Self::diff_lanes`], with another `scope` than the default.
+    pub async fn diff_lanes_within(
+        &self,
+        destination: LedgerId,
+        sources: &[LedgerId],
+        scope: DiffScope,
+    ) -> Result<Vec<LaneDiff>, Error> {
+        let scope = DiffScope { listed_bytes: scope.listed_bytes / sources.len().max(1), ..scope };
         let client = self.exhaustive();
         let tip = client.newest(destination).await?;
         let before_gap = Mutex::default();
-        let read = |oldest| client.diff_from(oldest, tip.header(), sources, &before_gap);
+        let read = |oldest| client.diff_from(oldest, tip.header(), sources, scope, &before_gap);
         client.read_kept_blocks(tip.header(), None, read).await
     }
 
@@ -143,6 +163,7 @@ impl Client {
         oldest: Height,
         tip: &Header,
         sources: &[LedgerId],
+        scope: DiffScope,
         before_gap: &Mutex<BTreeMap<LedgerId, LaneDiff>>,
     ) -> Result<Reading<Vec<LaneDiff>>, Error> {
         let destination = tip.ledger;
@@ -150,14 +171,18 @@ impl Client {
         for &source in sources {
             let source_head = self.newest(source).await?.header().lane_head(destination);
             let adopted = tip.adopted.get(source.index()).copied().unwrap_or_default();
+            let applied = tip.applied.get(source.index()).copied().unwrap_or_default();
             ends.push(LaneEnds {
                 source: GrpcLedger::new(self.ledger(source)?.clone()),
                 destination: self.ledger(destination)?.clone(),
                 source_head,
                 adopted,
+                examined: scope.first..Sequence(applied.size),
+                scope,
             });
-            let applied = tip.applied.get(source.index()).copied().unwrap_or_default();
-            let new = || LaneDiff::new(Lane { source, destination }, applied, adopted);
+            let new = || {
+                LaneDiff::new(Lane { source, destination }, applied, adopted, scope.listed_bytes)
+            };
             diffs.push(before_gap.lock().get(&source).cloned().unwrap_or_else(new));
         }
 
@@ -425,7 +450,8 @@ impl LaneEnds {
             }
             let mut finding = self.compare(height, &applied, delivery).await?;
             let is_current = [era, delivery.certificate.checkpoint.era] == [self.adopted; 2];
-            finding.batch = (is_current && finding.is_compared).then(|| delivery.batch.clone());
+            let is_kept = self.scope.is_for_adoption && is_current && finding.is_compared;
+            finding.batch = is_kept.then(|| delivery.batch.clone());
             findings.push(finding);
         }
         Ok(findings)
@@ -438,40 +464,32 @@ impl LaneEnds {
         applied: &Applied,
         delivery: &Delivery,
     ) -> Result<Finding, LedgerError> {
-        let mut finding = Finding::of(applied.sequences.clone());
-        let mut sent = match self.sent(delivery.lane().destination, applied.sequences.clone()).await
-        {
-            Err(LedgerError::Pruned) => return Ok(Finding { is_compared: false, ..finding }),
-            sent => sent?.into_iter(),
-        };
-        let run = &delivery.batch.messages;
-        for (sequence, body) in run.iter().filter(|(it, _)| applied.sequences.contains(it)) {
-            let displaced = sent.next();
-            if displaced.as_deref() != Some(body) {
-                let (forged, refusal) =
-                    (Bytes::copy_from_slice(body), applied.failure(sequence).copied());
-                finding
-                    .differences
-                    .push((sequence, Difference { height, forged, refusal, displaced }));
+        let Range { start, end } = applied.sequences.clone();
+        let mut differences = Differences::new(self.scope.listed_bytes);
+        let mut check = |(sequence, body): (Sequence, &[u8]), sent: Option<&[u8]>| {
+            if sent != Some(body) && self.examined.contains(&sequence) {
+                let (forged, displaced) =
+                    (Bytes::copy_from_slice(body), sent.map(Bytes::copy_from_slice));
+                let refusal = applied.failure(sequence).copied();
+                differences.push(sequence, Difference { height, forged, refusal, displaced });
             }
+        };
+        // A small delivery can displace large messages, so those are compared one read at a time.
+        let mut rest = delivery.batch.messages.split_at(end).0.skip_to(start);
+        let (to, sent_end) =
+            (delivery.lane().destination, end.min(Sequence(self.source_head.size)));
+        while rest.first() < sent_end {
+            let wanted = rest.first()..sent_end;
+            let sent = match self.source.read(to, wanted, self.source_head, READ_BYTES).await {
+                Err(LedgerError::Pruned) => {
+                    return Ok(Finding { is_compared: false, ..Finding::of(start..end) });
+                }
+                sent => sent?.messages,
+            };
+            rest.iter().zip(sent.iter()).for_each(|(it, (_, sent))| check(it, Some(sent)));
+            rest = rest.skip_to(sent.end());
         }
-        Ok(finding)
-    }
-
-    /// Returns the bodies of as many of `sequences` as the source has sent.
-    async fn sent(
-        &self,
-        to: LedgerId,
-        sequences: Range<Sequence>,
-    ) -> Result<Vec<Bytes>, LedgerError> {
-        let mut wanted = sequences.start..sequences.end.min(Sequence(self.source_head.size));
-        let mut bodies = Vec::new();
-        while !wanted.is_empty() {
-            let run =
-                self.source.read(to, wanted.clone(), self.source_head, READ_BYTES).await?.messages;
-            bodies.extend(run.iter().map(|(_, body)| Bytes::copy_from_slice(body)));
-            wanted.start = run.end();
-        }
-        Ok(bodies)
+        rest.iter().for_each(|it| check(it, None));
+        Ok(Finding { differences, ..Finding::of(start..end) })
     }
 }

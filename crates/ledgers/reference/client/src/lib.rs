@@ -16,6 +16,7 @@
 mod adoption_receipt;
 mod blocks;
 mod client;
+mod differences;
 mod displacement;
 mod era_starts;
 mod error;
@@ -42,9 +43,10 @@ mod wallet;
 
 pub use blocks::FinalBlock;
 pub use client::{Accepted, Client};
+pub use differences::{Difference, Differences, Unlisted, Worth};
 pub use displacement::Resolution;
 pub use error::Error;
-pub use lane_diff::{Difference, LaneDiff};
+pub use lane_diff::{DiffScope, LaneDiff};
 pub use lookup::MessageStatus;
 pub use naming::check_proof_is_of;
 pub use non_delivery::ClosedTransfer;
