@@ -1,7 +1,9 @@
 //! Snapshots. In addition, `Network` executes every block of every test on a restored snapshot.
 
+use std::collections::BTreeMap;
+
 use tidewater_ledger_state::*;
-use tidewater_protocol::{Epoch, Submission, testing::Testnet};
+use tidewater_protocol::{Encode, Epoch, Era, Submission, testing::Testnet};
 
 use crate::contracts::deploy;
 use crate::network::*;
@@ -103,4 +105,27 @@ fn a_snapshot_restores_after_any_number_of_followed_handovers() {
     let restored =
         LedgerState::restore(state.config().clone(), state.snapshot()).expect("restores");
     assert_eq!(restored.light_clients()[A.index()].epoch(), Epoch(4097));
+}
+
+/// The snapshot is this release's, with the version and the ending that `2fe935e7` gave it after a restore.
+#[test]
+fn a_living_accounts_debt_in_an_earlier_releases_snapshot_is_kept_and_repaid() {
+    let (mut net, eur) = (Network::new(), AssetId(0));
+    net.execute(B, net.sign(B, BOB, 0, Action::Send(vec![transfer(C, BOB, OPENING)])));
+    let mut earlier = net.of(B).snapshot().to_vec();
+    earlier[0] = 10;
+    let debts = BTreeMap::from([((BOB, eur), 500_u128)]);
+    let (first_free_slots, liable) =
+        (vec![(5_u64, 1_u64)], BTreeMap::from([((NOBODY, eur), vec![(ALICE, 7_u128)])]));
+    (Era(1), debts, first_free_slots, liable).encode(&mut earlier);
+    net.state[B.index()] =
+        LedgerState::restore(net.of(B).config().clone(), earlier.into()).unwrap();
+
+    let mut after_credit = |amount| {
+        net.send(A, [transfer(B, BOB, amount)]);
+        net.deliver_all(A, B);
+        let account = net.of(B).account(BOB).unwrap();
+        (account.balances[0], account.debts[0])
+    };
+    assert_eq!([200, 400].map(&mut after_credit), [(0, 300), (100, 0)]);
 }
