@@ -62,4 +62,17 @@ The archive was pruned only at a change of committee, so it grew for as long as 
 | **Keep a week, and for each absent validator its reported checkpoint and the day after its last answer** | Chosen |
 
 A validator that returns with a copy of its log that is more than a week old now abstains. Safety does not depend on what is kept.
-An agent prunes only a prefix of its trees, so its archive still grows while a validator is absent.
+
+## Later: the same bound for an agent
+
+An agent released only a prefix of each lane's leaves, so one absent validator held every later leaf: 32 bytes a message, or 9 GB a day at 3,333 messages a second.
+A sealer's store grew by that much, and a database's owner could not prune it.
+
+| option | why not |
+| --- | --- |
+| Hold an absent validator's leaves for a month at most | It would then abstain until the next epoch, and enough such validators [stop the lanes](../bugs/bug-stall-1.md) |
+| Copy the pages that it needs to another log | The day after its last answer is gigabytes, which steps would have to carry |
+| **Release the ranges between the pages that it needs** | Chosen |
+
+The proofs from a range of sizes read that range's pages, and one more page for each doubling of the lane. The size of a handover that awaits its certificate is held too, since a returning validator's proof ends there.
+`released_ranges` is optional for a connector, and one that ignores it keeps what it kept before. The test is `absent_validators_hold_few_pages_and_can_return_at_any_time`.

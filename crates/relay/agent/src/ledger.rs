@@ -20,7 +20,8 @@ use tidewater_protocol::{
 };
 use tidewater_server::rpc::subscription;
 use tidewater_server::{
-    CertificateCache, FinalBlock, FinalChain, LiveState, Runtime, SubmissionPool, inbound_lanes,
+    CertificateCache, FinalBlock, FinalChain, LiveState, NeededSizes, Runtime, SubmissionPool,
+    inbound_lanes,
 };
 use tokio::sync::{Notify, broadcast, watch};
 
@@ -47,8 +48,8 @@ pub struct Agent {
     pub records: Records,
     pub certificates: CertificateCache,
     pub metrics: AgentMetrics,
-    /// By destination, the least size from which a validator may still need a consistency proof.
-    pub signed_from: Mutex<Vec<u64>>,
+    /// The sizes from which a validator may still need a consistency proof.
+    pub signed_from: Mutex<Arc<NeededSizes>>,
 }
 
 impl Agent {

@@ -33,6 +33,7 @@ mod outbox;
 mod outcomes;
 mod process;
 mod proof;
+mod proof_pages;
 mod recent_records;
 mod records;
 mod refusal;

@@ -24,7 +24,7 @@ use crate::AgentError;
 use crate::records::{Log, Records};
 
 /// A page is full at this many messages, or at [`PAGE_BYTES`].
-const PAGE_MESSAGES: u64 = 256;
+pub const PAGE_MESSAGES: u64 = 256;
 const PAGE_BYTES: usize = 256 << 10;
 /// The stored pages that stay in memory, so that live traffic is served without the connector.
 const CACHED_PAGES: usize = 8;
@@ -94,7 +94,7 @@ impl Outbox {
         Self { lane, full: VecDeque::new(), open, kept_messages: 0, kept_leaves: 0 }
     }
 
-    /// Records the end of the `released` prefix of each of the lane's logs.
+    /// Records the end of what is `released` of each of the lane's logs.
     pub fn set_released(&mut self, released: impl Fn(Log) -> u64) {
         self.kept_messages = released(Log::Messages(self.lane.destination));
         self.kept_leaves = released(Log::Leaves(self.lane.destination));
@@ -277,6 +277,11 @@ impl Nodes for PagedNodes<'_> {
         let leaf = (((index + 1) << level) - 1).max(self.first);
         if let Some(page) = self.outbox.page(leaf) {
             return page.tree.node(level, index);
+        }
+        // If the node's own page is pruned, the later ones may all be in memory.
+        let mut in_memory = self.outbox.full.iter().chain([&self.outbox.open]);
+        if let Some(peak) = in_memory.find_map(|page| page.tree.node(level, index)) {
+            return Some(peak);
         }
         let mut loaded = self.loaded.borrow_mut();
         let trees = loaded.as_mut().ok()?;

@@ -139,9 +139,7 @@ impl PollListener for RestoreGate {
     }
 
     fn on_needed_sizes(&self, sizes: NeededSizes) {
-        let least =
-            sizes.iter().map(|ranges| ranges.iter().map(|it| *it.start()).min().unwrap_or(0));
-        *self.ledger.agent.signed_from.lock() = least.collect();
+        *self.ledger.agent.signed_from.lock() = sizes.into();
     }
 
     fn has_header(&self, id: HeaderId) -> bool {

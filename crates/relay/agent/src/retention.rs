@@ -1,26 +1,30 @@
 //! Which records the ledger's owner may prune (connector.proto, `releases`).
 //!
 //! A message is released only once its destination's own header has confirmed it, and its outcome has been
-//! known, for a retention period. Its leaf is released after a longer one, once its epoch has ended or every validator has signed beyond it, since a validator that was offline needs a consistency proof
-//! from what it last signed.
+//! known, for a retention period. Its leaf is released after a longer one, unless a validator that is offline needs it for a
+//! consistency proof from what it last signed. Such leaves end the released prefix, so the later ones are released as ranges.
 //! A message without an outcome is released too, once `lane_limit` later ones are confirmed.
 //! No block or message is released while it is within the newest `keep_bytes`.
 //! Nothing is released during a dispute, when governors may need old messages to repair a lane.
 
 use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
 
-use tidewater_connector::api::LogPrefix;
+use tidewater_connector::api::{LogPrefix, LogRange};
 use tidewater_host::{Host, StorageUsage};
 use tidewater_protocol::{LedgerId, canonical};
 
 use crate::Config;
 use crate::outcomes::Outcomes;
+use crate::proof_pages;
 use crate::records::Log;
 
 /// The default of [`Config::retention_s`].
 pub const DEFAULT_RETENTION_S: u64 = 600;
 /// How long a dispute suspends releases.
 const DISPUTE_MS: u64 = 24 * 60 * 60 * 1000;
+/// No log's number has this bit.
+const RANGES_END: u32 = 1 << 31;
 
 /// What was acknowledged at one block.
 #[derive(Clone)]
@@ -38,7 +42,7 @@ canonical!(struct Mark { time_ms, height, acknowledged });
 pub struct Retention {
     messages: Option<Mark>,
     leaves: Option<Mark>,
-    /// The end of each log's released prefix.
+    /// The end of each log's released prefix, and under its number plus [`RANGES_END`] that of its ranges.
     released: BTreeMap<u32, u64>,
 }
 
@@ -50,19 +54,25 @@ impl Retention {
         self.released.get(&log.number()).copied().unwrap_or(0)
     }
 
-    /// Returns the prefixes that have grown since the last call. No validator needs a consistency proof
-    /// from below `signed_from`, which is by destination.
+    /// Returns the position from which no record of a log is released.
+    pub fn first_kept(&self, log: Log) -> u64 {
+        let ranges_end = self.released.get(&(log.number() | RANGES_END));
+        self.released(log).max(ranges_end.copied().unwrap_or(0))
+    }
+
+    /// Returns the prefixes that have grown since the last call, and any ranges beyond them. `signed_from`
+    /// has, by destination, the sizes from which validators may need consistency proofs.
     pub fn release(
         &mut self,
         host: &Host,
         outcomes: &Outcomes,
         usage: &StorageUsage,
         config: &Config,
-        (keep_bytes, signed_from): (u64, &[u64]),
-    ) -> Vec<LogPrefix> {
+        (keep_bytes, signed_from): (u64, &[Vec<RangeInclusive<u64>>]),
+    ) -> (Vec<LogPrefix>, Vec<LogRange>) {
         let (header, relay) = (host.header(), host.relay_state());
         if relay.is_disputed_since(header.time_ms.saturating_sub(DISPUTE_MS)) {
-            return Vec::new();
+            return Default::default();
         }
         // An outcome is reported only under a root that was checked against the lane.
         let count = |to| relay.first_kept(to, outcomes.reported(to));
@@ -81,7 +91,7 @@ impl Retention {
             if age_ms / 1000 >= seconds { slot.replace(now.clone()) } else { None }
         };
 
-        let mut prefixes = Vec::new();
+        let (mut prefixes, mut ranges) = (Vec::new(), Vec::new());
         if let Some(mark) =
             expired(&mut self.messages, config.retention_s.unwrap_or(DEFAULT_RETENTION_S))
         {
@@ -92,18 +102,45 @@ impl Retention {
         }
         let week_s = 7 * 24 * 60 * 60;
         if let Some(mark) = expired(&mut self.leaves, config.proof_retention_s.unwrap_or(week_s)) {
-            // A consistency proof from a size needs the page of the last leaf within that size.
-            let prefix = |(to, end): (_, u64)| {
-                let signed = signed_from.get(LedgerId::index(to)).copied().unwrap_or(0);
-                Log::Leaves(to)
-                    .before(end.min(relay.proofs_needed_from(to).max(signed)).saturating_sub(1))
-            };
-            prefixes.extend(lanes(&mark).into_iter().map(prefix));
+            for lane in lanes(&mark) {
+                let signed = signed_from.get(lane.0.index()).map_or(&[][..], Vec::as_slice);
+                let (prefix, later) = release_leaves(host, lane, signed);
+                prefixes.push(prefix);
+                ranges.extend(later);
+            }
         }
         prefixes.retain(|it| it.before > self.released.get(&it.log).copied().unwrap_or(0));
         self.released.extend(prefixes.iter().map(|it| (it.log, it.before)));
-        prefixes
+        for LogRange { log, before, .. } in &ranges {
+            let end = self.released.entry(log | RANGES_END).or_default();
+            *end = (*end).max(*before);
+        }
+        (prefixes, ranges)
     }
+}
+
+/// What is released of the leaves of the first `end` messages to a destination. An empty `signed_from` means
+/// that the validators have not been polled yet.
+fn release_leaves(
+    host: &Host,
+    (to, end): (LedgerId, u64),
+    signed_from: &[RangeInclusive<u64>],
+) -> (LogPrefix, Vec<LogRange>) {
+    let (log, relay) = (Log::Leaves(to), host.relay_state());
+    let least = signed_from.iter().map(|it| *it.start()).min();
+    // A consistency proof from a size needs the page of the last leaf within that size.
+    let needed_from = relay.proofs_needed_from(to).max(least.unwrap_or(0));
+    let prefix = log.before(end.min(needed_from).saturating_sub(1));
+    if least.is_none() {
+        return (prefix, Vec::new());
+    }
+    // A validator that returns must first sign these handovers, so its proofs end at them.
+    let handovers = relay.epoch_changes().iter().filter(|it| it.awaits_certificate());
+    let handovers = handovers.filter_map(|it| it.header.outbound.get(to.index()));
+    let sizes = signed_from.iter().cloned().chain(handovers.map(|it| it.size..=it.size));
+    let gaps = proof_pages::unneeded(prefix.before..end.saturating_sub(1), sizes);
+    let range = |it: Range<u64>| LogRange { log: log.number(), start: it.start, before: it.end };
+    (prefix, gaps.into_iter().map(range).collect())
 }
 
 #[cfg(test)]

@@ -5,6 +5,7 @@
 //! store always replays to the header of its last step, and no step has two different headers.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -395,13 +396,13 @@ impl State {
         records: &Records,
         config: &Config,
         keep_bytes: u64,
-        signed_from: &[u64],
+        signed_from: &[Vec<RangeInclusive<u64>>],
     ) -> CommitRequest {
         let (step, takes) = (self.step() + 1, input.takes.to_request());
         let time_ms = input.time_ms.max(self.host.header().time_ms);
         let mut request = CommitRequest { step, time_ms, takes, ..std::mem::take(&mut self.next) };
         if self.since_snapshot.0 >= SNAPSHOT_STEPS || self.since_snapshot.1 >= SNAPSHOT_BYTES {
-            request.releases =
+            (request.releases, request.released_ranges) =
                 self.stored.release(&self.host, &self.outcomes, config, (keep_bytes, signed_from));
             // This is the layout that [`Snapshot::decode`] reads.
             let StoredHistory { outboxes, retention, usage, .. } = &self.stored;

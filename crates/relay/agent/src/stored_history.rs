@@ -2,8 +2,9 @@
 //! store may prune.
 
 use std::mem::replace;
+use std::ops::RangeInclusive;
 
-use tidewater_connector::api::{LogPrefix, Record};
+use tidewater_connector::api::{LogPrefix, LogRange, Record};
 use tidewater_host::{BlockEvents, BlockOutput, Host, StorageUsage};
 use tidewater_protocol::{Decode, DecodeError, Frontier, Header, Lane, Reader};
 
@@ -100,10 +101,10 @@ impl StoredHistory {
         host: &Host,
         outcomes: &Outcomes,
         config: &Config,
-        kept: (u64, &[u64]),
-    ) -> Vec<LogPrefix> {
-        [self.retention.release(host, outcomes, &self.usage, config, kept), self.leftovers.clone()]
-            .concat()
+        kept: (u64, &[Vec<RangeInclusive<u64>>]),
+    ) -> (Vec<LogPrefix>, Vec<LogRange>) {
+        let (prefixes, ranges) = self.retention.release(host, outcomes, &self.usage, config, kept);
+        ([prefixes, self.leftovers.clone()].concat(), ranges)
     }
 
     /// Opens the lanes to new ledgers, and tells each lane which of its pages may be missing.
@@ -114,7 +115,7 @@ impl StoredHistory {
         self.outboxes.extend(lanes.map(|lane| Outbox::new(lane, Frontier::new())));
         self.usage.lanes.resize(self.outboxes.len(), Vec::new());
         for outbox in &mut self.outboxes {
-            outbox.set_released(|log| self.retention.released(log));
+            outbox.set_released(|log| self.retention.first_kept(log));
         }
     }
 }

@@ -141,6 +141,9 @@ begin
         last.deleted := last.deleted || jsonb_build_object(prefix.log, prefix.before);
     end loop;
     last.released := last.released || (request -> 'releases');
+    if request -> 'released_ranges' <> '[]' then
+        perform tidewater_private.release_ranges(request -> 'released_ranges');
+    end if;
     return last;
 end $$;
 

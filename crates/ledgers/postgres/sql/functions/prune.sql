@@ -1,5 +1,13 @@
 -- The deletion of history, which only the owner asks for.
 
+-- Replaces the released ranges of each log that `ranges` names.
+create or replace function tidewater_private.release_ranges(ranges jsonb) returns void
+language sql as $$
+    delete from tidewater_private.released_ranges where log in (select log from jsonb_to_recordset(ranges) r (log integer));
+    insert into tidewater_private.released_ranges
+    select * from jsonb_to_recordset(ranges) r (log integer, start bigint, before bigint);
+$$;
+
 -- Deletes about `max_rows` of each kind of history from before `cutoff`, and returns how many it deleted.
 -- Call it, each time in a transaction of its own, until it returns 0.
 --
@@ -60,11 +68,15 @@ begin
         select sent_at - interval '1 minute' from tidewater_private.sends s
         where sent_at > cutoff - interval '7 days' or exists (select from tidewater_private.outcomes where send = s.id)
         order by id limit 1));
-    for released in select r.* from tidewater_private.last_step s, jsonb_each_text(s.released) r loop
+    for released in
+        select r.key::integer as log, 0::bigint as start, r.value::bigint as before
+        from tidewater_private.last_step s, jsonb_each_text(s.released) r
+        union all
+        table tidewater_private.released_ranges
+    loop
         delete from tidewater_private.records where ctid = any (array(
             select ctid from (select ctid, stored_at from tidewater_private.records
-                              where log = released.key::integer
-                                and position < released.value::bigint
+                              where log = released.log and position >= released.start and position < released.before
                               order by position limit max_rows) oldest
             where stored_at < cutoff));
         get diagnostics deleted = row_count;

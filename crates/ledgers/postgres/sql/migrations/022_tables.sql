@@ -45,6 +45,14 @@ create index on tidewater_private.unposted (retry_at, step, index);
 create index on tidewater_private.unposted (sender collate "C") where kind = 'debit';
 create index on tidewater_private.unposted (ledger) where step <> 0;
 
+-- The records that the agent has released beyond their log's prefix in `last_step.released`.
+create table tidewater_private.released_ranges (
+    log integer,
+    start bigint,
+    before bigint not null,
+    primary key (log, start)
+) with (vacuum_truncate = off);
+
 -- The file from which a successor has taken its opening balances. The table has at most one row.
 create table tidewater_private.opening (
     digest text primary key,

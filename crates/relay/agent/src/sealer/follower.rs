@@ -109,7 +109,8 @@ impl<'a> Follower<'a> {
         let (agent, height) = (&self.ledger.agent, host.header().height.0);
         let limits = (self.keep_bytes, &agent.signed_from.lock().clone()[..]);
         let (records, config) = (&agent.records, self.config);
-        request.releases = stored.release(host, outcomes, config, limits);
+        (request.releases, request.released_ranges) =
+            stored.release(host, outcomes, config, limits);
         let parts = (&stored.outboxes, &stored.retention, &stored.usage);
         let snapshot = (host.snapshot(), &*position, &*agenda, &*outcomes, parts);
         request.records.push(records.encode(Log::Snapshots, height, &snapshot));

@@ -26,7 +26,7 @@ mod proposals;
 mod replay;
 mod review;
 mod sealing;
-mod store;
+pub(crate) mod store;
 #[cfg(test)]
 mod tests;
 

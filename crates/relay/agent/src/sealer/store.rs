@@ -107,6 +107,10 @@ impl Connector for Store {
             for prefix in request.deletions.iter().chain(&request.releases) {
                 table.retain_in((prefix.log, 0)..(prefix.log, prefix.before), |_, _| false)?;
             }
+            for range in &request.released_ranges {
+                table
+                    .retain_in((range.log, range.start)..(range.log, range.before), |_, _| false)?;
+            }
             Ok(())
         });
         written.map(|()| StepResult::default()).map_err(|error| self.failure(error))

@@ -14,9 +14,9 @@ mod generated {
 
 pub use generated::{
     AssetInfo, CommitRequest, DescribeRequest, Effect, EffectKind, EffectRefusal, LedgerInfo,
-    LoadReply, LoadRequest, LogPrefix, Numbered, OpenGateReply, OpenGateRequest, OpenRequest,
-    Outgoing, PollReply, PollRequest, Record, RefusalReason, Refused, ReplayReply, Returned,
-    Settled, StepResult, StoreStatus, Take,
+    LoadReply, LoadRequest, LogPrefix, LogRange, Numbered, OpenGateReply, OpenGateRequest,
+    OpenRequest, Outgoing, PollReply, PollRequest, Record, RefusalReason, Refused, ReplayReply,
+    Returned, Settled, StepResult, StoreStatus, Take,
 };
 pub use tonic::async_trait;
 
