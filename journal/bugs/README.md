@@ -480,6 +480,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [One Byzantine replica could stall the collection of missing proofs for hours](missing-proofs-wait-for-a-liar.md)
 - [The SQLite example answered with another payment's id](sqlite-example-mistook-a-payment-for-a-repeat.md)
 - [An operator's word went unrecorded, and `vouch` reported a start that had not happened](word-kept-out-of-the-chain.md)
+- [What still grows without a bound, and why (open)](what-still-grows.md)
 - [A sweep of damage to a store, its mirror and a backup](damage-sweep.md)
 - [After a fork's recovery, a reader missed payments and a payment got another's receipt](answers-after-a-forks-recovery.md)
 - [A valid contract of many short functions was refused](bug-short-functions.md)

@@ -6,7 +6,7 @@ The entries that [the index](README.md) marks as open have pages of their own.
 | entries | found by | cause | fix to try |
 | --- | --- | --- | --- |
 | promises-29 (what remains) | The check of the promises | By reading, the agent makes a binary search in its store for each old receipt, and a gateway's lookups then all pass their deadline together. | Refuse the lookups that cannot end in time, or keep an index of deliveries. |
-| known-18 (what remains) | The project's own guide | A step's record holds its refused messages too. Deleting it kept a restore of their source from being adopted ([database-49](bug-database-49.md)). | Delete only records without an accepted transfer, and let a lane's comparison treat a missing delivery as pruned. |
+| known-18 (what remains) | The project's own guide | See [what still grows](what-still-grows.md). | The same entry. |
 | database-56 (what remains) | A tester of the clients, by reading | A replay rebuilds a step's returns, so the agent [cannot spread them](bug-database-56.md) over several steps. | Store a limit on returns in each step's input, and the rest in the snapshot. |
 | users-5, users-9 (what remains) | The fixes' author | A lane may queue 2,048 s of its byte budget, of which ten minutes are already 2.4 GB, and [320 s of a raised fuel budget](bug-users-9.md). | Let governors set each lane's backlog apart from its rate. |
 | users-8, known-19 (what remains) | A review of what users can send, and a reading of this journal | See [users-8](bug-users-8.md#why-no-rule-of-admission-mends-the-rest) and [known-19](bug-known-19-ledger.md). | The same entries. |
@@ -47,6 +47,8 @@ No other issue under this heading has one. Most need the whole machine, and [per
 | issue | test |
 | --- | --- |
 | Refused messages fill a database | `refused_notices_fill_no_database` |
+| An agent's default of `keep_bytes` | `an_agents_own_disk_does_not_decide_how_much_history_its_database_keeps` |
+| Undecided blocks | `a_replica_holds_a_bounded_number_of_undecided_blocks` |
 
 No other issue under this heading has one.
 
