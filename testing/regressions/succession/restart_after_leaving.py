@@ -23,6 +23,7 @@ def check():
     expect(not within(8, lambda: net.is_ready(FRANKFURT)), "frankfurt waits for no validator")
     net.stop(FRANKFURT)
     net.start("validator/2..3")
+    net.await_ready("validator/2", "validator/3")
 
     for number in 4, 5:
         net.run("committee", "candidate", f"validator/{number}")

@@ -15,7 +15,8 @@
 //!   logs may be old copies, but no ledger may be able to stop another by its silence.
 //! - If the quorum needs a validator that has [lost](Memory::Lost) its log, every witness must answer.
 //!
-//! A ledger that has left the network does not wait for members that have since left its committee.
+//! A ledger that has left the network needs only f + 1 confirmations if the other members have since
+//! left its committee.
 //!
 //! Validators see only checkpoints, so a ledger also needs a proof from its own copies. Its operator's
 //! word may [stand in](Polls::permit_word) for that proof, and a setting for

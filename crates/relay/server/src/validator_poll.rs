@@ -21,13 +21,12 @@ use tidewater_connector::pb::{
 use tidewater_net::{Channel, Contact, Dialer, Network};
 use tidewater_protocol::{
     Checkpoint, Committee, Decode, Epoch, Height, LedgerId, SignedHeader, VerifyingKey, faults,
-    quorum,
 };
 
-use crate::departed::{departed, excusing, has_left};
+use crate::departed::{self, departed, has_left};
 use crate::fork;
 use crate::ledger::LiveState;
-use crate::restore_check::{HeaderId, Poll, Polls, Report};
+use crate::restore_check::{HeaderId, Polls, Report};
 use crate::runtime::Runtime;
 use crate::shown_proofs::ShownProofs;
 use crate::signed_sizes::{NeededSizes, SignedSizes, lane_sizes};
@@ -295,9 +294,8 @@ async fn poll_once(
             return None;
         }
         if is_starting {
-            let reports = excusing(&reports, &departed);
             let mut polls = Polls {
-                own: Poll { reports, quorum: quorum(members.len()) },
+                own: departed::poll(members.len(), &reports, &departed),
                 witnesses: witnesses.testimony(),
                 waives_silence: listener.waives_silence(),
                 is_forked: false,
