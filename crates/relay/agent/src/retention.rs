@@ -137,7 +137,9 @@ fn release_leaves(
     // A validator that returns must first sign these handovers, so its proofs end at them.
     let handovers = relay.epoch_changes().iter().filter(|it| it.awaits_certificate());
     let handovers = handovers.filter_map(|it| it.header.outbound.get(to.index()));
-    let sizes = signed_from.iter().cloned().chain(handovers.map(|it| it.size..=it.size));
+    // In the current epoch, its proofs may begin at the last certified one.
+    let handovers = handovers.map(|it| it.size).chain([relay.proofs_needed_from(to)]);
+    let sizes = signed_from.iter().cloned().chain(handovers.map(|it| it..=it));
     let gaps = proof_pages::unneeded(prefix.before..end.saturating_sub(1), sizes);
     let range = |it: Range<u64>| LogRange { log: log.number(), start: it.start, before: it.end };
     (prefix, gaps.into_iter().map(range).collect())
