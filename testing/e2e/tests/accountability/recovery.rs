@@ -110,6 +110,8 @@ fn a_fork_freezes_its_source_and_governors_bring_every_true_message_home_once() 
     assert_eq!(each(&forged["differences"], "forged")[0]["message"], "0/1/1");
     assert_eq!(forged["worth"], json!({ "EUR": { "forged": "10000.00", "displaced": "0.10" } }));
     assert_eq!(sound["differences"], json!([]));
+    let later = &workspace.run("recovery examine 1 --first 2")["lanes"][0];
+    assert_eq!((&later["differences"], &later["worth"]), (&json!([]), &json!({})));
 
     recover(workspace);
     let evidence = evidence.resolve_committee(workspace.network_dir().network().genesis()).unwrap();
