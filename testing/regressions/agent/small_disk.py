@@ -7,6 +7,8 @@ The default of `keep_bytes` should follow the database's disk, which holds the h
 """
 
 import re
+import shutil
+import tomllib
 
 from fixture import Network, at_exit, execute, expect, main, until
 
@@ -15,16 +17,18 @@ DISK_BYTES = 64 << 20
 
 
 def check():
-    net = Network.init(replicas=(1, 1), tables='[ledger.0]\nkind = "postgres"\n')
-    disk = net.root / "small"
+    net = Network.local("postgres,reference", replicas=1)
+    net.stop(AGENT)
+    disk, config = net.root / "small", net.config(AGENT)
     disk.mkdir()
     execute("mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", "none", disk)
-    at_exit(lambda: execute("umount", disk))
-    config = net.config(AGENT)
-    settings = re.sub(r"(?m)^last_signed.*\n", "", config.read_text())
-    config.write_text(f'last_signed = "{disk}/last-signed"\n{settings}')
-    net.up()
-    found = until("its default", lambda: re.search(r"keep_bytes\D+(\d+)", net.log(AGENT)))
+    at_exit(lambda: execute("umount", "--lazy", disk))
+    moved = shutil.copy(net.host / tomllib.loads(config.read_text())["last_signed"], disk)
+    setting = f'last_signed = "{moved}"'
+    config.write_text(re.sub(r"(?m)^last_signed = .*", setting, config.read_text()))
+    old_log = len(net.log(AGENT))
+    net.start(AGENT)
+    found = until("its default", lambda: re.search(r"keep_bytes=(\d+)", net.log(AGENT)[old_log:]))
     expect(int(found[1]) > DISK_BYTES, f"it keeps less than its own small disk holds: {found[1]}")
 
 
