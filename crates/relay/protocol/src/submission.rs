@@ -128,7 +128,7 @@ const KEY_PROOF: u8 = 253;
 /// The tag of a recovery of rules 2 or later.
 const RECOVER: u8 = 254;
 /// The tag of the envelope around a payload of rules 2 or later.
-const ENVELOPE: u8 = 255;
+pub(crate) const ENVELOPE: u8 = 255;
 
 impl Encode for Submission {
     fn encode(&self, out: &mut Vec<u8>) {

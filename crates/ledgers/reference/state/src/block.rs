@@ -5,8 +5,8 @@
 //! accepts a block as matching a digest.
 
 use tidewater_protocol::{
-    Deadline, Decode, DecodeError, Delivery, Digest, Encode, Height, MAX_MEMBERS, Reader, Recovery,
-    Rules, SignedHeader, Submission, VoteTableReader, VoteTableWriter, canonical,
+    Deadline, Decode, DecodeError, Delivery, Digest, Encode, Gap, Height, MAX_MEMBERS, Reader,
+    Recovery, Rules, SignedHeader, Submission, VoteTableReader, VoteTableWriter, canonical,
 };
 
 use crate::Transaction;
@@ -101,22 +101,7 @@ const RECORDS_WORD: u8 = 16;
 
 impl Encode for Block {
     fn encode(&self, out: &mut Vec<u8>) {
-        let Some(mut table) = VoteTableWriter::new(self.items.iter().filter_map(Item::submission))
-        else {
-            self.encode_head(0, out);
-            return self.items.encode(out);
-        };
-        self.encode_head(HAS_VOTE_TABLE, out);
-        (&table, self.items.len() as u32).encode(out);
-        for item in &self.items {
-            match item.submission() {
-                Some(submission) => {
-                    out.push(SUBMISSION);
-                    table.write(submission, out);
-                }
-                None => item.encode(out),
-            }
-        }
+        self.encode_with_gaps(out, None);
     }
 }
 
@@ -215,6 +200,29 @@ impl Block {
         self.items
             .iter()
             .any(|item| matches!(item, Item::Submission(it) if it.leads_to_unsupported_rules()))
+    }
+
+    /// Appends the block's encoding. With `gaps`, the messages of large deliveries go there instead.
+    pub fn encode_with_gaps(&self, out: &mut Vec<u8>, mut gaps: Option<&mut Vec<Gap>>) {
+        let mut table = VoteTableWriter::new(self.items.iter().filter_map(Item::submission));
+        self.encode_head(u8::from(table.is_some()) * HAS_VOTE_TABLE, out);
+        table.as_ref().inspect(|table| table.encode(out));
+        (self.items.len() as u32).encode(out);
+        let mut encode = |submission: &Submission, out: &mut Vec<u8>| match &mut table {
+            Some(table) => table.write(submission, out),
+            None => submission.encode(out),
+        };
+        for item in &self.items {
+            let Some(submission) = item.submission() else {
+                item.encode(out);
+                continue;
+            };
+            out.push(SUBMISSION);
+            match &mut gaps {
+                Some(gaps) => gaps.extend(submission.encode_with_gap(out, &mut encode)),
+                None => encode(submission, out),
+            }
+        }
     }
 
     /// Encodes the fields before the items.

@@ -139,11 +139,9 @@ impl BlockLog {
         };
         let mut locations = Vec::with_capacity(new.len());
         for (digest, block) in new {
-            let offset = log.push_with(|payload| {
-                let runs = block.deliveries().map(|it| it.batch.messages.packed().len());
-                payload.reserve(runs.sum::<usize>() * 9 / 8);
+            let offset = log.push_with_gaps(|payload, gaps| {
                 (block.height, digest).encode(payload);
-                block.encode(payload);
+                block.encode_with_gaps(payload, Some(gaps));
             });
             writer.highest = writer.highest.max(block.height.0);
             locations

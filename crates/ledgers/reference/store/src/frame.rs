@@ -51,15 +51,26 @@ impl FrameFile {
         Self { volume, name: name.to_owned(), file, key }
     }
 
-    /// Fills in the header of a frame that will be written at `offset`.
-    pub fn close(&self, frame: &mut [u8], offset: u64, durable: u64) {
-        let (header, payload) = frame.split_at_mut(OVERHEAD);
+    /// The header of a frame that will be written at `offset`, given the parts of its payload.
+    pub fn header_for<'a>(
+        &self,
+        payload: impl IntoIterator<Item = &'a [u8]>,
+        offset: u64,
+        durable: u64,
+    ) -> [u8; OVERHEAD] {
+        let (mut length, mut checksum) = (0, Hasher::new());
+        for part in payload {
+            length += part.len();
+            checksum.update(part);
+        }
+        let mut header = [0; OVERHEAD];
         let (fields, check) = header.split_at_mut(OVERHEAD - 4);
         let mut cursor = &mut *fields;
-        cursor.put_u32(u32::try_from(payload.len()).expect("blocks are far below 4 GiB"));
+        cursor.put_u32(u32::try_from(length).expect("blocks are far below 4 GiB"));
         cursor.put_u64(durable);
-        cursor.put_u32(crc32fast::hash(payload));
+        cursor.put_u32(checksum.finalize());
         check.copy_from_slice(&self.check(offset, fields).to_be_bytes());
+        header
     }
 
     /// Parses the header at the start of `bytes`, if it is a valid header for `offset`.
@@ -119,6 +130,10 @@ impl FrameFile {
 
     pub fn write(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         self.volume.change(&self.name, |_| self.file.write(offset, bytes))
+    }
+
+    pub fn write_parts(&self, offset: u64, parts: &[&[u8]]) -> Result<()> {
+        self.volume.change(&self.name, |_| self.file.write_parts(offset, parts))
     }
 
     /// Truncates the file to `size`, and syncs it, because what a killed process wrote may be

@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use tidewater_protocol::Encode;
+use tidewater_protocol::{Encode, Gap};
 
 use crate::frame::{FrameFile, OVERHEAD};
 use crate::volume::Volume;
@@ -25,6 +25,8 @@ const SYNC_BYTES: u64 = 256 << 10;
 pub struct Log {
     pub frames: FrameFile,
     pending: Vec<u8>,
+    /// The bytes that belong into `pending`, and are written from their own buffers.
+    gaps: Vec<Gap>,
     written: u64,
     durable: u64,
     is_temporary: bool,
@@ -39,7 +41,8 @@ impl Log {
 
     /// Continues a file that is durable up to `end`.
     pub fn at(frames: FrameFile, end: u64) -> Self {
-        Self { frames, pending: Vec::new(), written: end, durable: end, is_temporary: false }
+        let (pending, gaps) = Default::default();
+        Self { frames, pending, gaps, written: end, durable: end, is_temporary: false }
     }
 
     /// Recovers a log after a crash: visits each frame with its offset, truncates a torn tail, and makes
@@ -92,7 +95,8 @@ impl Log {
 
     /// The offset of the next frame.
     pub fn end(&self) -> u64 {
-        self.written + self.pending.len() as u64
+        let in_gaps: usize = self.gaps.iter().map(|gap| gap.bytes.len()).sum();
+        self.written + (self.pending.len() + in_gaps) as u64
     }
 
     /// Buffers a frame in memory, and returns its offset.
@@ -101,20 +105,29 @@ impl Log {
     }
 
     pub fn push_with(&mut self, fill: impl FnOnce(&mut Vec<u8>)) -> u64 {
-        let (offset, start) = (self.end(), self.pending.len());
+        self.push_with_gaps(|payload, _| fill(payload))
+    }
+
+    /// Like [`Self::push_with`], for a payload with gaps, whose bytes are not copied.
+    pub fn push_with_gaps(&mut self, fill: impl FnOnce(&mut Vec<u8>, &mut Vec<Gap>)) -> u64 {
+        let (offset, start, first_gap) = (self.end(), self.pending.len(), self.gaps.len());
         self.pending.extend_from_slice(&[0; OVERHEAD]);
-        fill(&mut self.pending);
-        self.frames.close(&mut self.pending[start..], offset, self.durable);
+        fill(&mut self.pending, &mut self.gaps);
+        let payload = parts(&self.pending, start + OVERHEAD, &self.gaps[first_gap..]);
+        let header = self.frames.header_for(payload, offset, self.durable);
+        self.pending[start..start + OVERHEAD].copy_from_slice(&header);
         offset
     }
 
     /// Writes the buffered frames without syncing them, which makes them visible to readers.
     pub fn flush(&mut self) -> Result<()> {
         if !self.pending.is_empty() {
-            self.frames.write(self.written, &self.pending)?;
+            let parts = Vec::from_iter(parts(&self.pending, 0, &self.gaps));
+            self.frames.write_parts(self.written, &parts)?;
             self.written = self.end();
             self.pending.shrink_to(RETAINED_BUFFER_BYTES.max(4 * self.pending.len()));
             self.pending.clear();
+            self.gaps.clear();
         }
         Ok(())
     }
@@ -143,6 +156,14 @@ impl Log {
         }
         Ok(())
     }
+}
+
+/// The parts of `buffer` from index `start` on, with the bytes of `gaps` between them.
+fn parts<'a>(buffer: &'a [u8], start: usize, gaps: &'a [Gap]) -> impl Iterator<Item = &'a [u8]> {
+    let starts = std::iter::once(start).chain(gaps.iter().map(|gap| gap.position));
+    let around =
+        gaps.iter().zip(starts).flat_map(|(gap, at)| [&buffer[at..gap.position], &gap.bytes[..]]);
+    around.chain([&buffer[gaps.last().map_or(start, |gap| gap.position)..]])
 }
 
 /// Visits the valid frames, and returns the file's contents and the offset at which those frames

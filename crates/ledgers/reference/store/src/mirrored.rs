@@ -192,8 +192,12 @@ impl File for MirroredFile {
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_parts(offset, &[bytes])
+    }
+
+    fn write_parts(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
         let _writing = self.writing.read();
-        self.copies.iter().try_for_each(|file| file.write(offset, bytes))
+        self.copies.iter().try_for_each(|file| file.write_parts(offset, parts))
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {

@@ -51,6 +51,13 @@ pub trait File: Send + Sync {
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     /// Writes all the bytes, and extends the file if necessary.
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Writes `parts` one after another, as [`Self::write`] would write them joined.
+    fn write_parts(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
+        match parts {
+            [only] => self.write(offset, only),
+            _ => self.write(offset, &parts.concat()),
+        }
+    }
     /// Shortens the file.
     fn truncate(&self, size: u64) -> io::Result<()>;
     /// Makes the contents durable.

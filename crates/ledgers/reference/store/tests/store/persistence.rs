@@ -2,9 +2,12 @@
 
 use std::sync::Arc;
 
-use tidewater_ledger_state::{AccountId, Block};
-use tidewater_ledger_store::{Directory, Error, Lookup, MemoryDisk, Options, Store};
-use tidewater_protocol::{Digest, Height, LedgerId, NetworkId, Sequence};
+use tidewater_ledger_state::{AccountId, Block, Item};
+use tidewater_ledger_store::{Directory, Disk, Error, Lookup, MemoryDisk, Options, Store};
+use tidewater_protocol::testing::{Testnet, certify_in_batches};
+use tidewater_protocol::{
+    Digest, Encode, Height, LedgerId, NetworkId, Rules, Sequence, Submission,
+};
 
 use crate::audit::audit;
 use crate::chain::*;
@@ -136,5 +139,47 @@ fn a_skipped_proof_counts_as_pruned_and_still_does_after_a_restart() {
         assert!(store.lacks_proofs());
         [4, 3].iter().for_each(|&height| store.seal(&step(height).finality).unwrap());
         assert!(!store.lacks_proofs() && store.oldest_without_gap() == Height(1));
+    }
+}
+
+/// Two blocks of large and small deliveries, of which the first has a table of votes under rules 2.
+fn blocks_of_a_backlog(rules: Rules) -> [Block; 2] {
+    let (to, mut source) = (LedgerId(0), Testnet::under(rules, 4, 2).source(LedgerId(1)));
+    (0..9).for_each(|byte| _ = source.send(to, &vec![byte; 100_000]));
+    let checkpoint = source.cut().checkpoint();
+    let in_batches = certify_in_batches(&checkpoint, source.committee(), 0..3);
+    let in_batches = Some(in_batches).filter(|_| rules == Rules::TWO);
+    [(1, in_batches), (2, None)].map(|(height, certificate)| {
+        let item = |range| {
+            let mut delivery = source.delivery(&checkpoint, to, range);
+            delivery.certificate = certificate.clone().unwrap_or(delivery.certificate);
+            Item::from(Submission::Delivery(delivery))
+        };
+        let items = [0..9, 0..1, 1..9, 2..9, 0..8, 3..9, 0..9].map(item).into();
+        Block { height: Height(height), seed: Some(Digest::default()), items, ..Block::default() }
+    })
+}
+
+#[test]
+fn large_deliveries_are_written_from_their_own_buffers_as_the_blocks_encoding() {
+    for rules in [Rules::ONE, Rules::TWO] {
+        let (blocks, folder) = (blocks_of_a_backlog(rules), tempfile::tempdir().unwrap());
+        let (mut rest, mut gaps) = (Vec::new(), Vec::new());
+        blocks[0].encode_with_gaps(&mut rest, Some(&mut gaps));
+        let first = blocks[0].deliveries().next().unwrap().batch.messages.packed();
+        assert_eq!((gaps.len(), gaps[0].bytes.as_ptr()), (6, first.as_ptr()));
+
+        let memory = MemoryDisk::new();
+        let disks: [&dyn Fn() -> Arc<dyn Disk>; 2] =
+            [&|| Arc::new(memory.clone()), &|| Arc::new(Directory::open(&folder).unwrap())];
+        for disk in disks {
+            Store::open(disk(), options()).unwrap().persist_blocks(&blocks).unwrap();
+            memory.crash(0);
+            let store = Store::open(disk(), options()).unwrap();
+            for block in &blocks {
+                let stored = store.block(&block.digest()).unwrap().unwrap();
+                assert!(stored.to_bytes() == block.to_bytes(), "under rules {rules}");
+            }
+        }
     }
 }
