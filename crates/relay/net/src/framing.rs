@@ -9,7 +9,7 @@ pub(crate) const HTTP2_WINDOW: u32 = 32 << 20;
 /// The largest HTTP/2 frame.
 pub(crate) const HTTP2_FRAME: u32 = 256 << 10;
 /// A gRPC message starts with a flag and a four-byte length.
-const PREFIX: usize = 5;
+pub(crate) const PREFIX: usize = 5;
 
 /// The bytes before a client's first frame (RFC 9113, section 3.4).
 pub(crate) const PREFACE: usize = 24;

@@ -2,7 +2,7 @@
 //! with limits on every caller. It also reads and writes the files that nodes have in common.
 //!
 //! - Identities and files: [`Network`], [`NodeName`], [`Contact`], [`keyfile`], [`versioned_toml`].
-//! - Clients: [`Dialer`], [`Channel`], [`reconnect()`], [`SendQueue`].
+//! - Clients: [`Dialer`], [`Channel`], [`reconnect()`], [`SendQueue`], [`SharedRequests`].
 //! - Servers: [`serve()`], [`serve_http1`], [`Limits`], [`Quota`], [`ReadPolicy`], and [`Metrics`] for the operator.
 //! - Rate limits: [`Gcra`], [`CpuPool`], [`CpuShare`], [`CpuThrottle`], [`FairGate`], [`QueueLimit`].
 
@@ -42,6 +42,7 @@ mod runtime_thread;
 mod send_queue;
 mod serve;
 mod shard;
+mod shared_message;
 mod short_polls;
 mod stated_rules;
 mod tls;
@@ -76,6 +77,7 @@ pub use serve::{
     serve, serve_http1, serve_on,
 };
 pub use shard::Shard;
+pub use shared_message::{SharedMessage, SharedRequests};
 pub use stated_rules::stated_rules;
 pub use tidewater_durable_file as durable_file;
 pub use tonic;

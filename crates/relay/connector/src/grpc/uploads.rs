@@ -12,13 +12,15 @@ use std::{
 };
 
 use crate::{
-    SubmitResult, pb,
+    SubmitResult,
+    pb::{self, relay_client::RelayClient},
     replicas::{DEADLINE, Quorums, Replicas, Stub},
 };
 use bytes::Bytes;
 use futures::StreamExt;
 use parking_lot::Mutex;
-use tidewater_net::{CpuPool, SendQueue, StreamEvent, reconnect};
+use tidewater_net::{CpuPool, SendQueue, SharedMessage, SharedRequests, StreamEvent, reconnect};
+use tidewater_protocol::{Encode, Gap, Submission};
 use tokio::{sync::oneshot, task::JoinSet, time::timeout};
 
 /// The capacity of each replica's queue, in bytes. The queues share the buffers.
@@ -27,6 +29,8 @@ const QUEUE_BYTES: usize = 128 << 20;
 const MAX_REPLY_BYTES: usize = 4 << 10;
 /// The share of a core for reading one ledger's replies, of which it can send any number.
 const REPLY_CORES: f64 = 0.1;
+/// The number of the field `SubmitRequest.submission`.
+const SUBMISSION_FIELD: u32 = 2;
 
 /// The replicas' results for one submission so far.
 struct PendingSubmission {
@@ -85,7 +89,7 @@ impl Drop for PendingGuard<'_> {
 }
 
 pub struct Uploads {
-    queues: Vec<Arc<SendQueue<pb::SubmitRequest>>>,
+    queues: Vec<Arc<SendQueue<SharedMessage>>>,
     pending: Arc<PendingSubmissions>,
     tags: AtomicU64,
     _links: JoinSet<()>,
@@ -99,50 +103,64 @@ impl Uploads {
         let queues: Vec<_> = (0..count).map(|_| SendQueue::new(QUEUE_BYTES)).collect();
         let cpu = CpuPool::new(REPLY_CORES);
         let link = |r: usize| {
-            let stub = stub(replicas, r).max_decoding_message_size(MAX_REPLY_BYTES);
-            cpu.share_of(r).run(upload(r, stub, queues[r].clone(), pending.clone()))
+            cpu.share_of(r).run(upload(r, stub(replicas, r), queues[r].clone(), pending.clone()))
         };
         Self { _links: (0..count).map(link).collect(), queues, pending, tags: AtomicU64::new(0) }
     }
 
     pub fn send_bundle(&self, request: pb::SubmitRequest) {
-        let size = request.bundle_bytes();
-        self.queues.iter().for_each(|queue| queue.push(request.clone(), size));
+        self.push(&SharedMessage::new(&request));
     }
 
-    pub async fn send(&self, submission: Bytes) -> SubmitResult {
-        self.ask(pb::SubmitRequest { submission, ..Default::default() }).await
+    pub async fn send(&self, submission: &Submission) -> SubmitResult {
+        let parts = parts_of(submission);
+        self.ask(|request| SharedMessage::with_field(&request, SUBMISSION_FIELD, parts)).await
     }
 
     pub async fn probe(&self, probe: pb::Probe) -> SubmitResult {
-        self.ask(pb::SubmitRequest { probe: Some(probe), ..Default::default() }).await
+        self.ask(|request| SharedMessage::new(&pb::SubmitRequest { probe: Some(probe), ..request }))
+            .await
     }
 
-    async fn ask(&self, request: pb::SubmitRequest) -> SubmitResult {
+    fn push(&self, message: &SharedMessage) {
+        self.queues.iter().for_each(|queue| queue.push(message.clone(), message.size()));
+    }
+
+    /// Sends the message that `complete` makes of a request with a new tag, and awaits its result.
+    async fn ask(&self, complete: impl FnOnce(pb::SubmitRequest) -> SharedMessage) -> SubmitResult {
         let (tag, (outcome, decided)) = (self.tags.fetch_add(1, Relaxed), oneshot::channel());
         self.pending
             .open
             .lock()
             .insert(tag, PendingSubmission { results: BTreeMap::new(), outcome });
         let _guard = PendingGuard(&self.pending, tag);
-        let request = pb::SubmitRequest { tag, ..request };
-        for queue in &self.queues {
-            queue.push(request.clone(), request.submission.len());
-        }
+        self.push(&complete(pb::SubmitRequest { tag, ..Default::default() }));
         timeout(DEADLINE, decided).await.ok().and_then(Result::ok).unwrap_or(SubmitResult::TryLater)
+    }
+}
+
+/// A submission's encoding, in parts. A large delivery's messages stay in the buffer that they were read into.
+fn parts_of(submission: &Submission) -> Vec<Bytes> {
+    let mut encoded = Vec::new();
+    let gap = submission.encode_with_gap(&mut encoded, Encode::encode);
+    let mut rest = Bytes::from(encoded);
+    match gap {
+        Some(Gap { position, bytes }) => vec![rest.split_to(position), bytes, rest],
+        None => vec![rest],
     }
 }
 
 async fn upload(
     replica: usize,
     stub: Stub,
-    queue: Arc<SendQueue<pb::SubmitRequest>>,
+    queue: Arc<SendQueue<SharedMessage>>,
     pending: Arc<PendingSubmissions>,
 ) {
     let requests = queue.clone();
     let mut link = reconnect(move || {
-        let (stub, requests) = (stub.clone(), requests.drain());
-        async move { stub.relay().submit(requests).await }
+        let channel = SharedRequests::new(stub.channel.clone(), requests.drain());
+        let mut client = RelayClient::new(channel).max_decoding_message_size(MAX_REPLY_BYTES);
+        async move { client.submit(futures::stream::empty::<pb::SubmitRequest>()).await }
     });
     while let Some(event) = link.next().await {
         match event {
