@@ -12,7 +12,7 @@ use crate::network::*;
 fn mark_as_restored(net: &mut Network) {
     let tail = |era: u64, claims: Vec<u64>, sent: BTreeMap<LedgerId, u64>| {
         let (none, disputed_ms) = (0u32, None::<u64>);
-        ((era, none, claims, sent, none), disputed_ms, none).to_bytes()
+        (era, (era, none, claims, sent, none), disputed_ms, none).to_bytes()
     };
     let (host, mut snapshot) = (net.of(B), net.of(B).snapshot());
     let history = snapshot.history.to_bytes();

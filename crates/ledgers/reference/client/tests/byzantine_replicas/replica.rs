@@ -308,6 +308,8 @@ serving! { Relay {
             let mut eras = state.era_log(source);
             eras.newest = eras.newest.next();
             eras.to_bytes()
+        } else if let Some(other) = ledger(request.era_ends_of) {
+            state.lane_eras(other).to_bytes()
         } else if let Some(destination) = ledger(request.outcomes_to) {
             state.outcome_log(destination, &header).to_bytes()
         } else {
