@@ -34,7 +34,8 @@ class Runbooks:
     def send(self, source, destination, to="2", cents=100):
         sent = self.net.send(source, 1, dict(dst=destination, to=to, amount=cents, mark=""))
         need(sent["outcome"] == "accepted", sent)
-        return f"{source}/{destination}/{sent['spans'][0]['start']}"
+        era = f"@{sent['era']}" if sent["era"] else ""
+        return f"{source}/{destination}/{sent['spans'][0]['start']}{era}"
 
     def stage(self, message):
         return self.net.ask(f"/v1/messages/{message}")[1].get("stage")

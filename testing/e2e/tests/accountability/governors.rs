@@ -80,13 +80,14 @@ fn governors_wait_out_the_delay_bind_no_other_ledger_and_replay_nothing() {
         assert!(matches!(adoption(lie), SubmitResult::Undecided(_)));
     }
     // The root of a lane of one message is that message's leaf.
-    assert_eq!(
-        adoption(vec![proof.signed_header.header.outbound[1].root]),
-        SubmitResult::Redundant
-    );
+    let leaf = proof.signed_header.header.outbound[1].root;
+    assert_eq!(adoption(vec![leaf]), SubmitResult::Redundant);
     pay(workspace, 0, 1, 100, "--wait");
     assert_eq!(balance(workspace), 111);
-    workspace.wait_for("status 0/1/0", "/stage", "applied");
+    // They have declared that number to be of an abandoned branch, so only its digest names the payment.
+    let with_digest = format!("status 0/1/0~{}", &leaf.to_string()[..16]);
+    workspace.wait_for(&with_digest, "/stage", "applied");
+    workspace.assert_fails("status 0/1/0", "cannot tell which message");
 
     workspace.run("proof 0/1/2@1 --out after.proof");
     assert_eq!(workspace.run("verify after.proof")["rests_on_governors"], true);
