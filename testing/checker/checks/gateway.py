@@ -52,7 +52,7 @@ def check_transaction_receipt(history, tally, told, outcome, header):
         id=f"{header.ledger}/{outcome.id.hex()}", ledger=header.ledger, account=outcome.account, nonce=outcome.nonce
     )
     true |= dict(outcome=OUTCOMES[outcome.verdict], created=outcome.detail if outcome.verdict == OPENED else None)
-    true |= dict(era=0)
+    true |= dict(era=header.era)
     true |= dict(spans=[dict(destination=to, start=start, end=end) for to, start, end in spans])
     check_receipt(history, tally, f"transaction {outcome.id.hex()[:8]}", told, true, outcome, header)
 

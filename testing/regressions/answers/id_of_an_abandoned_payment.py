@@ -36,7 +36,8 @@ def check():
     expect(command(net, "status", kept)["stage"] == "applied", f"{kept} has no outcome")
     expect(command(net, "proof", kept, "-o", "kept.proof")["outcome"] == "delivered", "no proof")
     verified = net.json("verify", "kept.proof")["contents"]["message"]
-    expect(verified == kept, f"the proof of {kept} is verified as {verified}")
+    by_number = kept.replace("london/frankfurt", "0/1")
+    expect(verified == by_number, f"the proof of {kept} is verified as {verified}")
     client = net.client()
     paid = str(client.pay(net.account(0, 3), "frankfurt/3", "1", "EUR").id)
     expect(str(client.wait(paid).message) == paid, f"Python's outcome of {paid} has another id")
