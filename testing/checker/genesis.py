@@ -49,7 +49,7 @@ def load(path):
     rules = file["parameters"]
     minimum = rules.get("min_committee", (len(members) - 1) // 3 * 3 + 1)
     entries = tuple(entry_of(*pair, file) for pair in zip(ledgers, file["ledgers"]))
-    register = Register(entries, tuple(Asset(it["name"], it["home"], it["decimals"]) for it in file["assets"]))
+    register = Register(entries, tuple(Asset(it["name"], it.get("home", 0xFFFF), it["decimals"]) for it in file["assets"]))
     numbers = pack(">HQQ", minimum, rules["handover_deadline_ms"], rules["recovery_delay_ms"])
     if file.get("rules", 1) == 1:
         committee = Committee(1, members)

@@ -26,8 +26,8 @@ pub struct RegisterArgs {
     #[arg(long, value_name = "FILE", num_args = 1..)]
     add_ledger: Vec<PathBuf>,
 
-    /// The assets to add, like CHF:zurich:2
-    #[arg(long, value_name = "NAME:HOME:DECIMALS", num_args = 1..)]
+    /// The assets to add, like CHF:zurich:2, or CHF:2 for one without a home
+    #[arg(long, value_name = "NAME[:HOME]:DECIMALS", num_args = 1..)]
     add_asset: Vec<String>,
 }
 
@@ -49,14 +49,24 @@ impl RegisterArgs {
         let names =
             founders.iter().map(|it| &it.name).chain(proposal.ledgers.iter().map(|it| &it.name));
         for text in &self.add_asset {
-            let [name, home, decimals] = Vec::from_iter(text.split(':'))[..] else {
-                bail!("write an asset as NAME:HOME:DECIMALS, like CHF:zurich:2, not as {text}");
+            let (name, home, decimals) = match Vec::from_iter(text.split(':'))[..] {
+                [name, home, decimals] => (name, Some(home), decimals),
+                [name, decimals] => (name, None, decimals),
+                _ => bail!(
+                    "write an asset as NAME:HOME:DECIMALS, like CHF:zurich:2, or as NAME:DECIMALS if it has no home, not as {text}"
+                ),
             };
-            let named = names.clone().position(|it| it.eq_ignore_ascii_case(home));
-            let number = named.map(|index| index as u16).or(home.parse().ok());
+            let find = |home: &str| {
+                let mut ledgers = (0..=u16::MAX).map(LedgerId).zip(names.clone());
+                let is_named = |(id, name): &(LedgerId, &String)| {
+                    name.eq_ignore_ascii_case(home) || home.parse() == Ok(id.0)
+                };
+                let found = ledgers.find(is_named).map(|(id, _)| id);
+                found.with_context(|| format!("there is no ledger {home}"))
+            };
             proposal.assets.push(AssetInfo {
                 name: name.into(),
-                home: LedgerId(number.with_context(|| format!("there is no ledger {home}"))?),
+                home: home.map(find).transpose()?,
                 decimals: decimals
                     .parse()
                     .with_context(|| format!("{decimals} is not a number of decimals"))?,
@@ -129,10 +139,11 @@ impl fmt::Display for RegisterDiff {
             ledger.governors.iter().try_for_each(|key| writeln!(f, "  governor  {key}"))?;
         }
         for AssetInfo { name, home, decimals } in &self.assets {
-            writeln!(
-                f,
-                "Asset {name} is added. Its home is ledger {home}, and it has {decimals} decimals."
-            )?;
+            let home = match home {
+                Some(home) => format!("Its home is ledger {home}"),
+                None => "It has no home, so any ledger may issue it".into(),
+            };
+            writeln!(f, "Asset {name} is added. {home}, and it has {decimals} decimals.")?;
         }
         Ok(())
     }

@@ -78,7 +78,7 @@ pub static SUCCESSORS: LazyLock<Committee> = LazyLock::new(|| match rules() {
 
 /// The successors, with the newcomer and its asset in their register.
 pub static ADMITTING: LazyLock<Committee> = LazyLock::new(|| {
-    let asset = AssetInfo { name: "CHF".into(), home: NEWCOMER, decimals: 2 };
+    let asset = AssetInfo { name: "CHF".into(), home: Some(NEWCOMER), decimals: 2 };
     adding(&NETWORK.committee(JOINING.chain(STAYING)), &[ledger_info(NEWCOMER)], &[asset])
 });
 /// Genesis with that register, for the invariants and for connections to the newcomer.

@@ -36,7 +36,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Kind {
-    /// Transfer an asset. Its home ledger locks and releases it, and the others burn and mint it
+    /// Transfer an asset
     Transfer {
         /// The amount, like 12.50, with no more decimals than the asset has
         #[arg(long, allow_negative_numbers = true, display_order = 2)]

@@ -239,3 +239,21 @@ fn the_checkpoint_interval_grows_with_the_network_unless_the_file_gives_one() {
     assert_eq!([4, 1000].map(|validators| interval_ms(validators, "")), [40, 200]);
     assert_eq!(interval_ms(1000, "[parameters]\ncheckpoint_ms = 40"), 40);
 }
+
+#[test]
+fn the_default_assets_have_homes_only_beside_a_reference_ledger_and_a_listed_one_only_if_named() {
+    let homes = |topology: &Topology| {
+        let folder = tempfile::tempdir().unwrap();
+        let dir = init(topology, folder.path()).unwrap();
+        Vec::from_iter(dir.network().register().assets().iter().map(|it| it.home.map(|it| it.0)))
+    };
+    let of_kinds =
+        |kinds| Topology::local_with_kinds(SMALL, kinds, Ipv4Addr::LOCALHOST.into()).unwrap();
+    assert_eq!(homes(&of_kinds(&[Kind::Postgres, Kind::Evm])), [None; 4]);
+    assert_eq!(homes(&of_kinds(&[Kind::Postgres])), [1, 0, 0, 1].map(Some));
+
+    let listed = "[[assets]]\nname = 'EUR'\ndecimals = 2\n[[assets]]\nname = 'XAU'\ndecimals = 3\nhome = 'frankfurt'";
+    let folder = tempfile::tempdir().unwrap();
+    let listed = topology(folder.path(), &format!("{TWO_HOSTS}{listed}")).unwrap();
+    assert_eq!(homes(&listed), [None, Some(1)]);
+}

@@ -199,7 +199,7 @@ impl Deployer<'_> {
         let mut listings = Vec::new();
         // A host knows a later asset only once it has handed over, so an action lists those.
         for (asset, info) in register.asset_ids().zip(&register.genesis_entries().assets) {
-            let is_home = info.home == ledger;
+            let is_home = info.home == Some(ledger);
             let is_locked = is_home && !network.has_joined(ledger);
             let mut listing = Actions::Listing {
                 asset: asset.0,
@@ -224,7 +224,8 @@ impl Deployer<'_> {
         let (name, deployer) = (listing.symbol.clone(), self.account.address());
         let unfit = |why: String| Error::Invalid(format!("{token} cannot stand for {name}: {why}"));
         if !listing.isHome {
-            return Err(unfit("only the asset's home can lock an existing token".into()));
+            let why = "only the asset's home can lock an existing token, and the topology's [[assets]] does not name this ledger as its `home`";
+            return Err(unfit(why.into()));
         }
         let decimals = self.node.view(token, Token::decimalsCall {}).await?;
         let unit =

@@ -96,8 +96,11 @@ mod tests {
 
     /// The connector's names after a recovery has given the name of the only asset to another.
     fn names_after(added: &[&str], successors: &[u32], is_retired: bool) -> Vec<String> {
-        let asset =
-            |name: &str, home| AssetInfo { name: name.into(), decimals: 2, home: LedgerId(home) };
+        let asset = |name: &str, home| AssetInfo {
+            name: name.into(),
+            decimals: 2,
+            home: Some(LedgerId(home)),
+        };
         let mut after = vec![asset("TIN", 1)];
         after.extend(added.iter().map(|it| asset(it, 0)));
         let successors = successors.iter().map(|it| (AssetId(0), AssetId(*it))).collect();

@@ -120,7 +120,7 @@ mod tests {
     #[test]
     fn a_transfer_that_the_connector_refuses_costs_no_other_its_room_or_its_turn() {
         let keys = Testnet::new(4, 3);
-        let home = keys.genesis.register.assets()[0].home;
+        let home = keys.genesis.register.assets()[0].home.unwrap();
         let others = Vec::from_iter(keys.genesis.ledger_ids().filter(|it| *it != home));
         for (captured, honest) in [(others[0], others[1]), (others[1], others[0])] {
             let waiting =

@@ -72,8 +72,11 @@ mod tests {
 
     #[test]
     fn an_asset_whose_name_had_to_be_shortened_still_has_a_successor() {
-        let asset =
-            |name: &str, home| AssetInfo { name: name.into(), decimals: 2, home: LedgerId(home) };
+        let asset = |name: &str, home| AssetInfo {
+            name: name.into(),
+            decimals: 2,
+            home: Some(LedgerId(home)),
+        };
         let longest = "x".repeat(MAX_NAME);
         let after = [asset(&longest, 1), asset(&unused(&longest, [&longest].into_iter()), 0)];
         assert_eq!(successors(&[asset(&longest, 0)], &after), [(0, 1)].into());

@@ -45,7 +45,7 @@ pub struct Body<'a> {
 #[expect(missing_docs, reason = "each variant's line explains its fields")]
 pub enum Content<'a> {
     /// A transfer of `amount` minor units, with a payment reference for the recipient. The asset's
-    /// home locks and releases it, and the other ledgers burn and mint it.
+    /// home, if it has one, locks and releases it, and the other ledgers burn and mint it.
     Transfer { asset: AssetId, amount: u128, reference: &'a [u8] },
     /// A text that is stored for the recipient to read.
     Notice { text: &'a [u8] },

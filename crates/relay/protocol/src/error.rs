@@ -49,7 +49,7 @@ pub enum VerifyError {
         "ledger {ledger} needs distinct keys, 1 to 1,024 replicas, a quorum of 2 or more among at most 1,024 governors, a `max_payload` from 65,536 to 1,048,576 (from 1,024 under rules 2), and `limits` within their ranges"
     )]
     UnsoundLedger { ledger: LedgerId },
-    #[error("asset {asset} needs a home among the ledgers, and at most 30 decimals")]
+    #[error("asset {asset} has more than 30 decimals, or a home that is not a ledger")]
     UnsoundAsset { asset: AssetId },
     #[error(
         "the name {name:?} is taken, or is not a letter followed by up to 31 letters, digits and hyphens"

@@ -12,7 +12,7 @@ use alloc::vec::Vec;
 
 use crate::{
     AssetId, Decode, DecodeError, Encode, LedgerId, LedgerInfo, LedgerKind, Reader, Rules,
-    Standing, Standings, VerifyError, canonical,
+    Standing, Standings, VerifyError,
 };
 
 /// The most ledgers that a network may have.
@@ -40,23 +40,44 @@ pub const MAX_REGISTER_BYTES: usize = 512 << 10;
 pub struct AssetInfo {
     /// The asset's name, such as `EUR`.
     pub name: String,
-    /// The ledger that locks and releases it. The others mint and burn it.
-    pub home: LedgerId,
+    /// The ledger that locks and releases it. The others mint and burn it. If it has no home, every
+    /// ledger mints and burns it, and only the caps bound a credit.
+    #[cfg_attr(feature = "serde", serde(default, skip_serializing_if = "Option::is_none"))]
+    pub home: Option<LedgerId>,
     /// How many decimal places its smallest unit has: 2 if amounts count cents.
     pub decimals: u8,
 }
 
-canonical!(struct AssetInfo { name, home, decimals });
+/// The encoded `home` of an asset that has none. No ledger can have this id.
+const NO_HOME: LedgerId = LedgerId(u16::MAX);
+
+impl Encode for AssetInfo {
+    fn encode(&self, out: &mut Vec<u8>) {
+        (&self.name, self.home.unwrap_or(NO_HOME), self.decimals).encode(out);
+    }
+}
+
+impl Decode for AssetInfo {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let (name, home, decimals): (_, LedgerId, _) = reader.read()?;
+        Ok(Self { name, home: (home != NO_HOME).then_some(home), decimals })
+    }
+}
 
 impl AssetInfo {
     /// The assets that `up` and `init` give to a network of so many `ledgers` that lists none.
     pub fn defaults(ledgers: u16) -> Vec<Self> {
         let asset = |(name, home, decimals): (&str, u16, u8)| Self {
             name: name.to_owned(),
-            home: LedgerId(home % ledgers.max(1)),
+            home: Some(LedgerId(home % ledgers.max(1))),
             decimals,
         };
         [("EUR", 1, 2), ("USD", 2, 2), ("GBP", 0, 2), ("JPY", 3, 0)].map(asset).into()
+    }
+
+    /// Whether `ledger` may hold amounts of this asset that no other ledger has sent it.
+    pub fn may_be_issued_by(&self, ledger: LedgerId) -> bool {
+        self.home.is_none_or(|home| home == ledger)
     }
 }
 
@@ -264,9 +285,9 @@ impl Register {
             }
         }
         for (asset, info) in self.asset_ids().zip(self.assets()) {
-            // Section 3: there are at most 1,024 assets, and each has a home and at most 30 decimals.
-            let has_home = self.ledger(info.home).is_some();
-            if asset.index() >= MAX_ASSETS || !has_home || info.decimals > MAX_DECIMALS {
+            // Section 3: there are at most 1,024 assets, and each with at most 30 decimals. A home is a ledger.
+            let is_home_known = info.home.is_none_or(|home| self.ledger(home).is_some());
+            if asset.index() >= MAX_ASSETS || !is_home_known || info.decimals > MAX_DECIMALS {
                 return Err(VerifyError::UnsoundAsset { asset });
             }
         }

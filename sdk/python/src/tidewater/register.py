@@ -71,7 +71,14 @@ class LedgerEntry(LedgerInfo):
 class AssetInfo:
     name: str
     home: U16
+    """The ledger that locks and releases it, or `NO_HOME`."""
     decimals: U8
+
+    NO_HOME: ClassVar[int] = 0xFFFF
+
+    @property
+    def has_home(self) -> bool:
+        return self.home != self.NO_HOME
 
 
 @dataclass(frozen=True)
@@ -112,7 +119,8 @@ class Entries:
             require(number < 1024 and distinct and has_quorums and fits, "UnsoundLedger", number)
             require(it.has_sound_limits(), "UnsoundLedger", number)
         for number, asset in enumerate(self.assets):
-            is_sound = number < 1024 and asset.home < len(self.ledgers) and asset.decimals <= 30
+            is_home_known = not asset.has_home or asset.home < len(self.ledgers)
+            is_sound = number < 1024 and is_home_known and asset.decimals <= 30
             require(is_sound, "UnsoundAsset", number)
 
 

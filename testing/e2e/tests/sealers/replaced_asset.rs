@@ -12,7 +12,7 @@ use crate::network::{CHAIN, Network, PEER, governors, sealer, vote_key};
 /// The recovery after which the last asset of `committee` has the next id, and GOLD has its old one.
 fn recovery(network: &Network, committee: &Committee) -> Submission {
     let mut entries = committee.entries().clone();
-    let gold = AssetInfo { name: "GOLD".into(), home: PEER, decimals: 3 };
+    let gold = AssetInfo { name: "GOLD".into(), home: Some(PEER), decimals: 3 };
     entries.assets.insert(entries.assets.len() - 1, gold);
     let next = committee.with_entries(entries).unwrap();
     let address = |number| {

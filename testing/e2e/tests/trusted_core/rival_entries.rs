@@ -39,7 +39,7 @@ fn the_runbook_mends_ledgers_that_were_given_different_entries() {
     pay(workspace, 0, 1, 5, "");
 
     let forger = Forger::of(workspace);
-    let asset = |name: &str| AssetInfo { name: name.into(), home: LedgerId(1), decimals: 2 };
+    let asset = |name: &str| AssetInfo { name: name.into(), home: Some(LedgerId(1)), decimals: 2 };
     let ledger =
         |keys| LedgerEntry::new(&ledger_info(LedgerId(keys)), vec!["127.0.0.1:1".into(); 4]);
     forger.show(0, &forger.decide(&[ledger(3)], &[asset("one")]));
@@ -69,7 +69,7 @@ fn a_databases_balances_stay_with_their_asset_when_another_takes_its_name() {
     workspace.run("nodes stop relayer/0");
     let forger = Forger::of(workspace);
     for (ledger, decimals) in [(0, 3), (1, 2)] {
-        let tin = AssetInfo { name: "TIN".into(), home: LedgerId(ledger), decimals };
+        let tin = AssetInfo { name: "TIN".into(), home: Some(LedgerId(ledger)), decimals };
         forger.show(ledger.into(), &forger.decide(&[], &[tin]));
     }
     eventually(|| sql(Login::App, tins) == "TIN|2");

@@ -56,7 +56,7 @@ fn check_locked(case: AuditInputs, ledger: &Ledger, findings: &mut Findings) {
         for ((_, height), amount) in released.range((asset, Height(0))..=(asset, Height(u64::MAX)))
         {
             locked -= amount;
-            if locked < 0 && info.home == ledger.id {
+            if locked < 0 && info.home == Some(ledger.id) {
                 let (name, excess) = (&info.name, -locked);
                 findings.add(Promise::Limited, || {
                     format!("the home of {name} had released {excess} more than it locked at height {height}")

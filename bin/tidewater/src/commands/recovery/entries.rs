@@ -96,7 +96,7 @@ pub fn describe_replaced(
     });
     let assets = held.assets.iter().zip(&added.assets).filter(|(old, new)| old != new).map(|(old, new)| {
         format!(
-            "On ledger {name}, the entry above for {} replaces another, named {}. Its caps are set to zero, for good if {name} is its home or has moved any.\n",
+            "On ledger {name}, the entry above for {} replaces another, named {}. Its caps are set to zero, for good if {name} has moved any, or is its home, or it has no home.\n",
             new.name, old.name
         )
     });

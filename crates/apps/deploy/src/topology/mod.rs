@@ -83,7 +83,8 @@ pub struct Topology {
     pub hosts: Vec<HostPlan>,
     /// The ledgers whose operators supply their own keys. The others get theirs from the faucet.
     pub ledgers: BTreeMap<LedgerId, LedgerPlan>,
-    /// The assets. If there are none, the network gets [`AssetInfo::defaults`].
+    /// The assets. If there are none, the network gets [`AssetInfo::defaults`], which have no
+    /// home unless there is a reference ledger.
     pub assets: Vec<AssetPlan>,
     /// The total number of funded accounts. Each ledger has an equal share, rounded up.
     pub accounts: u64,
@@ -183,8 +184,8 @@ pub struct LedgerPlan {
 pub struct AssetPlan {
     /// The asset's name.
     pub name: String,
-    /// The name of its home ledger.
-    pub home: String,
+    /// The name of its home ledger, if it has one.
+    pub home: Option<String>,
     /// How many decimal places its smallest unit has.
     pub decimals: u8,
 }
@@ -277,13 +278,19 @@ impl Topology {
     pub(crate) fn assets(&self) -> Result<Vec<AssetInfo>> {
         let ledgers = self.ledger_ids();
         if self.assets.is_empty() {
-            return Ok(AssetInfo::defaults(ledgers.len() as u16));
+            // Owners of their own books hold money that no home has locked.
+            let has_homes = ledgers.iter().any(|it| self.ledger(*it).kind == Kind::Reference);
+            let entry = |it: AssetInfo| AssetInfo { home: it.home.filter(|_| has_homes), ..it };
+            return Ok(AssetInfo::defaults(ledgers.len() as u16).into_iter().map(entry).collect());
         }
         let entry = |AssetPlan { name, home, decimals }: &AssetPlan| {
-            let is_home =
-                |id: &&LedgerId| self.ledger_name(**id) == *home || id.to_string() == *home;
-            let unknown = || Error::Invalid(format!("{name}'s home, {home}, is not a ledger"));
-            let home = *ledgers.iter().find(is_home).ok_or_else(unknown)?;
+            let find = |home: &String| {
+                let is_home =
+                    |id: &LedgerId| self.ledger_name(*id) == *home || id.to_string() == *home;
+                let unknown = || Error::Invalid(format!("{name}'s home, {home}, is not a ledger"));
+                ledgers.iter().copied().find(is_home).ok_or_else(unknown)
+            };
+            let home = home.as_ref().map(find).transpose()?;
             Ok(AssetInfo { name: name.clone(), home, decimals: *decimals })
         };
         self.assets.iter().map(entry).collect()

@@ -56,8 +56,9 @@ struct Ledger {
 #[derive(Serialize, ToSchema)]
 struct Asset {
     name: String,
-    /// The name of the ledger that locks and releases it.
-    home: String,
+    /// The name of the ledger that locks and releases it, or null if it has no home.
+    #[schema(required)]
+    home: Option<String>,
     /// The number of digits after the decimal point.
     decimals: u8,
 }
@@ -73,7 +74,7 @@ pub async fn network(Extension(gateway): Shared) -> Json<Network> {
     };
     let asset = |AssetInfo { name, home, decimals }| Asset {
         name,
-        home: network.register().ledger_name(home),
+        home: home.map(|home| network.register().ledger_name(home)),
         decimals,
     };
     Json(Network {

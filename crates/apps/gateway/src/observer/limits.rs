@@ -123,7 +123,7 @@ impl LaneLimits {
         let reverse = of_source.and_then(|it| it.iter().find(|it| it.0.source == destination));
         let room = |asset: AssetId, limits: &limits::AssetLimits| {
             let own = rooms.get(asset.index())?;
-            if own.outbound == 0 || register.asset(asset)?.home != lane.source {
+            if own.outbound == 0 || register.asset(asset)?.home != Some(lane.source) {
                 return Some(own.outbound);
             }
             let (summary, rooms) = reverse?;
@@ -161,7 +161,8 @@ impl Observer {
         let is_wanted = |it| only.map_or(!self.network.is_gone(it), |only| only == it);
         // Only an asset's home knows how much of it can still come home.
         let is_home = |it| {
-            !self.network.is_gone(it) && register.assets().iter().any(|asset| asset.home == it)
+            !self.network.is_gone(it)
+                && register.assets().iter().any(|asset| asset.home == Some(it))
         };
         let read = async |it: LedgerId| {
             (it, self.ledgers[it.index()].limits.or(self.read_limits(it)).await)

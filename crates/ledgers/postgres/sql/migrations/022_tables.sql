@@ -74,4 +74,7 @@ alter table tidewater_private.received add era numeric;
 -- By an effect's index, its era unless that is 0.
 alter table tidewater_private.received_batches add eras jsonb;
 
+-- An asset may have no home.
+alter table tidewater_private.assets alter home drop not null;
+
 alter type tidewater_private.step_result add attribute keys text[], add attribute extras text[];

@@ -33,11 +33,11 @@ pub struct Totals {
 /// Whether the genesis accounts of `ledger` open with a balance of `asset`.
 ///
 /// Every founding ledger opens with every founding asset, and that counts as locked at the asset's
-/// home. Later only a home can issue, since nothing is locked for anybody else.
+/// home. Later only a home opens with an asset, since any other ledger would create value that nothing backs.
 pub fn is_funded(register: &Register, ledger: LedgerId, asset: AssetId) -> bool {
     let founding = register.genesis_entries();
     (ledger.index() < founding.ledgers.len() && asset.index() < founding.assets.len())
-        || register.asset(asset).is_some_and(|info| info.home == ledger)
+        || register.asset(asset).is_some_and(|info| info.home == Some(ledger))
 }
 
 /// An account that was created since genesis.

@@ -133,7 +133,8 @@ impl Sealer {
     }
 
     fn with_assets(&self, names: &[&str]) -> Committee {
-        let assets = names.iter().map(|&it| AssetInfo { name: it.into(), home: OWN, decimals: 2 });
+        let assets =
+            names.iter().map(|&it| AssetInfo { name: it.into(), home: Some(OWN), decimals: 2 });
         adding(&self.keys.genesis.committee, &[], &Vec::from_iter(assets))
     }
 

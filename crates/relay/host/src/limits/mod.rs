@@ -85,7 +85,7 @@ impl Limits {
     pub(crate) fn close_replaced_assets(&mut self, before: &Register, after: &Register) {
         for asset in before.replaced_assets(after) {
             // Accounts here may hold the earlier asset, which must never leave under the new name.
-            let is_held = before.asset(asset).is_some_and(|it| it.home == self.ledger)
+            let is_held = before.asset(asset).is_some_and(|it| it.may_be_issued_by(self.ledger))
                 || self.inbound.iter().any(|lane| lane.assets[asset.index()].has_moved());
             self.close_asset(asset, is_held);
         }

@@ -13,7 +13,7 @@ const D: LedgerId = LedgerId(3);
 const FRANC: AssetId = AssetId(4);
 
 fn franc() -> AssetInfo {
-    AssetInfo { name: "CHF".into(), home: A, decimals: 2 }
+    AssetInfo { name: "CHF".into(), home: Some(A), decimals: 2 }
 }
 
 /// The founders, with ledger D and a new asset.

@@ -348,6 +348,17 @@ fn a_home_releases_no_more_than_it_has_locked_whichever_lane_the_value_returns_b
 }
 
 #[test]
+fn only_the_cap_bounds_a_credit_of_an_asset_without_a_home() {
+    let mut keys = testing::Testnet::new(4, 3);
+    testing::edit_register(&mut keys.genesis, |it| it.assets[0].home = None);
+    let mut net = Network::of_keys(keys, |it| (it.opening_locked, it.limits.cap) = (0, 100));
+    assert_eq!([A, B, C].map(|it| net.of(it).locked(AssetId(0))), [None; 3]);
+    let bodies = [pay(BOB, 101), pay(BOB, 60), pay(BOB, 41), pay(BOB, 40)];
+    assert_eq!(reasons(&net.mint(&bodies)), [MessageError::OverCap; 2]);
+    assert_eq!(net.balance(B, BOB), OPENING + 100);
+}
+
+#[test]
 fn a_source_sends_no_amount_or_address_that_a_destination_could_not_take() {
     let config = Network::new().of(A).config().clone();
     assert_eq!(config.check_send(&transfer(B, BOB, MAX_AMOUNT)), Ok(()));

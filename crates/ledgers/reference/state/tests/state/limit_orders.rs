@@ -138,7 +138,7 @@ fn only_a_sponsor_that_exists_gets_a_share_and_none_has_a_weight_of_zero() {
 fn an_added_asset_is_issued_by_its_home_alone_and_moves_once_governors_set_a_cap() {
     let (mut net, gold) = (Network::new(), AssetId(4));
     let founders = net.keys.genesis.committee.clone();
-    let info = AssetInfo { name: "XAU".into(), home: A, decimals: 18 };
+    let info = AssetInfo { name: "XAU".into(), home: Some(A), decimals: 18 };
     let next = testing::adding(&founders, &[], &[info]);
     for ledger in [A, B] {
         net.execute(

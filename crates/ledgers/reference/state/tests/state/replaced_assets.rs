@@ -9,7 +9,7 @@ use crate::network::*;
 #[test]
 fn a_replaced_assets_balances_and_positions_move_to_its_successor() {
     let mut net = Network::new();
-    let asset = |name: &str, home| AssetInfo { name: name.into(), home, decimals: 2 };
+    let asset = |name: &str, home| AssetInfo { name: name.into(), home: Some(home), decimals: 2 };
     let old = net.keys.genesis.register.asset_count();
     let first = adding(&net.keys.genesis.committee, &[], &[asset("CHF", A)]);
     let handovers = [A, B].map(|ledger| {
@@ -44,4 +44,26 @@ fn a_replaced_assets_balances_and_positions_move_to_its_successor() {
         let assets = &state.host().limits().inbound(other).unwrap().assets()[old..];
         assert_eq!([assets[0].position, assets[1].position], [0, position]);
     }
+}
+
+/// A ledger with its own books may hold any amount of such an asset, and no position shows that.
+#[test]
+fn an_added_asset_without_a_home_opens_empty_and_is_retired_by_a_replacement_though_none_has_moved()
+{
+    let mut net = Network::new();
+    let franc = AssetInfo { name: "CHF".into(), home: None, decimals: 2 };
+    let id = AssetId(net.keys.genesis.register.asset_count() as u32);
+    let first = adding(&net.keys.genesis.committee, &[], std::slice::from_ref(&franc));
+    let change = net.keys.change(Epoch(0), &net.keys.genesis.committee, &first);
+    net.execute(A, Submission::CommitteeChange(change));
+    net.execute_block(A, true, Vec::new());
+    assert_eq!(net.of(A).account(ALICE).unwrap().balances[id.index()], 0);
+    assert!(!net.of(A).host().limits().is_retired(id));
+
+    let mended = adding(&net.keys.committee(4..8), &[], &[AssetInfo { decimals: 3, ..franc }]);
+    let recovery = net.keys.recovery(A, Era(1), Epoch(2), &mended);
+    net.execute(A, Submission::Recovery { recovery, lost: None });
+    net.time_ms += net.keys.genesis.recovery_delay_ms;
+    (0..2).for_each(|_| drop(net.execute_block(A, true, Vec::new())));
+    assert!(net.of(A).host().limits().is_retired(id));
 }

@@ -251,7 +251,7 @@ fn a_late_transaction_that_was_called_invalid_stays_so_when_what_it_names_is_add
 
         net.act(A, Action::Open { key: key(opened).verifying_key() });
         let founders = net.keys.genesis.committee.clone();
-        let franc = AssetInfo { name: "CHF".into(), home: A, decimals: 2 };
+        let franc = AssetInfo { name: "CHF".into(), home: Some(A), decimals: 2 };
         let next = testing::adding(&founders, &[testing::ledger_info(joined)], &[franc]);
         net.execute(A, Submission::CommitteeChange(net.keys.change(Epoch(0), &founders, &next)));
 

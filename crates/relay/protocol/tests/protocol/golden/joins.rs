@@ -47,7 +47,7 @@ impl Joined {
 }
 
 fn franc(home: LedgerId) -> AssetInfo {
-    AssetInfo { name: "CHF".into(), home, decimals: 2 }
+    AssetInfo { name: "CHF".into(), home: Some(home), decimals: 2 }
 }
 
 pub fn committee_changes(cases: &mut Cases<impl FnMut(Bytes) -> Result<Value, VerifyError>>) {
@@ -76,7 +76,12 @@ pub fn committee_changes(cases: &mut Cases<impl FnMut(Bytes) -> Result<Value, Ve
         &ledger(|it| it.first_keys.governor_quorum = 1),
     );
     cases.refused("an asset with a taken name", "BadName", &asset(|it| it.name = "eur".into()));
-    cases.refused("an asset with no home", "UnsoundAsset", &asset(|it| it.home = NEWCOMER));
+    cases.valid("an asset without a home is added", &asset(|it| it.home = None));
+    cases.refused(
+        "a home that is no ledger",
+        "UnsoundAsset",
+        &asset(|it| it.home = Some(NEWCOMER)),
+    );
     cases.refused("31 decimals", "UnsoundAsset", &asset(|it| it.decimals = 31));
     let unreachable = changed(&join.proposal, |it| {
         it.addresses.replicas[0].pop();
