@@ -11,6 +11,8 @@ set -euo pipefail
 cd "$(dirname "$0")"
 source testing/stages.sh
 source testing/tools.sh
+# Only the tests that ask for archives pay for their processes.
+export TIDEWATER_ARCHIVES=false
 
 # The slots that a stage's Rust tests divide by their weights, which are in .config/nextest.toml.
 # A small network mostly waits, and uses less than a core.

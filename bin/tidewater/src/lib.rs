@@ -8,6 +8,7 @@ mod commands;
 mod committee_change;
 mod connection;
 mod consent;
+mod dates;
 mod deadline;
 mod era_recovery;
 mod evm_ledger;

@@ -79,7 +79,7 @@ impl Behaviour {
             NodeName::Validator(_) => {
                 &[Silent, Slow, Selective, Equivocate, Forge, Premature, Garbage, Flood, Usurp]
             }
-            NodeName::Database(_) | NodeName::Chain(_) => &[],
+            NodeName::Database(_) | NodeName::Chain(_) | NodeName::Archive(_) => &[],
             NodeName::Relayer(_) => {
                 &[Replay, Reorder, Skip, Tamper, Misroute, Forge, Nibble, Stall, Flood, Junk]
             }

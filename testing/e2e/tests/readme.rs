@@ -24,7 +24,7 @@ fn gist(line: &str) -> &str {
 #[test]
 fn the_tour_prints_what_the_readme_shows() {
     let workspace = Workspace::new();
-    let _up = workspace.up("--ledgers 2 --accounts 10");
+    let _up = workspace.up("--ledgers 2 --accounts 10 --archives true");
     assert!(tour().len() >= 10);
     for (command, shown) in tour() {
         let patience = if command.starts_with("send") { LONG_TIMEOUT } else { "" };
@@ -34,7 +34,8 @@ fn the_tour_prints_what_the_readme_shows() {
             let printed = String::from_utf8_lossy(&output.stdout);
             output.status.success() && shown.iter().all(|line| printed.contains(gist(line)))
         };
-        if command.starts_with("status") || command == "health" {
+        if command.starts_with("status") || command.starts_with("statement") || command == "health"
+        {
             eventually(prints_as_shown);
         } else {
             assert!(prints_as_shown(), "`{command}` did not print {shown:?}");

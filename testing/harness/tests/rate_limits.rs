@@ -23,6 +23,7 @@ fn network(ledgers: u16) -> Network {
     let description = NetworkFile {
         rules: Default::default(),
         earlier_changes: Vec::new(),
+        archives: Vec::new(),
         addresses: Default::default(),
         open: false,
         access: None,

@@ -26,7 +26,7 @@ GBP = 2  # The faucet pays EUR, so its payments change no amount that is checked
 NEVER = 999_999_999  # No message, account or nonce gets this number.
 
 # The commands that tell nothing of a payment, a lane or a ledger's state.
-NOT_READING = """up, explorer, send transfer, send notice, send call, deploy, undeploy, init, backup, restore, vouch, upgrade, replica, agent, validator, relayer, database,
+NOT_READING = """up, explorer, send transfer, send notice, send call, deploy, undeploy, init, backup, restore, vouch, upgrade, replica, agent, validator, relayer, archive, database,
 bench, load, audit, completions, limits set, limits budget, limits queue, limits window, limits share, limits pause, limits resume, limits open, limits pay-out, limits dismiss,
 limits close, limits approve, keys new, keys show, keys open, keys export, keys host, nodes stop, nodes start,
 committee candidate, committee propose, committee approve, ledger candidate, ledger succeed, ledger check, ledger post, evidence make, evidence halt, evidence verify, recovery propose,
@@ -35,6 +35,8 @@ recovery show, recovery order, recovery adopt, recovery trust, postgres install,
 postgres replay, postgres open-gate, postgres journal, agent replay, agent open-gate, agent journal,
 evm deploy, evm show, evm actions, evm approve, evm upgrade, evm key, evm sealer, evm courier, evm chain,
 connector check"""
+# The commands that read only an archive, which these networks lack. The scripts in ../archive check them.
+OF_ARCHIVES = {"statement"}
 
 DENIAL = re.compile(r"there is no |is not final yet|has not been applied|has recorded no|no evidence")
 TOO_OLD = re.compile(r"too old to know|pruned", re.I)
@@ -349,4 +351,4 @@ class Oracle:
     def unasked(self):
         paths = self.net.get("/openapi.json")[1]["paths"]
         offered = {f"{method} {path}" for path, methods in paths.items() for method in methods} | set(self.commands())
-        return offered - self.asked - set(re.split(r",\s", NOT_READING))
+        return offered - self.asked - OF_ARCHIVES - set(re.split(r",\s", NOT_READING))

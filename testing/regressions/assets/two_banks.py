@@ -44,6 +44,7 @@ def follow_guide(net, london, frankfurt):
         else:
             for command, shown in re.findall(r"(?m)^\$ (.*)\n((?:[^$].*\n)*)", text):
                 pattern = re.escape(shown).replace(re.escape("...\n"), "(?s:.*)")
+                pattern = pattern.replace(re.escape("..."), ".*")
                 agrees = within(120, lambda c=command, p=pattern: re.fullmatch(p, shell(c).stdout))
                 expect(agrees, f"`{command}` prints {shell(command).text}")
 
@@ -63,7 +64,7 @@ def check():
     url = re.search(r"http://\S+", (net.root / "up.err").read_text())[0].rstrip("/")
     assets = http(f"{url}/v1/network")[1]["assets"]
     expect([it["home"] for it in assets] == [None] * 4, f"HTTP shows {assets}")
-    assets = reported_genesis(url).entries.assets
+    assets = reported_genesis(url).assets
     expect(not any(it.has_home for it in assets), f"Python reads {assets}")
     homes = london.sql("select count(*), count(home) from tidewater.assets", "owner", "bank")
     expect(homes == "4|0", f"SQL counts {homes} assets and homes")

@@ -1,6 +1,7 @@
 //! The subcommands. Each has its own module, with an `Args` type and a `run` function.
 
 mod agent;
+mod archive;
 mod backup;
 mod balance;
 mod committee;
@@ -30,6 +31,7 @@ mod relayer;
 mod replica;
 mod restore;
 mod send;
+mod statement;
 mod status;
 mod undeploy;
 mod up;
@@ -50,6 +52,8 @@ pub enum Command {
     Send(send::Args),
     /// Show the status of a message or a transaction, and what it is waiting for
     Status(status::Args),
+    /// List what a ledger or an account has sent and received, from its archive
+    Statement(statement::Args),
     /// Show how many more validators the network can lose, and any problems
     Health(health::Args),
     /// Serve the explorer and the HTTP API
@@ -108,6 +112,8 @@ pub enum Command {
     Validator(validator::Args),
     /// Run one relayer
     Relayer(relayer::Args),
+    /// Run the archive that keeps one ledger's payments and their proofs
+    Archive(archive::Args),
     /// Run a PostgreSQL server that `up` has created
     Database(database::Args),
     /// Play a scenario on a new network, audit it, and report (needs tidewater-harness)
@@ -126,6 +132,7 @@ impl Command {
             Self::Up(args) => up::run(args, out),
             Self::Send(args) => send::run(args, out),
             Self::Status(args) => status::run(args, out),
+            Self::Statement(args) => statement::run(args, out),
             Self::Health(args) => health::run(args, out),
             Self::Explorer(args) => explorer::run(args, out),
             Self::Balance(args) => balance::run(args, out),
@@ -155,6 +162,7 @@ impl Command {
             Self::Agent(args) => agent::run(args, out),
             Self::Validator(args) => validator::run(args),
             Self::Relayer(args) => relayer::run(args),
+            Self::Archive(args) => archive::run(args),
             Self::Database(args) => database::run(args),
             Self::Bench(_) | Self::Load(_) | Self::Audit(_) => harness::run(),
             Self::Completions(args) => completions::run(args, out),

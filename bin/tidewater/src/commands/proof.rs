@@ -9,6 +9,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::{Value, json};
 use tidewater_aggregator::anchored_genesis;
+use tidewater_archive::Archives;
 use tidewater_cli::Output;
 use tidewater_connector::LedgerError;
 use tidewater_deploy::NetworkDir;
@@ -97,13 +98,15 @@ async fn for_message(
     let read = async || {
         if args.aggregate {
             Observer::new(&dir.network().latest(), dir.dialer()).prove_with_aggregate(message).await
-        } else if args.from_source {
-            Ok(OutcomeProof::FromSource(client.source_receipt(message).await?.0))
         } else {
-            client.prove(message).await
+            Ok(OutcomeProof::FromSource(client.source_receipt(message).await?.0))
         }
     };
-    let proof = client.proof_file(read).await.map_err(|error| match error {
+    let proof = match args.aggregate || args.from_source {
+        true => client.proof_file(read).await,
+        false => Archives::new(dir.network(), dir.dialer(), client).prove(message).await,
+    };
+    let proof = proof.map_err(|error| match error {
         Error::Ledger(LedgerError::NotYet) if args.from_source => {
             anyhow!("the source cannot tell the outcome of message {message} yet")
         }

@@ -25,6 +25,7 @@ use tidewater_protocol::{
 };
 
 use crate::connection::with_client;
+use crate::dates::timestamp;
 use crate::governance::GovernanceClient;
 use crate::message_text::describe_message;
 use crate::names;
@@ -171,6 +172,16 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         checkpoint.height,
         checkpoint.network,
     );
+    // Each time is that of a block, by the clock of the ledger that signed it.
+    let applied_ms = match &proof {
+        OutcomeProof::Settled { receipt, .. } => Some(receipt.signed_header.header.time_ms),
+        _ => None,
+    };
+    text += &format!("\nThat height's time is {}.", timestamp(checkpoint.time_ms));
+    text.extend(applied_ms.map(|ms| {
+        let destination = names::ledger(message.id.lane.destination);
+        format!(" Ledger {destination} recorded the outcome at {}.", timestamp(ms))
+    }));
     if from_source {
         text += &format!(
             "\nOnly ledger {}, which sent it, attests whether a refusal came back. A proof with the destination's receipt does not rest on that.",
@@ -195,6 +206,8 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         "reason": reason.map(|reason| reason.to_string()),
         "network": checkpoint.network,
         "height": checkpoint.height,
+        "time_ms": checkpoint.time_ms,
+        "applied_ms": applied_ms,
         "era": checkpoint.era,
         "rests_on_governors": rests_on_governors,
         "rests_on_anchor": is_anchored,
@@ -300,11 +313,12 @@ fn report_transaction(
         ensure!(is_same, "this receipt is about {name}, and proves nothing about {asked}");
     }
     let text = format!(
-        "Transaction {name}: {outcome}{}.\nFinal on ledger {} at height {}. Signed by a quorum of its replicas, on network {:.16}.",
+        "Transaction {name}: {outcome}{}.\nFinal on ledger {} at height {}. Signed by a quorum of its replicas, on network {:.16}.\nThat height's time is {}.",
         reason.as_ref().map(|reason| format!(" ({reason})")).unwrap_or_default(),
         names::ledger(header.ledger),
         header.height,
         header.network,
+        timestamp(header.time_ms),
     ) + if is_anchored { RESTS_ON_ANCHOR } else { "" }
         + &keys.note();
     let result = json!({
@@ -317,6 +331,7 @@ fn report_transaction(
         "network": header.network,
         "ledger": header.ledger,
         "height": header.height,
+        "time_ms": header.time_ms,
     });
     out.result(&result, text)?;
     let shown = if reason.is_some() { Accept::Failed } else { Accept::Accepted };

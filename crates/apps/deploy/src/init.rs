@@ -9,8 +9,8 @@ use std::path::Path;
 
 use tidewater_evm::ChainFile;
 use tidewater_net::{
-    LedgerAccess, LedgerEntry, Network, NetworkFile, NodeName, ReplicaEntry, Shard, ValidatorEntry,
-    durable_file, keyfile,
+    ArchiveEntry, LedgerAccess, LedgerEntry, Network, NetworkFile, NodeName, ReplicaEntry, Shard,
+    ValidatorEntry, durable_file, keyfile,
 };
 use tidewater_protocol::{Digest, LedgerId, MAX_LEDGERS, VerifyingKey};
 
@@ -40,7 +40,7 @@ pub fn init(topology: &Topology, folder: &Path) -> Result<NetworkDir> {
 
     let mut replicas: BTreeMap<NodeName, ReplicaEntry> = BTreeMap::new();
     let mut validators: BTreeMap<NodeName, ValidatorEntry> = BTreeMap::new();
-    let mut relayers = topology.listed.clone();
+    let (mut relayers, mut archives) = (topology.listed.clone(), Vec::new());
     for host in &topology.hosts {
         let keys = match &host.public_keys {
             Some(keys) => keys.clone(),
@@ -58,6 +58,10 @@ pub fn init(topology: &Topology, folder: &Path) -> Result<NetworkDir> {
                     drop(validators.insert(name, keys.member(name, &placement.address)?))
                 }
                 NodeName::Relayer(_) => relayers.push(keys.identity(name)?),
+                NodeName::Archive(ledger) => {
+                    let (identity, address) = (keys.identity(name)?, placement.address.clone());
+                    archives.push(ArchiveEntry { ledger, identity, address });
+                }
                 NodeName::Database(_) | NodeName::Chain(_) => {}
             }
         }
@@ -72,9 +76,13 @@ pub fn init(topology: &Topology, folder: &Path) -> Result<NetworkDir> {
         earlier_changes: Vec::new(),
         addresses: Default::default(),
         relayers,
-        clients: vec![faucet.client().verifying_key()],
+        clients: [faucet.client().verifying_key()]
+            .into_iter()
+            .chain(archives.iter().map(|it| it.identity))
+            .collect(),
         open: topology.open,
-        access: (!topology.open).then(|| access(topology, &faucet)),
+        access: (!topology.open).then(|| access(topology, &faucet, &archives)),
+        archives,
         parameters: topology.parameters,
         ledgers: topology.ledger_ids().into_iter().map(ledger).collect::<Result<_>>()?,
         assets: topology.assets()?,
@@ -92,10 +100,15 @@ pub fn init(topology: &Topology, folder: &Path) -> Result<NetworkDir> {
 }
 
 /// Who may read each ledger. The faucet's key reads only the ledgers that the faucet governs.
-fn access(topology: &Topology, faucet: &Faucet) -> BTreeMap<String, LedgerAccess> {
+fn access(
+    topology: &Topology,
+    faucet: &Faucet,
+    archives: &[ArchiveEntry],
+) -> BTreeMap<String, LedgerAccess> {
     let table = |id| {
         let LedgerPlan { open, mut readers, relayers, governors, .. } = topology.ledger(id);
         readers.extend(governors.is_none().then(|| faucet.client().verifying_key()));
+        readers.extend(archives.iter().filter(|it| it.ledger == id).map(|it| it.identity));
         (topology.ledger_name(id), LedgerAccess { open, readers, relayers })
     };
     topology.ledger_ids().into_iter().map(table).collect()

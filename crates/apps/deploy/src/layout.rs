@@ -24,6 +24,7 @@ pub fn role(name: NodeName) -> &'static str {
         NodeName::Relayer(_) => "relayer",
         NodeName::Database(_) => "database",
         NodeName::Chain(_) => "chain",
+        NodeName::Archive(_) => "archive",
     }
 }
 

@@ -52,6 +52,11 @@ pub fn text(name: NodeName, placement: &Placement, settings: ReplicaSettings) ->
             quoted("listen", &placement.listen),
         ]),
         NodeName::Relayer(_) => lines.push(quoted("identity_key", &identity_file(name))),
+        NodeName::Archive(ledger) => lines.extend([
+            format!("ledger = {}", ledger.0),
+            quoted("key", &identity_file(name)),
+            quoted("listen", &placement.listen),
+        ]),
         NodeName::Chain(ledger) => {
             lines.extend([format!("ledger = {}", ledger.0), quoted("listen", &placement.listen)]);
             return lines.join("\n") + "\n";

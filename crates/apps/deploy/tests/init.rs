@@ -217,7 +217,8 @@ fn a_ledger_on_one_machine_needs_mirrors_or_its_owners_word() {
 fn the_example_topology_is_the_full_network() {
     let example = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../packaging/topology.toml");
     let nodes = Topology::read(&example).unwrap().nodes().into_keys().collect::<Vec<_>>();
-    assert_eq!(nodes, Shape::default().nodes(&[]));
+    let archives = (0..6).map(LedgerId).map(NodeName::Archive).collect();
+    assert_eq!(nodes, [Shape::default().nodes(&[]), archives].concat());
 }
 
 #[test]

@@ -62,7 +62,7 @@ pub use gcra::Gcra;
 pub use locator::Locator;
 pub use metrics::{Counter, DROPPED_LOG_LINES, Gauge, Labelled, Metrics};
 pub use network::{Network, NetworkError};
-pub use network_file::{LedgerEntry, NetworkFile, ReplicaEntry, ValidatorEntry};
+pub use network_file::{ArchiveEntry, LedgerEntry, NetworkFile, ReplicaEntry, ValidatorEntry};
 pub use network_growth::committee_of;
 pub use node_name::{Contact, InvalidNodeName, NodeName};
 pub use parameters::{InitialLimits, Parameters};

@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
-    AccountAddress, Address, Addresses, AssetInfo, Committee, Digest, EntryLimits, LedgerInfo,
-    LedgerKeys, LedgerKind, Rules, ValidatorInfo, VerifyError, VerifyingKey, faults,
+    AccountAddress, Address, Addresses, AssetInfo, Committee, Digest, EntryLimits, LedgerId,
+    LedgerInfo, LedgerKeys, LedgerKind, Rules, ValidatorInfo, VerifyError, VerifyingKey, faults,
 };
 
 use crate::{Contact, LedgerAccess, NodeName, Parameters};
@@ -71,6 +71,26 @@ impl ValidatorEntry {
             address: self.address.clone(),
             identity: self.member.identity,
         }
+    }
+}
+
+/// One ledger's archive, and where it listens.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ArchiveEntry {
+    /// The ledger whose messages it keeps.
+    pub ledger: LedgerId,
+    /// The key that it proves in TLS.
+    pub identity: VerifyingKey,
+    /// The listening address, as `host:port`.
+    pub address: String,
+}
+
+impl ArchiveEntry {
+    /// Returns the archive's contact details.
+    pub fn contact(&self) -> Contact {
+        let name = NodeName::Archive(self.ledger).to_string();
+        Contact { name, address: self.address.clone(), identity: self.identity }
     }
 }
 
@@ -139,6 +159,10 @@ pub struct NetworkFile {
     /// It is not part of the network's id, and each operator may edit its own copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub access: Option<BTreeMap<String, LedgerAccess>>,
+    /// The archives that commands and gateways ask for what the ledgers have pruned. They are not part of
+    /// the network's id, and each operator may edit its own copy.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub archives: Vec<ArchiveEntry>,
     /// The ledgers' rules.
     pub parameters: Parameters,
     /// The ledgers, by id.

@@ -6,7 +6,7 @@ use std::{fmt, str::FromStr};
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{Address, Addresses, Committee, LedgerId, ValidatorInfo, VerifyingKey};
 
-/// A node's name: `ledger/2/1`, `validator/7`, `relayer/0`, `database/2` or `chain/2`.
+/// A node's name: `ledger/2/1`, `validator/7`, `relayer/0`, `database/2`, `chain/2` or `archive/2`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub enum NodeName {
@@ -21,6 +21,8 @@ pub enum NodeName {
     Database(LedgerId),
     /// An EVM ledger's local chain. Like a database it has no key, and no other node's traffic.
     Chain(LedgerId),
+    /// A ledger's archive. It is a client of the other nodes.
+    Archive(LedgerId),
 }
 
 /// The error for text that is not a node's name.
@@ -36,6 +38,7 @@ impl fmt::Display for NodeName {
             Self::Relayer(number) => format!("relayer/{number}"),
             Self::Database(ledger) => format!("database/{}", ledger.0),
             Self::Chain(ledger) => format!("chain/{}", ledger.0),
+            Self::Archive(ledger) => format!("archive/{}", ledger.0),
         })
     }
 }
@@ -53,6 +56,7 @@ impl FromStr for NodeName {
             ["relayer", relayer] => number(relayer).map(Self::Relayer),
             ["database", ledger] => number(ledger).map(LedgerId).map(Self::Database),
             ["chain", ledger] => number(ledger).map(LedgerId).map(Self::Chain),
+            ["archive", ledger] => number(ledger).map(LedgerId).map(Self::Archive),
             _ => Err(InvalidNodeName(text.to_owned())),
         }
     }

@@ -30,6 +30,7 @@ fn network_file() -> NetworkFile {
     NetworkFile {
         rules: Default::default(),
         earlier_changes: Vec::new(),
+        archives: Vec::new(),
         addresses: Default::default(),
         relayers: Vec::new(),
         open: false,

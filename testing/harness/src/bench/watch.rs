@@ -168,6 +168,7 @@ fn role(scenario: &Scenario, injector: &FaultInjector, name: NodeName) -> &'stat
         NodeName::Relayer(_) => "relayers",
         NodeName::Database(_) => DATABASES,
         NodeName::Chain(_) => "chains",
+        NodeName::Archive(_) => "archives",
     }
 }
 

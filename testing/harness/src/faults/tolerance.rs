@@ -24,6 +24,7 @@ pub fn tolerates(nodes: &[NodeName], in_force: &[&Episode]) -> bool {
             NodeName::Replica(ledger, _) => ledgers.entry(ledger).or_insert(Vec::new()).push(node),
             NodeName::Validator(_) => validators.push(node),
             NodeName::Relayer(_) => relayers.push(node),
+            NodeName::Archive(_) => {}
             NodeName::Database(_) | NodeName::Chain(_) if sound(&node) => {}
             NodeName::Database(_) | NodeName::Chain(_) => return false,
         }

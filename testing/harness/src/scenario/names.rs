@@ -66,7 +66,7 @@ impl SizeKeys {
 pub(super) fn ledger_of(node: NodeName) -> Option<LedgerId> {
     match node {
         NodeName::Replica(id, _) | NodeName::Database(id) | NodeName::Chain(id) => Some(id),
-        NodeName::Validator(_) | NodeName::Relayer(_) => None,
+        NodeName::Validator(_) | NodeName::Relayer(_) | NodeName::Archive(_) => None,
     }
 }
 
@@ -106,6 +106,7 @@ impl Size {
             NodeName::Replica(ledger, _) | NodeName::Database(ledger) | NodeName::Chain(ledger) => {
                 ledger.0 < self.ledgers && of_ledger(*node).contains(node)
             }
+            NodeName::Archive(_) => false,
             NodeName::Validator(number) => number < self.validators,
             NodeName::Relayer(number) => number < self.relayers,
         };

@@ -63,6 +63,7 @@ pub fn network() -> Network {
     let description = NetworkFile {
         rules: genesis.committee.rules(),
         earlier_changes: Vec::new(),
+        archives: Vec::new(),
         addresses: Default::default(),
         open: false,
         access: None,

@@ -82,6 +82,7 @@ impl LocalNetworkArgs {
         &self,
         dir_arg: &NetworkDirArg,
         fresh: bool,
+        has_archives: bool,
         display: &StatusDisplay,
     ) -> Result<(NetworkDir, Host)> {
         if self.kinds.contains(&Kind::Postgres) {
@@ -112,6 +113,9 @@ impl LocalNetworkArgs {
         display.progress(format!("Generating the keys of {} accounts", HumanCount(shape.accounts)));
         let ip = self.listen.unwrap_or(Ipv4Addr::LOCALHOST.into());
         let mut topology = Topology::local_with_kinds(shape, &self.kinds, ip)?;
+        if has_archives {
+            topology.add_local_archives(ip)?;
+        }
         topology.rules = self.rules.map_or(topology.rules, Rules);
         let parameters = &mut topology.parameters;
         parameters.checkpoint_ms =

@@ -57,6 +57,10 @@ pub struct Args {
     #[arg(long)]
     fresh: bool,
 
+    /// Whether each ledger of a new local network gets an archive, whose folder grows with the traffic
+    #[arg(long, env = "TIDEWATER_ARCHIVES", value_name = "BOOL", default_value_t = true, action = clap::ArgAction::Set)]
+    archives: bool,
+
     #[command(flatten)]
     gateway: HttpArg,
 
@@ -76,7 +80,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
             let host = dir.host(name)?;
             (dir, host)
         }
-        None => args.local.local_network(&args.dir_arg, args.fresh, &display)?,
+        None => args.local.local_network(&args.dir_arg, args.fresh, args.archives, &display)?,
     };
     if !host.databases().is_empty() {
         display.progress("Preparing the PostgreSQL servers".into());

@@ -196,7 +196,7 @@ fn check(host: &Host, name: NodeName, network: &Network, args: &Args) -> Result<
             }
             is_earlier.then_some(Checked::Database(ledger))
         }
-        NodeName::Relayer(_) | NodeName::Chain(_) => None,
+        NodeName::Relayer(_) | NodeName::Chain(_) | NodeName::Archive(_) => None,
     })
 }
 

@@ -237,6 +237,14 @@ impl Topology {
         Ok(topology)
     }
 
+    /// Gives each ledger of a local network an archive, on free ports of `ip`.
+    pub fn add_local_archives(&mut self, ip: IpAddr) -> Result<()> {
+        let names = Vec::from_iter(self.ledger_ids().into_iter().map(NodeName::Archive));
+        let placements = Placement::free(ip, names.len())?;
+        self.hosts[0].nodes.extend(names.into_iter().zip(placements));
+        Ok(())
+    }
+
     /// Lengthens the default checkpoint interval as far as the network's size needs.
     fn fit_checkpoint_interval(&mut self) {
         let validators = self.nodes().into_keys().filter(|it| matches!(it, NodeName::Validator(_)));
@@ -303,6 +311,7 @@ impl Topology {
                 NodeName::Replica(LedgerId(id @ 1..), 0) => NodeName::Replica(LedgerId(id - 1), 0),
                 NodeName::Replica(id, index @ 1..) => NodeName::Replica(id, index - 1),
                 NodeName::Validator(number @ 1..) => NodeName::Validator(number - 1),
+                NodeName::Archive(id) => NodeName::Replica(id, 0),
                 _ => continue,
             };
             if !nodes.contains_key(&before) {

@@ -38,6 +38,7 @@ impl FromStr for Names {
             ["relayer", which] => numbers(which)?.map(NodeName::Relayer).collect(),
             ["database", which] => numbers(which)?.map(LedgerId).map(NodeName::Database).collect(),
             ["chain", which] => numbers(which)?.map(LedgerId).map(NodeName::Chain).collect(),
+            ["archive", which] => numbers(which)?.map(LedgerId).map(NodeName::Archive).collect(),
             ["ledger", ledgers, indices] => {
                 let indices = numbers(indices)?;
                 if numbers(ledgers)?.len() * indices.len() > MAX_NAMES {

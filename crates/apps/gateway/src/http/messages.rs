@@ -116,7 +116,12 @@ impl Gateway {
         name: MessageName,
         check: SourceCheck,
     ) -> Result<MessageReceipt, Error> {
-        let bound = self.observer.resolver().receipt(name, check).await?;
+        let bound = match self.observer.resolver().receipt(name, check).await {
+            Err(pruned @ Error::Ledger(LedgerError::Pruned)) if check != SourceCheck::Required => {
+                self.observer.archives.receipt(name).await.ok_or(pruned)?
+            }
+            found => found?,
+        };
         let mut shown = MessageReceipt::bound(&bound).ok_or_else(stray_receipt)?;
         shown.file = file_with_keys(&bound.receipt, &self.observer.network);
         Ok(shown)
@@ -229,13 +234,10 @@ impl ProofQuery {
         name: MessageName,
     ) -> Result<WithAdmission<OutcomeProof>, Error> {
         let observer = &gateway.observer;
-        let read = || async move {
-            match self.aggregate {
-                true => observer.prove_with_aggregate(name).await,
-                false => observer.client.prove(name).await,
-            }
-        };
-        observer.client.proof_file(read).await
+        match self.aggregate {
+            true => observer.client.proof_file(|| observer.prove_with_aggregate(name)).await,
+            false => observer.archives.prove(name).await,
+        }
     }
 }
 

@@ -37,6 +37,7 @@ use std::{sync::Arc, time::Duration};
 use futures::future::{BoxFuture, join_all, join3};
 use parking_lot::Mutex;
 use tidewater_aggregator::{CommitteeChain, CommitteeHistory, SharedChain};
+use tidewater_archive::Archives;
 use tidewater_connector::replicas::{CurrentState, Replicas};
 use tidewater_connector::{Destination, GrpcLedger, InboundLane, connect_all};
 use tidewater_ledger_client::{Client, Error, RecentHeaders, Resolution, Resolver, SourceCheck};
@@ -74,6 +75,7 @@ const EVIDENCE_TTL: Duration = Duration::from_secs(2);
 pub struct Observer {
     pub(crate) network: Network,
     pub(crate) client: Client,
+    pub(crate) archives: Archives,
     dialer: Dialer,
     committees: SharedChain,
     pub(crate) ledgers: Vec<Ledger>,
@@ -156,6 +158,7 @@ impl Observer {
         Self {
             network: network.clone(),
             client: client.clone(),
+            archives: Archives::new(network, dialer, &client),
             dialer: dialer.clone(),
             committees: SharedChain::of(network),
             ledgers: sources
@@ -187,7 +190,13 @@ impl Observer {
     }
 
     async fn resolution(&self, name: MessageName) -> Result<Resolution, Error> {
-        self.resolver().resolve(name, SourceCheck::IfItAnswers).await
+        let found = self.resolver().resolve(name, SourceCheck::IfItAnswers).await?;
+        if found == Resolution::Pruned
+            && let Some(bound) = self.archives.receipt(name).await
+        {
+            return Ok(Resolution::Applied(bound.into()));
+        }
+        Ok(found)
     }
 
     pub(crate) async fn tip(&self, ledger: LedgerId) -> Result<Arc<Header>, Error> {

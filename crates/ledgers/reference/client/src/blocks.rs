@@ -322,14 +322,39 @@ pub async fn read_block_or_excerpt(
         let reply = stub.history().block(request).await?.into_inner();
         (reply.finality, reply.events, reply.deliveries, source.zip(reply.lane))
     };
-    let shown = verify_block(replicas, &Decode::from_bytes(header)?, events, excerpt.clone())?;
-    let header = shown.finality.header();
-    let is_asked_for =
-        header.height == height || header.height > height && !replicas.is_reference();
-    ReplicaError::unless(is_asked_for, "another block")?;
-    if let Some((_, excerpt)) = excerpt {
+    if let Some((source, excerpt)) = excerpt {
+        let header = Decode::from_bytes(header)?;
+        let shown = verify_block(replicas, &header, events, Some((source, excerpt.clone())))?;
+        check_height(replicas, &shown, height)?;
         return Ok((shown, LaneExcerpt::from_bytes(excerpt)?));
     }
+    let (shown, deliveries) =
+        verify_with_deliveries(replicas, height, (header, events, items)).await?;
+    Ok((shown, LaneExcerpt { events: Vec::new(), deliveries }))
+}
+
+/// Only an agent may answer with a later block than was asked for.
+fn check_height(
+    replicas: &Replicas,
+    shown: &FinalBlock,
+    asked: Height,
+) -> Result<(), ReplicaError> {
+    let height = shown.finality.header().height;
+    ReplicaError::unless(
+        height == asked || height > asked && !replicas.is_reference(),
+        "another block",
+    )
+}
+
+/// Verifies a whole block that was asked for at `height`, and takes its [`deliveries`] from its `items`.
+pub async fn verify_with_deliveries(
+    replicas: &Replicas,
+    height: Height,
+    (header, events, items): (Bytes, Vec<Bytes>, Bytes),
+) -> Result<(FinalBlock, Vec<Delivery>), ReplicaError> {
+    let shown = verify_block(replicas, &Decode::from_bytes(header)?, events, None)?;
+    check_height(replicas, &shown, height)?;
+    let header = shown.finality.header();
     let deliveries: Vec<Delivery> = if replicas.is_reference() {
         let block = spawn_blocking(|| Block::with_keys_up_to(MAX_KEYS, items)).await;
         let block = block.map_err(|_| ReplicaError::NotYet)??;
@@ -342,7 +367,7 @@ pub async fn read_block_or_excerpt(
     for delivery in &deliveries {
         delivery.batch.verify_under(&delivery.certificate.checkpoint)?;
     }
-    Ok((shown, LaneExcerpt { events: Vec::new(), deliveries }))
+    Ok((shown, deliveries))
 }
 
 /// Fails if the ledger refuses this key its blocks, or with a `source` even that lane's part of them.

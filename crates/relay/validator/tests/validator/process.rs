@@ -43,6 +43,7 @@ impl NetworkDir {
         let network = Network::new(NetworkFile {
             rules: Default::default(),
             earlier_changes: Vec::new(),
+            archives: Vec::new(),
             addresses: Default::default(),
             open: false,
             access: None,

@@ -64,6 +64,7 @@ impl TestNetwork {
         let network_file = NetworkFile {
             rules: Rules::NEWEST,
             earlier_changes: Vec::new(),
+            archives: Vec::new(),
             addresses: Default::default(),
             open: false,
             access: None,

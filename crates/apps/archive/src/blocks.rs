@@ -1,0 +1,232 @@
+//! Follows the archive's own ledger, a page of blocks at a time.
+//!
+//! The blocks' deliveries have the inbound messages, and the ledger's lanes have the outbound ones. So no
+//! other ledger needs to answer.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tidewater_connector::LedgerError;
+use tidewater_ledger_client::{Error as ClientError, WholeBlock};
+use tidewater_ledger_state::{Applied, LedgerEvent};
+use tidewater_protocol::{
+    BatchWithProof, Certificate, Header, Height, LedgerId, MessageBatch, RangeProof, TreeHead,
+};
+
+use crate::Error;
+use crate::context::Archive;
+use crate::inbound::{Step, peers, steps};
+use crate::page::{Page, PageBlock, sent_between};
+use crate::polling::{first_that_holds, repeat};
+use crate::store::AppliedProof;
+
+/// A lane's messages in one page, beyond which the page is halved. One block may have more.
+const LANE_BYTES: usize = 32 << 20;
+/// The most bytes in one read of a lane. A proof of one message reads its whole run again.
+const RUN_BYTES: usize = 4 << 20;
+/// How many lanes are read at once.
+const CONCURRENT_LANES: usize = 8;
+
+pub async fn follow(archive: &Archive) -> Result<Infallible, Error> {
+    let Archive { metrics, cursor, .. } = archive;
+    let rows = metrics.gauge("archive_messages", "Messages in the archive");
+    let time = metrics.gauge("archive_time_seconds", "The Unix time of the last archived block");
+    let step = async || {
+        let has_more = read_page(archive).await?;
+        let cursor = cursor.borrow();
+        rows.set(cursor.rows as i64);
+        time.set(cursor.last.as_ref().map_or(0, |it| it.header.time_ms / 1000) as i64);
+        Ok(has_more)
+    };
+    let report = |problem: Option<String>| {
+        problem.iter().for_each(|why| tracing::warn!(why, "cannot read the ledger"));
+        metrics.set_ready(problem.is_none());
+        metrics.set_problem(problem);
+    };
+    repeat(step, report).await
+}
+
+/// Reads and commits the next page, if there is one. Returns whether the ledger had later blocks.
+async fn read_page(archive: &Archive) -> Result<bool, Error> {
+    let Archive { network, client, store, .. } = archive;
+    let (cursor, ring) = (archive.cursor.borrow().clone(), network.latest_genesis().ring.clone());
+    let (last, tip) =
+        (cursor.last.as_ref().map(|it| &it.header), client.newest(store.ledger()).await?);
+    let (first, tip) = (last.map_or(Height(1), |it| it.height.next()), tip.header());
+    if let Some(last) = last.filter(|it| it.era < tip.era) {
+        check_still_final(archive, last, tip).await?;
+    }
+    if tip.height < first {
+        return Ok(false);
+    }
+    let (mut blocks, follows_pruned) = read_blocks(archive, last, first, tip.height).await?;
+    let sent = loop {
+        let Some(end) = blocks.last() else { return Ok(false) };
+        let most_bytes = if blocks.len() == 1 { usize::MAX } else { LANE_BYTES };
+        match read_sent(archive, last, end.header(), most_bytes).await? {
+            Some(sent) => break sent,
+            None => blocks.truncate(blocks.len() / 2),
+        }
+    };
+    let (mut page, mut previous) = (Page { blocks: Vec::new(), sent, follows_pruned }, last);
+    for block in &blocks {
+        page.blocks.push(verify_inbound(archive, previous.replace(block.header()), block).await?);
+    }
+    // A proof file has one revision of a ledger's keys, so one page must not have two.
+    if ring != network.latest_genesis().ring {
+        return Ok(true);
+    }
+    let has_more = previous.is_some_and(|it| it.height < tip.height);
+    let (cursor, gaps) = store.blocking(move |store| page.commit(store, cursor)).await?;
+    archive.gaps.inc_by(gaps as i64);
+    archive.cursor.send_replace(cursor);
+    Ok(has_more)
+}
+
+/// Fails if a recovery has gone on from a fork on whose other branch `last` is.
+async fn check_still_final(archive: &Archive, last: &Header, tip: &Header) -> Result<(), Error> {
+    let is_abandoned = tip.height <= last.height
+        || match archive.client.header_at(last.ledger, last.height).await {
+            Ok(found) => found.header().digest() != last.digest(),
+            // Its lanes are still compared when they next grow.
+            Err(ClientError::Ledger(LedgerError::Pruned)) => false,
+            Err(error) => return Err(error.into()),
+        };
+    if is_abandoned { Err(Error::Diverged(last.height)) } else { Ok(()) }
+}
+
+/// Reads blocks from `first` on, or else from the oldest that is kept, in which case the flag is set.
+async fn read_blocks(
+    archive: &Archive,
+    last: Option<&Header>,
+    first: Height,
+    tip: Height,
+) -> Result<(Vec<WholeBlock>, bool), Error> {
+    let (client, ledger) = (&archive.client, archive.store.ledger());
+    // One replica's word makes no gap: the others are asked.
+    let has_no_gap = |blocks: &[WholeBlock]| {
+        let earlier = [last].into_iter().chain(blocks.iter().map(|it| Some(it.header())));
+        let mut steps = earlier.zip(blocks).flat_map(|(previous, it)| steps_to(previous, it));
+        !steps.any(|it| matches!(it, Step::Gap { .. }))
+    };
+    match client.whole_blocks(ledger, first..=tip, has_no_gap).await {
+        Err(ClientError::Ledger(LedgerError::Pruned)) => {}
+        read => return Ok((read?, false)),
+    }
+    let is_kept =
+        async |it| match client.whole_blocks(ledger, Height(it)..=Height(it), |_| true).await {
+            Err(ClientError::Ledger(LedgerError::Pruned)) => Ok(false),
+            read => Ok(read.map(|_| true)?),
+        };
+    let oldest = Height(first_that_holds(first.0, tip.0, is_kept).await?);
+    let blocks = client.whole_blocks(ledger, oldest..=tip, |_| true).await?;
+    let follows_pruned = blocks.first().is_some_and(|it| it.header().height > first);
+    Ok((blocks, follows_pruned))
+}
+
+fn steps_to(previous: Option<&Header>, block: &WholeBlock) -> Vec<Step> {
+    let has_messages = |applied: &Applied| block.carriers(applied).next().is_some();
+    steps(previous, block.header(), &block.block.entries, has_messages)
+}
+
+/// Reads what the ledger sent between two headers, unless it is pruned. `None` if one lane has more
+/// than `most_bytes`.
+async fn read_sent(
+    archive: &Archive,
+    previous: Option<&Header>,
+    header: &Header,
+    most_bytes: usize,
+) -> Result<Option<Vec<BatchWithProof>>, Error> {
+    let lanes = peers(header).map(|it| read_lane(archive, previous, header, it, most_bytes));
+    let lanes: Vec<_> = stream::iter(lanes).buffered(CONCURRENT_LANES).try_collect().await?;
+    Ok(lanes.into_iter().collect::<Option<Vec<_>>>().map(|it| it.concat()))
+}
+
+async fn read_lane(
+    archive: &Archive,
+    previous: Option<&Header>,
+    header: &Header,
+    peer: LedgerId,
+    most_bytes: usize,
+) -> Result<Option<Vec<BatchWithProof>>, Error> {
+    let (client, lane, head) =
+        (&archive.client, archive.store.lane_to(peer), header.lane_head(peer));
+    let (mut rest, mut batches, mut bytes) = (sent_between(previous, header, peer), Vec::new(), 0);
+    check_extends(previous, peer, head)?;
+    while !rest.is_empty() {
+        if bytes > most_bytes {
+            return Ok(None);
+        }
+        let batch = match client.sent_run(lane, rest.clone(), head, RUN_BYTES).await {
+            Err(ClientError::Ledger(LedgerError::Pruned)) => {
+                let pruned = client.pruned_from(lane, rest.start, head).await?;
+                // A replica that answered too late for the read may still have them.
+                rest.start =
+                    Some(pruned.end).filter(|_| !pruned.is_empty()).ok_or(LedgerError::Pruned)?;
+                continue;
+            }
+            read => read?,
+        };
+        if let Some(before) = batch.proof.frontier(rest.start.0) {
+            check_extends(previous, peer, before.head())?;
+        }
+        (rest.start, bytes) = (batch.messages.end(), bytes + batch.messages.packed().len());
+        batches.push(batch);
+    }
+    Ok(Some(batches))
+}
+
+/// Fails if a `head` of the lane to `peer` is no longer than that in the header `previous`, and is another.
+fn check_extends(previous: Option<&Header>, peer: LedgerId, head: TreeHead) -> Result<(), Error> {
+    let contradicts =
+        |it: &&Header| head.size <= it.lane_head(peer).size && head != it.lane_head(peer);
+    previous.filter(contradicts).map_or(Ok(()), |it| Err(Error::Diverged(it.height)))
+}
+
+/// Finds the messages and a valid certificate for each run that `block` has applied.
+async fn verify_inbound(
+    archive: &Archive,
+    previous: Option<&Header>,
+    block: &WholeBlock,
+) -> Result<PageBlock, Error> {
+    let (steps, mut applied) = (steps_to(previous, block), BTreeMap::new());
+    let indexes = steps.iter().filter_map(|it| match *it {
+        Step::Applied { index, .. } => Some(index),
+        _ => None,
+    });
+    let indexes = Vec::from_iter(indexes);
+    for (index, receipt) in indexes.iter().zip(block.receipts(&indexes)) {
+        let LedgerEvent::Applied(event) = &receipt.event else { continue };
+        let (messages, certificate, range_proof) = carried(archive, block, event).await?;
+        applied.insert(*index, (messages, AppliedProof { receipt, certificate, range_proof }));
+    }
+    Ok(PageBlock { header: block.block.finality.proof().clone(), steps, applied })
+}
+
+/// A block may also hold a copy of a delivery with an invalid certificate, which execution has skipped.
+/// The messages rest on the block's header, so they are stored even if no ledger shows their committee
+/// yet. They can be proved once one has.
+async fn carried(
+    archive: &Archive,
+    block: &WholeBlock,
+    event: &Applied,
+) -> Result<(MessageBatch, Certificate, RangeProof), Error> {
+    let mut best = None;
+    for delivery in block.carriers(event) {
+        match archive.committees.is_valid(&delivery.certificate).await? {
+            Some(true) => best = Some(delivery),
+            Some(false) => {}
+            None => best = best.or(Some(delivery)),
+        }
+    }
+    let found = best.and_then(|delivery| {
+        let BatchWithProof { messages, proof } = match delivery.range() == event.sequences {
+            true => delivery.batch.clone(),
+            false => delivery.batch.part(&event.head, event.sequences.clone())?,
+        };
+        Some((messages, delivery.certificate.clone(), proof))
+    });
+    let why = || format!("block {} came without a valid certificate", block.header().height);
+    found.ok_or_else(|| LedgerError::Unavailable(why()).into())
+}

@@ -1,0 +1,152 @@
+//! [`Archives`]: the client of the archives that a network file lists.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use tidewater_connector::LedgerError;
+use tidewater_ledger_client::{Client, Error};
+use tidewater_ledger_state::{BoundReceipt, LedgerEvent, OutcomeProof};
+use tidewater_net::{Channel, Dialer, MAX_FRAME, Network};
+use tidewater_protocol::{Decode, Encode, Era, Lane, LedgerId, MessageName, WithAdmission};
+use tokio::time::timeout;
+use tonic::{Code, Response, Status};
+
+use crate::inbound::adopted_era;
+use crate::pb::{self, payments_client::PaymentsClient};
+use crate::proof::{ArchivedProof, VerifiedFile};
+use crate::{Query, Statement};
+
+/// How long an archive may take to answer.
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a ledger may take to show its era.
+const ERA_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Reads from the ledgers' archives what the ledgers themselves have pruned. It is cheap to clone.
+#[derive(Clone)]
+pub struct Archives {
+    network: Network,
+    client: Client,
+    channels: Arc<BTreeMap<LedgerId, Channel>>,
+}
+
+impl Archives {
+    /// Creates a client, which asks the ledgers through `client`. It connects on first use.
+    pub fn new(network: &Network, dialer: &Dialer, client: &Client) -> Self {
+        let listed = network.file().archives.iter();
+        let channels =
+            BTreeMap::from_iter(listed.map(|it| (it.ledger, dialer.channel(&it.contact()))));
+        Self { network: network.clone(), client: client.clone(), channels: channels.into() }
+    }
+
+    /// Returns one page of a statement from the archive of `ledger`.
+    pub async fn search(&self, ledger: LedgerId, query: &Query) -> Result<Statement, LedgerError> {
+        let request = pb::SearchRequest { query: query.to_bytes() };
+        let reply = self.call(ledger, |mut it| async move { it.search(request).await }).await?;
+        Statement::from_bytes(reply.statement).map_err(|it| self.unavailable(ledger, it))
+    }
+
+    /// Returns the file that shows the most of message `name`: its ledgers' proof, or else an archive's.
+    pub async fn prove(&self, name: MessageName) -> Result<WithAdmission<OutcomeProof>, Error> {
+        let live = self.client.proof_file(|| self.client.prove(name)).await;
+        let live_strength = match &live {
+            Ok(OutcomeFile { proof: OutcomeProof::Settled { receipt, refund, .. }, .. })
+                if refund.is_some() || !awaits_refund(&receipt.event, name) =>
+            {
+                return live;
+            }
+            Ok(file) => Some(strength(&file.proof)),
+            Err(Error::Ledger(LedgerError::Pruned | LedgerError::Unavailable(_))) => None,
+            Err(_) => return live,
+        };
+        match Box::pin(self.find(name)).await {
+            Some(file) if Some(strength(&file.proof)) > live_strength => Ok(file),
+            _ => live,
+        }
+    }
+
+    /// Returns the verified receipt of message `name`, if an archive has it.
+    pub async fn receipt(&self, name: MessageName) -> Option<BoundReceipt> {
+        match Box::pin(self.find(name)).await?.proof {
+            OutcomeProof::Settled { certified, receipt, .. } => {
+                Some(BoundReceipt { batch: certified.delivery.batch, receipt })
+            }
+            _ => None,
+        }
+    }
+
+    /// The strongest verified proof in the archives of the message's two ledgers. An archive that is
+    /// silent, or refuses this key, adds nothing to what the ledgers have said.
+    async fn find(&self, name: MessageName) -> Option<OutcomeFile> {
+        let Lane { source, destination } = name.id.lane;
+        let found = join_all([source, destination].map(|it| self.ask(it, name))).await;
+        let found = Vec::from_iter(found.into_iter().flatten());
+        if found.is_empty() {
+            return None;
+        }
+        // A recovery may have given the number to another message since an archive last read its ledger.
+        let era = self.newest_era(name.id.lane).await;
+        let current = found.into_iter().filter(|it| it.era >= era);
+        let verified = current.filter_map(|it| it.into_file(&self.network));
+        let VerifiedFile { file, .. } = verified
+            .filter(|it| it.shown.message.id == name.id)
+            .max_by_key(|it| strength(&it.file.proof))?;
+        self.client.proof_of(name, file.proof.clone()).await.ok().map(|_| file)
+    }
+
+    async fn ask(&self, ledger: LedgerId, name: MessageName) -> Option<ArchivedProof> {
+        let request = pb::ProveRequest { message: name.id.to_bytes() };
+        let reply = self.call(ledger, |mut it| async move { it.prove(request).await }).await;
+        Option::from_bytes(reply.ok()?.proof).ok()?
+    }
+
+    /// The newest era of the source of `lane` that either of its ledgers shows.
+    async fn newest_era(&self, Lane { source, destination }: Lane) -> Era {
+        let newest = |it| timeout(ERA_TIMEOUT, self.client.newest(it));
+        let (own, other) = join(newest(source), newest(destination)).await;
+        let own = own.ok().and_then(Result::ok).map(|it| it.header().era);
+        let adopted = other.ok().and_then(Result::ok).map(|it| adopted_era(it.header(), source));
+        own.max(adopted).unwrap_or_default()
+    }
+
+    async fn call<T, F: Future<Output = Result<Response<T>, Status>>>(
+        &self,
+        ledger: LedgerId,
+        call: impl FnOnce(PaymentsClient<Channel>) -> F,
+    ) -> Result<T, LedgerError> {
+        let unlisted = || self.unavailable(ledger, "network.toml lists none under [[archives]]");
+        let channel = self.channels.get(&ledger).ok_or_else(unlisted)?;
+        let stub = PaymentsClient::new(channel.clone()).max_decoding_message_size(MAX_FRAME);
+        match timeout(ARCHIVE_TIMEOUT, call(stub)).await {
+            Ok(Ok(reply)) => Ok(reply.into_inner()),
+            Ok(Err(it)) if it.code() == Code::PermissionDenied => {
+                Err(LedgerError::Refused(it.message().into()))
+            }
+            Ok(Err(it)) => Err(self.unavailable(ledger, it.message())),
+            Err(_) => Err(self.unavailable(ledger, "it does not answer")),
+        }
+    }
+
+    fn unavailable(&self, ledger: LedgerId, why: impl std::fmt::Display) -> LedgerError {
+        let name = self.network.register().ledger_name(ledger);
+        LedgerError::Unavailable(format!("the archive of ledger {name}: {why}"))
+    }
+}
+
+type OutcomeFile = WithAdmission<OutcomeProof>;
+
+/// How much of a message's fate a proof of this form shows.
+fn strength(proof: &OutcomeProof) -> u8 {
+    match proof {
+        OutcomeProof::Sent { .. } | OutcomeProof::Certified(_) => 0,
+        OutcomeProof::FromSource(_) => 1,
+        OutcomeProof::Settled { refund: None, .. } => 2,
+        OutcomeProof::Settled { .. } => 3,
+    }
+}
+
+fn awaits_refund(event: &LedgerEvent, name: MessageName) -> bool {
+    let LedgerEvent::Applied(applied) = event else { return false };
+    applied.failure(name.id.sequence).is_some_and(|it| it.refund().is_some())
+}

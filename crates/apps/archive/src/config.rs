@@ -1,0 +1,40 @@
+//! An archive's configuration file.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use serde::Deserialize;
+use tidewater_net::{Proxy, versioned_toml};
+use tidewater_protocol::LedgerId;
+
+use crate::Error;
+
+/// The configuration of one ledger's archive.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The path of the network file.
+    pub network: PathBuf,
+    /// The ledger whose messages it keeps.
+    pub ledger: LedgerId,
+    /// The directory of its store.
+    pub data: PathBuf,
+    /// The path of the key with which it reads the ledgers, and which it proves to its callers.
+    pub key: PathBuf,
+    /// The address on which it serves.
+    pub listen: SocketAddr,
+    /// The address for metrics and health checks, if they are served.
+    pub metrics: Option<SocketAddr>,
+    /// A proxy for its outgoing connections.
+    pub proxy: Option<Proxy>,
+}
+
+impl Config {
+    /// Reads the file at `path`. Paths in the file are relative to it.
+    pub fn load(path: &Path) -> Result<Self, Error> {
+        let loaded = versioned_toml::load_config(path, |it: &mut Self| {
+            vec![&mut it.network, &mut it.data, &mut it.key]
+        });
+        loaded.map_err(|error| Error::File(path.into(), error))
+    }
+}

@@ -1,0 +1,31 @@
+//! A ledger's archive: every message that it has sent or applied, with its outcome and its proof
+//! (docs/operating/archive.md).
+//!
+//! The archive is a client of its ledger, so no payment waits for it. It verifies what it stores, and
+//! commits its cursor with its rows. Whatever was pruned before it could be read is recorded as a [`Gap`].
+//!
+//! - [`run`] is the process. `blocks` follows the ledger, and `outcomes` reads the other ledgers' receipts.
+//! - [`Archives`] is its client.
+
+mod blocks;
+mod client;
+mod committees;
+mod config;
+mod context;
+mod error;
+mod inbound;
+mod node;
+mod outcomes;
+mod page;
+mod pb;
+mod polling;
+mod proof;
+mod service;
+mod statement;
+mod store;
+
+pub use client::Archives;
+pub use config::Config;
+pub use error::Error;
+pub use node::run;
+pub use statement::{Entry, EntryOutcome, Gap, MAX_ENTRIES, Missing, Query, Statement};

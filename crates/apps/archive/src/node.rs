@@ -1,0 +1,76 @@
+//! The archive's process: it follows its ledger, reads the outcomes of that ledger's messages, and serves both.
+
+use std::convert::Infallible;
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
+
+use futures::future::OptionFuture;
+use futures::stream::{FuturesUnordered, StreamExt};
+use tidewater_aggregator::{discover, follow_register};
+use tidewater_connector::AddressBook;
+use tidewater_ledger_client::Client;
+use tidewater_net::{Access, Dialer, Metrics, Network, Runtimes, keyfile, listen, serve_on};
+use tidewater_protocol::{LedgerId, LedgerKind, MAX_LEDGERS, VerifyingKey};
+use tokio::sync::watch;
+use tonic::service::Routes;
+
+use crate::committees::Committees;
+use crate::context::Archive;
+use crate::pb::payments_server::PaymentsServer;
+use crate::service::Service;
+use crate::store::Store;
+use crate::{Config, Error, blocks, outcomes};
+
+/// Runs an archive until it fails.
+pub async fn run(config: Config) -> Result<Infallible, Error> {
+    let (network, key) = (Network::load(&config.network)?, keyfile::read_signing_key(&config.key)?);
+    let Config { ledger, data, .. } = &config;
+    let created = DirBuilder::new().recursive(true).mode(0o700).create(data);
+    created.map_err(|error| Error::File(data.clone(), error))?;
+    // Only on a reference ledger does the network file say which account a name stands for.
+    let entry = network.ledger(*ledger).filter(|it| it.kind == LedgerKind::Reference);
+    let names = entry.map(|it| it.addresses.clone()).unwrap_or_default();
+    let store = Store::open(&data.join("store"), network.id(), *ledger, &names)?;
+
+    let dialer = Dialer::new(&key).through(config.proxy.clone()).with_addresses_of(&network);
+    let dialer = AddressBook::of_client(&network, dialer, data.join("addresses")).dialer();
+    let (client, metrics) = (Client::new(&network, &dialer), Metrics::new());
+    let gaps =
+        metrics.gauge("archive_gaps", "Runs of messages of which something was pruned unread");
+    gaps.set(store.reader().gaps().count() as i64);
+    let archive = Archive {
+        committees: Committees::new(&network, &client, &store),
+        cursor: watch::Sender::new(store.reader().cursor()?),
+        network: network.clone(),
+        client,
+        store,
+        metrics,
+        gaps,
+    };
+
+    let monitor = config.metrics.map(listen).transpose().map_err(Error::Serve)?;
+    let monitor = OptionFuture::from(monitor.map(|it| archive.metrics.clone().serve(it)));
+    let routes = Routes::new(PaymentsServer::new(Service::new(&network, &archive.store)));
+    let (listed, (public, limits)) = (network.clone(), Default::default());
+    let access = Access { listing: move |it: &VerifyingKey| listed.listing(it), public, limits };
+    let listener = listen(config.listen).map_err(Error::Serve)?;
+    tokio::select! {
+        ended = serve_on(listener, &key, routes, access, Runtimes::current()) => ended.map_err(Error::Serve),
+        Some(Err(error)) = monitor => Err(Error::Serve(error)),
+        ended = archive.follow(&dialer) => ended,
+    }
+}
+
+impl Archive {
+    async fn follow(&self, dialer: &Dialer) -> Result<Infallible, Error> {
+        discover(&self.network, dialer).await;
+        // A reader waits until its lane has a message, so those of ledgers that may join cost nothing.
+        let peers = (0..MAX_LEDGERS as u16).map(LedgerId).filter(|it| *it != self.store.ledger());
+        let mut outcomes = FuturesUnordered::from_iter(peers.map(|it| outcomes::follow(self, it)));
+        tokio::select! {
+            never = follow_register(&self.network, dialer) => Ok(never),
+            ended = blocks::follow(self) => ended,
+            Some(ended) = outcomes.next() => ended,
+        }
+    }
+}

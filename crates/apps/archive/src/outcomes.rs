@@ -1,0 +1,188 @@
+//! Reads, from one other ledger, its receipts of the messages that the archive's ledger has sent it.
+//!
+//! A receipt names its messages by number, and by the head of the lane in which they were. The proof of
+//! a run's last message under that head commits to all earlier ones. So one small lookup binds the whole
+//! run to the stored bytes, and brings its certificate.
+
+use std::convert::Infallible;
+use std::ops::Range;
+
+use futures::{StreamExt, stream};
+use tidewater_connector::LedgerError;
+use tidewater_ledger_client::MessageStatus;
+use tidewater_ledger_state::{BoundReceipt, LedgerEvent, Receipt};
+use tidewater_protocol::{Certificate, Era, Lane, LedgerId, MessageId, RangeProof, Sequence};
+
+use crate::context::Archive;
+use crate::polling::{first_that_holds, repeat};
+use crate::store::{AppliedProof, Cursor, Store};
+use crate::{Error, Gap, Missing};
+
+/// How many runs' last messages are looked up at once.
+const CONCURRENT_LOOKUPS: usize = 8;
+
+/// Consecutive messages under one receipt, with the destination's proof of the last.
+struct Run {
+    sequences: Range<Sequence>,
+    last: BoundReceipt,
+    certificate: Certificate,
+}
+
+pub async fn follow(archive: &Archive, peer: LedgerId) -> Result<Infallible, Error> {
+    _ = archive.cursor.subscribe().wait_for(|it| sent_to(it, peer) > Sequence(0)).await;
+    let report = |problem: Option<String>| {
+        problem
+            .iter()
+            .for_each(|why| tracing::warn!(%peer, why, "cannot read this ledger's receipts"));
+    };
+    repeat(async || read_receipts(archive, archive.store.lane_to(peer)).await, report).await
+}
+
+fn sent_to(cursor: &Cursor, peer: LedgerId) -> Sequence {
+    Sequence(cursor.last.as_ref().map_or(0, |it| it.header.lane_head(peer).size))
+}
+
+/// Waits for a message without an outcome, and commits some. Returns whether there may be more at once.
+async fn read_receipts(archive: &Archive, lane: Lane) -> Result<bool, Error> {
+    let (Archive { client, store, .. }, peer) = (archive, lane.destination);
+    let mut cursor = archive.cursor.subscribe();
+    let next = store.blocking(move |it| it.reader().outcome_cursor(peer)).await?;
+    let sent = cursor.wait_for(|it| sent_to(it, peer) > next).await;
+    let sent = sent.map_or(next, |it| sent_to(&it, peer));
+    let stored = store.blocking(move |it| first_stored(it, lane, next..sent)).await?;
+    if stored.is_empty() {
+        return store.blocking(move |it| skip(it, lane, sent, None)).await.map(|()| true);
+    }
+    let receipts_from = |it| client.lane_receipts(MessageId { lane, sequence: it });
+    let receipts = match receipts_from(stored.start).await? {
+        MessageStatus::Applied(receipts) => *receipts,
+        MessageStatus::Pending => return Ok(false),
+        MessageStatus::Pruned => {
+            let is_kept =
+                async |it| Ok(receipts_from(Sequence(it)).await? != MessageStatus::Pruned);
+            let end = Sequence(first_that_holds(stored.start.0, stored.end.0, is_kept).await?);
+            return skip_pruned(archive, lane, stored.start..end).await;
+        }
+    };
+    let runs = receipts.iter().filter_map(|receipt| {
+        let LedgerEvent::Applied(it) = &receipt.event else { return None };
+        let sequences = it.sequences.start.max(stored.start)..it.sequences.end.min(stored.end);
+        (!sequences.is_empty()).then(|| read_run(archive, lane, sequences, receipt))
+    });
+    let (mut lookups, mut runs) = (stream::iter(runs).buffered(CONCURRENT_LOOKUPS), Vec::new());
+    while let Some(read) = lookups.next().await {
+        match read {
+            Ok(Ok(run)) => runs.push(run),
+            _ if !runs.is_empty() => break,
+            Ok(Err(pruned)) => return skip_pruned(archive, lane, pruned).await,
+            Err(error) => return Err(error),
+        }
+    }
+    // A reply with few receipts had no more, and the next ones come cheaper together.
+    let has_more = runs.len() > CONCURRENT_LOOKUPS;
+    store.blocking(move |it| commit(it, lane, runs)).await.map(|()| has_more)
+}
+
+/// The first of the `sequences` that are stored, up to the next gap.
+fn first_stored(
+    store: &Store,
+    lane: Lane,
+    sequences: Range<Sequence>,
+) -> Result<Range<Sequence>, Error> {
+    let Range { mut start, end } = sequences;
+    for gap in store.reader().gaps() {
+        let gap = gap?;
+        if gap.lane != lane || gap.missing != Missing::Messages || gap.sequences.end <= start {
+            continue;
+        }
+        if gap.sequences.start > start {
+            return Ok(start..end.min(gap.sequences.start));
+        }
+        start = gap.sequences.end;
+    }
+    Ok(start..end)
+}
+
+/// Looks up the last message of a run. Returns the run's numbers if that message is pruned.
+async fn read_run(
+    archive: &Archive,
+    lane: Lane,
+    sequences: Range<Sequence>,
+    receipt: &Receipt,
+) -> Result<Result<Run, Range<Sequence>>, Error> {
+    let id = MessageId { lane, sequence: Sequence(sequences.end.0 - 1) };
+    match archive.client.receipt_with_certificate(id, &receipt.event).await {
+        Err(tidewater_ledger_client::Error::Ledger(LedgerError::Pruned)) => Ok(Err(sequences)),
+        Err(error) => Err(error.into()),
+        // The next attempt begins with another replica.
+        Ok((_, certificate)) if archive.committees.is_valid(&certificate).await? != Some(true) => {
+            Err(LedgerError::Unavailable("a certificate that does not verify".into()).into())
+        }
+        Ok((last, certificate)) => Ok(Ok(Run { sequences, last, certificate })),
+    }
+}
+
+/// Stores consecutive `runs` for as long as they are about the stored messages.
+fn commit(store: &Store, lane: Lane, runs: Vec<Run>) -> Result<(), Error> {
+    let Some(first) = runs.first().map(|it| it.sequences.start) else { return Ok(()) };
+    let (reader, mut writer) = (store.reader(), store.writer());
+    let (mut frontier, mut next) =
+        (reader.frontier_before(MessageId { lane, sequence: first })?, first);
+    for Run { sequences, last, certificate } in runs {
+        let left = Vec::from_iter(frontier.nodes().map(|(_, _, peak)| peak));
+        let messages = reader.messages((lane, Era(0)), sequences.clone())?;
+        messages.leaf_hashes().for_each(|leaf| frontier.append(leaf));
+        let mut applied = last.batch.proof.frontier(sequences.end.0 - 1).unwrap_or_default();
+        last.batch.messages.leaf_hashes().for_each(|leaf| applied.append(leaf));
+        if applied != frontier {
+            break;
+        }
+        let range_proof = RangeProof { left, right: last.batch.proof.right };
+        next = sequences.end;
+        let proof = AppliedProof { receipt: last.receipt, certificate, range_proof };
+        writer.add_applied((lane, Era(0)), sequences, &proof);
+    }
+    if next == first {
+        // A recovery of the lane will apply the true messages.
+        let why = format!(
+            "it has applied other messages than this ledger sent, from number {first} on or before"
+        );
+        return Err(LedgerError::Unavailable(why).into());
+    }
+    writer.set_outcome_cursor(lane.destination, next);
+    writer.commit()
+}
+
+async fn skip_pruned(
+    archive: &Archive,
+    lane: Lane,
+    sequences: Range<Sequence>,
+) -> Result<bool, Error> {
+    if sequences.is_empty() {
+        return Ok(false);
+    }
+    let write = move |store: &Store| {
+        let (reader, end) = (store.reader(), sequences.end);
+        let sent_ms = |sequence| reader.sent_ms(MessageId { lane, sequence });
+        let from_ms = sent_ms(sequences.start)?.unwrap_or(0);
+        let period =
+            from_ms..sent_ms(Sequence(end.0 - 1))?.map_or(u64::MAX, |it| it.saturating_add(1));
+        skip(
+            store,
+            lane,
+            end,
+            Some(Gap { missing: Missing::Outcomes, lane, era: Era(0), sequences, period }),
+        )
+    };
+    archive.store.blocking(write).await?;
+    archive.gaps.inc();
+    Ok(true)
+}
+
+/// Moves the cursor to `next`, past messages that are in `gap` or in an earlier one.
+fn skip(store: &Store, lane: Lane, next: Sequence, gap: Option<Gap>) -> Result<(), Error> {
+    let mut writer = store.writer();
+    gap.iter().for_each(|gap| writer.add_gap(gap));
+    writer.set_outcome_cursor(lane.destination, next);
+    writer.commit()
+}

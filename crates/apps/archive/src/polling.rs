@@ -1,0 +1,51 @@
+//! The loop and the search with which the archive's readers ask the ledgers.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use crate::Error;
+
+/// How long a reader that has caught up waits before it asks again. Longer waits make larger commits.
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// How long it waits after a ledger has failed to answer.
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Repeats `step`, which returns whether there is more to read at once, until the archive must stop.
+/// `report` is told why a ledger gave no answer, or else that it did.
+pub async fn repeat(
+    step: impl AsyncFn() -> Result<bool, Error>,
+    report: impl Fn(Option<String>),
+) -> Result<Infallible, Error> {
+    let mut last_problem = None;
+    loop {
+        let (pause, problem) = match Box::pin(step()).await {
+            Ok(true) => (Duration::ZERO, None),
+            Ok(false) => (POLL_INTERVAL, None),
+            Err(Error::Ledger(error)) => (RETRY_INTERVAL, Some(error.to_string())),
+            Err(error) => return Err(error),
+        };
+        if last_problem.replace(problem.clone()).as_ref() != Some(&problem) {
+            report(problem);
+        }
+        sleep(pause).await;
+    }
+}
+
+/// The first number from `low` to before `high` that `holds`, or else `high`. All later ones must hold too.
+pub async fn first_that_holds(
+    mut low: u64,
+    mut high: u64,
+    holds: impl AsyncFn(u64) -> Result<bool, Error>,
+) -> Result<u64, Error> {
+    let mut probe = low;
+    while low < high {
+        match holds(probe).await? {
+            true => high = probe,
+            false => low = probe + 1,
+        }
+        probe = low.midpoint(high);
+    }
+    Ok(high)
+}

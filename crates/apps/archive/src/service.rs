@@ -1,0 +1,83 @@
+//! The archive's gRPC service. It follows the ledger's own rule of who may read (docs/operating/privacy.md).
+
+use std::sync::Arc;
+
+use tidewater_net::{Caller, Network, ReadPolicy, Scope, async_trait};
+use tidewater_protocol::{Bytes, Decode, Encode, Lane, MessageId};
+use tokio::sync::Semaphore;
+use tonic::{Request, Response, Status};
+
+use crate::pb::{self, payments_server::Payments};
+use crate::store::{Reader, Store};
+use crate::{Error, Query};
+
+/// The most requests that read the store at once. The others wait, so that its writer keeps up.
+const READERS: usize = 4;
+
+pub struct Service {
+    network: Network,
+    policy: ReadPolicy,
+    store: Store,
+    readers: Arc<Semaphore>,
+}
+
+impl Service {
+    pub fn new(network: &Network, store: &Store) -> Self {
+        let (policy, readers) = (network.read_policy(), Semaphore::new(READERS).into());
+        Self { network: network.clone(), policy, store: store.clone(), readers }
+    }
+
+    fn authorize<T>(&self, request: &Request<T>, scope: Scope) -> Result<(), Status> {
+        let key = Caller::of(request).and_then(|it| it.identity);
+        let (genesis, ledger) = (self.network.latest_genesis(), self.store.ledger());
+        let refusal = || Status::permission_denied(scope.refusal(&genesis.register, ledger, key));
+        self.policy.rights(&genesis, ledger, key).allow(scope).then_some(()).ok_or_else(refusal)
+    }
+
+    async fn read<T: Encode>(
+        &self,
+        read: impl FnOnce(&Reader) -> Result<T, Error> + Send + 'static,
+    ) -> Result<Bytes, Status> {
+        // The permit moves into the worker, so a caller that hangs up does not release it early.
+        let permit = self.readers.clone().acquire_owned().await;
+        let read = self.store.blocking(move |store| {
+            let _permit = permit;
+            Ok(read(&store.reader())?.to_bytes())
+        });
+        read.await.map_err(|error| {
+            tracing::error!(%error, "cannot read the archive");
+            Status::internal(error.to_string())
+        })
+    }
+}
+
+fn decode<T: Decode>(bytes: &Bytes) -> Result<T, Status> {
+    T::from_bytes(bytes.clone()).map_err(|error| Status::invalid_argument(error.to_string()))
+}
+
+#[async_trait]
+impl Payments for Service {
+    async fn prove(
+        &self,
+        request: Request<pb::ProveRequest>,
+    ) -> Result<Response<pb::ProveReply>, Status> {
+        let id: MessageId = decode(&request.get_ref().message)?;
+        let (Lane { source, destination }, own) = (id.lane, self.store.ledger());
+        if (source == own) == (destination == own) {
+            return Err(Status::invalid_argument("that is no lane of this archive's ledger"));
+        }
+        let peer = if source == own { destination } else { source };
+        self.authorize(&request, Scope::LanesWith(peer))?;
+        Ok(Response::new(pb::ProveReply { proof: self.read(move |it| it.proof(id)).await? }))
+    }
+
+    async fn search(
+        &self,
+        request: Request<pb::SearchRequest>,
+    ) -> Result<Response<pb::SearchReply>, Status> {
+        self.authorize(&request, Scope::Ledger)?;
+        let query: Query = decode(&request.get_ref().query)?;
+        let statement = self.read(move |it| it.search(&query)).await?;
+        Ok(Response::new(pb::SearchReply { statement }))
+    }
+}

@@ -1,0 +1,227 @@
+//! The archive's store, on the LSM tree of `fjall`.
+//!
+//! Each message is a [`Row`] under its position, which counts the messages in the order of the ledger's
+//! blocks. So a period is a range of positions, and one position pages through any index. Proofs are kept
+//! once for a run of messages, and cut to one message when it is asked for. Nothing is deleted.
+
+mod proofs;
+mod read;
+mod search;
+#[cfg(test)]
+mod tests;
+mod write;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions};
+use tidewater_ledger_state::{Body, Content, MessageFailure, Receipt};
+use tidewater_protocol::{
+    AccountAddress, Bytes, Certificate, Checkpoint, Digest, Encode, Lane, LedgerId, MessageId,
+    NetworkId, RangeProof, SignedHeader, canonical,
+};
+
+pub use self::read::Reader;
+pub use self::write::Writer;
+use crate::Error;
+
+/// The version of the store's format.
+const VERSION: u32 = 1;
+const CACHE_BYTES: u64 = 64 << 20;
+/// The journal is read again at each start.
+const JOURNAL_BYTES: u64 = 128 << 20;
+
+/// The tables in the keyspace `records`, by the first byte of their keys. A *run* is keyed by its lane,
+/// its era and its end, and its value begins with its start. An outbound lane has only era 0.
+#[derive(Clone, Copy)]
+enum Table {
+    /// The [`VERSION`].
+    Version = 0,
+    /// The network and the ledger.
+    Owner = 1,
+    /// The [`Cursor`].
+    Cursor = 2,
+    /// By peer, the first outbound message whose receipt has not been read.
+    OutcomeCursors = 3,
+    /// Runs of rows that follow each other, with the position of the first.
+    Positions = 4,
+    /// Runs of outbound messages, with the height of a header and their proof under that.
+    Sent = 5,
+    /// Those headers, by height.
+    Headers = 6,
+    /// Runs that a destination has applied, with their [`AppliedProof`].
+    Applied = 7,
+    /// The same runs of outbound lanes, with only their failures.
+    Failures = 8,
+    /// By the id of an outbound message, the position of its refusal.
+    Refusals = 9,
+    /// By a block's time, the position of its first row.
+    Times = 10,
+    /// By [`CommitteeId`], the chain that leads to that committee.
+    Chains = 11,
+    /// By source and era, the first number that belongs to that era.
+    Adoptions = 12,
+    /// The gaps.
+    Gaps = 13,
+    /// By the start of a day in UTC, the last header before it and the first that is not.
+    CutOffs = 14,
+}
+
+impl Table {
+    fn key(self, parts: impl Encode) -> Vec<u8> {
+        let mut key = vec![self as u8];
+        parts.encode(&mut key);
+        key
+    }
+
+    /// The key of a table's only record, and the prefix of all of any other's.
+    fn prefix(self) -> Vec<u8> {
+        vec![self as u8]
+    }
+}
+
+/// How far the archive has read its ledger.
+#[derive(Clone, Debug, Default)]
+pub struct Cursor {
+    /// The header of the last block. All that this block and the earlier ones sent or applied is a row,
+    /// or is in a gap.
+    pub last: Option<SignedHeader>,
+    /// The number of rows.
+    pub rows: u64,
+}
+
+canonical!(struct Cursor { last, rows });
+
+/// A message that the ledger has sent or applied.
+#[derive(Clone, Debug)]
+struct Row {
+    time_ms: u64,
+    id: MessageId,
+    /// Why this ledger refused an inbound message.
+    failure: Option<MessageFailure>,
+    body: Bytes,
+}
+
+canonical!(struct Row { time_ms, id, failure, body });
+
+/// What proves that a destination has applied a run of messages.
+#[derive(Clone, Debug)]
+pub struct AppliedProof {
+    /// The destination's receipt.
+    pub receipt: Receipt,
+    /// The certificate under which they were delivered.
+    pub certificate: Certificate,
+    /// The proof of the messages under the lane's head in both.
+    pub range_proof: RangeProof,
+}
+
+canonical!(struct AppliedProof { receipt, certificate, range_proof });
+
+/// Names the committee that certifies one source in one era and epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CommitteeId(Digest);
+
+impl CommitteeId {
+    pub fn of(checkpoint: &Checkpoint) -> Self {
+        let Checkpoint { source, era, epoch, committee, .. } = checkpoint;
+        Self(Digest::of(&(source, era, epoch, committee).to_bytes()))
+    }
+}
+
+/// One ledger's archive on disk. Clones share it. Its methods block.
+#[derive(Clone)]
+pub struct Store {
+    ledger: LedgerId,
+    /// The numbers of the accounts that have a name as their second address.
+    numbers: Arc<BTreeMap<Vec<u8>, Vec<u8>>>,
+    database: Database,
+    /// The rows, by position.
+    rows: Keyspace,
+    /// The indexes, whose keys are an [account](Self::account_key) or a [reference](reference_key), and a position.
+    accounts: Keyspace,
+    references: Keyspace,
+    /// The [`Table`]s.
+    records: Keyspace,
+}
+
+impl Store {
+    /// Opens or creates the store of `ledger`, whose accounts have these `names`.
+    pub fn open(
+        folder: &Path,
+        network: NetworkId,
+        ledger: LedgerId,
+        names: &BTreeMap<AccountAddress, u64>,
+    ) -> Result<Self, Error> {
+        let builder = Database::builder(folder).cache_size(CACHE_BYTES);
+        let database = builder.max_journaling_size(JOURNAL_BYTES).worker_threads(2).open()?;
+        let plain = |name| database.keyspace(name, KeyspaceCreateOptions::default);
+        // Proofs are large, and would otherwise be copied by each compaction.
+        let separated = || {
+            KeyspaceCreateOptions::default()
+                .with_kv_separation(Some(KvSeparationOptions::default()))
+        };
+        let numbers = names.iter().map(|(name, it)| (name.to_vec(), it.to_string().into_bytes()));
+        let store = Self {
+            ledger,
+            numbers: Arc::new(numbers.collect()),
+            rows: plain("rows")?,
+            accounts: plain("accounts")?,
+            references: plain("references")?,
+            records: database.keyspace("records", separated)?,
+            database,
+        };
+        let reader = store.reader();
+        match reader.record(Table::Version.prefix())? {
+            None => store.writer().initialize(network)?,
+            Some(VERSION) if reader.record(Table::Owner.prefix())? == Some((network, ledger)) => {}
+            Some(VERSION) => return Err(Error::Foreign),
+            Some(found) => return Err(Error::UnknownVersion(found)),
+        }
+        Ok(store)
+    }
+
+    /// The ledger whose archive this is.
+    pub fn ledger(&self) -> LedgerId {
+        self.ledger
+    }
+
+    /// The lane from this ledger to `peer`.
+    pub fn lane_to(&self, peer: LedgerId) -> Lane {
+        Lane { source: self.ledger, destination: peer }
+    }
+
+    /// Runs `work` on a thread that may block.
+    pub async fn blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Self) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let store = self.clone();
+        let done = tokio::task::spawn_blocking(move || work(&store)).await;
+        done.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+    }
+
+    /// The start of an account's keys in its index. Both of an account's addresses give the same.
+    fn account_key(&self, address: &[u8]) -> Vec<u8> {
+        let address = self.numbers.get(address).map_or(address, Vec::as_slice);
+        [&[address.len() as u8], address].concat()
+    }
+
+    /// The address on this ledger that a message of `lane` is from or to.
+    fn own_address<'a>(&self, lane: Lane, body: &Body<'a>) -> &'a [u8] {
+        if lane.source == self.ledger { body.from } else { body.to }
+    }
+}
+
+/// The start of a reference's keys in its index. A search compares the references themselves.
+fn reference_key(reference: &[u8]) -> Vec<u8> {
+    Digest::of(reference).0[..12].to_vec()
+}
+
+/// The reference of a transfer that has one.
+fn reference_of<'a>(body: &Body<'a>) -> Option<&'a [u8]> {
+    match body.content {
+        Content::Transfer { reference, .. } if !reference.is_empty() => Some(reference),
+        _ => None,
+    }
+}

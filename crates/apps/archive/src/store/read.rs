@@ -1,0 +1,116 @@
+//! Reads of the store. One [`Reader`] sees the store as it was at one moment.
+
+use std::ops::Range;
+
+use fjall::{Guard, Readable, Snapshot};
+use tidewater_protocol::{
+    Bytes, Chain, Decode, DecodeError, Era, Lane, LedgerId, MessageBatch, MessageBatchBuilder,
+    MessageId, Sequence,
+};
+
+use super::{CommitteeId, Cursor, Row, Store, Table};
+use crate::{Error, Gap};
+
+/// The error for a record that another one refers to, and that is not there.
+pub(super) const INCOMPLETE: DecodeError = DecodeError::Invalid("reference to a missing record");
+
+/// A snapshot of the store.
+pub struct Reader<'a> {
+    pub(super) store: &'a Store,
+    pub(super) snapshot: Snapshot,
+}
+
+impl Store {
+    pub fn reader(&self) -> Reader<'_> {
+        Reader { store: self, snapshot: self.database.snapshot() }
+    }
+}
+
+fn decode<T: Decode>(bytes: &[u8]) -> Result<T, Error> {
+    Ok(T::from_bytes(Bytes::copy_from_slice(bytes))?)
+}
+
+pub(super) fn value_of<T: Decode>(found: Guard) -> Result<T, Error> {
+    decode(&found.value()?)
+}
+
+impl Reader<'_> {
+    pub(super) fn record<T: Decode>(&self, key: Vec<u8>) -> Result<Option<T>, Error> {
+        self.snapshot.get(&self.store.records, key)?.map(|it| decode(&it)).transpose()
+    }
+
+    /// The records whose keys begin with `prefix`, in their order.
+    pub(super) fn records<T: Decode>(
+        &self,
+        prefix: Vec<u8>,
+    ) -> impl DoubleEndedIterator<Item = Result<T, Error>> + use<T> {
+        self.snapshot.prefix(&self.store.records, prefix).map(value_of)
+    }
+
+    /// The run of `table` that holds message `id` in `era`, with its value.
+    pub(super) fn run<T: Decode>(
+        &self,
+        table: Table,
+        MessageId { lane, sequence }: MessageId,
+        era: Era,
+    ) -> Result<Option<(Range<Sequence>, T)>, Error> {
+        let [first, last] =
+            [sequence.next(), Sequence(u64::MAX)].map(|it| table.key((lane, era, it)));
+        let Some(found) = self.snapshot.range(&self.store.records, first..=last).next() else {
+            return Ok(None);
+        };
+        let (key, value) = found.into_inner()?;
+        let (_, _, _, end): (u8, Lane, Era, Sequence) = decode(&key)?;
+        let (start, value): (Sequence, T) = decode(&value)?;
+        Ok((start <= sequence).then_some((start..end, value)))
+    }
+
+    pub(super) fn row(&self, position: u64) -> Result<Row, Error> {
+        decode(&self.snapshot.get(&self.store.rows, position.to_be_bytes())?.ok_or(INCOMPLETE)?)
+    }
+
+    pub fn cursor(&self) -> Result<Cursor, Error> {
+        Ok(self.record(Table::Cursor.prefix())?.unwrap_or_default())
+    }
+
+    /// The first message to `peer` whose receipt has not been read.
+    pub fn outcome_cursor(&self, peer: LedgerId) -> Result<Sequence, Error> {
+        Ok(self.record(Table::OutcomeCursors.key(peer))?.unwrap_or_default())
+    }
+
+    pub fn chain(&self, committee: CommitteeId) -> Result<Option<Chain>, Error> {
+        self.record(Table::Chains.key(committee.0))
+    }
+
+    /// Every gap, in the order of their lanes and numbers.
+    pub fn gaps(&self) -> impl Iterator<Item = Result<Gap, Error>> + use<> {
+        self.records(Table::Gaps.prefix())
+    }
+
+    /// The time of the block that sent the message `id` of an outbound lane, if it is stored.
+    pub fn sent_ms(&self, id: MessageId) -> Result<Option<u64>, Error> {
+        let Some((_, position)) = self.run(Table::Positions, id, Era(0))? else { return Ok(None) };
+        Ok(Some(self.row(position)?.time_ms))
+    }
+
+    /// These messages, which must all be stored.
+    pub fn messages(
+        &self,
+        (lane, era): (Lane, Era),
+        sequences: Range<Sequence>,
+    ) -> Result<MessageBatch, Error> {
+        let mut batch = MessageBatchBuilder::new(lane, sequences.start);
+        while batch.end() < sequences.end {
+            let id = MessageId { lane, sequence: batch.end() };
+            let (run, first): (_, u64) = self.run(Table::Positions, id, era)?.ok_or(INCOMPLETE)?;
+            let end = run.end.min(sequences.end);
+            let [from, to] =
+                [id.sequence, end].map(|it| (first + it.0 - run.start.0).to_be_bytes());
+            for row in self.snapshot.range(&self.store.rows, from..to) {
+                batch.push(&value_of::<Row>(row)?.body);
+            }
+            (batch.end() == end).then_some(()).ok_or(INCOMPLETE)?;
+        }
+        Ok(batch.finish())
+    }
+}

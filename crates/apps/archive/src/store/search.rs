@@ -1,0 +1,125 @@
+//! Searches the rows by account, reference and period, and finds each one's outcome.
+
+use tidewater_ledger_state::{Body, Content, MessageError, MessageFailure};
+use tidewater_protocol::{Era, MessageId};
+
+use super::read::{INCOMPLETE, value_of};
+use super::{Reader, Row, Table, reference_key, reference_of};
+use crate::{Entry, EntryOutcome, Error, Gap, MAX_ENTRIES, Query, Statement};
+use fjall::Readable;
+
+/// A page ends once it has read so many bytes of rows, whether or not they matched.
+const PAGE_BYTES: usize = 2 << 20;
+/// The most gaps that a page lists.
+const MAX_GAPS: usize = 1000;
+
+type Positions<'a> = Box<dyn Iterator<Item = Result<u64, Error>> + 'a>;
+
+impl Reader<'_> {
+    pub fn search(&self, query: &Query) -> Result<Statement, Error> {
+        let (cursor, period) = (self.cursor()?, &query.period);
+        let Some(last) = cursor.last else { return Ok(Statement::default()) };
+        let overlaps = |it: &Gap| it.period.start < period.end && period.start < it.period.end;
+        let gaps = self.gaps().filter(|it| it.as_ref().map_or(true, overlaps)).take(MAX_GAPS);
+        let mut page = Statement {
+            gaps: gaps.collect::<Result<_, _>>()?,
+            height: last.header.height,
+            time_ms: last.header.time_ms,
+            ..Statement::default()
+        };
+        let first = self.position_at(period.start)?.unwrap_or(cursor.rows).max(query.from_position);
+        let end = self.position_at(period.end)?.unwrap_or(cursor.rows).max(first);
+        let (limit, mut bytes) = (query.limit.clamp(1, MAX_ENTRIES) as usize, 0);
+        for position in self.candidates(query, first, end) {
+            let position = position?;
+            if page.entries.len() == limit || bytes >= PAGE_BYTES {
+                page.next = Some(position);
+                break;
+            }
+            let row = self.row(position)?;
+            bytes += row.body.len();
+            if self.matches(&row, query) {
+                let (outcome, Row { time_ms, id, body, .. }) = (self.outcome_of(&row)?, row);
+                page.entries.push(Entry { position, time_ms, id, body, outcome });
+            }
+        }
+        Ok(page)
+    }
+
+    /// The position of the first row that is not before `time_ms`.
+    fn position_at(&self, time_ms: u64) -> Result<Option<u64>, Error> {
+        let keys = Table::Times.key(time_ms)..=Table::Times.key((u64::MAX, u64::MAX));
+        self.snapshot.range(&self.store.records, keys).next().map(value_of).transpose()
+    }
+
+    /// The positions from `first` to before `end` that the narrowest index has for `query`.
+    fn candidates(&self, query: &Query, first: u64, end: u64) -> Positions<'_> {
+        let (index, prefix) = match (&query.reference, &query.account) {
+            (Some(reference), _) => (&self.store.references, reference_key(reference)),
+            (None, Some(account)) => (&self.store.accounts, self.store.account_key(account)),
+            (None, None) => return Box::new((first..end).map(Ok)),
+        };
+        let [from, to] = [first, end].map(|it| [&prefix[..], &it.to_be_bytes()].concat());
+        Box::new(
+            self.snapshot
+                .range(index, from..to)
+                .map(|found| Ok(u64::from_be_bytes(*found.key()?.last_chunk().ok_or(INCOMPLETE)?))),
+        )
+    }
+
+    fn matches(&self, row: &Row, query: &Query) -> bool {
+        let (store, body) = (self.store, Body::parse(&row.body));
+        let account = || Some(store.account_key(store.own_address(row.id.lane, &body?)));
+        query.account.as_ref().is_none_or(|it| account() == Some(store.account_key(it)))
+            && query
+                .reference
+                .as_deref()
+                .is_none_or(|it| body.as_ref().and_then(reference_of) == Some(it))
+    }
+
+    fn outcome_of(&self, row: &Row) -> Result<EntryOutcome, Error> {
+        let of_failure = |failure: Option<&MessageFailure>| match failure.map(|it| it.reason) {
+            None => EntryOutcome::Delivered,
+            Some(MessageError::Suspended) => EntryOutcome::Suspended,
+            Some(reason) => EntryOutcome::Refused(reason),
+        };
+        let MessageId { lane, sequence } = row.id;
+        if lane.destination == self.store.ledger {
+            return Ok(of_failure(row.failure.as_ref()));
+        }
+        if let Some(outcome) = self.refusal_of(row.id, &row.body)? {
+            return Ok(outcome);
+        }
+        Ok(match self.run::<Vec<MessageFailure>>(Table::Failures, row.id, Era(0))? {
+            Some((_, failures)) => of_failure(failures.iter().find(|it| it.sequence == sequence)),
+            None if sequence < self.outcome_cursor(lane.destination)? => EntryOutcome::Unknown,
+            None => EntryOutcome::Pending,
+        })
+    }
+
+    /// The outcome of the outbound message `id` with this `body`, if its refusal has come back.
+    pub(super) fn refusal_of(
+        &self,
+        id: MessageId,
+        body: &[u8],
+    ) -> Result<Option<EntryOutcome>, Error> {
+        for position in self.records(Table::Refusals.key(id)) {
+            let row = self.row(position?)?;
+            let refusal = Body::parse(&row.body);
+            let Some(Content::Refusal { root, reason, refund, .. }) = refusal.map(|it| it.content)
+            else {
+                continue;
+            };
+            // It may answer a forgery that had this number, or say only that this was applied before.
+            let is_due = refusal == Body::refusing(Body::parse(body), id.sequence, root, reason);
+            if is_due && reason != MessageError::AppliedEarlier {
+                return Ok(Some(match row.failure.map(|it| it.reason) {
+                    None if refund.is_some() => EntryOutcome::Refunded(reason),
+                    Some(MessageError::Suspended) => EntryOutcome::Suspended,
+                    _ => EntryOutcome::Refused(reason),
+                }));
+            }
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,36 @@
+# The archive
+
+**Problem.** A trial of the product as a bank's engineer read 20,000 messages to find one reference, and could not prove a payment once its ledgers had pruned it.
+A ledger keeps minutes to days of history, and a bank needs years.
+
+## Where it reads
+
+| option | why not, or why |
+| --- | --- |
+| Keep everything in the replicas | Four copies on the payment's path, and a database or a chain has no such store |
+| Read the gateway's feed | That holds one minute, and only the lanes that its callers use. The archive would need the replicas for catching up anyway |
+| Follow each lane by its receipts alone | Uniform and exact about gaps, but a payment that waits would be missing from its payer's statement, and credits would depend on a peer's answer |
+| **Page through the ledger's own blocks, and ask the peers only for receipts** | Rows are in the ledger's order and need no peer. One cursor, a signed header, says what every lane must have |
+
+It polls twice a second, and has no open stream. That makes commits larger, costs an idle ledger a few small requests, and makes catching up the same code as keeping up.
+
+A peer's receipt names its messages by number. Reading them again under the receipt's head would have doubled the traffic. The proof of a run's last message holds the frontier of all earlier ones, so one lookup binds the run to the stored bytes, and brings its certificate too.
+
+## What it stores
+
+- **Rows under a position**, which counts the messages in the order of the blocks. A block's time never falls, so a period is a range of positions. The indexes are (account, position) and (hash of the reference, position), and one number pages through all three. The rows' keys only ascend, so compaction need not rewrite them.
+- **One proof for each run**, which is cut to one message on request. A proof for each message would take about 4 kB.
+- **No admission and no key proofs.** The client adds those for the revision that signed each header. It trusts the archive only for having read a retired key's signature while that key was current.
+- **The two headers around each midnight in UTC**, which prove a day's range of numbers on each outbound lane.
+
+An earlier comparison of stores wrote 200 bytes and three indexes for each message, with a sync for 10,000, for 20 s on two cores: fjall took 11 µs for each, RocksDB 15, redb 19 and SQLite 20, against 1.5 for an unmerged log.
+
+## The date of a row
+
+The date of a certificate is only a bound, and after an outage it is days late. A row has the time of its own ledger's block, which is when the account's balance changed.
+So the two ends can list one payment on different days. The figure on which they must agree needs the source's days, which the headers around each midnight give.
+
+## Forks
+
+A peer's recovery reopens numbers, so runs are keyed by the adopted era, and an id stands for the newest. A client drops an archive's answer if either ledger shows a later era than the archive has followed.
+If the archive's own ledger abandons the branch that it followed, the archive stops. Rolling back would give one position to two messages, and a reader that follows positions would miss the second.
