@@ -2,6 +2,8 @@
 #   arguments: reference
 # test: heavy::a_database_is_succeeded_with_payments_in_flight_both_ways
 #   arguments: postgres
+# soak: a_database_is_succeeded_whose_euros_have_no_home
+#   arguments: postgres --no-home
 """Frankfurt loses everything but a backup that was taken under load, and is succeeded by madrid,
 with the commands that `ledger succeed` prints.
 
@@ -156,8 +158,18 @@ def pay_from_madrid(net, destination):
     return net.run("send", "transfer", *words, "--key", key, check=False).code == 0
 
 
+def start():
+    if "--no-home" not in sys.argv:
+        return Network.local(f"reference,{KIND},reference", replicas=1)
+    tables = "[ledger.1]\nkind = 'postgres'\n[[assets]]\nname = 'EUR'\ndecimals = 2"
+    net = Network.init((1, 1, 1), top="open = true", tables=tables, nodes=["database/1"])
+    net.up()
+    net.await_ready()
+    return net
+
+
 def check():
-    net = Network.local(f"reference,{KIND},reference", replicas=1)
+    net = start()
     opening = net.balance("london/0")
     streams = start_streams(net)
     copy, seen = lose_frankfurt(net, streams)

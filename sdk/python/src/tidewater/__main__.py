@@ -7,6 +7,7 @@ import argparse
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 from .committee_change import read_anchors
@@ -36,6 +37,15 @@ def _blaming(complaint: str) -> Iterator[None]:
         sys.exit(f"error: cannot read {error.filename}: {error.strerror}")
     except VerifyError as error:
         sys.exit(f"error: {complaint}: {error}")
+
+
+def _timestamp(time_ms: int) -> str:
+    """In UTC. A ledger can sign any number, so one beyond the year 9999 is shown as it is."""
+    try:
+        time = datetime(1970, 1, 1, tzinfo=UTC) + timedelta(milliseconds=time_ms)
+    except OverflowError:
+        return f"{time_ms} ms after 1970"
+    return time.isoformat(timespec="milliseconds").replace("+00:00", "Z")
 
 
 def main() -> int:
@@ -69,6 +79,10 @@ def main() -> int:
     units = Units(proof.with_added(genesis))
     print(f"Message {units.message_name(proven.message.id)}: {proven.outcome}{reason}.")
     print(f"It is {units.describe(proven.message)}")
+    for receipt in proof.receipts[:1]:
+        header = receipt.signed_header.header
+        ledger, time = units.ledger_name(header.ledger), _timestamp(header.time_ms)
+        print(f"Ledger {ledger} recorded the outcome at {time}.")
     if proof.rests_on_governors:
         name = proven.message.id
         certified = name.destination if isinstance(proof.shown, FromSource) else name.source

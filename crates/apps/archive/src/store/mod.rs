@@ -4,6 +4,8 @@
 //! blocks. So a period is a range of positions, and one position pages through any index. Proofs are kept
 //! once for a run of messages, and cut to one message when it is asked for. Nothing is deleted.
 
+#[cfg(test)]
+mod cost;
 mod proofs;
 mod read;
 mod search;
