@@ -99,8 +99,11 @@ def check():
         check_answers(net, paid, refused, period)
         expect(is_too_old(net, unread), "there is an answer about a payment that no archive read")
         net.stop(f"archive/{ledger}")
+    # It still answers when its disk is too full to store more.
+    config = net.config("archive/0")
+    config.write_text(f"{config.read_text()}min_free_bytes = {2**62}\n")
     net.start("archive/0")
-    net.await_ready("archive/0")
+    expect(within(120, lambda: "min_free_bytes" in net.log("archive/0")), "it would fill its disk")
     check_privacy(net, paid)
 
 

@@ -40,7 +40,7 @@ pub async fn follow(archive: &Archive) -> Result<Infallible, Error> {
         Ok(has_more)
     };
     let report = |problem: Option<String>| {
-        problem.iter().for_each(|why| tracing::warn!(why, "cannot read the ledger"));
+        problem.iter().for_each(|why| tracing::warn!(why, "cannot follow the ledger"));
         metrics.set_ready(problem.is_none());
         metrics.set_problem(problem);
     };
@@ -50,6 +50,7 @@ pub async fn follow(archive: &Archive) -> Result<Infallible, Error> {
 /// Reads and commits the next page, if there is one. Returns whether the ledger had later blocks.
 async fn read_page(archive: &Archive) -> Result<bool, Error> {
     let Archive { network, client, store, .. } = archive;
+    archive.check_room()?;
     let (cursor, ring) = (archive.cursor.borrow().clone(), network.latest_genesis().ring.clone());
     let (last, tip) =
         (cursor.last.as_ref().map(|it| &it.header), client.newest(store.ledger()).await?);

@@ -25,11 +25,18 @@ pub struct Config {
     pub listen: SocketAddr,
     /// The address for metrics and health checks, if they are served.
     pub metrics: Option<SocketAddr>,
+    /// It stores nothing more while its disk has less room than this, since nodes may share that disk.
+    #[serde(default = "Config::default_min_free_bytes")]
+    pub min_free_bytes: u64,
     /// A proxy for its outgoing connections.
     pub proxy: Option<Proxy>,
 }
 
 impl Config {
+    fn default_min_free_bytes() -> u64 {
+        2 << 30
+    }
+
     /// Reads the file at `path`. Paths in the file are relative to it.
     pub fn load(path: &Path) -> Result<Self, Error> {
         let loaded = versioned_toml::load_config(path, |it: &mut Self| {

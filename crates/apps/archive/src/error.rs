@@ -7,12 +7,17 @@ use tidewater_connector::LedgerError;
 use tidewater_net::{NetworkError, keyfile};
 use tidewater_protocol::{DecodeError, Height};
 
-/// An archive's error. It tries again after [`Self::Ledger`], and stops after any other.
+/// An archive's error. It tries again after [`Self::Ledger`] and [`Self::DiskFull`], and stops after any other.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// A ledger did not give what was asked for.
     #[error(transparent)]
     Ledger(#[from] tidewater_ledger_client::Error),
+    /// The disk has less room than the configuration reserves.
+    #[error(
+        "its disk has less than `min_free_bytes` ({0}) left, so it stores nothing more: make room before the ledger prunes"
+    )]
+    DiskFull(u64),
     /// The network file is unusable.
     #[error(transparent)]
     Network(#[from] NetworkError),

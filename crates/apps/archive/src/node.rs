@@ -39,6 +39,7 @@ pub async fn run(config: Config) -> Result<Infallible, Error> {
         metrics.gauge("archive_gaps", "Runs of messages of which something was pruned unread");
     gaps.set(store.reader().gaps().count() as i64);
     let archive = Archive {
+        config: config.clone(),
         committees: Committees::new(&network, &client, &store),
         cursor: watch::Sender::new(store.reader().cursor()?),
         network: network.clone(),

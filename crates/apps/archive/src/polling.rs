@@ -13,7 +13,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Repeats `step`, which returns whether there is more to read at once, until the archive must stop.
-/// `report` is told why a ledger gave no answer, or else that it did.
+/// `report` is told of each new reason to try again, and when there is none.
 pub async fn repeat(
     step: impl AsyncFn() -> Result<bool, Error>,
     report: impl Fn(Option<String>),
@@ -23,7 +23,9 @@ pub async fn repeat(
         let (pause, problem) = match Box::pin(step()).await {
             Ok(true) => (Duration::ZERO, None),
             Ok(false) => (POLL_INTERVAL, None),
-            Err(Error::Ledger(error)) => (RETRY_INTERVAL, Some(error.to_string())),
+            Err(error @ (Error::Ledger(_) | Error::DiskFull(_))) => {
+                (RETRY_INTERVAL, Some(error.to_string()))
+            }
             Err(error) => return Err(error),
         };
         if last_problem.replace(problem.clone()).as_ref() != Some(&problem) {
