@@ -32,5 +32,5 @@ So the two ends can list one payment on different days. The figure on which they
 
 ## Forks
 
-A peer's recovery reopens numbers, so runs are keyed by the adopted era, and an id stands for the newest. A client drops an archive's answer if either ledger shows a later era than the archive has followed.
+A peer's recovery reopens numbers, so runs are keyed by the adopted era, and an id stands for the newest. When its ledger adopts that recovery, the archive finds by a binary search the first stored receipt that the peer no longer has, and reads on from there. A client drops an archive's answer if either ledger shows a later era than the archive has followed.
 If the archive's own ledger abandons the branch that it followed, the archive stops. Rolling back would give one position to two messages, and a reader that follows positions would miss the second.

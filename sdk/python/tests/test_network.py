@@ -245,7 +245,8 @@ def test_both_verifiers_name_the_same_outcome_and_exit_alike(
         ran = subprocess.run(command, cwd=network.folder, capture_output=True, text=True)
         assert f"london/frankfurt/{message.sequence}: {outcome}" in ran.stdout, ran.stderr
         assert ran.returncode == (0 if outcome == "delivered" else 3)
-        if applied_ms := outcome == "delivered" and network.command("verify it.proof")["applied_ms"]:
+        if outcome == "delivered":
+            applied_ms = network.command("verify it.proof")["applied_ms"]
             second = time.strftime("%Y-%m-%dT%H:%M:%S", time.gmtime(applied_ms // 1000))
             assert f"recorded the outcome at {second}.{applied_ms % 1000:03}Z" in ran.stdout
 

@@ -74,8 +74,10 @@ def check():
     await_outcome(net, "frankfurt", "lost", "refused")
     until("the refund's receipt", lambda: "pending" not in str(statement(net, "frankfurt")))
     days = [datetime.fromtimestamp(it, UTC).date() for it in (began - 5, time.time() + 5)]
-    table = net.run("statement", "london/1", "--csv", "--from", days[0], "--to", days[1]).stdout
+    table = net.run("statement", "london/1", "--csv", "--from", days[0]).stdout
     expect('"12.50","\'=1+1","delivered"' in table, f"the CSV is {table}")
+    early = net.run("statement", "london/1", "--to", days[1], check=False)
+    expect(early.code == 3, "a day that has not ended passes for complete")
     expect(not statement(net, "london", "--to", "2020-01-01")["messages"], "a day is ignored")
 
     net.stop("archive/0..1")

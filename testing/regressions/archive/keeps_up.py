@@ -36,7 +36,7 @@ def check():
         lag = max(lag, last[1])
     took, count, used = time.monotonic() - began, last[0] - first[0], last[2] - first[2]
     size = sum(it.stat().st_blocks * 512 for it in net.data("archive/0").rglob("*"))
-    say(f"{count / took:.0f} a second in {used / took:.2f} cores, {1e6 * used / count:.1f} µs each")
+    say(f"{count / took:.0f} a second in {used / took:.2f} cores, {1e6 * used / count:.1f} us each")
     say(f"at most {lag:.1f} s behind, with {size / last[0]:.0f} bytes on disk for each")
     need(count / took > 0.95 * RATE or lag > 5, "the ledgers did not carry the load")
     expect(lag < 5 and used < took, "the archive fell behind, or needed more than a core")

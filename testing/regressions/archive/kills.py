@@ -1,5 +1,5 @@
 # test: heavy::killed_archives_of_every_kind_of_ledger_have_each_message_once_with_its_proof
-"""The archives that `up` runs are killed at random under load, and the committee changes meanwhile."""
+"""The archives that `up` runs are killed at random under load, while the committee changes."""
 
 import random
 import time

@@ -37,6 +37,8 @@ def check():
     frankfurt.snapshot()
     abandoned = pay(net, "frankfurt", "london", "abandoned")
     await_outcome(net, "frankfurt", "abandoned", "delivered")
+    twice = pay(net, "london", "frankfurt", "applied on both branches")
+    before = proven(net, twice)["applied_ms"]
     frankfurt.fork()
     frankfurt.be_adopted(0)
     again = pay(net, "frankfurt", "london", "again")
@@ -50,8 +52,9 @@ def check():
     net.start("archive/1")
     until("the new archive", lambda: "last" in references(net, "frankfurt"))
     lists = [references(net, it) for it in ("london", "frankfurt")]
-    wanted = [["first", "abandoned", "again", "last"], ["first", "again", "last"]]
-    expect(lists == wanted, f"the statements have {lists}")
+    both = {"first", "applied on both branches", "again", "last"}
+    wanted = [sorted([*both, "abandoned"]), sorted(both)]
+    expect([sorted(it) for it in lists] == wanted, f"the statements have {lists}")
 
     net.stop("ledger/0..1/0", "archive/1")
     for message, reference in (first, "first"), (again, "again"), (last, "last"):
@@ -59,6 +62,7 @@ def check():
         found = shown["outcome"], bytes.fromhex(shown["contents"]["body"]["data"]).decode()
         expect(found == ("delivered", reference), f"{message} is proved as {shown}")
         expect(shown["rests_on_retired_key"] == (message != last), f"the keys are wrong: {shown}")
+    expect(proven(net, twice)["applied_ms"] > before, "an abandoned branch's receipt is served")
     # The old receipt of a reopened number must not pass for that of the message which has it now.
     said = net.run("proof", abandoned, "--out", "reopened.proof", check=False)
     shown = said.code == 0 and net.run("verify", "reopened.proof", check=False).text

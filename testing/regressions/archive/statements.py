@@ -13,7 +13,8 @@ def statement(net, of, *flags):
 
 def await_outcome(net, ledger, reference, outcome):
     def outcomes():
-        return [it["outcome"] for it in statement(net, ledger, "--reference", reference)["messages"]]
+        found = statement(net, ledger, "--reference", reference)
+        return [it["outcome"] for it in found["messages"]]
 
     until(f"{reference} to be {outcome} at {ledger}", lambda: outcomes() == [outcome])
 

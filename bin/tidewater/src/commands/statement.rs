@@ -20,7 +20,7 @@ use crate::names;
 use crate::network_dir::NetworkDirArg;
 use crate::table::Table;
 
-/// The exit code when the archive has a gap in the period.
+/// The exit code when the archive has a gap in the period, or has not read to its end.
 const INCOMPLETE: u8 = 3;
 
 const COLUMNS: [&str; 11] = [
@@ -98,7 +98,12 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
             read(&Archives::new(dir.network(), dir.dialer(), client), ledger, query).await?;
         let Statement { entries, next, gaps, height, time_ms } = &statement;
         let lines = Vec::from_iter(entries.iter().map(|it| Line::of(it, register)));
-        let notes = notes(&statement, ledger);
+        let is_read = height.0 > 0 && args.to.as_ref().is_none_or(|it| it.end <= *time_ms);
+        let is_complete = is_read && gaps.is_empty();
+        let mut notes = notes(&statement, ledger);
+        if !is_read {
+            notes += "\nSo this statement may lack later messages of its period.";
+        }
         let text = match args.csv {
             true => {
                 eprintln!("{notes}");
@@ -111,9 +116,9 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
             let (Gap { lane, era, sequences, period, .. }, missing) = (it, missing(it));
             json!({ "missing": missing, "lane": lane, "era": era, "start": sequences.start, "end": sequences.end, "from_ms": period.start, "to_ms": period.end })
         }));
-        let result = json!({ "messages": lines, "next": next, "gaps": gaps, "height": height, "time_ms": time_ms });
+        let result = json!({ "messages": lines, "next": next, "gaps": gaps, "complete": is_complete, "height": height, "time_ms": time_ms });
         out.result(&result, text)?;
-        Ok(if gaps.is_empty() { ExitCode::SUCCESS } else { ExitCode::from(INCOMPLETE) })
+        Ok(if is_complete { ExitCode::SUCCESS } else { ExitCode::from(INCOMPLETE) })
     })
 }
 

@@ -16,7 +16,7 @@ use tidewater_protocol::{
 
 use crate::Error;
 use crate::context::Archive;
-use crate::inbound::{Step, peers, steps};
+use crate::inbound::{Step, goes_back, peers, steps};
 use crate::page::{Page, PageBlock, sent_between};
 use crate::polling::{first_that_holds, repeat};
 use crate::store::AppliedProof;
@@ -90,7 +90,7 @@ async fn check_still_final(archive: &Archive, last: &Header, tip: &Header) -> Re
     let is_abandoned = tip.height <= last.height
         || match archive.client.header_at(last.ledger, last.height).await {
             Ok(found) => found.header().digest() != last.digest(),
-            // Its lanes are still compared when they next grow.
+            // Each lane is still compared with that header.
             Err(ClientError::Ledger(LedgerError::Pruned)) => false,
             Err(error) => return Err(error.into()),
         };
@@ -191,6 +191,9 @@ async fn verify_inbound(
     previous: Option<&Header>,
     block: &WholeBlock,
 ) -> Result<PageBlock, Error> {
+    if let Some(it) = previous.filter(|it| goes_back(it, block.header(), &block.block.entries)) {
+        return Err(Error::Diverged(it.height));
+    }
     let (steps, mut applied) = (steps_to(previous, block), BTreeMap::new());
     let indexes = steps.iter().filter_map(|it| match *it {
         Step::Applied { index, .. } => Some(index),

@@ -85,9 +85,15 @@ impl Archives {
         if found.is_empty() {
             return None;
         }
-        // A recovery may have given the number to another message since an archive last read its ledger.
-        let era = self.newest_era(name.id.lane).await;
-        let current = found.into_iter().filter(|it| it.era >= era);
+        // A recovery that an archive has not followed may have given the number to another message, or
+        // have abandoned the block of its receipt.
+        let (source_era, destination_era) = self.newest_eras(name.id.lane).await;
+        let current = found.into_iter().filter(|it| it.source_era >= source_era).map(|mut it| {
+            if it.destination_era < destination_era {
+                it.outcome = None;
+            }
+            it
+        });
         let verified = current.filter_map(|it| it.into_file(&self.network));
         let VerifiedFile { file, .. } = verified
             .filter(|it| it.shown.message.id == name.id)
@@ -101,13 +107,19 @@ impl Archives {
         Option::from_bytes(reply.ok()?.proof).ok()?
     }
 
-    /// The newest era of the source of `lane` that either of its ledgers shows.
-    async fn newest_era(&self, Lane { source, destination }: Lane) -> Era {
+    /// The newest eras of the source and the destination of `lane` that either of them shows.
+    async fn newest_eras(&self, Lane { source, destination }: Lane) -> (Era, Era) {
         let newest = |it| timeout(ERA_TIMEOUT, self.client.newest(it));
-        let (own, other) = join(newest(source), newest(destination)).await;
-        let own = own.ok().and_then(Result::ok).map(|it| it.header().era);
-        let adopted = other.ok().and_then(Result::ok).map(|it| adopted_era(it.header(), source));
-        own.max(adopted).unwrap_or_default()
+        let (first, second) = join(newest(source), newest(destination)).await;
+        let tips = Vec::from_iter([first, second].into_iter().flatten().flatten());
+        let era_of = |ledger: LedgerId| {
+            let shown = tips.iter().map(|tip| match tip.header() {
+                own if own.ledger == ledger => own.era,
+                other => adopted_era(other, ledger),
+            });
+            shown.max().unwrap_or_default()
+        };
+        (era_of(source), era_of(destination))
     }
 
     async fn call<T, F: Future<Output = Result<Response<T>, Status>>>(

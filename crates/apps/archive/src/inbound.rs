@@ -78,6 +78,20 @@ pub fn steps(
     steps
 }
 
+/// Whether an inbound lane goes back after `previous` without an adoption, as it does only on another
+/// branch of a fork.
+pub fn goes_back(previous: &Header, header: &Header, events: &[LedgerEvent]) -> bool {
+    let is_earlier = |source: LedgerId, number: u64| {
+        number < previous.cursor(source)
+            && adopted_era(previous, source) == adopted_era(header, source)
+    };
+    let repeats = |event: &LedgerEvent| match event {
+        LedgerEvent::Applied(it) => is_earlier(it.source, it.sequences.start.0),
+        _ => false,
+    };
+    peers(header).any(|it| is_earlier(it, header.cursor(it))) || events.iter().any(repeats)
+}
+
 fn gap(source: LedgerId, (era, next): (Era, Sequence), end: Sequence) -> Option<Step> {
     (next < end).then_some(Step::Gap { source, era, sequences: next..end })
 }
@@ -151,6 +165,15 @@ mod tests {
         ];
         let found = steps(Some(&header(0, 5)), &header(1, 6), &events, |_| true);
         assert_eq!(found, [run(0, 0), adopts(3), run(3, 1)]);
+    }
+
+    #[test]
+    fn only_an_adoption_may_lower_a_cursor_or_apply_a_number_again() {
+        let previous = header(0, 5);
+        assert!(goes_back(&previous, &header(0, 4), &[]));
+        assert!(goes_back(&previous, &header(0, 9), &[applied(4, 9)]));
+        assert!(!goes_back(&previous, &header(0, 9), &[applied(5, 9)]));
+        assert!(!goes_back(&previous, &header(1, 4), &[applied(2, 4)]));
     }
 
     #[test]

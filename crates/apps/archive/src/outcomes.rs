@@ -14,6 +14,7 @@ use tidewater_ledger_state::{BoundReceipt, LedgerEvent, Receipt};
 use tidewater_protocol::{Certificate, Era, Lane, LedgerId, MessageId, RangeProof, Sequence};
 
 use crate::context::Archive;
+use crate::inbound::adopted_era;
 use crate::polling::{first_that_holds, repeat};
 use crate::store::{AppliedProof, Cursor, Store};
 use crate::{Error, Gap, Missing};
@@ -47,8 +48,13 @@ async fn read_receipts(archive: &Archive, lane: Lane) -> Result<bool, Error> {
     let (Archive { client, store, .. }, peer) = (archive, lane.destination);
     let mut cursor = archive.cursor.subscribe();
     let next = store.blocking(move |it| it.reader().outcome_cursor(peer)).await?;
-    let sent = cursor.wait_for(|it| sent_to(it, peer) > next).await;
-    let sent = sent.map_or(next, |it| sent_to(&it, peer));
+    let checked = store.blocking(move |it| it.reader().outcome_era(peer)).await?;
+    let era_of = |it: &Cursor| it.last.as_ref().map_or(Era(0), |it| adopted_era(&it.header, peer));
+    let now = cursor.wait_for(|it| sent_to(it, peer) > next || era_of(it) > checked).await;
+    let (sent, era) = now.map_or((next, checked), |it| (sent_to(&it, peer), era_of(&it)));
+    if era > checked {
+        return drop_abandoned(archive, lane, next, era).await.map(|()| true);
+    }
     let stored = store.blocking(move |it| first_stored(it, lane, next..sent)).await?;
     if stored.is_empty() {
         return store.blocking(move |it| skip(it, lane, sent, None)).await.map(|()| true);
@@ -81,6 +87,39 @@ async fn read_receipts(archive: &Archive, lane: Lane) -> Result<bool, Error> {
     // A reply with few receipts had no more, and the next ones come cheaper together.
     let has_more = runs.len() > CONCURRENT_LOOKUPS;
     store.blocking(move |it| commit(it, lane, runs)).await.map(|()| has_more)
+}
+
+/// Drops the stored receipts before `next` that the recovery which began `era` has abandoned. On the
+/// branch that it kept, their messages may have other outcomes.
+async fn drop_abandoned(
+    archive: &Archive,
+    lane: Lane,
+    next: Sequence,
+    era: Era,
+) -> Result<(), Error> {
+    let Archive { client, store, .. } = archive;
+    if client.newest(lane.destination).await?.header().era < era {
+        return Err(LedgerError::NotYet.into());
+    }
+    let is_abandoned = async |number| {
+        let id = MessageId { lane, sequence: Sequence(number) };
+        let stored = store.blocking(move |it| it.reader().receipt_block(id)).await?;
+        Ok(match client.lane_receipts(id).await? {
+            MessageStatus::Pending => true,
+            MessageStatus::Pruned => false,
+            MessageStatus::Applied(now) => {
+                let now = now.first().map(|it| it.signed_header.header.digest());
+                stored.is_some() && stored != now
+            }
+        })
+    };
+    let first = Sequence(first_that_holds(0, next.0, is_abandoned).await?);
+    let rewind = move |store: &Store| {
+        let mut writer = store.writer();
+        writer.rewind_outcomes(lane, first, era)?;
+        writer.commit()
+    };
+    store.blocking(rewind).await
 }
 
 /// The first of the `sequences` that are stored, up to the next gap.

@@ -12,13 +12,15 @@ use tidewater_protocol::{
 #[derive(Clone, Debug)]
 pub struct ArchivedProof {
     /// The newest era of the message's source that the archive has followed.
-    pub era: Era,
+    pub source_era: Era,
+    /// The newest era of its destination whose history the archive knows to have the `outcome`.
+    pub destination_era: Era,
     /// The message under a header of its source, if that is the archive's ledger.
     pub sent: Option<(SignedHeader, BatchWithProof)>,
     pub outcome: Option<ArchivedOutcome>,
 }
 
-canonical!(struct ArchivedProof { era, sent, outcome });
+canonical!(struct ArchivedProof { source_era, destination_era, sent, outcome });
 
 /// A message with its destination's receipt.
 #[derive(Clone, Debug)]

@@ -34,7 +34,7 @@ impl Service {
         self.policy.rights(&genesis, ledger, key).allow(scope).then_some(()).ok_or_else(refusal)
     }
 
-    async fn read<T: Encode>(
+    async fn read<T: Encode + 'static>(
         &self,
         read: impl FnOnce(&Reader) -> Result<T, Error> + Send + 'static,
     ) -> Result<Bytes, Status> {

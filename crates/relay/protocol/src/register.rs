@@ -285,7 +285,7 @@ impl Register {
             }
         }
         for (asset, info) in self.asset_ids().zip(self.assets()) {
-            // Section 3: there are at most 1,024 assets, and each with at most 30 decimals. A home is a ledger.
+            // Section 3: there are at most 1,024 assets, each with at most 30 decimals. A home is a ledger.
             let is_home_known = info.home.is_none_or(|home| self.ledger(home).is_some());
             if asset.index() >= MAX_ASSETS || !is_home_known || info.decimals > MAX_DECIMALS {
                 return Err(VerifyError::UnsoundAsset { asset });

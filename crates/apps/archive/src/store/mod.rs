@@ -2,7 +2,8 @@
 //!
 //! Each message is a [`Row`] under its position, which counts the messages in the order of the ledger's
 //! blocks. So a period is a range of positions, and one position pages through any index. Proofs are kept
-//! once for a run of messages, and cut to one message when it is asked for. Nothing is deleted.
+//! once for a run of messages, and cut to one message when it is asked for. Only the receipts of a
+//! branch that another ledger has abandoned are ever deleted.
 
 #[cfg(test)]
 mod cost;
@@ -68,6 +69,8 @@ enum Table {
     Gaps = 13,
     /// By the start of a day in UTC, the last header before it and the first that is not.
     CutOffs = 14,
+    /// By peer, the era whose history is known to have all its stored receipts.
+    OutcomeEras = 15,
 }
 
 impl Table {

@@ -16,10 +16,13 @@ impl Reader<'_> {
     /// All that the archive can prove of message `id`, which is on one of its ledger's lanes.
     pub fn proof(&self, id: MessageId) -> Result<Option<ArchivedProof>, Error> {
         let Some(SignedHeader { header: last, .. }) = self.cursor()?.last else { return Ok(None) };
-        let is_outbound = id.lane.source == self.store.ledger;
-        let era = if is_outbound { last.era } else { adopted_era(&last, id.lane.source) };
+        let (source_era, destination_era) = match id.lane.source == self.store.ledger {
+            true => (last.era, self.outcome_era(id.lane.destination)?),
+            false => (adopted_era(&last, id.lane.source), last.era),
+        };
         let (sent, outcome) = (self.sent(id)?, self.outcome(id)?);
-        Ok((sent.is_some() || outcome.is_some()).then_some(ArchivedProof { era, sent, outcome }))
+        let has_any = sent.is_some() || outcome.is_some();
+        Ok(has_any.then_some(ArchivedProof { source_era, destination_era, sent, outcome }))
     }
 
     /// The frontier of an outbound lane before its stored message `id`.

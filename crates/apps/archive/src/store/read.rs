@@ -4,11 +4,11 @@ use std::ops::Range;
 
 use fjall::{Guard, Readable, Snapshot};
 use tidewater_protocol::{
-    Bytes, Chain, Decode, DecodeError, Era, Lane, LedgerId, MessageBatch, MessageBatchBuilder,
-    MessageId, Sequence,
+    Bytes, Chain, Decode, DecodeError, Digest, Era, Lane, LedgerId, MessageBatch,
+    MessageBatchBuilder, MessageId, Sequence,
 };
 
-use super::{CommitteeId, Cursor, Row, Store, Table};
+use super::{AppliedProof, CommitteeId, Cursor, Row, Store, Table};
 use crate::{Error, Gap};
 
 /// The error for a record that another one refers to, and that is not there.
@@ -76,6 +76,17 @@ impl Reader<'_> {
     /// The first message to `peer` whose receipt has not been read.
     pub fn outcome_cursor(&self, peer: LedgerId) -> Result<Sequence, Error> {
         Ok(self.record(Table::OutcomeCursors.key(peer))?.unwrap_or_default())
+    }
+
+    /// The era of `peer` whose history is known to have all its stored receipts.
+    pub fn outcome_era(&self, peer: LedgerId) -> Result<Era, Error> {
+        Ok(self.record(Table::OutcomeEras.key(peer))?.unwrap_or_default())
+    }
+
+    /// The digest of the header in the stored receipt of the outbound message `id`.
+    pub fn receipt_block(&self, id: MessageId) -> Result<Option<Digest>, Error> {
+        let found = self.run::<AppliedProof>(Table::Applied, id, Era(0))?;
+        Ok(found.map(|(_, it)| it.receipt.signed_header.header.digest()))
     }
 
     pub fn chain(&self, committee: CommitteeId) -> Result<Option<Chain>, Error> {

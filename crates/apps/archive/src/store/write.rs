@@ -151,6 +151,22 @@ impl Writer<'_> {
         self.put(Table::Chains.key(committee.0), chain);
     }
 
+    /// Drops the receipts of the outbound `lane` from the run that begins with `first` on, which the
+    /// destination's history in `era` does not have. They are then read again.
+    pub fn rewind_outcomes(&mut self, lane: Lane, first: Sequence, era: Era) -> Result<(), Error> {
+        let records = &self.store.records;
+        for table in [Table::Applied, Table::Failures] {
+            let [from, to] =
+                [first.next(), Sequence(u64::MAX)].map(|it| table.key((lane, Era(0), it)));
+            for found in records.range(from..=to) {
+                self.batch.remove(records, found.key()?);
+            }
+        }
+        self.put(Table::OutcomeEras.key(lane.destination), era);
+        self.set_outcome_cursor(lane.destination, first);
+        Ok(())
+    }
+
     /// Records that the receipts of all messages to `peer` before `next` are stored, or in a gap.
     pub fn set_outcome_cursor(&mut self, peer: LedgerId, next: Sequence) {
         self.put(Table::OutcomeCursors.key(peer), next);
