@@ -8,7 +8,6 @@ mod commands;
 mod committee_change;
 mod connection;
 mod consent;
-mod dates;
 mod deadline;
 mod era_recovery;
 mod evm_ledger;

@@ -26,7 +26,7 @@ binary=$(realpath -e "${TIDEWATER_BIN:-$target/debug/tidewater}")
 
 folder=$(mktemp -d) && cd "$folder"
 export TIDEWATER_DIR=$folder/network
-coproc up { exec "$binary" up --json --http 127.0.0.1:0 --kinds reference,reference,postgres --validators 4 --relayers 1 --accounts 200 2>up.log; }
+coproc up { exec "$binary" up --json --http 127.0.0.1:0 --kinds reference,reference,postgres --validators 4 --relayers 1 --accounts 200 --archives true 2>up.log; }
 trap "kill $up_PID; wait; rm -rf '$folder'" EXIT
 read -r ready <&"${up[0]}"
 url=$(python3 -c 'import json, sys; print(json.load(sys.stdin)["http"])' <<<"$ready")

@@ -35,8 +35,8 @@ recovery show, recovery order, recovery adopt, recovery trust, postgres install,
 postgres replay, postgres open-gate, postgres journal, agent replay, agent open-gate, agent journal,
 evm deploy, evm show, evm actions, evm approve, evm upgrade, evm key, evm sealer, evm courier, evm chain,
 connector check"""
-# The commands that read only an archive, which these networks lack. The scripts in ../archive check them.
-OF_ARCHIVES = {"statement"}
+# The commands and routes that read only an archive, which these networks lack. The scripts in ../archive check them.
+OF_ARCHIVES = {"statement", "get /v1/ledgers/{ledger}/statement", "get /v1/ledgers/{ledger}/statement.csv"}
 
 DENIAL = re.compile(r"there is no |is not final yet|has not been applied|has recorded no|no evidence")
 TOO_OLD = re.compile(r"too old to know|pruned", re.I)

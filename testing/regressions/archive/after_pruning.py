@@ -78,7 +78,7 @@ def check():
     expect('"12.50","\'=1+1","delivered"' in table, f"the CSV is {table}")
     early = net.run("statement", "london/1", "--to", days[1], check=False)
     expect(early.code == 3, "a day that has not ended passes for complete")
-    expect(not statement(net, "london", "--to", "2020-01-01")["messages"], "a day is ignored")
+    expect(not statement(net, "london", "--to", "2020-01-01")["items"], "a day is ignored")
 
     net.stop("archive/0..1")
     unread = net.pay("london/1", "frankfurt/2", 3, "--wait")

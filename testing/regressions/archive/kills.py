@@ -18,7 +18,7 @@ def has_everything(net, ledger):
     sent, found = settled_lanes(net), statement(net, ledger)
     own = [it for it in sent or [] if str(ledger) in it.split("/")]
     is_whole = own and all(accounted_for(found, it) == list(range(sent[it])) for it in own)
-    return is_whole and all(it["outcome"] != "pending" for it in found["messages"]) and found
+    return is_whole and all(it["outcome"] != "pending" for it in found["items"]) and found
 
 
 def kill_at_random(net, rounds):
@@ -45,7 +45,7 @@ def check():
     for ledger, name in enumerate(NAMES):
         found = expect(within(120, lambda it=ledger: has_everything(net, it)), f"{name} lacks some")
         expect(not found["gaps"], f"{name} has the gaps {found['gaps']}")
-        for it in found["messages"]:
+        for it in found["items"]:
             told = it["body"], it["outcome"].replace("refunded", "refused")
             expect(seen.setdefault(it["message"], told) == told, f"the two ends differ on {it}")
     newest = {it.rpartition("/")[0]: it for it in seen}

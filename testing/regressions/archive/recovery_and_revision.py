@@ -25,7 +25,7 @@ def revise_keys(net):
 
 
 def references(net, ledger):
-    found = statement(net, ledger)["messages"]
+    found = statement(net, ledger)["items"]
     transfers = [it["body"] for it in found if it["body"]["kind"] == "transfer"]
     return [bytes.fromhex(it["data"]).decode() for it in transfers]
 

@@ -8,21 +8,22 @@ from fixture import expect, folder, until
 def statement(net, of, *flags):
     """The whole statement, or an empty one while the archive does not answer."""
     found = net.json("statement", of, "--limit", 1_000_000, *flags, check=False)
-    return found if "messages" in found else {"messages": [], "gaps": []}
+    return found if "items" in found else {"items": [], "gaps": []}
 
 
 def await_outcome(net, ledger, reference, outcome):
     def outcomes():
         found = statement(net, ledger, "--reference", reference)
-        return [it["outcome"] for it in found["messages"]]
+        return [it["outcome"] for it in found["items"]]
 
     until(f"{reference} to be {outcome} at {ledger}", lambda: outcomes() == [outcome])
 
 
 def accounted_for(found, lane):
     """The numbers of `lane` that a statement lists, or shows as missing, with any repeats."""
-    ids = [it["message"].rpartition("/") for it in found["messages"]]
-    gaps = [it for it in found["gaps"] if (it["lane"], it["missing"]) == (lane, "messages")]
+    ids = [it["message"].rpartition("/") for it in found["items"]]
+    gaps = [it for it in found["gaps"] if f"{it['source']}/{it['destination']}" == lane]
+    gaps = [it for it in gaps if it["missing"] == "messages"]
     missing = [number for it in gaps for number in range(it["start"], it["end"])]
     return sorted([int(number) for of, _, number in ids if of == lane] + missing)
 

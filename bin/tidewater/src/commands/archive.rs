@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use tidewater_archive::Config;
 use tidewater_cli::block_on_threads;
+use tidewater_gateway::JSON_FORMS;
 
 /// The threads that serve connections. Verification and the store have others.
 const THREADS: usize = 2;
@@ -18,5 +19,5 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let config = Config::load(&args.config)?;
-    block_on_threads(THREADS, async { match tidewater_archive::run(config).await? {} })
+    block_on_threads(THREADS, async { match tidewater_archive::run(config, JSON_FORMS).await? {} })
 }

@@ -11,6 +11,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tidewater_aggregator::anchored_genesis;
+use tidewater_archive::timestamp;
 use tidewater_cli::Output;
 use tidewater_gateway::Contents;
 use tidewater_ledger_client::TransactionId;
@@ -25,7 +26,6 @@ use tidewater_protocol::{
 };
 
 use crate::connection::with_client;
-use crate::dates::timestamp;
 use crate::governance::GovernanceClient;
 use crate::message_text::describe_message;
 use crate::names;

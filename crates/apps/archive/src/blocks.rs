@@ -13,6 +13,7 @@ use tidewater_ledger_state::{Applied, LedgerEvent};
 use tidewater_protocol::{
     BatchWithProof, Certificate, Header, Height, LedgerId, MessageBatch, RangeProof, TreeHead,
 };
+use tokio::time::Instant;
 
 use crate::Error;
 use crate::context::Archive;
@@ -33,7 +34,11 @@ pub async fn follow(archive: &Archive) -> Result<Infallible, Error> {
     let rows = metrics.gauge("archive_messages", "Messages in the archive");
     let time = metrics.gauge("archive_time_seconds", "The Unix time of the last archived block");
     let step = async || {
+        let began = Instant::now();
         let has_more = read_page(archive).await?;
+        if !has_more {
+            archive.freshness.reach(began);
+        }
         let cursor = cursor.borrow();
         rows.set(cursor.rows as i64);
         time.set(cursor.last.as_ref().map_or(0, |it| it.header.time_ms / 1000) as i64);
@@ -44,7 +49,7 @@ pub async fn follow(archive: &Archive) -> Result<Infallible, Error> {
         metrics.set_ready(problem.is_none());
         metrics.set_problem(problem);
     };
-    repeat(step, report).await
+    repeat(step, report, &archive.freshness.wake).await
 }
 
 /// Reads and commits the next page, if there is one. Returns whether the ledger had later blocks.
@@ -63,7 +68,7 @@ async fn read_page(archive: &Archive) -> Result<bool, Error> {
     }
     let (mut blocks, follows_pruned) = read_blocks(archive, last, first, tip.height).await?;
     let sent = loop {
-        let Some(end) = blocks.last() else { return Ok(false) };
+        let end = blocks.last().ok_or(LedgerError::NotYet)?;
         let most_bytes = if blocks.len() == 1 { usize::MAX } else { LANE_BYTES };
         match read_sent(archive, last, end.header(), most_bytes).await? {
             Some(sent) => break sent,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
+use futures::stream::{self, BoxStream, StreamExt};
 use tidewater_connector::LedgerError;
 use tidewater_ledger_client::{Client, Error};
 use tidewater_ledger_state::{BoundReceipt, LedgerEvent, OutcomeProof};
@@ -16,10 +17,10 @@ use tonic::{Code, Response, Status};
 use crate::inbound::adopted_era;
 use crate::pb::{self, payments_client::PaymentsClient};
 use crate::proof::{ArchivedProof, VerifiedFile};
-use crate::{Query, Statement};
+use crate::{Bookmark, Query, Statement};
 
 /// How long an archive may take to answer.
-const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(5);
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a ledger may take to show its era.
 const ERA_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -40,11 +41,47 @@ impl Archives {
         Self { network: network.clone(), client: client.clone(), channels: channels.into() }
     }
 
-    /// Returns one page of a statement from the archive of `ledger`.
+    /// Whether the network file lists an archive of `ledger`.
+    pub fn has(&self, ledger: LedgerId) -> bool {
+        self.channels.contains_key(&ledger)
+    }
+
+    /// Returns how far a statement reaches now, as a last page without entries, and all its pages up to
+    /// there. So the stream ends, however fast the archive grows.
+    pub async fn whole_statement(
+        &self,
+        ledger: LedgerId,
+        query: Query,
+    ) -> Result<(Statement, BoxStream<'static, Result<Statement, LedgerError>>), LedgerError> {
+        let extent = self
+            .search(
+                ledger,
+                &Query { start: Bookmark { position: u64::MAX, ..query.start }, ..query.clone() },
+            )
+            .await?;
+        let period = query.period.start..query.period.end.min(extent.time_ms.saturating_add(1));
+        let first = Some((self.clone(), Query { period, ..query }));
+        let pages = stream::try_unfold(first, move |state| async move {
+            let Some((archives, query)) = state else { return Ok(None) };
+            let page = archives.search(ledger, &query).await?;
+            let rest = page.has_more.then(|| (archives, Query { start: page.next, ..query }));
+            Ok(Some((page, rest)))
+        });
+        Ok((extent, pages.boxed()))
+    }
+
+    /// Why a search has failed as pruned.
+    pub const STALE_BOOKMARK: &str = "the archive has begun anew since it gave out that cursor: begin again \
+        without it, and recognize rows by their `message`";
+
+    /// Returns one page of a statement from the archive of `ledger`. Fails as pruned if the query's
+    /// bookmark is another store's.
     pub async fn search(&self, ledger: LedgerId, query: &Query) -> Result<Statement, LedgerError> {
         let request = pb::SearchRequest { query: query.to_bytes() };
         let reply = self.call(ledger, |mut it| async move { it.search(request).await }).await?;
-        Statement::from_bytes(reply.statement).map_err(|it| self.unavailable(ledger, it))
+        let page =
+            Statement::from_bytes(reply.statement).map_err(|it| self.unavailable(ledger, it))?;
+        [0, page.next.store].contains(&query.start.store).then_some(page).ok_or(LedgerError::Pruned)
     }
 
     /// Returns the file that shows the most of message `name`: its ledgers' proof, or else an archive's.

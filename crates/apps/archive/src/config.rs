@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
 use tidewater_net::{Proxy, versioned_toml};
-use tidewater_protocol::LedgerId;
+use tidewater_protocol::{AccountAddress, LedgerId};
 
 use crate::Error;
 
@@ -28,8 +28,28 @@ pub struct Config {
     /// It stores nothing more while its disk has less room than this, since nodes may share that disk.
     #[serde(default = "Config::default_min_free_bytes")]
     pub min_free_bytes: u64,
-    /// A proxy for its outgoing connections.
+    /// A proxy for its connections to the ledgers.
     pub proxy: Option<Proxy>,
+    /// The receivers of the ledger's credits.
+    #[serde(default, rename = "webhook")]
+    pub webhooks: Vec<Webhook>,
+}
+
+/// A receiver of the ledger's credits.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Webhook {
+    /// The name under which its cursor is stored.
+    pub name: String,
+    /// The address to which events are posted.
+    pub url: String,
+    /// The path of the file with the secret that signs them.
+    pub secret: PathBuf,
+    /// The only account whose credits it gets, if not every one's.
+    pub account: Option<AccountAddress>,
+    /// The position at which it begins, if its name is new.
+    #[serde(default)]
+    pub from_position: u64,
 }
 
 impl Config {
@@ -40,7 +60,8 @@ impl Config {
     /// Reads the file at `path`. Paths in the file are relative to it.
     pub fn load(path: &Path) -> Result<Self, Error> {
         let loaded = versioned_toml::load_config(path, |it: &mut Self| {
-            vec![&mut it.network, &mut it.data, &mut it.key]
+            let secrets = it.webhooks.iter_mut().map(|it| &mut it.secret);
+            [&mut it.network, &mut it.data, &mut it.key].into_iter().chain(secrets).collect()
         });
         loaded.map_err(|error| Error::File(path.into(), error))
     }

@@ -1,10 +1,13 @@
 //! What the archive's readers share.
 
+use std::sync::Arc;
+
 use tidewater_ledger_client::Client;
 use tidewater_net::{Gauge, Metrics, Network};
 use tokio::sync::watch;
 
 use crate::committees::Committees;
+use crate::freshness::Freshness;
 use crate::store::{Cursor, Store};
 use crate::{Config, Error};
 
@@ -17,6 +20,7 @@ pub struct Archive {
     pub committees: Committees,
     /// The cursor as it was last committed.
     pub cursor: watch::Sender<Cursor>,
+    pub freshness: Arc<Freshness>,
     pub metrics: Metrics,
     pub gaps: Gauge,
 }

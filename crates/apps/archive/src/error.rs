@@ -27,6 +27,9 @@ pub enum Error {
     /// A file or directory is unusable.
     #[error("cannot use {0}: {1}")]
     File(PathBuf, io::Error),
+    /// The webhook of this name is unusable.
+    #[error("cannot use the webhook {0:?}: {1}")]
+    Webhook(String, String),
     /// A port could not be served.
     #[error(transparent)]
     Serve(io::Error),

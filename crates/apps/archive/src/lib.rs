@@ -5,6 +5,7 @@
 //! commits its cursor with its rows. Whatever was pruned before it could be read is recorded as a [`Gap`].
 //!
 //! - [`run`] is the process. `blocks` follows the ledger, and `outcomes` reads the other ledgers' receipts.
+//!   `webhook` posts the credits.
 //! - [`Archives`] is its client.
 
 mod blocks;
@@ -12,7 +13,9 @@ mod client;
 mod committees;
 mod config;
 mod context;
+mod dates;
 mod error;
+mod freshness;
 mod inbound;
 mod node;
 mod outcomes;
@@ -23,9 +26,12 @@ mod proof;
 mod service;
 mod statement;
 mod store;
+mod webhook;
 
 pub use client::Archives;
-pub use config::Config;
+pub use config::{Config, Webhook};
+pub use dates::{Day, timestamp};
 pub use error::Error;
 pub use node::run;
-pub use statement::{Entry, EntryOutcome, Gap, MAX_ENTRIES, Missing, Query, Statement};
+pub use statement::{Bookmark, Entry, EntryOutcome, Gap, MAX_ENTRIES, Missing, Query, Statement};
+pub use webhook::JsonForms;

@@ -19,10 +19,11 @@ use crate::context::Archive;
 use crate::pb::payments_server::PaymentsServer;
 use crate::service::Service;
 use crate::store::Store;
-use crate::{Config, Error, blocks, outcomes};
+use crate::webhook::Sender;
+use crate::{Config, Error, JsonForms, blocks, outcomes};
 
 /// Runs an archive until it fails.
-pub async fn run(config: Config) -> Result<Infallible, Error> {
+pub async fn run(config: Config, forms: JsonForms) -> Result<Infallible, Error> {
     let (network, key) = (Network::load(&config.network)?, keyfile::read_signing_key(&config.key)?);
     let Config { ledger, data, .. } = &config;
     let created = DirBuilder::new().recursive(true).mode(0o700).create(data);
@@ -45,30 +46,38 @@ pub async fn run(config: Config) -> Result<Infallible, Error> {
         network: network.clone(),
         client,
         store,
+        freshness: Default::default(),
         metrics,
         gaps,
     };
+    let webhooks = Sender::all(&archive, forms)?;
 
     let monitor = config.metrics.map(listen).transpose().map_err(Error::Serve)?;
     let monitor = OptionFuture::from(monitor.map(|it| archive.metrics.clone().serve(it)));
-    let routes = Routes::new(PaymentsServer::new(Service::new(&network, &archive.store)));
+    let routes = Routes::new(PaymentsServer::new(Service::new(&archive)));
     let (listed, (public, limits)) = (network.clone(), Default::default());
     let access = Access { listing: move |it: &VerifyingKey| listed.listing(it), public, limits };
     let listener = listen(config.listen).map_err(Error::Serve)?;
     tokio::select! {
         ended = serve_on(listener, &key, routes, access, Runtimes::current()) => ended.map_err(Error::Serve),
         Some(Err(error)) = monitor => Err(Error::Serve(error)),
-        ended = archive.follow(&dialer) => ended,
+        ended = archive.follow(&dialer, webhooks) => ended,
     }
 }
 
 impl Archive {
-    async fn follow(&self, dialer: &Dialer) -> Result<Infallible, Error> {
+    async fn follow(
+        &self,
+        dialer: &Dialer,
+        webhooks: Vec<Sender<'_>>,
+    ) -> Result<Infallible, Error> {
         discover(&self.network, dialer).await;
         // A reader waits until its lane has a message, so those of ledgers that may join cost nothing.
         let peers = (0..MAX_LEDGERS as u16).map(LedgerId).filter(|it| *it != self.store.ledger());
         let mut outcomes = FuturesUnordered::from_iter(peers.map(|it| outcomes::follow(self, it)));
+        let mut webhooks = FuturesUnordered::from_iter(webhooks.into_iter().map(Sender::run));
         tokio::select! {
+            Some(ended) = webhooks.next() => ended,
             never = follow_register(&self.network, dialer) => Ok(never),
             ended = blocks::follow(self) => ended,
             Some(ended) = outcomes.next() => ended,

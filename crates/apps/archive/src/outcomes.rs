@@ -12,6 +12,7 @@ use tidewater_connector::LedgerError;
 use tidewater_ledger_client::MessageStatus;
 use tidewater_ledger_state::{BoundReceipt, LedgerEvent, Receipt};
 use tidewater_protocol::{Certificate, Era, Lane, LedgerId, MessageId, RangeProof, Sequence};
+use tokio::sync::Notify;
 
 use crate::context::Archive;
 use crate::inbound::adopted_era;
@@ -36,7 +37,8 @@ pub async fn follow(archive: &Archive, peer: LedgerId) -> Result<Infallible, Err
             .iter()
             .for_each(|why| tracing::warn!(%peer, why, "cannot read this ledger's receipts"));
     };
-    repeat(async || read_receipts(archive, archive.store.lane_to(peer)).await, report).await
+    let step = async || read_receipts(archive, archive.store.lane_to(peer)).await;
+    repeat(step, report, &Notify::new()).await
 }
 
 fn sent_to(cursor: &Cursor, peer: LedgerId) -> Sequence {

@@ -68,6 +68,7 @@ impl Page {
         cursor.last.iter().for_each(|header| writer.add_sent(header, &self.sent));
         let gaps = merged(gaps);
         gaps.iter().for_each(|gap| writer.add_gap(gap));
+        cursor.last.iter().for_each(|it| writer.add_missed(it.header.height, &gaps));
         writer.commit_with(&cursor).map(|()| (cursor, gaps.len()))
     }
 }

@@ -3,20 +3,24 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
 
 use crate::Error;
 
 /// How long a reader that has caught up waits before it asks again. Longer waits make larger commits.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// How long it waits at least, however many searches want a new reading.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(20);
 /// How long it waits after a ledger has failed to answer.
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Repeats `step`, which returns whether there is more to read at once, until the archive must stop.
-/// `report` is told of each new reason to try again, and when there is none.
+/// `report` is told of each new reason to try again, and when there is none. `wake` ends a pause.
 pub async fn repeat(
     step: impl AsyncFn() -> Result<bool, Error>,
     report: impl Fn(Option<String>),
+    wake: &Notify,
 ) -> Result<Infallible, Error> {
     let mut last_problem = None;
     loop {
@@ -31,7 +35,10 @@ pub async fn repeat(
         if last_problem.replace(problem.clone()).as_ref() != Some(&problem) {
             report(problem);
         }
-        sleep(pause).await;
+        if !pause.is_zero() {
+            sleep(SHORTEST_PAUSE).await;
+            _ = timeout(pause, wake.notified()).await;
+        }
     }
 }
 

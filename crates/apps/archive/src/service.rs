@@ -7,6 +7,8 @@ use tidewater_protocol::{Bytes, Decode, Encode, Lane, MessageId};
 use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status};
 
+use crate::context::Archive;
+use crate::freshness::Freshness;
 use crate::pb::{self, payments_server::Payments};
 use crate::store::{Reader, Store};
 use crate::{Error, Query};
@@ -18,13 +20,20 @@ pub struct Service {
     network: Network,
     policy: ReadPolicy,
     store: Store,
+    freshness: Arc<Freshness>,
     readers: Arc<Semaphore>,
 }
 
 impl Service {
-    pub fn new(network: &Network, store: &Store) -> Self {
+    pub fn new(Archive { network, store, freshness, .. }: &Archive) -> Self {
         let (policy, readers) = (network.read_policy(), Semaphore::new(READERS).into());
-        Self { network: network.clone(), policy, store: store.clone(), readers }
+        Self {
+            network: network.clone(),
+            policy,
+            store: store.clone(),
+            freshness: freshness.clone(),
+            readers,
+        }
     }
 
     fn authorize<T>(&self, request: &Request<T>, scope: Scope) -> Result<(), Status> {
@@ -34,15 +43,15 @@ impl Service {
         self.policy.rights(&genesis, ledger, key).allow(scope).then_some(()).ok_or_else(refusal)
     }
 
-    async fn read<T: Encode + 'static>(
+    async fn read<T: Send + 'static>(
         &self,
         read: impl FnOnce(&Reader) -> Result<T, Error> + Send + 'static,
-    ) -> Result<Bytes, Status> {
+    ) -> Result<T, Status> {
         // The permit moves into the worker, so a caller that hangs up does not release it early.
         let permit = self.readers.clone().acquire_owned().await;
         let read = self.store.blocking(move |store| {
             let _permit = permit;
-            Ok(read(&store.reader())?.to_bytes())
+            read(&store.reader())
         });
         read.await.map_err(|error| {
             tracing::error!(%error, "cannot read the archive");
@@ -68,7 +77,8 @@ impl Payments for Service {
         }
         let peer = if source == own { destination } else { source };
         self.authorize(&request, Scope::LanesWith(peer))?;
-        Ok(Response::new(pb::ProveReply { proof: self.read(move |it| it.proof(id)).await? }))
+        let proof = self.read(move |it| it.proof(id)).await?.to_bytes();
+        Ok(Response::new(pb::ProveReply { proof }))
     }
 
     async fn search(
@@ -77,7 +87,12 @@ impl Payments for Service {
     ) -> Result<Response<pb::SearchReply>, Status> {
         self.authorize(&request, Scope::Ledger)?;
         let query: Query = decode(&request.get_ref().query)?;
-        let statement = self.read(move |it| it.search(&query)).await?;
-        Ok(Response::new(pb::SearchReply { statement }))
+        let search = |query: Query| self.read(move |it| it.search(&query));
+        let mut page = search(query.clone()).await?;
+        if !page.has_more && !page.is_current && self.freshness.catch_up().await {
+            page = search(query.clone()).await?;
+            page.is_current |= query.period.end == u64::MAX;
+        }
+        Ok(Response::new(pb::SearchReply { statement: page.to_bytes() }))
     }
 }

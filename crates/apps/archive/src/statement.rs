@@ -1,10 +1,12 @@
 //! A search of an archive, and its result.
 
+use std::fmt;
 use std::ops::Range;
+use std::str::FromStr;
 
-use tidewater_ledger_state::MessageError;
+use tidewater_ledger_state::{Body, MessageError};
 use tidewater_protocol::{
-    AccountAddress, Bytes, Era, Height, Lane, MessageId, Sequence, canonical,
+    AccountAddress, Bytes, Era, Height, Lane, MessageId, MessageName, Sequence, canonical,
 };
 
 /// The most entries in one [`Statement`].
@@ -19,18 +21,53 @@ pub struct Query {
     pub reference: Option<Bytes>,
     /// The times of the ledger's blocks that sent or applied them, in Unix milliseconds.
     pub period: Range<u64>,
-    /// The first [position](Entry::position) that is wanted.
-    pub from_position: u64,
+    /// Where to begin.
+    pub start: Bookmark,
     /// The most entries that are wanted, from 1 to [`MAX_ENTRIES`].
     pub limit: u32,
 }
 
-canonical!(struct Query { account, reference, period, from_position, limit });
+canonical!(struct Query { account, reference, period, start, limit });
+
+/// A place in an archive's rows, written `STORE.POSITION`. An archive that has begun anew counts its
+/// positions otherwise, so it refuses its predecessor's bookmarks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Bookmark {
+    /// The id of the store that gave it out, or 0 for any.
+    pub store: u64,
+    /// The first [position](Entry::position) that is wanted.
+    pub position: u64,
+}
+
+canonical!(struct Bookmark { store, position });
+
+impl Bookmark {
+    /// That position of any store.
+    pub fn at(position: u64) -> Self {
+        Self { store: 0, position }
+    }
+}
+
+impl fmt::Display for Bookmark {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", self.store, self.position)
+    }
+}
+
+impl FromStr for Bookmark {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let numbers = text.split_once('.').and_then(|(a, b)| a.parse().ok().zip(b.parse().ok()));
+        let (store, position) = numbers.ok_or("expected the cursor that an earlier page gave")?;
+        Ok(Self { store, position })
+    }
+}
 
 impl Default for Query {
     fn default() -> Self {
         let period = 0..u64::MAX;
-        Self { account: None, reference: None, period, from_position: 0, limit: MAX_ENTRIES }
+        Self { account: None, reference: None, period, start: Bookmark::at(0), limit: MAX_ENTRIES }
     }
 }
 
@@ -39,9 +76,13 @@ impl Default for Query {
 pub struct Statement {
     /// The messages, in the order of the ledger's blocks.
     pub entries: Vec<Entry>,
-    /// The position from which to go on, unless no later message matches yet. A page may be short,
-    /// or even empty, and still have one.
-    pub next: Option<u64>,
+    /// Where to go on, now or later.
+    pub next: Bookmark,
+    /// Whether later messages may match already. If so, this page may be short, or even empty.
+    pub has_more: bool,
+    /// Whether the archive has read to the end of the period. One without an end is read up to the
+    /// moment of the question.
+    pub is_current: bool,
     /// The first of the gaps that may hide something of the period.
     pub gaps: Vec<Gap>,
     /// The newest block that the archive has read.
@@ -50,7 +91,14 @@ pub struct Statement {
     pub time_ms: u64,
 }
 
-canonical!(struct Statement { entries, next, gaps, height, time_ms });
+canonical!(struct Statement { entries, next, has_more, is_current, gaps, height, time_ms });
+
+impl Statement {
+    /// Whether this is the last page, and nothing of the period is missing.
+    pub fn is_complete(&self) -> bool {
+        !self.has_more && self.is_current && self.gaps.is_empty()
+    }
+}
 
 /// A message that the ledger has sent or applied.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -61,13 +109,24 @@ pub struct Entry {
     pub time_ms: u64,
     /// Its id.
     pub id: MessageId,
+    /// The newest era of its source that the archive has seen.
+    pub source_era: Era,
     /// Its bytes.
     pub body: Bytes,
     /// What has become of it.
     pub outcome: EntryOutcome,
 }
 
-canonical!(struct Entry { position, time_ms, id, body, outcome });
+canonical!(struct Entry { position, time_ms, id, source_era, body, outcome });
+
+impl Entry {
+    /// An id that names no other message. A recovery of the source may have used the number twice, so
+    /// after one the id has a digest.
+    pub fn name(&self) -> MessageName {
+        let name = self.id.in_era(Body::era(&self.body));
+        if self.source_era > name.era { name.with_digest_of(&self.body) } else { name }
+    }
+}
 
 /// What has become of an [`Entry`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -11,6 +11,7 @@ mod http;
 mod lists;
 mod observer;
 mod receipts;
+mod statement;
 
 pub use account_names::explain_unknown_name;
 pub use body::{Contents, Kind, MessageBody};
@@ -37,3 +38,4 @@ pub use observer::traffic::{InboundTraffic, lanes_of, most_urgent};
 pub use observer::transaction::TransactionStatus;
 pub use observer::verdict::{Finding, Severity, Verdict};
 pub use receipts::{MessageReceipt, RefusedMessage, Reply, Span, TransactionReceipt};
+pub use statement::{CSV_HEADER, JSON_FORMS, StatementGap, StatementPage, StatementRow};

@@ -4,6 +4,7 @@ usage: browse.py TIDEWATER URL [FOLDER FOR SCREENSHOTS]
 The network in $TIDEWATER_DIR must be a local one with 4 validators, whose third ledger is PostgreSQL.
 """
 
+import csv
 import json
 import os
 import re
@@ -77,6 +78,32 @@ def one_box_finds_accounts_transactions_and_messages(page):
         sees(page, text)
     page.get_by_role("link", name="Evidence").click()
     sees(page, "Nothing on record")
+
+
+def a_statement_finds_a_reference_pages_and_downloads(page):
+    search(page, HOSTILE)
+    sees(page, "statement frankfurt")
+    page.get_by_role("link", name="statement london").click()
+    sees(page, "12.50 EUR", "statement")
+    sees(page, HOSTILE[:40])
+    expect(page.locator("main img, main script")).to_have_count(0)
+    transfer = {"source": "london", "from": "11", "destination": "frankfurt", "to": "11", "asset": "EUR", "amount": "1"}
+    for number in range(50):
+        assert page.request.post(f"{url}/v1/faucet/transfers", data={**transfer, "reference": f"=ROW({number})"}).ok
+    tidewater("send", "transfer", "--to", "frankfurt/11", "--amount", "1", "--reference", "=ROW(50)", "--wait")
+    search(page, "frankfurt/11")
+    page.get_by_role("link", name="Statement").click()
+    sees(page, "=ROW(49)", "statement-of-account")
+    page.get_by_role("link", name="Later messages").click()
+    sees(page, "=ROW(50)")
+    expect(page.locator("tbody tr")).to_have_count(1)
+    with page.expect_download() as download:
+        page.get_by_role("link", name="Download all as CSV").click()
+    rows = list(csv.DictReader(download.value.path().read_text().splitlines()))
+    assert [it["reference"] for it in rows] == [f"'=ROW({it})" for it in range(51)], rows
+    page.get_by_label("Last day").fill("2020-01-31")
+    page.get_by_role("button", name="Show").click()
+    sees(page, "No message matches.")
 
 
 def an_accounts_later_notices_are_a_link_away(page):
@@ -181,6 +208,7 @@ with sync_playwright() as playwright:
     claims = [
         a_hostile_reference_stays_text_and_its_proof_verifies,
         one_box_finds_accounts_transactions_and_messages,
+        a_statement_finds_a_reference_pages_and_downloads,
         an_accounts_later_notices_are_a_link_away,
         a_stuck_message_says_why_and_moves_on_by_itself,
         a_transaction_that_no_block_holds_says_why,

@@ -39,7 +39,7 @@ export function laneList({ lanes }) {
   return table(["Lane", "Sent", "Applied a second", "Waiting", "Oldest", "State"], lanes.map(row), "No lanes.");
 }
 
-export async function ledger(_, name) {
+export async function ledger({ ledgers }, name) {
   const health = await ask(`health?ledger=${name}&lanes=${5 * LISTED_LANES}`);
   const own = health.ledgers[ledgerId(name)];
   const nodes = facts({
@@ -48,7 +48,7 @@ export async function ledger(_, name) {
     "Not ready": own.not_ready.map((replica) => `ledger/${own.ledger}/${replica}`).join(", ") || null,
   });
   return [
-    heading("Ledger", ledgerName(own.ledger), badge(ledgerTone(own), lack(own) ?? "live"), link(`limits/${name}`, "Limits")),
+    heading("Ledger", ledgerName(own.ledger), badge(ledgerTone(own), lack(own) ?? "live"), link(`limits/${name}`, "Limits"), ledgers[own.ledger].archive && link(`statement/${name}`, "Statement")),
     findings(health),
     card("Standing", "", nodes),
     card("Lanes", "those that have stopped or are late, and then the busiest", laneList(health)),

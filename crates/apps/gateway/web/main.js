@@ -12,6 +12,7 @@ import { patch } from "./patch.js";
 import { account, evidence, evidenceById, lane, transaction } from "./records.js";
 import { nothingFound, search } from "./search.js";
 import { send } from "./send.js";
+import { statement } from "./statement.js";
 
 const REFRESH_MS = 1000;
 // What was read longer ago than this is marked as old.
@@ -27,6 +28,7 @@ const PAGES = [
   [/^search\/(.+)$/, search],
   [/^ledger\/([\w-]+)$/, ledger],
   [/^limits(?:\/([\w-]+))?$/, limits],
+  [/^statement\/([\w-]+)(?:\?(.*))?$/, statement],
   [/^send$/, send],
 ];
 
@@ -65,7 +67,7 @@ async function refresh() {
   if (mine !== turn) return;
   if (content) patch(find("main"), html("main", {}, content));
   // A form is not refreshed, and neither is a search that has ended, since it may ask every ledger.
-  const isFinal = content && /^(send$|search\/)/.test(route);
+  const isFinal = content && /^(send$|statement\/|search\/)/.test(route);
   shown = content ? { at: performance.now(), readMs: began, isFinal } : { ...shown, hasFailed: true };
   markAge();
   if (!document.hidden && !isFinal) timer = setTimeout(refresh, began + REFRESH_MS - Date.now());

@@ -8,6 +8,7 @@ import { SLOW_MS } from "./map.js";
 import { TONES, untrusted } from "./message.js";
 import { laneName, ledgerId, ledgerName, messageId } from "./names.js";
 import { findEvidence, nothingFound, shortId } from "./search.js";
+import { statementRoute } from "./statement.js";
 import { timeline, whyItWaits } from "./timeline.js";
 import { findings } from "./verdict.js";
 
@@ -49,14 +50,15 @@ export async function lane(_, from, to) {
   ];
 }
 
-export async function account(_, ledger, number, after) {
+export async function account({ ledgers }, ledger, number, after) {
   const path = `ledgers/${ledger}/accounts/${number}`;
   const paging = `limit=${ROWS}${after ? `&after=${after}` : ""}`;
   const [found, { items, next }] = await Promise.all([ask(path), ask(`${path}/notices?${paging}`)]);
   const balances = Object.fromEntries(Object.entries(found.balances).map(([asset, balance]) => [asset, money(balance, asset)]));
+  const statement = ledgers[found.ledger].archive && link(statementRoute(ledger, { account: decodeURIComponent(number) }), "Statement");
   const row = (it) => [messageLink(it.message), accountLink(it.message.split("/")[0], it.from), untrusted(it.data, 120)];
   return [
-    heading(found.key ? "Account" : "Contract", `${ledgerName(found.ledger)}/${decodeURIComponent(number)}`),
+    heading(found.key ? "Account" : "Contract", `${ledgerName(found.ledger)}/${decodeURIComponent(number)}`, statement),
     card("Holdings", "", facts({ ...balances, Key: found.key && html("code", {}, found.key), "Next nonce": String(found.next_nonce) })),
     card(
       "Notices",

@@ -3,11 +3,12 @@
 import { ask } from "./api.js";
 import { card, html, link } from "./dom.js";
 import { ledgerId } from "./names.js";
+import { byReference } from "./statement.js";
 
 const REMEMBERED_IDS = 1000;
 const HELP =
   "Search for a ledger (london), a lane (london/frankfurt), a message (london/frankfurt/17), an account (london/7), " +
-  "an IBAN on a reference ledger, or the id of a transaction or of evidence. " +
+  "an IBAN on a reference ledger, a payment's reference on a ledger with an archive, or the id of a transaction or of evidence. " +
   "A shortened id finds a transaction only in a browser that has shown it.";
 
 // A ledger finds a transaction only by its whole hash, so the browser remembers those that it has shortened.
@@ -70,6 +71,8 @@ async function routes(ledgers, query) {
   const [first, second] = parts;
   const isLedger = (text) => ledgers[ledgerId(text)] != null;
   const hash = parts.at(-1).toLowerCase().replace(/^0x|…$/g, "");
+  const referenced = parts.length > 1 && !isLedger(first) ? await byReference(ledgers, query) : [];
+  if (referenced.length) return referenced;
   if (parts.length === 3) return [`message/${parts.join("/")}`];
   if (parts.length === 1 && isLedger(first)) return [`ledger/${first}`];
   if (parts.length === 2 && /^[\da-f]{64}$/.test(hash)) return [`transaction/${first}/${hash}`];
@@ -81,12 +84,14 @@ async function routes(ledgers, query) {
   if (parts.length > 1) return [`account/${first}/${encodeURIComponent(address(parts.slice(1).join("/")))}`];
   const holders = ledgers.filter((it) => Object.hasOwn(it.addresses, address(first)));
   if (holders.length) return holders.map((it) => `account/${it.name}/${encodeURIComponent(address(first))}`);
-  return isHash ? byHash(ledgers, hash) : [];
+  // Anybody can type a reference, so it must not hide a hash or an account.
+  const found = isHash ? await byHash(ledgers, hash) : [];
+  return found.length ? found : byReference(ledgers, query);
 }
 
 export async function search({ ledgers }, query) {
   const found = await routes(ledgers, decodeURIComponent(query));
   if (found.length === 1 && location.hash === `#/search/${query}`) location.replace(`#/${found[0]}`);
-  const choice = (route) => html("p", {}, link(route, decodeURIComponent(route.replace("/", " "))));
+  const choice = (route) => html("p", {}, link(route, decodeURIComponent(route.replace("/", " ").replace(/\?.*/, ""))));
   return found.length ? card("Found", "", found.map(choice)) : nothingFound();
 }

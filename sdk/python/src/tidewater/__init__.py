@@ -12,6 +12,7 @@ from .keys import Key
 from .light_client import LightClient
 from .outcome import OutcomeProof
 from .receipt import Receipt
+from .statement import Statement, StatementGap, StatementRow
 from .status import Status
 from .transaction import Account, Call, Notice, Order, Transaction, Transfer
 from .units import Units
@@ -44,6 +45,9 @@ __all__ = [
     "Problem",
     "Receipt",
     "VerifyError",
+    "Statement",
+    "StatementGap",
+    "StatementRow",
     "Status",
     "TooOld",
     "TooOldToSettle",

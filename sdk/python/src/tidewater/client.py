@@ -13,6 +13,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import closing
 from dataclasses import dataclass, replace
+from datetime import date
 from decimal import Decimal
 from functools import partial
 from typing import Any, ClassVar, Self, TypeVar
@@ -34,6 +35,7 @@ from .header import Header, Header2, SignedHeader
 from .keys import Key
 from .outcome import BatchWithProof, BoundReceipt, OutcomeProof, Settled, read_proof_file
 from .receipt import REASONS, Accepted, Applied, Executed, Receipt, ReceiptFile, Verdict
+from .statement import Statement, read_statement
 from .status import Status
 from .transaction import Account, Action, Call, Notice, Order, Send, Transaction, Transfer
 from .tree import Consistency, verify_consistency
@@ -468,6 +470,27 @@ class Client:
         path = f"/v1/ledgers/{ledger}/accounts/{quote(str(account), safe='')}"
         balances = self._gateway.ask(path)["balances"]
         return {asset: Decimal(amount) for asset, amount in balances.items()}
+
+    def reported_statement(
+        self,
+        ledger: int | str,
+        account: int | str | None = None,
+        *,
+        reference: str | None = None,
+        first_day: date | str | None = None,
+        last_day: date | str | None = None,
+        after: str | None = None,
+        limit: int | None = None,
+    ) -> Statement:
+        """What a ledger or an account has sent and received, oldest first. Days are in UTC."""
+        filters: dict[str, str | int | date | None] = {
+            "account": account,
+            "reference": reference,
+            "from": first_day,
+            "to": last_day,
+            "after": after,
+        }
+        return read_statement(self._gateway, self.units.ledger(ledger), limit, filters)
 
     def reported_status(self, subject: Message | MessageId | str | Transaction) -> Status:
         """How far it has come, when it reached each stage, and what it waits for."""

@@ -71,6 +71,12 @@ enum Table {
     CutOffs = 14,
     /// By peer, the era whose history is known to have all its stored receipts.
     OutcomeEras = 15,
+    /// By the height that ends a page, that page's gaps in inbound lanes.
+    Missed = 16,
+    /// By a webhook's name, what its receiver has taken.
+    Webhooks = 17,
+    /// The store's id, which is the time of its creation.
+    Id = 18,
 }
 
 impl Table {

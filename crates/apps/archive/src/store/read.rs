@@ -4,11 +4,12 @@ use std::ops::Range;
 
 use fjall::{Guard, Readable, Snapshot};
 use tidewater_protocol::{
-    Bytes, Chain, Decode, DecodeError, Digest, Era, Lane, LedgerId, MessageBatch,
+    Bytes, Chain, Decode, DecodeError, Digest, Era, Height, Lane, LedgerId, MessageBatch,
     MessageBatchBuilder, MessageId, Sequence,
 };
 
 use super::{AppliedProof, CommitteeId, Cursor, Row, Store, Table};
+use crate::webhook::Progress;
 use crate::{Error, Gap};
 
 /// The error for a record that another one refers to, and that is not there.
@@ -96,6 +97,16 @@ impl Reader<'_> {
     /// Every gap, in the order of their lanes and numbers.
     pub fn gaps(&self) -> impl Iterator<Item = Result<Gap, Error>> + use<> {
         self.records(Table::Gaps.prefix())
+    }
+
+    /// The gaps in inbound lanes that were found at `height` or later, each list with its height.
+    pub fn missed_from(&self, height: Height) -> Result<Vec<(Height, Vec<Gap>)>, Error> {
+        let keys = Table::Missed.key(height)..=Table::Missed.key(u64::MAX);
+        self.snapshot.range(&self.store.records, keys).map(value_of).collect()
+    }
+
+    pub fn webhook_progress(&self, name: &str) -> Result<Option<Progress>, Error> {
+        self.record(Table::Webhooks.key(Digest::of(name.as_bytes())))
     }
 
     /// The time of the block that sent the message `id` of an outbound lane, if it is stored.

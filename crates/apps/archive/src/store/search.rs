@@ -1,12 +1,13 @@
 //! Searches the rows by account, reference and period, and finds each one's outcome.
 
+use fjall::Readable;
 use tidewater_ledger_state::{Body, Content, MessageError, MessageFailure};
 use tidewater_protocol::{Era, MessageId};
 
 use super::read::{INCOMPLETE, value_of};
 use super::{Reader, Row, Table, reference_key, reference_of};
-use crate::{Entry, EntryOutcome, Error, Gap, MAX_ENTRIES, Query, Statement};
-use fjall::Readable;
+use crate::inbound::adopted_era;
+use crate::{Bookmark, Entry, EntryOutcome, Error, Gap, MAX_ENTRIES, Query, Statement};
 
 /// A page ends once it has read so many bytes of rows, whether or not they matched.
 const PAGE_BYTES: usize = 2 << 20;
@@ -18,29 +19,40 @@ type Positions<'a> = Box<dyn Iterator<Item = Result<u64, Error>> + 'a>;
 impl Reader<'_> {
     pub fn search(&self, query: &Query) -> Result<Statement, Error> {
         let (cursor, period) = (self.cursor()?, &query.period);
-        let Some(last) = cursor.last else { return Ok(Statement::default()) };
+        let store = self.record(Table::Id.prefix())?.ok_or(INCOMPLETE)?;
+        let next = Bookmark { store, ..query.start };
+        let Some(last) = cursor.last else {
+            return Ok(Statement { next, ..Statement::default() });
+        };
         let overlaps = |it: &Gap| it.period.start < period.end && period.start < it.period.end;
         let gaps = self.gaps().filter(|it| it.as_ref().map_or(true, overlaps)).take(MAX_GAPS);
         let mut page = Statement {
             gaps: gaps.collect::<Result<_, _>>()?,
+            next,
             height: last.header.height,
             time_ms: last.header.time_ms,
+            is_current: period.end <= last.header.time_ms,
             ..Statement::default()
         };
-        let first = self.position_at(period.start)?.unwrap_or(cursor.rows).max(query.from_position);
+        let first = self.position_at(period.start)?.unwrap_or(cursor.rows).max(next.position);
         let end = self.position_at(period.end)?.unwrap_or(cursor.rows).max(first);
         let (limit, mut bytes) = (query.limit.clamp(1, MAX_ENTRIES) as usize, 0);
+        page.next.position = end;
         for position in self.candidates(query, first, end) {
             let position = position?;
             if page.entries.len() == limit || bytes >= PAGE_BYTES {
-                page.next = Some(position);
+                (page.next.position, page.has_more) = (position, true);
                 break;
             }
             let row = self.row(position)?;
             bytes += row.body.len();
             if self.matches(&row, query) {
                 let (outcome, Row { time_ms, id, body, .. }) = (self.outcome_of(&row)?, row);
-                page.entries.push(Entry { position, time_ms, id, body, outcome });
+                let source_era = match id.lane.source == self.store.ledger {
+                    true => last.header.era,
+                    false => adopted_era(&last.header, id.lane.source),
+                };
+                page.entries.push(Entry { position, time_ms, id, source_era, body, outcome });
             }
         }
         Ok(page)

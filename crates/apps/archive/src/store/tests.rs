@@ -96,9 +96,10 @@ fn a_search_finds_exactly_the_payments_of_an_account_a_reference_and_a_period() 
 fn pages_follow_each_other_without_a_gap_or_a_repeat() {
     let (_ledger, store) = Ledger::with_five_payments();
     let first = store.reader().search(&Query { limit: 2, ..of_account("7") }).unwrap();
-    let rest = Query { from_position: first.next.unwrap(), ..of_account("7") };
+    let rest = Query { start: first.next, ..of_account("7") };
     assert_eq!(first.entries.len(), 2);
-    assert_eq!(store.reader().search(&rest).unwrap().next, None);
+    let last = store.reader().search(&rest).unwrap();
+    assert_eq!((first.has_more, last.has_more, last.next.position), (true, false, 5));
     assert_eq!(numbers(&store, rest), [3]);
     assert!(first.entries.iter().all(|it| it.outcome == EntryOutcome::Pending));
 }

@@ -1,17 +1,19 @@
 //! Writes to the store. All that one [`Writer`] is given is committed together or not at all.
 
 use std::ops::Range;
+use std::time::SystemTime;
 
 use fjall::{OwnedWriteBatch, PersistMode};
 use tidewater_ledger_state::{Body, Content, LedgerEvent, MessageFailure};
 use tidewater_protocol::{
-    BatchWithProof, Chain, Encode, Era, Lane, LedgerId, MessageBatch, MessageId, NetworkId,
-    Sequence, SignedHeader,
+    BatchWithProof, Chain, Digest, Encode, Era, Height, Lane, LedgerId, MessageBatch, MessageId,
+    NetworkId, Sequence, SignedHeader,
 };
 
 use super::{
     AppliedProof, CommitteeId, Cursor, Row, Store, Table, VERSION, reference_key, reference_of,
 };
+use crate::webhook::Progress;
 use crate::{Error, Gap};
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
@@ -25,6 +27,13 @@ pub struct Writer<'a> {
 impl Store {
     pub fn writer(&self) -> Writer<'_> {
         Writer { store: self, batch: self.database.batch() }
+    }
+
+    /// This outlasts a crash of the process, but perhaps not one of the machine.
+    pub fn set_webhook_progress(&self, name: &str, progress: Progress) -> Result<(), Error> {
+        let mut writer = self.writer();
+        writer.put(Table::Webhooks.key(Digest::of(name.as_bytes())), progress);
+        Ok(writer.batch.durability(Some(PersistMode::Buffer)).commit()?)
     }
 }
 
@@ -50,6 +59,8 @@ impl Writer<'_> {
 
     pub(super) fn initialize(mut self, network: NetworkId) -> Result<(), Error> {
         self.put(Table::Version.prefix(), VERSION);
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        self.put(Table::Id.prefix(), now.as_millis() as u64);
         self.put(Table::Owner.prefix(), (network, self.store.ledger));
         self.commit()
     }
@@ -145,6 +156,15 @@ impl Writer<'_> {
         let Gap { missing, lane, sequences, .. } = gap;
         tracing::warn!(?missing, %lane, ?sequences, "this was pruned before the archive could read it");
         self.put(Table::Gaps.key((lane, gap.era, sequences.start, missing)), gap);
+    }
+
+    /// Keeps for the webhooks those of a page's `gaps` that may hide credits.
+    pub fn add_missed(&mut self, height: Height, gaps: &[Gap]) {
+        let inbound = gaps.iter().filter(|it| it.lane.destination == self.store.ledger);
+        let inbound = Vec::from_iter(inbound.cloned());
+        if !inbound.is_empty() {
+            self.put(Table::Missed.key(height), (height, inbound));
+        }
     }
 
     pub fn add_chain(&mut self, committee: CommitteeId, chain: &Chain) {

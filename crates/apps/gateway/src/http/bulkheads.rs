@@ -65,11 +65,14 @@ pub enum Bulkhead {
     Confirmations(LedgerId),
     /// Requests that wait for the faucet to sign on a ledger.
     Faucet(LedgerId),
+    /// Downloads of a ledger's statement.
+    Statements(LedgerId),
 }
 
 impl Bulkhead {
     fn permits(self) -> usize {
         match self {
+            Self::Statements(_) => 8,
             Self::Monitoring | Self::Streams(_) => 32,
             Self::Wakeups(_) | Self::Confirmations(_) => 128,
             Self::Network | Self::Ledger(_) | Self::Lane(_) | Self::Faucet(_) => 256,
@@ -107,6 +110,7 @@ impl fmt::Display for Bulkhead {
             }
             Self::Waiting(id) => write!(f, "clients waiting for ledger {id}"),
             Self::Submissions(id) => write!(f, "permits for transactions waiting for ledger {id}"),
+            Self::Statements(id) => write!(f, "downloads of ledger {id}'s statement"),
             Self::Faucet(id) => write!(f, "faucet requests on ledger {id}"),
         }
     }

@@ -61,7 +61,9 @@ impl Class {
         let last = request.uri().path().rsplit('/').next().unwrap_or_default();
         match (request.method(), last) {
             (&Method::POST, _) => Self::Transactions,
-            (_, "notices" | "messages" | "proof" | "proof.bin") => Self::Downloads,
+            (_, "notices" | "messages" | "proof" | "proof.bin" | "statement" | "statement.csv") => {
+                Self::Downloads
+            }
             (_, "metrics" | "readyz" | "health" | "history") => Self::Monitoring,
             _ => Self::Lookups,
         }

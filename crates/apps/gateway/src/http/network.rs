@@ -50,6 +50,8 @@ struct Ledger {
     /// The numbers of the accounts that have a named address, by that address.
     #[schema(value_type = BTreeMap<String, u64>)]
     addresses: BTreeMap<AccountAddress, u64>,
+    /// Whether this gateway knows an archive of it, and so has its statement.
+    archive: bool,
 }
 
 /// An asset in the register.
@@ -70,7 +72,7 @@ pub async fn network(Extension(gateway): Shared) -> Json<Network> {
     let ledger = |id| {
         let LedgerEntry { name, kind, accounts, addresses, .. } = network.ledger(id)?.clone();
         let accounts = (accounts > 0 || !network.has_joined(id)).then_some(accounts);
-        Some(Ledger { name, kind, accounts, addresses })
+        Some(Ledger { name, kind, accounts, addresses, archive: gateway.observer.archives.has(id) })
     };
     let asset = |AssetInfo { name, home, decimals }| Asset {
         name,

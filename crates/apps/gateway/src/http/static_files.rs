@@ -26,6 +26,7 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/records.js", SCRIPT, include_str!("../../web/records.js")),
     ("/search.js", SCRIPT, include_str!("../../web/search.js")),
     ("/send.js", SCRIPT, include_str!("../../web/send.js")),
+    ("/statement.js", SCRIPT, include_str!("../../web/statement.js")),
     ("/timeline.js", SCRIPT, include_str!("../../web/timeline.js")),
     ("/verdict.js", SCRIPT, include_str!("../../web/verdict.js")),
 ];

@@ -1,0 +1,34 @@
+//! Lets a search wait for a reading of the ledger that began after it was asked for.
+//!
+//! Without that, "no message matches" could be said of a payment whose receipt the caller already has.
+
+use std::time::Duration;
+
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, timeout};
+
+/// How long a search waits for the archive to catch up.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// How recent the archive's rows are.
+#[derive(Default)]
+pub struct Freshness {
+    /// The newest moment at which the ledger had no block that the archive lacks now.
+    complete_at: watch::Sender<Option<Instant>>,
+    /// Ends the pause between two readings.
+    pub wake: Notify,
+}
+
+impl Freshness {
+    /// Records that the archive has every block that was final at `moment`.
+    pub fn reach(&self, moment: Instant) {
+        self.complete_at.send_replace(Some(moment));
+    }
+
+    /// Waits until the archive has every block that is final now. Returns false if that takes too long.
+    pub async fn catch_up(&self) -> bool {
+        let (asked, mut complete_at) = (Instant::now(), self.complete_at.subscribe());
+        self.wake.notify_one();
+        timeout(PATIENCE, complete_at.wait_for(|it| *it >= Some(asked))).await.is_ok()
+    }
+}

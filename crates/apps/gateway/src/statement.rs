@@ -1,0 +1,181 @@
+//! The JSON and CSV forms of a statement, for the commands, the HTTP API and webhooks alike.
+
+use serde::Serialize;
+use serde_json::json;
+use tidewater_archive::{Entry, EntryOutcome, Gap, JsonForms, Missing, Statement, timestamp};
+use tidewater_protocol::Register;
+use utoipa::ToSchema;
+
+use crate::{Contents, MessageBody};
+
+/// The forms in which webhooks carry rows and gaps.
+pub const JSON_FORMS: JsonForms = JsonForms {
+    entry: |entry, register| json!(StatementRow::of(entry, register)),
+    gap: |gap| json!(StatementGap::of(gap)),
+};
+
+/// The first line of a statement in CSV.
+pub const CSV_HEADER: &str =
+    "position,time,message,kind,from,to,asset,amount,reference,outcome,reason\n";
+
+/// One page of a statement. It is the word of the ledger's archive, and has no proof.
+#[derive(Serialize, ToSchema)]
+pub struct StatementPage {
+    /// The messages, in the order of the ledger's blocks.
+    pub items: Vec<StatementRow>,
+    /// What to pass as `after` for the following page, now or later.
+    pub next: String,
+    /// Whether another page follows now. If so, this one may be short, or even empty.
+    pub more: bool,
+    /// Whether the statement ends with this page, and lacks nothing: the archive has no gap in the
+    /// period, and has read to its end. Without a last day, that end is the time of the request.
+    pub complete: bool,
+    /// What was pruned before the archive could read it, and may be of the period.
+    pub gaps: Vec<StatementGap>,
+    /// The newest block that the archive has read, or 0.
+    pub height: u64,
+    /// That block's time.
+    pub time_ms: u64,
+}
+
+/// A message that a ledger has sent or applied.
+#[derive(Serialize, ToSchema)]
+pub struct StatementRow {
+    /// How many messages the archive stored before this one.
+    pub position: u64,
+    /// The time of this ledger's block that sent or applied it.
+    pub time_ms: u64,
+    /// Its id and body.
+    #[serde(flatten)]
+    pub contents: Contents,
+    /// `pending`, `delivered`, `refused`, `refunded`, `suspended` or `unknown`.
+    pub outcome: &'static str,
+    /// Why it was refused.
+    pub reason: Option<String>,
+}
+
+/// Consecutive messages of which an archive lacks something.
+#[derive(Serialize, ToSchema)]
+pub struct StatementGap {
+    /// `messages`, `outcomes` or `times`.
+    pub missing: &'static str,
+    /// The source of their lane.
+    pub source: u16,
+    /// The destination of their lane.
+    pub destination: u16,
+    /// For an inbound lane, the era of its source under which they were applied.
+    pub era: u64,
+    /// The first sequence number.
+    pub start: u64,
+    /// One past the last.
+    pub end: u64,
+    /// They were sent or applied at this time or later.
+    pub from_ms: u64,
+    /// They were sent or applied before this time.
+    pub to_ms: u64,
+}
+
+impl StatementPage {
+    /// Reads an archive's answer.
+    pub fn of(statement: &Statement, register: &Register) -> Self {
+        Self {
+            items: statement.entries.iter().map(|it| StatementRow::of(it, register)).collect(),
+            next: statement.next.to_string(),
+            more: statement.has_more,
+            complete: statement.is_complete(),
+            gaps: statement.gaps.iter().map(StatementGap::of).collect(),
+            height: statement.height.0,
+            time_ms: statement.time_ms,
+        }
+    }
+
+    /// The rows as lines of CSV. Every cell is quoted, so that a spreadsheet which splits at semicolons
+    /// cannot split a payer's text.
+    pub fn csv(&self, register: &Register) -> Vec<u8> {
+        let mut writer =
+            csv::WriterBuilder::new().quote_style(csv::QuoteStyle::Always).from_writer(Vec::new());
+        for row in &self.items {
+            writer.write_record(row.cells(register)).expect("all rows are equally long");
+        }
+        writer.into_inner().expect("it is written to memory")
+    }
+}
+
+impl StatementRow {
+    fn of(entry: &Entry, register: &Register) -> Self {
+        let (outcome, reason) = match entry.outcome {
+            EntryOutcome::Pending => ("pending", None),
+            EntryOutcome::Delivered => ("delivered", None),
+            EntryOutcome::Refused(reason) => ("refused", Some(reason.to_string())),
+            EntryOutcome::Refunded(reason) => ("refunded", Some(reason.to_string())),
+            EntryOutcome::Suspended => ("suspended", None),
+            EntryOutcome::Unknown => ("unknown", None),
+        };
+        let contents =
+            Contents { message: entry.name(), ..Contents::of(entry.id, &entry.body, register) };
+        Self { position: entry.position, time_ms: entry.time_ms, contents, outcome, reason }
+    }
+
+    fn cells(&self, register: &Register) -> impl Iterator<Item = String> {
+        let Contents { message, body } = &self.contents;
+        let account = |ledger, address| format!("{}/{address}", register.ledger_name(ledger));
+        let of_body = |it: &MessageBody| {
+            [
+                format!("{:?}", it.kind).to_lowercase(),
+                account(message.id.lane.source, it.from.clone()),
+                account(message.id.lane.destination, it.to.clone()),
+                it.asset.clone().unwrap_or_default(),
+                it.amount.map(|it| it.to_string()).unwrap_or_default(),
+                text_cell(&it.data),
+            ]
+        };
+        [self.position.to_string(), timestamp(self.time_ms), register.message_name(*message)]
+            .into_iter()
+            .chain(body.as_ref().map(of_body).unwrap_or_default())
+            .chain([self.outcome.into(), self.reason.clone().unwrap_or_default()])
+    }
+}
+
+impl StatementGap {
+    fn of(Gap { missing, lane, era, sequences, period }: &Gap) -> Self {
+        Self {
+            missing: match missing {
+                Missing::Messages => "messages",
+                Missing::Outcomes => "outcomes",
+                Missing::Times => "times",
+            },
+            source: lane.source.0,
+            destination: lane.destination.0,
+            era: era.0,
+            start: sequences.start.0,
+            end: sequences.end.0,
+            from_ms: period.start,
+            to_ms: period.end,
+        }
+    }
+}
+
+/// A payer's bytes as a cell that a spreadsheet shows as they are. It would compute a formula, and
+/// rewrite a number or a date, so text that begins with no letter gets an apostrophe in front. Bytes that
+/// are not one line of text are shown as `0x` and hex.
+fn text_cell(data: &[u8]) -> String {
+    match str::from_utf8(data).ok().filter(|it| !it.contains(char::is_control)) {
+        Some(text) if text.chars().next().is_none_or(char::is_alphabetic) => text.into(),
+        Some(text) => format!("'{text}"),
+        None => format!("0x{}", hex::encode(data)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reference_is_no_formula_number_or_second_line_in_a_spreadsheet() {
+        for text in ["=1+1", " @SUM(A1)", "-2", "\u{ff1d}1", "007", "1/2", "'x", "0x0a"] {
+            assert_eq!(text_cell(text.as_bytes()), format!("'{text}"));
+        }
+        assert_eq!(["", "Müller; \"7\""].map(|it| text_cell(it.as_bytes())), ["", "Müller; \"7\""]);
+        assert_eq!([&b"a\n=1"[..], b"\xff"].map(text_cell), ["0x610a3d31", "0xff"]);
+    }
+}
