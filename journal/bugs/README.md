@@ -359,7 +359,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [Bugs that were found, and how](bugs.md)
 - [A faster relayer stopped every outcome (the first half of safety-5)](faster-relayer.md)
 - [tcore-5: closing a lane forgot refused payments](bug-tcore-5.md)
-- [tcore-8: a gone ledger cannot start again after changes of committee (open)](bug-tcore-8.md)
+- [tcore-8: a gone ledger could not start again after changes of committee](bug-tcore-8.md)
 - [tops-12: two damaged copies did not always repair each other](bug-tops-12.md)
 - [Python and the faucet paid an address whose checksum is wrong](bug-evm-checksum.md)
 - [Within one set, a failed row's key could not be used again](bug-key-of-a-failed-row.md)
@@ -476,13 +476,16 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [A crash between a step's commit and its showing failed two tests](a-crash-between-commit-and-show-failed-two-tests.md)
 - [A partial pay-out made a succession leave out the wrong transfer](a-partial-pay-out-shifted-claims.md)
 - [A succession's exact totals hid wrong balances](a-succession-hid-what-it-could-not-know.md)
+- [A successor debited the wrong account](a-succession-trusted-a-copy-of-another-history.md)
 - [An EVM ledger executed an order after its deadline](bug-expired-order-on-a-chain.md)
 - [One Byzantine replica could stall the collection of missing proofs for hours](missing-proofs-wait-for-a-liar.md)
 - [The SQLite example answered with another payment's id](sqlite-example-mistook-a-payment-for-a-repeat.md)
 - [An operator's word went unrecorded, and `vouch` reported a start that had not happened](word-kept-out-of-the-chain.md)
+- [What still grows without a bound, and why (open)](what-still-grows.md)
 - [A sweep of damage to a store, its mirror and a backup](damage-sweep.md)
 - [After a fork's recovery, a reader missed payments and a payment got another's receipt](answers-after-a-forks-recovery.md)
 - [A valid contract of many short functions was refused](bug-short-functions.md)
+- [`ledger succeed` refused to run while no ledger knew of a newcomer](a-succession-missed-a-newcomer.md)
 - [Python took a receipt of an abandoned branch](python-takes-a-receipt-of-an-abandoned-branch.md)
 - [An abandoned payment's id named a later payment](an-abandoned-payments-id-names-a-later-one.md)
 - [The repeat of a lost payment got 503 for good](a-lost-nonce-got-503-for-good.md)

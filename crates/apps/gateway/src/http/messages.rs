@@ -116,7 +116,7 @@ impl Gateway {
         name: MessageName,
         check: SourceCheck,
     ) -> Result<MessageReceipt, Error> {
-        let bound = match self.observer.resolver().receipt(name, check).await {
+        let bound = match self.observer.receipt(name, check).await {
             Err(pruned @ Error::Ledger(LedgerError::Pruned)) if check != SourceCheck::Required => {
                 self.observer.archives.receipt(name).await.ok_or(pruned)?
             }

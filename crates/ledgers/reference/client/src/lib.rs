@@ -16,6 +16,7 @@
 mod adoption_receipt;
 mod blocks;
 mod client;
+mod differences;
 mod displacement;
 mod era_starts;
 mod error;
@@ -44,13 +45,14 @@ mod wallet;
 
 pub use blocks::FinalBlock;
 pub use client::{Accepted, Client};
+pub use differences::{Difference, Differences, Unlisted, Worth};
 pub use displacement::Resolution;
 pub use error::Error;
 pub use forks::Forks;
 pub use history::WholeBlock;
-pub use lane_diff::{Difference, LaneDiff};
+pub use lane_diff::{DiffScope, LaneDiff};
 pub use lookup::MessageStatus;
-pub use naming::check_proof_is_of;
+pub use naming::{check_proof_is_of, era_shown_by};
 pub use non_delivery::ClosedTransfer;
 pub use proof_file::LedgerProof;
 pub use reads::{Notice, NoticeCursor, NoticePage};

@@ -43,6 +43,11 @@ pub fn check_proof_is_of(name: MessageName, proof: &OutcomeProof) -> Result<(), 
     (seen_in >= name.era).then_some(()).ok_or_else(|| Error::era_not_seen(name))
 }
 
+/// The era of its source in which `proof` shows its message. With it, the message's id names no other.
+pub fn era_shown_by(proof: &OutcomeProof) -> Era {
+    subject(proof).1
+}
+
 /// The message of a proof, and the era of its source in which the proof shows it.
 fn subject(proof: &OutcomeProof) -> (&MessageBatch, Era) {
     let (batch, seen_in) = match proof {
@@ -120,6 +125,12 @@ impl Client {
         check_proof_is_of(name, &proof)?;
         let (messages, seen_in) = subject(&proof);
         self.check_identity(name, messages, seen_in).await?;
+        let lane = name.id.lane;
+        let witness = match proof {
+            OutcomeProof::Settled { .. } => lane.destination,
+            _ => lane.source,
+        };
+        Box::pin(self.check_not_forked(name, witness, false)).await?;
         self.unless_ambiguous(name, seen_in, Ok(proof)).await
     }
 
@@ -131,7 +142,7 @@ impl Client {
         if name.digest.is_none() && self.restored_era(source).await? <= name.era {
             return Ok(());
         }
-        let tip = self.newest(source).await?;
+        let tip = self.ledger(source)?.newest_on_chain().await?;
         let head = tip.header().lane_head(id.lane.destination);
         if head.size <= id.sequence.0 {
             return Err(Error::MayBeLost(name));
