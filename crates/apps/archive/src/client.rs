@@ -4,31 +4,26 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, join_all};
 use futures::stream::{self, BoxStream, StreamExt};
 use tidewater_connector::LedgerError;
-use tidewater_ledger_client::{Client, Error};
-use tidewater_ledger_state::{BoundReceipt, LedgerEvent, OutcomeProof};
+use tidewater_ledger_client::Client;
 use tidewater_net::{Channel, Dialer, MAX_FRAME, Network};
-use tidewater_protocol::{Decode, Encode, Era, Lane, LedgerId, MessageName, WithAdmission};
+use tidewater_protocol::{Decode, Encode, LedgerId, MessageName};
 use tokio::time::timeout;
 use tonic::{Code, Response, Status};
 
-use crate::inbound::adopted_era;
 use crate::pb::{self, payments_client::PaymentsClient};
-use crate::proof::{ArchivedProof, VerifiedFile};
+use crate::proof::ArchivedProof;
 use crate::{Bookmark, Query, Statement};
 
 /// How long an archive may take to answer.
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a ledger may take to show its era.
-const ERA_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Reads from the ledgers' archives what the ledgers themselves have pruned. It is cheap to clone.
 #[derive(Clone)]
 pub struct Archives {
-    network: Network,
-    client: Client,
+    pub(crate) network: Network,
+    pub(crate) client: Client,
     channels: Arc<BTreeMap<LedgerId, Channel>>,
 }
 
@@ -84,79 +79,11 @@ impl Archives {
         [0, page.next.store].contains(&query.start.store).then_some(page).ok_or(LedgerError::Pruned)
     }
 
-    /// Returns the file that shows the most of message `name`: its ledgers' proof, or else an archive's.
-    pub async fn prove(&self, name: MessageName) -> Result<WithAdmission<OutcomeProof>, Error> {
-        let live = self.client.proof_file(|| self.client.prove(name)).await;
-        let live_strength = match &live {
-            Ok(OutcomeFile { proof: OutcomeProof::Settled { receipt, refund, .. }, .. })
-                if refund.is_some() || !awaits_refund(&receipt.event, name) =>
-            {
-                return live;
-            }
-            Ok(file) => Some(strength(&file.proof)),
-            Err(Error::Ledger(LedgerError::Pruned | LedgerError::Unavailable(_))) => None,
-            Err(_) => return live,
-        };
-        match Box::pin(self.find(name)).await {
-            Some(file) if Some(strength(&file.proof)) > live_strength => Ok(file),
-            _ => live,
-        }
-    }
-
-    /// Returns the verified receipt of message `name`, if an archive has it.
-    pub async fn receipt(&self, name: MessageName) -> Option<BoundReceipt> {
-        match Box::pin(self.find(name)).await?.proof {
-            OutcomeProof::Settled { certified, receipt, .. } => {
-                Some(BoundReceipt { batch: certified.delivery.batch, receipt })
-            }
-            _ => None,
-        }
-    }
-
-    /// The strongest verified proof in the archives of the message's two ledgers. An archive that is
-    /// silent, or refuses this key, adds nothing to what the ledgers have said.
-    async fn find(&self, name: MessageName) -> Option<OutcomeFile> {
-        let Lane { source, destination } = name.id.lane;
-        let found = join_all([source, destination].map(|it| self.ask(it, name))).await;
-        let found = Vec::from_iter(found.into_iter().flatten());
-        if found.is_empty() {
-            return None;
-        }
-        // A recovery that an archive has not followed may have given the number to another message, or
-        // have abandoned the block of its receipt.
-        let (source_era, destination_era) = self.newest_eras(name.id.lane).await;
-        let current = found.into_iter().filter(|it| it.source_era >= source_era).map(|mut it| {
-            if it.destination_era < destination_era {
-                it.outcome = None;
-            }
-            it
-        });
-        let verified = current.filter_map(|it| it.into_file(&self.network));
-        let VerifiedFile { file, .. } = verified
-            .filter(|it| it.shown.message.id == name.id)
-            .max_by_key(|it| strength(&it.file.proof))?;
-        self.client.proof_of(name, file.proof.clone()).await.ok().map(|_| file)
-    }
-
-    async fn ask(&self, ledger: LedgerId, name: MessageName) -> Option<ArchivedProof> {
+    /// What the archive of `ledger` has of a message. One that is silent, or refuses this key, has nothing.
+    pub(crate) async fn ask(&self, ledger: LedgerId, name: MessageName) -> Option<ArchivedProof> {
         let request = pb::ProveRequest { message: name.id.to_bytes() };
         let reply = self.call(ledger, |mut it| async move { it.prove(request).await }).await;
         Option::from_bytes(reply.ok()?.proof).ok()?
-    }
-
-    /// The newest eras of the source and the destination of `lane` that either of them shows.
-    async fn newest_eras(&self, Lane { source, destination }: Lane) -> (Era, Era) {
-        let newest = |it| timeout(ERA_TIMEOUT, self.client.newest(it));
-        let (first, second) = join(newest(source), newest(destination)).await;
-        let tips = Vec::from_iter([first, second].into_iter().flatten().flatten());
-        let era_of = |ledger: LedgerId| {
-            let shown = tips.iter().map(|tip| match tip.header() {
-                own if own.ledger == ledger => own.era,
-                other => adopted_era(other, ledger),
-            });
-            shown.max().unwrap_or_default()
-        };
-        (era_of(source), era_of(destination))
     }
 
     async fn call<T, F: Future<Output = Result<Response<T>, Status>>>(
@@ -181,21 +108,4 @@ impl Archives {
         let name = self.network.register().ledger_name(ledger);
         LedgerError::Unavailable(format!("the archive of ledger {name}: {why}"))
     }
-}
-
-type OutcomeFile = WithAdmission<OutcomeProof>;
-
-/// How much of a message's fate a proof of this form shows.
-fn strength(proof: &OutcomeProof) -> u8 {
-    match proof {
-        OutcomeProof::Sent { .. } | OutcomeProof::Certified(_) => 0,
-        OutcomeProof::FromSource(_) => 1,
-        OutcomeProof::Settled { refund: None, .. } => 2,
-        OutcomeProof::Settled { .. } => 3,
-    }
-}
-
-fn awaits_refund(event: &LedgerEvent, name: MessageName) -> bool {
-    let LedgerEvent::Applied(applied) = event else { return false };
-    applied.failure(name.id.sequence).is_some_and(|it| it.refund().is_some())
 }

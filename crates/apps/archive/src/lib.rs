@@ -6,7 +6,7 @@
 //!
 //! - [`run`] is the process. `blocks` follows the ledger, and `outcomes` reads the other ledgers' receipts.
 //!   `webhook` posts the credits.
-//! - [`Archives`] is its client.
+//! - [`Archives`] is its client. `lookup` checks what it is told of one message.
 
 mod blocks;
 mod client;
@@ -17,6 +17,7 @@ mod dates;
 mod error;
 mod freshness;
 mod inbound;
+mod lookup;
 mod node;
 mod outcomes;
 mod page;

@@ -30,3 +30,30 @@ fn the_sender_of_a_displaced_payment_is_not_given_the_forgerys_receipt() {
     assert!(!succeeded && verified["outcome"] == "sent, outcome not shown", "{verified}");
     assert_eq!(workspace.run("balance 1/5")["balances"]["EUR"], eur(OPENING_BALANCE + 1));
 }
+
+#[test]
+fn no_archive_passes_a_forgerys_receipt_off_as_that_of_the_payment_that_it_displaced() {
+    let workspace = &Workspace::new();
+    let _up = workspace.up(&format!("{THREE_LEDGERS} --archives true"));
+    let colluders = ColludingValidators::of(workspace);
+    pay(workspace, 0, 1, 1, "--wait");
+    let far = Checkpoint { height: Height(1 << 39), ..colluders.truth() };
+    colluders.show(&colluders.forged_delivery(&far));
+    workspace.wait_for("lanes", "/lanes/0/applied", 2);
+    pay(workspace, 0, 1, 10, "");
+    workspace.wait_for("statement frankfurt", "/items/1/outcome", "delivered");
+    workspace.wait_for("statement london", "/items/1/outcome", "pending");
+
+    let assert_only_sent = |file: &str| {
+        eventually(|| workspace.attempt(&format!("proof 0/1/1 --out {file}")).0);
+        let (_, verified) = workspace.attempt(&format!("verify {file}"));
+        assert_eq!(verified["outcome"], "sent, outcome not shown", "{verified}");
+        assert_eq!(verified["contents"]["body"]["amount"], "0.10", "{verified}");
+    };
+    workspace.run("nodes stop archive/0");
+    assert_only_sent("by-the-source.proof");
+    workspace.run("nodes start archive/0");
+    workspace.wait_for("statement london", "/items/1/outcome", "pending");
+    workspace.run("nodes stop ledger/0/0..3");
+    assert_only_sent("by-its-archive.proof");
+}
