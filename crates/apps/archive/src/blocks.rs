@@ -48,6 +48,7 @@ pub async fn follow(archive: &Archive) -> Result<Infallible, Error> {
         problem.iter().for_each(|why| tracing::warn!(why, "cannot follow the ledger"));
         metrics.set_ready(problem.is_none());
         metrics.set_problem(problem);
+        archive.freshness.first_attempt.notify_one();
     };
     repeat(step, report, &archive.freshness.wake).await
 }

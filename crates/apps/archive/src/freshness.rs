@@ -15,6 +15,8 @@ const PATIENCE: Duration = Duration::from_secs(3);
 pub struct Freshness {
     /// The newest moment at which the ledger had no block that the archive lacks now.
     complete_at: watch::Sender<Option<Instant>>,
+    /// Tells the service that the first attempt to read the ledger has ended.
+    pub first_attempt: Notify,
     /// Ends the pause between two readings.
     pub wake: Notify,
 }

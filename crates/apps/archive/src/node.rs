@@ -58,8 +58,13 @@ pub async fn run(config: Config, forms: JsonForms) -> Result<Infallible, Error> 
     let (listed, (public, limits)) = (network.clone(), Default::default());
     let access = Access { listing: move |it: &VerifyingKey| listed.listing(it), public, limits };
     let listener = listen(config.listen).map_err(Error::Serve)?;
+    let serve = async {
+        // That attempt stops an archive whose ledger has abandoned its branch.
+        archive.freshness.first_attempt.notified().await;
+        serve_on(listener, &key, routes, access, Runtimes::current()).await
+    };
     tokio::select! {
-        ended = serve_on(listener, &key, routes, access, Runtimes::current()) => ended.map_err(Error::Serve),
+        ended = serve => ended.map_err(Error::Serve),
         Some(Err(error)) = monitor => Err(Error::Serve(error)),
         ended = archive.follow(&dialer, webhooks) => ended,
     }
