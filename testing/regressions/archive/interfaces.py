@@ -20,7 +20,7 @@ def pay_many(net, client):
     orders = [Order(1, b"7", None, Transfer(0, 100, it.encode())) for it in references]
     client.execute(net.account(0, 1), Send(tuple(orders)))
     # The archive polls twice a second, so it has read this only if the question has woken it.
-    net.pay("london/2", "frankfurt/nobody", 3, "--reference", "last")
+    net.pay("london/2", "frankfurt/nobody;=1", 3, "--reference", "last")
     found = statement(net, "london", "--reference", "last")
     expect(found["items"] or not found.get("complete"), "a final payment is denied")
     await_outcome(net, "london", "last", "refunded")
@@ -62,6 +62,8 @@ def check_agreement(net, client, references):
     cells = [it["reference"] for it in csv.DictReader(text.splitlines())]
     safe = [f"'{AWKWARD[0]}", AWKWARD[1], f"0x{AWKWARD[2].encode().hex()}", "'007"]
     expect(cells == safe + references[4:], f"the CSV has the references {cells[:5]}")
+    refused = net.run("statement", "london/2", "--csv", check=False).stdout
+    expect(b"nobody;=1".hex() in refused and ";" not in refused, f"an address can split {refused}")
 
 
 def check_refusals(net):

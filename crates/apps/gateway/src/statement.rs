@@ -89,8 +89,7 @@ impl StatementPage {
         }
     }
 
-    /// The rows as lines of CSV. Every cell is quoted, so that a spreadsheet which splits at semicolons
-    /// cannot split a payer's text.
+    /// The rows as lines of CSV.
     pub fn csv(&self, register: &Register) -> Vec<u8> {
         let mut writer =
             csv::WriterBuilder::new().quote_style(csv::QuoteStyle::Always).from_writer(Vec::new());
@@ -118,12 +117,16 @@ impl StatementRow {
 
     fn cells(&self, register: &Register) -> impl Iterator<Item = String> {
         let Contents { message, body } = &self.contents;
-        let account = |ledger, address| format!("{}/{address}", register.ledger_name(ledger));
+        let account = |ledger, address: &str| {
+            let address =
+                if is_plain(address) { address.into() } else { as_hex(address.as_bytes()) };
+            format!("{}/{address}", register.ledger_name(ledger))
+        };
         let of_body = |it: &MessageBody| {
             [
                 format!("{:?}", it.kind).to_lowercase(),
-                account(message.id.lane.source, it.from.clone()),
-                account(message.id.lane.destination, it.to.clone()),
+                account(message.id.lane.source, &it.from),
+                account(message.id.lane.destination, &it.to),
                 it.asset.clone().unwrap_or_default(),
                 it.amount.map(|it| it.to_string()).unwrap_or_default(),
                 text_cell(&it.data),
@@ -155,15 +158,27 @@ impl StatementGap {
     }
 }
 
-/// A payer's bytes as a cell that a spreadsheet shows as they are. It would compute a formula, and
-/// rewrite a number or a date, so text that begins with no letter gets an apostrophe in front. Bytes that
-/// are not one line of text are shown as `0x` and hex.
+/// A payer's bytes as a cell. A spreadsheet would compute a formula, and rewrite a number, so text that
+/// begins with no letter gets an apostrophe in front. Bytes that are not [plain](is_plain) are shown in hex.
 fn text_cell(data: &[u8]) -> String {
-    match str::from_utf8(data).ok().filter(|it| !it.contains(char::is_control)) {
+    match str::from_utf8(data).ok().filter(|it| is_plain(it)) {
         Some(text) if text.chars().next().is_none_or(char::is_alphabetic) => text.into(),
         Some(text) => format!("'{text}"),
-        None => format!("0x{}", hex::encode(data)),
+        None => as_hex(data),
     }
+}
+
+/// Whether `text` is one line, in which no formula can follow a semicolon. A spreadsheet that splits at
+/// semicolons ignores the quotes around all but a line's first cell.
+fn is_plain(text: &str) -> bool {
+    let is_harmless = |piece: &str| {
+        piece.chars().find(|it| !it.is_whitespace() && *it != '"').is_none_or(char::is_alphanumeric)
+    };
+    !text.contains(char::is_control) && text.split(';').skip(1).all(is_harmless)
+}
+
+fn as_hex(bytes: &[u8]) -> String {
+    format!("0x{}", hex::encode(bytes))
 }
 
 #[cfg(test)]
@@ -177,5 +192,6 @@ mod tests {
         }
         assert_eq!(["", "Müller; \"7\""].map(|it| text_cell(it.as_bytes())), ["", "Müller; \"7\""]);
         assert_eq!([&b"a\n=1"[..], b"\xff"].map(text_cell), ["0x610a3d31", "0xff"]);
+        assert_eq!([&b"a;=1"[..], b"a; \"@"].map(text_cell), ["0x613b3d31", "0x613b202240"]);
     }
 }
