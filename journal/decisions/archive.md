@@ -21,14 +21,13 @@ A peer's receipt names its messages by number. Reading them again under the rece
 - **Rows under a position**, which counts the messages in the order of the blocks. A block's time never falls, so a period is a range of positions. The indexes are (account, position) and (hash of the reference, position), and one number pages through all three. The rows' keys only ascend, so compaction need not rewrite them.
 - **One proof for each run**, which is cut to one message on request. A proof for each message would take about 4 kB.
 - **No admission and no key proofs.** The client adds those for the revision that signed each header. It trusts the archive only for having read a retired key's signature while that key was current.
-- **The two headers around each midnight in UTC**, which prove a day's range of numbers on each outbound lane.
 
 An earlier comparison of stores wrote 200 bytes and three indexes for each message, with a sync for 10,000, for 20 s on two cores: fjall took 11 µs for each, RocksDB 15, redb 19 and SQLite 20, against 1.5 for an unmerged log.
 
 ## The date of a row
 
 The date of a certificate is only a bound, and after an outage it is days late. A row has the time of its own ledger's block, which is when the account's balance changed.
-So the two ends can list one payment on different days. The figure on which they must agree needs the source's days, which the headers around each midnight give.
+So the two ends can list one payment on different days. A database dates its outcomes and receipts by the same blocks, so they agree with its statement. Its `sent_at` is earlier, by the wait for a step.
 
 ## Forks
 

@@ -67,16 +67,14 @@ enum Table {
     Adoptions = 12,
     /// The gaps.
     Gaps = 13,
-    /// By the start of a day in UTC, the last header before it and the first that is not.
-    CutOffs = 14,
     /// By peer, the era whose history is known to have all its stored receipts.
-    OutcomeEras = 15,
+    OutcomeEras = 14,
     /// By the height that ends a page, that page's gaps in inbound lanes.
-    Missed = 16,
+    Missed = 15,
     /// By a webhook's name, what its receiver has taken.
-    Webhooks = 17,
+    Webhooks = 16,
     /// The store's id, which is the time of its creation.
-    Id = 18,
+    Id = 17,
 }
 
 impl Table {

@@ -121,14 +121,6 @@ fn a_reopened_store_has_its_cursor_and_proves_each_message_from_the_proof_of_its
 }
 
 #[test]
-fn the_two_headers_around_each_midnight_are_kept() {
-    let (_ledger, store) = Ledger::with_five_payments();
-    let pairs = store.reader().records::<(SignedHeader, SignedHeader)>(Table::CutOffs.prefix());
-    let times = pairs.map(|it| <[_; 2]>::from(it.unwrap()).map(|it| it.header.time_ms));
-    assert_eq!(Vec::from_iter(times), [[DAY_MS - 1, DAY_MS], [DAY_MS + 5, 3 * DAY_MS + 1]]);
-}
-
-#[test]
 fn pruned_messages_and_pruned_times_are_gaps_in_the_periods_that_they_may_concern() {
     let (mut ledger, store) = Ledger::with_five_payments();
     ledger.block(5 * DAY_MS, &[("7", "a"), ("7", "b"), ("7", "c")]);

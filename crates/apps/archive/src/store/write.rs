@@ -16,8 +16,6 @@ use super::{
 use crate::webhook::Progress;
 use crate::{Error, Gap};
 
-const DAY_MS: u64 = 24 * 60 * 60 * 1000;
-
 /// One atomic change of the store.
 pub struct Writer<'a> {
     store: &'a Store,
@@ -80,11 +78,7 @@ impl Writer<'_> {
         if first_row < cursor.rows {
             self.put(Table::Times.key((time_ms, first_row)), first_row);
         }
-        let midnight_ms = time_ms - time_ms % DAY_MS;
-        let last = cursor.last.replace(header.clone());
-        if let Some(before) = last.filter(|it| it.header.time_ms < midnight_ms) {
-            self.put(Table::CutOffs.key(midnight_ms), (before, header));
-        }
+        cursor.last = Some(header.clone());
     }
 
     /// Appends `messages` as rows, and indexes them. `failure` says why this ledger refused one.
