@@ -174,6 +174,7 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | entry | status |
 | --- | --- |
 | [Limits on what one ledger can do to another](decisions/limits.md) | partly superseded |
+| [Assets without a home](decisions/assets-without-a-home.md) | current |
 | [Rates and quotas for users](decisions/fair-shares.md) | superseded |
 | [Hostile users at their full rate, and what the review had left](decisions/hostile-users-at-full-rate.md) | superseded |
 | [Pricing contracts against their worst cases](decisions/fuel-prices.md) | current |
@@ -218,6 +219,8 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [How the explorer knows, without costing the network anything](decisions/explorer.md) | current |
 | [Times for the stages that no header records](decisions/stage-times.md) | current |
 | [Why the gateway's reads fell behind](decisions/gateway-lag.md) | current |
+| [The archive](decisions/archive.md) | current |
+| [Statements and webhooks](decisions/statements.md) | current |
 | [A replica's service](decisions/replica-api.md) | partly superseded |
 | [The transport: gRPC, with our own dialling and our own door](decisions/transport.md) | current |
 

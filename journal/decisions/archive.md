@@ -33,3 +33,15 @@ So the two ends can list one payment on different days. A database dates its out
 
 A peer's recovery reopens numbers, so runs are keyed by the adopted era, and an id stands for the newest. When its ledger adopts that recovery, the archive finds by a binary search the first stored receipt that the peer no longer has, and reads on from there. A client drops an archive's answer if either ledger shows a later era than the archive has followed.
 If the archive's own ledger abandons the branch that it followed, the archive stops. Rolling back would give one position to two messages, and a reader that follows positions would miss the second.
+
+An archive answers only after its first attempt to read its ledger. At first it served at once, and so showed an abandoned branch for a moment at each restart.
+
+## Forgeries
+
+The client first took the strongest proof under a number from either archive. A review found that this called a displaced payment delivered: the destination's archive holds the forgery's receipt, which outranks the source's "sent".
+Now the source's bytes decide, from the source or else from its archive. If neither shows them, the destination's archive counts unless the lane is frozen, which is the rule for a ledger's own receipt.
+`no_archive_passes_a_forgerys_receipt_off_as_that_of_the_payment_that_it_displaced` checks the first two cases.
+
+## In the tests
+
+Each archive is one more process that verifies every block, so the test scripts set `TIDEWATER_ARCHIVES=false`. The README's tour, the browser's tests and the archive's own tests turn them on.

@@ -1,27 +1,35 @@
-# Statements are CSV, and no field is guessed
+# Statements and webhooks
 
-**The problem.** A statement was a line of four or five words, and its sender was any bytes. `frankfurt/1`, as `status` prints it, matched no account, so the ledger put the debt on the number 2⁶⁴ − 1.
-The payee kept the money, `positions` agreed, and the corrected line was refused as another payment. A line without its asset had four words too, and its payee `1` was read as asset 1.
-A line without an era counted as of the backup's, so the ledger needed a rule for eras that were only assumed, and that rule left out one of two equal payments ([governors-83](../bugs/bug-governors-83.md)).
+**Problem.** In a trial of the product as a bank's engineer, finding one reference took reading 20,000 messages, and a bank's core had to poll every lane to learn of a credit.
+Both are now read from [the archive](archive.md). The options below were weighed on paper.
 
-**Options.**
+## When a statement is complete
 
-| | for | against |
-| --- | --- | --- |
-| Keep the words, and strip `LEDGER/` | No upgrade step. | A missing word still shifts the others. A database's address may itself have a slash. |
-| CSV with a header (chosen) | Each field has a name, and `psql` and spreadsheets write it. | Old files must be rewritten. |
-| The ledger refuses an order with an unknown sender | It would hold for any signer. | An account that was opened after the backup is unknown too, and must get its debt. |
+"No message matches" makes a clerk pay again, so it must not be said of a payment whose receipt the clerk has. The archive polls twice a second, and would have said so for up to half a second, or for as long as it is cut off.
 
-The command reads each account of the restored ledger, 32 at a time. It cannot tell a typing error from a lost account, so the line must say `lost_account`.
+| option | why not, or why |
+| --- | --- |
+| Print the last archived height, and leave the rest to the reader | A warning beside a wrong answer |
+| The client compares that height with the ledger's newest | Every client needs the rule, and then polls |
+| **The question wakes the archive, which waits up to 3 s for a reading that began later** | One rule, in one place. `complete` is false otherwise, the command exits with 3, and a CSV download is refused |
 
-**Eras.** The command now asks for the era whenever more than one is possible, so no order has an assumed one. The ledger identifies a transfer by era and number alone, and `passes_for` is gone.
-The first entry on governors-83 said that this needed a new signed field. That was wrong: it needed only that nobody assumes.
-The `@ERA` of an id is the era of the source's last restore, and a statement needs the era of the certificate, which an ordinary recovery also raises. So the id gives only a lower bound, and `era` is a column of its own.
-Old blocks replay as before, since the old command signed nothing that the old rule would have left out.
+A cursor names its store, because an archive that begins anew counts its positions otherwise.
 
-**What failed.** An independent test left a quote open in an ignored last column. The library then reads all later lines as that one field, so one of three payments was debited. A field may no longer hold a line break.
+After a recovery of its source, a row's id has a digest. The archive cannot tell a fork from another recovery without asking both ledgers, and a digest is right in both cases.
 
-**What remains.** A debit that an old release recorded under an assumed era does not match a new line with the true one. Its governors had named that payment, and must not name it again.
-A line with a wrong but existing sender cannot be told from a right one. No command exports a statement yet: `recovery reconcile` reads by itself whatever the other ledger can prove, so an export helps only once a ledger keeps records apart from its blocks.
+## A payer's text in a spreadsheet
 
-**Tests.** `crates/relay/governance/tests/statements.rs` and `testing/regressions/governors/statement_lines.py`.
+An apostrophe goes before text that begins with no letter. That rule needs no list of the characters that begin a formula, and keeps `007` too. Text that looks like a date and begins with a letter, such as `MAR-1`, may still be shown as a date.
+Quoting every cell was meant to stop a spreadsheet that splits at semicolons. That was a wrong guess: it honours only the quote that begins a line, so `a;=1` in a reference or an address would begin a formula. Such text is now written in hex. No spreadsheet program was run.
+
+## Webhooks
+
+A webhook is a position in the rows, with no queue of its own. So a receiver that is down costs no memory, loses nothing and holds up no other. The price of strict order is one credit for each round trip.
+Only the archive's configuration names an address. An API for subscriptions would let a caller aim the archive at the operator's own network.
+
+## Not built
+
+The same trial asked for two more things. Both were cut for lack of time.
+
+- **One closing figure for a day**, with `positions --day`, `settle --day` and a return that names its original. Each end's statement goes by its own blocks, so two banks can still count a payment on different days. A common figure needs the source's days, which the two headers around each midnight would prove.
+- **Files of payments**, in CSV or ISO 20022's pain.001.

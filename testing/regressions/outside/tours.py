@@ -37,11 +37,13 @@ def expect_lines(command, run, lines, is_reading):
 
 
 def check():
+    # The tours get the archives that a reader gets.
+    os.environ.pop("TIDEWATER_ARCHIVES", None)
     net = Network()
     net.up()
     for (command,), lines in examples("console", r"\$ tidewater (.*)"):
         words = shlex.split(command)
-        is_reading = words[0] in ("status", "health")
+        is_reading = words[0] in ("status", "statement", "health")
         expect_lines(command, lambda it=words: net.run(*it, check=False), lines, is_reading)
     net.down()
 
