@@ -21,8 +21,8 @@ use std::sync::Arc;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions};
 use tidewater_ledger_state::{Body, Content, MessageFailure, Receipt};
 use tidewater_protocol::{
-    AccountAddress, Bytes, Certificate, Checkpoint, Digest, Encode, Lane, LedgerId, MessageId,
-    NetworkId, RangeProof, SignedHeader, canonical,
+    AccountAddress, Bytes, Certificate, Checkpoint, Digest, Encode, Height, Lane, LedgerId,
+    MessageId, NetworkId, RangeProof, SignedHeader, canonical,
 };
 
 pub use self::read::Reader;
@@ -101,6 +101,17 @@ pub struct Cursor {
 }
 
 canonical!(struct Cursor { last, rows });
+
+/// What a webhook's receiver has taken.
+#[derive(Clone, Copy, Debug)]
+pub struct Progress {
+    /// The first row that it has not.
+    pub position: u64,
+    /// The first block whose gaps it has not been told.
+    pub height: Height,
+}
+
+canonical!(struct Progress { position, height });
 
 /// A message that the ledger has sent or applied.
 #[derive(Clone, Debug)]

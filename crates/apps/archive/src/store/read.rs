@@ -8,8 +8,7 @@ use tidewater_protocol::{
     MessageBatchBuilder, MessageId, Sequence,
 };
 
-use super::{AppliedProof, CommitteeId, Cursor, Row, Store, Table};
-use crate::webhook::Progress;
+use super::{AppliedProof, CommitteeId, Cursor, Progress, Row, Store, Table};
 use crate::{Error, Gap};
 
 /// The error for a record that another one refers to, and that is not there.

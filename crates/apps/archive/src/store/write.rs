@@ -11,9 +11,9 @@ use tidewater_protocol::{
 };
 
 use super::{
-    AppliedProof, CommitteeId, Cursor, Row, Store, Table, VERSION, reference_key, reference_of,
+    AppliedProof, CommitteeId, Cursor, Progress, Row, Store, Table, VERSION, reference_key,
+    reference_of,
 };
-use crate::webhook::Progress;
 use crate::{Error, Gap};
 
 /// One atomic change of the store.

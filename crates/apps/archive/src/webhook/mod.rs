@@ -13,12 +13,13 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use tidewater_ledger_state::Body;
 use tidewater_net::{Gauge, Labelled};
-use tidewater_protocol::{Digest, Encode, Height, LedgerId, Register, canonical};
+use tidewater_protocol::{Digest, Encode, Height, LedgerId, Register};
 use tokio::time::sleep;
 
 use self::endpoint::Endpoint;
 use crate::config::Webhook;
 use crate::context::Archive;
+use crate::store::Progress;
 use crate::{Bookmark, Entry, EntryOutcome, Error, Gap, Query, timestamp};
 
 /// The pause after a failed attempt begins at the first of these, and doubles up to the second.
@@ -35,17 +36,6 @@ pub struct JsonForms {
     /// The form of a gap.
     pub gap: fn(&Gap) -> Value,
 }
-
-/// What a receiver has taken.
-#[derive(Clone, Copy, Debug)]
-pub struct Progress {
-    /// The first row that it has not.
-    position: u64,
-    /// The first block whose gaps it has not been told.
-    height: Height,
-}
-
-canonical!(struct Progress { position, height });
 
 /// The sender of one webhook.
 pub struct Sender<'a> {
