@@ -15,12 +15,12 @@ use tidewater_protocol::{
 };
 use tokio::time::Instant;
 
-use crate::Error;
 use crate::context::Archive;
 use crate::inbound::{Step, goes_back, peers, steps};
 use crate::page::{Page, PageBlock, sent_between};
 use crate::polling::{first_that_holds, repeat};
 use crate::store::AppliedProof;
+use crate::{Day, Error};
 
 /// A lane's messages in one page, beyond which the page is halved. One block may have more.
 const LANE_BYTES: usize = 32 << 20;
@@ -119,7 +119,11 @@ async fn read_blocks(
     };
     match client.whole_blocks(ledger, first..=tip, has_no_gap).await {
         Err(ClientError::Ledger(LedgerError::Pruned)) => {}
-        read => return Ok((read?, false)),
+        read => {
+            let blocks = read?;
+            let follows_pruned = may_follow_pruned_day(archive, last, &blocks).await?;
+            return Ok((blocks, follows_pruned));
+        }
     }
     let is_kept =
         async |it| match client.whole_blocks(ledger, Height(it)..=Height(it), |_| true).await {
@@ -130,6 +134,24 @@ async fn read_blocks(
     let blocks = client.whole_blocks(ledger, oldest..=tip, |_| true).await?;
     let follows_pruned = blocks.first().is_some_and(|it| it.header().height > first);
     Ok((blocks, follows_pruned))
+}
+
+/// Whether blocks of an earlier day may have been pruned between `last` and `blocks`. An agent passes
+/// over those as it does over idle ones, and their sends would then be listed on the wrong day.
+async fn may_follow_pruned_day(
+    Archive { client, store, .. }: &Archive,
+    last: Option<&Header>,
+    blocks: &[WholeBlock],
+) -> Result<bool, Error> {
+    let Some((last, next)) = last.zip(blocks.first().map(WholeBlock::header)) else {
+        return Ok(false);
+    };
+    if next.height == last.height.next() || Day::of(last.time_ms) == Day::of(next.time_ms) {
+        return Ok(false);
+    }
+    // Pruning takes the oldest first, so any earlier block that is kept rules it out.
+    let oldest = client.whole_blocks(store.ledger(), Height(1)..=Height(1), |_| true).await?;
+    Ok(oldest.first().is_none_or(|it| it.header().height >= next.height))
 }
 
 fn steps_to(previous: Option<&Header>, block: &WholeBlock) -> Vec<Step> {
