@@ -21,7 +21,7 @@ mod lookup;
 mod node;
 mod outcomes;
 mod page;
-mod pb;
+pub mod pb;
 mod polling;
 mod proof;
 mod service;

@@ -1,4 +1,4 @@
-//! Tries every gRPC call of the `.proto` files, on a replica, an agent and a validator.
+//! Tries every gRPC call of the `.proto` files, on a replica, an agent, a validator and an archive.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -6,13 +6,17 @@ use std::{fs, time::Duration};
 
 use futures::stream;
 use prost::Message;
+use tidewater_archive::Query;
+use tidewater_archive::pb::{ProveRequest, SearchRequest, payments_client::PaymentsClient};
 use tidewater_connector::replicas::Stub;
 use tidewater_ledger_rpc::LedgerStub;
 use tidewater_ledger_rpc::pb::{self, lookup_request::Subject};
 use tidewater_ledger_state::{AccountId, Action, Transaction};
 use tidewater_net::tonic::{Code, Response, Status, Streaming};
 use tidewater_net::{Channel, keyfile};
-use tidewater_protocol::{AddressRecord, Bytes, Decode, Encode, Header, LedgerId, SignedHeader};
+use tidewater_protocol::{
+    AddressRecord, Bytes, Decode, Encode, Header, Lane, LedgerId, MessageId, Sequence, SignedHeader,
+};
 use tokio::runtime::Runtime;
 
 use crate::network::{OUTSIDERS, Payments, PrivateNetwork, has_a_secret};
@@ -150,6 +154,7 @@ pub fn try_all(network: &PrivateNetwork, payments: &Payments) {
             );
         }
     }
+    tried.extend(runtime.block_on(try_archive(network, payments)).map(String::from));
     let mut defined = BTreeSet::new();
     defined_calls(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../crates"), &mut defined);
     // A connector serves only its agent, on a Unix socket.
@@ -157,6 +162,34 @@ pub fn try_all(network: &PrivateNetwork, payments: &Payments) {
     // Only sealers serve this, and the sealers' own tests try it with each kind of caller.
     defined.remove("Sealing/Seal");
     assert_eq!(tried, defined, "every call must be tried here");
+}
+
+/// Asks london's archive for its payment as each caller, and returns the calls.
+async fn try_archive(network: &PrivateNetwork, payments: &Payments) -> [&'static str; 2] {
+    let lane = Lane { source: LedgerId(0), destination: LedgerId(1) };
+    let message = MessageId { lane, sequence: Sequence(payments.sequences[0]) }.to_bytes();
+    let ask = async |caller: &str| {
+        let (folder, mut all) = (network.folder(caller), Attempts::default());
+        let contact = folder.network().file().archives[0].contact();
+        let mut archive = PaymentsClient::new(folder.dialer().channel(&contact));
+        let proof = archive.prove(ProveRequest { message: message.clone() }).await;
+        all.add("Payments/Prove", Rank::Peer, proof);
+        let page = archive.search(SearchRequest { query: Query::default().to_bytes() }).await;
+        all.add("Payments/Search", Rank::Own, page);
+        all.0
+    };
+    let reveals = |it: &Attempt| it.reply.as_ref().is_ok_and(|it| has_a_secret(it));
+    while !ask("london").await.iter().all(reveals) {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    for (caller, rank) in callers(0) {
+        for it in ask(caller).await {
+            let is_refused = it.reply.as_ref().is_err_and(|it| it.code() == Code::PermissionDenied);
+            let due = (rank < it.needs, rank >= it.needs);
+            assert_eq!((is_refused, reveals(&it)), due, "{caller}, {}: {:?}", it.call, it.reply);
+        }
+    }
+    ["Payments/Prove", "Payments/Search"]
 }
 
 fn defined_calls(path: &Path, calls: &mut BTreeSet<String>) {

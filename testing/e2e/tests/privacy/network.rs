@@ -45,7 +45,7 @@ impl PrivateNetwork {
              name = 'local'
              address = '127.0.0.1'
              first_port = {}
-             nodes = ['ledger/0/0..3', 'ledger/1/0', 'database/1', 'ledger/2/0..3', 'validator/0..3', 'relayer/0']
+             nodes = ['ledger/0/0..3', 'ledger/1/0', 'database/1', 'ledger/2/0..3', 'validator/0..3', 'relayer/0', 'archive/0']
              [ledger.0]
              readers = [{london}]
              relayers.new-york = [{courier}]

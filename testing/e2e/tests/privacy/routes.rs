@@ -42,6 +42,7 @@ fn private_routes(gateway: &Gateway, payments: &Payments) -> Vec<String> {
         "{sequence}" => &sequence,
         "{hash}" => &payments.transaction,
         "storage" => "storage?key=00",
+        "statement.csv" => "statement.csv?partial=true",
         "receipts" => "receipts?from=0",
         _ => Some(part).filter(|it| !it.contains('{')).expect("a value for each parameter"),
     };
