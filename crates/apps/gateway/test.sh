@@ -3,6 +3,7 @@
 # a fuzzer that read the OpenAPI description, and Prometheus. Uses TIDEWATER_BIN, or else the binary that `cargo test` built.
 # With --install, it only installs those programs.
 set -euo pipefail
+export TIDEWATER_ARCHIVES=false
 cd "$(dirname "$0")/../../.."
 target=$(realpath -e "${CARGO_TARGET_DIR:-target}")
 tools=$target/explorer-tools tests=$PWD/crates/apps/gateway/tests
