@@ -89,7 +89,10 @@ fn a_search_finds_exactly_the_payments_of_an_account_a_reference_and_a_period() 
     assert_eq!(numbers(&store, within(0..DAY_MS, Query::default())), [0, 1]);
     assert_eq!(numbers(&store, within(DAY_MS..2 * DAY_MS, of_account("7"))), [2]);
     assert!(numbers(&store, within(2 * DAY_MS..3 * DAY_MS, Query::default())).is_empty());
-    assert!(numbers(&store, within(4 * DAY_MS..DAY_MS, rent(Query::default()))).is_empty());
+    assert!(
+        numbers(&store, within(Range { start: 4 * DAY_MS, end: DAY_MS }, rent(Query::default())))
+            .is_empty()
+    );
 }
 
 #[test]
