@@ -86,7 +86,8 @@ def check():
     for bank in (london, frankfurt):
         until("CHF", lambda it=bank: it.sql(known, "owner", "bank") == "1")
         bank.sql(in_francs, "owner", "bank")
-    net.govern(1, "limits", "set", "london/frankfurt", "--asset", "CHF", "--cap", "70")
+    keys = "--key", net.key(1, 0), "--key", net.key(1, 1)
+    net.run("limits", "set", "london/frankfurt", "--asset", "CHF", "--cap", "70", *keys)
     until("the cap", lambda: ",70.00," in net.run("positions", "--csv", check=False).stdout)
     expect(pay(london, "francs", "CHF", 70) == "delivered", "a new asset without a home is stuck")
 
