@@ -23,6 +23,7 @@ const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(Clone)]
 pub struct Archives {
     pub(crate) network: Network,
+    pub(crate) dialer: Dialer,
     pub(crate) client: Client,
     channels: Arc<BTreeMap<LedgerId, Channel>>,
 }
@@ -33,7 +34,12 @@ impl Archives {
         let listed = network.file().archives.iter();
         let channels =
             BTreeMap::from_iter(listed.map(|it| (it.ledger, dialer.channel(&it.contact()))));
-        Self { network: network.clone(), client: client.clone(), channels: channels.into() }
+        Self {
+            network: network.clone(),
+            dialer: dialer.clone(),
+            client: client.clone(),
+            channels: channels.into(),
+        }
     }
 
     /// Whether the network file lists an archive of `ledger`.

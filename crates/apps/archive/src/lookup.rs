@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use futures::future::{join, join_all, join3};
+use tidewater_aggregator::load_stored_changes;
 use tidewater_connector::LedgerError;
 use tidewater_ledger_client::Error;
 use tidewater_ledger_state::{BoundReceipt, LedgerEvent, OutcomeProof};
@@ -57,6 +58,9 @@ impl Archives {
         }
         let ((source_era, destination_era), sent, is_frozen) =
             join3(self.newest_eras(lane), self.at_source(id), self.is_frozen(lane)).await;
+        if matches!(sent, Err(Error::Ledger(LedgerError::Unavailable(_)))) {
+            load_stored_changes(&self.network, &self.dialer).await;
+        }
         // A recovery that an archive has not followed may have given the number to another message, or
         // have abandoned the block of its receipt.
         found.retain(|it| it.source_era >= source_era);

@@ -58,6 +58,13 @@ pub async fn discover(network: &Network, dialer: &Dialer) -> Network {
     network.latest()
 }
 
+/// Gives `network` the changes that earlier processes have stored. While no ledger answers, only those
+/// prove a revision of a ledger's keys.
+pub async fn load_stored_changes(network: &Network, dialer: &Dialer) {
+    let chain = open_chain(network, dialer);
+    chain.merge(&stored_changes::extend(network, &chain.get()).await);
+}
+
 /// Reads the changes of the known ledgers, and returns how many have answered.
 async fn read_ledgers(network: &Network, dialer: &Dialer, chain: &SharedChain) -> usize {
     let known = network.latest();
