@@ -1,6 +1,6 @@
 //! `tidewater explorer`: serves the explorer and the HTTP API for any network.
 
-use std::process::ExitCode;
+use std::{process::ExitCode, thread::available_parallelism};
 
 use anyhow::Result;
 use serde_json::json;
@@ -9,7 +9,9 @@ use tidewater_cli::{Output, block_on_threads};
 use crate::http_listener::HttpArg;
 use crate::network_dir::NetworkDirArg;
 
-const THREADS: usize = 2;
+/// The bounds on the worker threads, of which there is one for each core. The most carry a whole network's load.
+const FEWEST_THREADS: usize = 2;
+const MOST_THREADS: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -23,7 +25,8 @@ pub struct Args {
 pub fn run(Args { gateway, dir_arg }: Args, out: Output) -> Result<ExitCode> {
     let dir = dir_arg.open()?;
     let (network, audience) = (dir.network().clone(), gateway.audience()?);
-    block_on_threads(THREADS, async {
+    let threads = available_parallelism()?.get().clamp(FEWEST_THREADS, MOST_THREADS);
+    block_on_threads(threads, async {
         let (listener, url) = gateway.listen().await?;
         let text = format!("The explorer of network {:.16} is at {url}", network.id());
         out.announce(&json!({ "network": network.id(), "http": url }), text);
