@@ -49,8 +49,10 @@ impl<'a> EventBuilder<'a> {
         !self.events.is_empty()
     }
 
-    pub fn finish(self, receipts: &mut Receipts) -> Events {
+    /// Returns the events. Those about messages are left out unless the session keeps `receipts`.
+    pub fn finish(self, receipts: Option<&mut Receipts>) -> Events {
         let Self { mut events, updates, .. } = self;
+        let Some(receipts) = receipts else { return Events { at: Instant::now(), events } };
         for note in updates {
             match note {
                 ReceiptUpdate::Accepted(ours) => receipts.expect(ours, &mut events),

@@ -13,9 +13,12 @@ mod receipts;
 mod recent_blocks;
 mod used_nonce;
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+use std::{
+    collections::HashSet,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use bytes::Bytes;
@@ -62,6 +65,7 @@ pub struct Busy(pub LedgerId);
 enum Command {
     Submit(PendingTransaction),
     Copy(Transaction),
+    Abandon(HashSet<u64>),
 }
 
 #[derive(Default)]
@@ -174,6 +178,14 @@ impl Session {
         }
     }
 
+    /// Stops waiting for the submissions to `ledger` that have these `tags`. Their transactions may still
+    /// take effect. Each call looks at all that is pending, so gather the tags of a second or so.
+    pub async fn abandon(&self, ledger: LedgerId, tags: HashSet<u64>) {
+        if let Some(handle) = self.handle(ledger) {
+            let _ = handle.commands.send(Command::Abandon(tags)).await;
+        }
+    }
+
     /// Returns the receipt of a transaction whose event has just come, if the session still has its block.
     /// A later restore may lose that block: compare its era with [`Client::era`](crate::Client::era).
     pub fn recent_receipt(&self, id: TransactionId) -> Option<Receipt> {
@@ -196,7 +208,7 @@ impl Session {
 
     fn enqueue(&self, ledger: LedgerId, pending: PendingTransaction) -> Result<(), Busy> {
         let handle = self.handle(ledger).ok_or(Busy(ledger))?;
-        let (counters, weight) = (&handle.counters, pending.weight() as u64);
+        let (counters, weight) = (&handle.counters, pending.credit_used() as u64);
         if pending.gives_up && !self.has_credit(ledger) {
             return Err(Busy(ledger));
         }

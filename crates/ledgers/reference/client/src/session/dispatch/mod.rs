@@ -15,7 +15,7 @@ mod nonce_index;
 mod retry_budget;
 
 use std::{
-    collections::VecDeque,
+    collections::{HashSet, VecDeque},
     time::{Duration, Instant},
 };
 
@@ -84,7 +84,7 @@ pub struct PendingTransaction {
     more_tags: Vec<u64>,
     /// Whether the transaction is abandoned, and not retried, when the replicas say "try later".
     pub gives_up: bool,
-    /// Whether the transaction waits for credit before it is first sent.
+    /// Whether the transaction waits for credit before it is first sent, and then uses some.
     pub needs_credit: bool,
     /// When the retry timer started: at the last sending, or at a refusal that shortened the
     /// timeout.
@@ -175,6 +175,24 @@ impl PendingTransaction {
         self.bytes().len() + OVERHEAD
     }
 
+    /// The credit that the transaction uses. One that needs none uses none, or a steady flow of those
+    /// would keep the others waiting for ever.
+    pub fn credit_used(&self) -> usize {
+        if self.needs_credit { self.weight() } else { 0 }
+    }
+
+    /// Forgets the submissions that have these `tags`. Returns how many that was, and whether any is left.
+    fn drop_tags(&mut self, tags: &HashSet<u64>) -> (usize, bool) {
+        if !self.tags().any(|it| tags.contains(&it)) {
+            return (0, true);
+        }
+        let before = self.tags().count();
+        self.more_tags = self.tags().filter(|it| !tags.contains(it)).collect();
+        let (dropped, left) = (before - self.more_tags.len(), self.more_tags.pop());
+        self.tag = left.unwrap_or(self.tag);
+        (dropped, left.is_some())
+    }
+
     /// Queues the transaction for each of `replicas` that has not refused it.
     fn send(&self, replicas: &[usize], outbox: &mut [Vec<Bytes>]) {
         for &replica in replicas {
@@ -195,7 +213,7 @@ pub struct Dispatch {
     queued: VecDeque<PendingTransaction>,
     /// The transactions that need no credit, and wait only for a connection.
     unqueued: VecDeque<PendingTransaction>,
-    /// The total weight that has left `queued` and `unqueued`.
+    /// The total weight that has left `queued`.
     dequeued_weight: u64,
     in_flight: HashMap<Digest, PendingTransaction>,
     in_flight_weight: usize,
@@ -309,7 +327,7 @@ impl Dispatch {
             if std::mem::take(&mut pending.has_copy) {
                 self.send_to_last(pending.bytes());
             }
-            self.in_flight_weight += pending.weight();
+            self.in_flight_weight += pending.credit_used();
             pending.transaction().inspect(|it| self.by_nonce.insert(it, pending.id));
             self.in_flight.insert(pending.id, pending);
         }
@@ -329,7 +347,7 @@ impl Dispatch {
             }
         }
         let next = self.unqueued.pop_front().or_else(|| self.queued.pop_front());
-        next.inspect(|pending| self.dequeued_weight += pending.weight() as u64)
+        next.inspect(|pending| self.dequeued_weight += pending.credit_used() as u64)
     }
 
     /// Records that a replica connected or disconnected. A replica that connects gets the
@@ -381,10 +399,35 @@ impl Dispatch {
         ids.iter().filter_map(|id| self.remove(id)).map(|pending| pending.tags().count()).sum()
     }
 
+    /// Forgets the submissions that have these `tags`, and stops sending the transactions that have no
+    /// other. Returns how many submissions that was.
+    pub fn abandon(&mut self, tags: &HashSet<u64>) -> usize {
+        let (mut count, mut unwanted) = (0, Vec::new());
+        let mut is_wanted = |pending: &mut PendingTransaction| {
+            let (dropped, is_wanted) = pending.drop_tags(tags);
+            count += dropped;
+            is_wanted
+        };
+        for queue in [&mut self.queued, &mut self.unqueued] {
+            queue.retain_mut(|pending| {
+                let stays = is_wanted(pending);
+                self.dequeued_weight += if stays { 0 } else { pending.credit_used() as u64 };
+                stays
+            });
+        }
+        for pending in self.in_flight.values_mut().chain(self.deferred.values_mut()) {
+            if !is_wanted(pending) {
+                unwanted.push(pending.id);
+            }
+        }
+        unwanted.iter().for_each(|id| _ = self.remove(id));
+        count
+    }
+
     /// Stops sending a transaction.
     pub fn remove(&mut self, id: &Digest) -> Option<PendingTransaction> {
         let in_flight = self.in_flight.remove(id);
-        self.in_flight_weight -= in_flight.as_ref().map_or(0, PendingTransaction::weight);
+        self.in_flight_weight -= in_flight.as_ref().map_or(0, PendingTransaction::credit_used);
         let pending = in_flight.or_else(|| self.deferred.remove(id))?;
         pending.transaction().inspect(|it| self.by_nonce.remove(it, *id));
         Some(pending)

@@ -467,3 +467,30 @@ fn a_full_lane_gets_only_probes_delays_no_other_and_drains_once_it_moves() {
     }
     assert!(dispatch.deferred.is_empty());
 }
+
+#[test]
+fn a_transaction_is_forgotten_only_with_the_last_of_its_submissions() {
+    let (mut dispatch, now) = four_replicas();
+    let id = submit(&mut dispatch, 0);
+    dispatch.submit(PendingTransaction::of(transaction(0), 7));
+    sent(&mut dispatch, now);
+    let covered = dispatch.covered_weight();
+    let unsent = PendingTransaction::of(transaction(1), 1);
+    let weight = unsent.weight() as u64;
+    dispatch.submit(unsent);
+
+    assert_eq!(dispatch.abandon(&[0, 1].into()), 2);
+    assert_eq!(Vec::from_iter(dispatch.get(&id).unwrap().tags()), [7]);
+    assert_eq!(dispatch.abandon(&[0, 7].into()), 1);
+    assert_eq!(dispatch.covered_weight(), covered + 2 * weight);
+    assert_eq!(sent(&mut dispatch, now + 60_000 * MS), [0; 4]);
+}
+
+#[test]
+fn transactions_that_need_no_credit_leave_it_to_those_that_do() {
+    let (mut dispatch, now) = four_replicas();
+    let count = 2 * MIN_CREDIT / 512;
+    (0..count as u64).for_each(|tag| dispatch.submit_unqueued(filler(tag).without_credit()));
+    submit(&mut dispatch, 0);
+    assert_eq!(sent(&mut dispatch, now), [count + 1; 4]);
+}
