@@ -4,12 +4,19 @@
 //! take nothing from ordinary requests or from `/metrics`. A full bulkhead refuses at once, with an
 //! error that names it. It has a reserve beyond its limit for light callers, who hold few of its
 //! permits, so one caller cannot shut the others out.
+//!
+//! The bulkheads that hold what callers have posted also share one pool of memory, by dynamic thresholds
+//! (Choudhury and Hahne): none may hold more than is still free. So however many ledgers are down, the
+//! pool is never overdrawn for them, and some of it is left for the others.
 
 use std::{
     collections::HashMap,
     fmt,
     net::{IpAddr, Ipv4Addr},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -29,6 +36,8 @@ use super::{
 
 /// A waiting transaction takes one more permit for every this many bytes.
 pub const BYTES_PER_PERMIT: usize = 16 << 10;
+/// The permits that all bulkheads for posted bytes share: 1 GiB.
+const POOL: usize = (1 << 30) / BYTES_PER_PERMIT;
 /// The longest that a request queues. It leaves time for the lookup before the request's deadline.
 pub const LONGEST_QUEUEING: Duration = Duration::from_secs(32);
 /// A bulkhead's reserve is its limit divided by this.
@@ -58,7 +67,7 @@ pub enum Bulkhead {
     /// Receipt lookups for streams, kept apart so that a stream does not wait behind every long
     /// poll.
     Streams(Lane),
-    /// Transactions that wait for a block of a ledger.
+    /// Transactions of a ledger, from their decoding until their answer.
     Submissions(LedgerId),
     /// Receipt lookups for transactions that have become final. They queue when the bulkhead is
     /// full.
@@ -75,6 +84,10 @@ impl Bulkhead {
             Self::Network | Self::Ledger(_) | Self::Lane(_) | Self::Faucet(_) => 256,
             Self::Uploads | Self::Waiting(_) | Self::Submissions(_) => 16_384,
         }
+    }
+
+    fn is_pooled(self) -> bool {
+        matches!(self, Self::Uploads | Self::Submissions(_))
     }
 
     /// Returns the bulkhead of a `GET`, or `None` if the request asks no ledger or its handler
@@ -134,6 +147,20 @@ impl Caller {
 struct Usage {
     total: usize,
     by_caller: HashMap<Caller, usize>,
+    /// The permits that are in use in all the bulkheads of its pool, if it is in one.
+    pooled: Option<Arc<AtomicUsize>>,
+}
+
+impl Usage {
+    fn add(&mut self, caller: Caller, count: usize) {
+        self.total += count;
+        *self.by_caller.entry(caller).or_default() += count;
+        self.pooled.iter().for_each(|it| _ = it.fetch_add(count, Relaxed));
+    }
+
+    fn free_in_pool(&self) -> usize {
+        self.pooled.as_ref().map_or(usize::MAX, |it| POOL.saturating_sub(it.load(Relaxed)))
+    }
 }
 
 /// Permits of a bulkhead, which are returned when this is dropped.
@@ -149,6 +176,7 @@ impl Drop for Permits {
     fn drop(&mut self) {
         let mut usage = self.usage.lock();
         usage.total -= self.count;
+        usage.pooled.iter().for_each(|it| _ = it.fetch_sub(self.count, Relaxed));
         match usage.by_caller.get_mut(&self.caller) {
             Some(held) if *held > self.count => *held -= self.count,
             _ => _ = usage.by_caller.remove(&self.caller),
@@ -159,6 +187,7 @@ impl Drop for Permits {
 #[derive(Default)]
 pub struct Bulkheads {
     usage: Mutex<HashMap<Bulkhead, Arc<Mutex<Usage>>>>,
+    pooled: Arc<AtomicUsize>,
     /// The semaphores of each bulkhead that queues: a shared one, and one for each of its callers.
     queues: WeakMap<(Bulkhead, Option<Caller>), Semaphore>,
 }
@@ -166,21 +195,35 @@ pub struct Bulkheads {
 impl Bulkheads {
     /// Takes permits, or fails at once if too few are free.
     pub fn take(&self, bulkhead: Bulkhead, caller: Caller, count: usize) -> HttpResult<Permits> {
-        let (limit, usage) =
-            (bulkhead.permits(), self.usage.lock().entry(bulkhead).or_default().clone());
+        let usage = self.usage(bulkhead);
         let mut used = usage.lock();
         let held = used.by_caller.get(&caller).copied().unwrap_or_default();
-        let is_light = held < (limit / LIGHT_DIVISOR).max(MIN_LIGHT_SHARE);
+        let is_light = held < (bulkhead.permits() / LIGHT_DIVISOR).max(MIN_LIGHT_SHARE);
+        let limit = bulkhead.permits().min(used.free_in_pool());
         let reserve = if is_light { limit / RESERVE_DIVISOR } else { 0 };
         if used.total + count > limit + reserve {
             return Err(ProblemKind::Unavailable.because(format!(
                 "the gateway is at its limit of {limit} {bulkhead}: try again in a second"
             )));
         }
-        used.total += count;
-        used.by_caller.insert(caller, held + count);
+        used.add(caller, count);
         drop(used);
         Ok(Permits { usage, caller, count, is_light })
+    }
+
+    /// Takes permits even beyond the limit, for memory that is in use already.
+    pub fn charge(&self, bulkhead: Bulkhead, caller: Caller, count: usize) -> Permits {
+        let usage = self.usage(bulkhead);
+        usage.lock().add(caller, count);
+        Permits { usage, caller, count, is_light: false }
+    }
+
+    fn usage(&self, bulkhead: Bulkhead) -> Arc<Mutex<Usage>> {
+        let unused = || {
+            let pooled = bulkhead.is_pooled().then(|| self.pooled.clone());
+            Arc::new(Mutex::new(Usage { pooled, ..Usage::default() }))
+        };
+        self.usage.lock().entry(bulkhead).or_insert_with(unused).clone()
     }
 
     /// Runs `work` once a permit is free, or fails if none is by `until`. Work that has started is
@@ -246,6 +289,18 @@ mod tests {
             assert_eq!((greedy.len(), other.len()), (256, 8));
         }
         assert!(bulkheads.usage.lock()[&bulkhead].lock().by_caller.is_empty());
+    }
+
+    #[test]
+    fn a_hundred_ledgers_that_are_down_stay_within_the_pool_and_leave_room_for_another() {
+        let bulkheads = Bulkheads::default();
+        let take = |ledger| bulkheads.take(Bulkhead::Submissions(LedgerId(ledger)), OTHER, 1).ok();
+        let rounds = from_fn(|| Some(Vec::from_iter((1..=100).filter_map(take))));
+        let waiting = Vec::from_iter(rounds.take_while(|it| !it.is_empty()).flatten());
+        assert!(waiting.len() < POOL);
+        assert!(Vec::from_iter(from_fn(|| take(0))).len() >= 256);
+        drop(waiting);
+        assert_eq!(Vec::from_iter(from_fn(|| take(0))).len(), 16_384);
     }
 
     #[tokio::test]

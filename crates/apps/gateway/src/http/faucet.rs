@@ -66,7 +66,7 @@ impl Gateway {
         action: Action,
     ) -> HttpResult<TransactionReceipt> {
         let mut signed = None;
-        let spending = self.sign_and_send(headers, payer, action, &mut signed);
+        let spending = self.sign_and_send(headers, Deadline(deadline), payer, action, &mut signed);
         let answer = timeout_at(deadline - DEADLINE_MARGIN, spending).await;
         let late =
             |_| Err(ProblemKind::Unavailable.because("the network has not answered in time"));
@@ -81,6 +81,7 @@ impl Gateway {
     async fn sign_and_send(
         &self,
         headers: &HeaderMap,
+        deadline: Deadline,
         (ledger, account): (LedgerId, u64),
         action: Action,
         signed: &mut Option<Transaction>,
@@ -111,7 +112,7 @@ impl Gateway {
         loop {
             let transaction = wallet.sign(action.clone())?;
             *signed = Some(transaction.clone());
-            match self.send(Caller::LOCAL, transaction.clone()).await {
+            match self.send(Caller::LOCAL, deadline, transaction.clone()).await {
                 Err(problem) if problem.is(ProblemKind::NonceUsed) => {
                     let rival = client.rival(&transaction).await;
                     rival.map_err(|_| undecided(&transaction))?.ok_or(problem)?;

@@ -166,7 +166,8 @@ async fn respond(
     request.extensions_mut().insert(Deadline(deadline));
     let response = async {
         if request.method() == Method::POST {
-            // Only the body names the ledger, so the handler takes that ledger's permit.
+            // Only the body names the ledger, so the handler takes that ledger's permits. It does so
+            // before it first waits, so what was posted is never held without permits.
             let (parts, body) = request.into_parts();
             let body = receive(body, &gateway.bulkheads, caller).await?;
             return Ok(next.run(Request::from_parts(parts, body.into())).await);

@@ -22,7 +22,7 @@ use tokio::sync::mpsc::Receiver;
 use self::waiters::Waiters;
 use crate::{
     Error, Event, Events, FinalBlock, Session, SessionOptions, TransactionId, Wallet,
-    blocks::{REFUSAL_CHECK_DELAY, blocks, check_readable, kept_header},
+    blocks::{blocks, check_readable, kept_header},
     lookup::Lookups,
 };
 
@@ -113,7 +113,7 @@ impl Client {
     }
 
     /// Starts a session for one ledger's transactions, over this client's connections. It reports
-    /// no receipts, and remembers what it sent until it is dropped.
+    /// no receipts of messages.
     pub fn session(&self, ledger: LedgerId) -> Result<(Session, Receiver<Events>), Error> {
         self.session_with(ledger, SessionOptions::default())
     }
@@ -249,23 +249,6 @@ impl Client {
     /// ends in that case, and this says where to list the key.
     pub async fn check_readable(&self, ledger: LedgerId) -> Result<(), Error> {
         Ok(check_readable(self.ledger(ledger)?, None).await?)
-    }
-
-    /// Awaits `work`, which needs the blocks of `ledger`. If it is slow because the ledger refuses
-    /// them to this client's key, this fails with that refusal.
-    pub async fn unless_refused<T>(
-        &self,
-        ledger: LedgerId,
-        work: impl Future<Output = T>,
-    ) -> Result<T, Error> {
-        let check = async {
-            tokio::time::sleep(REFUSAL_CHECK_DELAY).await;
-            Box::pin(self.check_readable(ledger)).await
-        };
-        tokio::select! {
-            done = work => Ok(done),
-            Err(refused) = check => Err(refused),
-        }
     }
 
     /// Streams a ledger's final blocks, from the newest or from a given height. From a given height
