@@ -210,7 +210,17 @@ fn after_the_retention_a_payment_is_too_old_to_know_and_neither_failed_nor_pendi
         gateway.get(&by_id).status == 410
     });
     gateway.get(&format!("{by_id}/status")).refused(410, "pruned");
-    gateway.post("/v1/transactions", &signed).refused(410, "pruned");
+    let newcomer = Workspace::start(workspace.command("explorer --json --http 127.0.0.1:0"));
+    Gateway::of(&newcomer).post("/v1/transactions", &signed).refused(410, "pruned");
+    // The gateway that took the payment may still have its block.
+    match gateway.post("/v1/transactions", &signed) {
+        again if again.status == 200 => {
+            let again = again.ok();
+            assert!(by_id.ends_with(again["id"].as_str().unwrap()), "{again}");
+            assert_eq!(again["spans"], json!([{ "destination": 1, "start": 0, "end": 1 }]));
+        }
+        again => again.refused(410, "pruned"),
+    }
     gateway.get("/v1/ledgers/0/accounts/1/transactions/0").refused(410, "pruned");
     gateway.get("/v1/ledgers/0/accounts/1/transactions/99999").refused(404, "not-yet");
     workspace.assert_fails(

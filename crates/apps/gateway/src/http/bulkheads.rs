@@ -69,6 +69,8 @@ pub enum Bulkhead {
     Streams(Lane),
     /// Transactions of a ledger, from their decoding until their answer.
     Submissions(LedgerId),
+    /// The same, for those that a recent block has. They cost little, and so never give way to new ones.
+    Repeats(LedgerId),
     /// Receipt lookups for transactions that have become final. They queue when the bulkhead is
     /// full.
     Confirmations(LedgerId),
@@ -82,12 +84,12 @@ impl Bulkhead {
             Self::Monitoring | Self::Streams(_) => 32,
             Self::Wakeups(_) | Self::Confirmations(_) => 128,
             Self::Network | Self::Ledger(_) | Self::Lane(_) | Self::Faucet(_) => 256,
-            Self::Uploads | Self::Waiting(_) | Self::Submissions(_) => 16_384,
+            Self::Uploads | Self::Waiting(_) | Self::Submissions(_) | Self::Repeats(_) => 16_384,
         }
     }
 
     fn is_pooled(self) -> bool {
-        matches!(self, Self::Uploads | Self::Submissions(_))
+        matches!(self, Self::Uploads | Self::Submissions(_) | Self::Repeats(_))
     }
 
     /// Returns the bulkhead of a `GET`, or `None` if the request asks no ledger or its handler
@@ -120,6 +122,7 @@ impl fmt::Display for Bulkhead {
             }
             Self::Waiting(id) => write!(f, "clients waiting for ledger {id}"),
             Self::Submissions(id) => write!(f, "permits for transactions waiting for ledger {id}"),
+            Self::Repeats(id) => write!(f, "permits for repeated transactions of ledger {id}"),
             Self::Faucet(id) => write!(f, "faucet requests on ledger {id}"),
         }
     }

@@ -22,11 +22,11 @@ use tokio::{
     time::{Instant, sleep, sleep_until},
 };
 
-use super::{bulkheads::Permits, problem::Problem};
-use crate::observer::cache::Cached;
+use super::{bulkheads::Permits, era_reader::EraReader, problem::Problem};
+use crate::{Observer, observer::cache::Cached};
 
 /// Transactions under this size bypass the session's send window, because anybody can fill the
-/// window with transactions that never become final. So do all those of a light caller.
+/// window with transactions that never become final. So do repeats, and all those of a light caller.
 const PAYMENT_BYTES: usize = 1024;
 /// How often a session forgets the requests that have gone, and ends if no other has come. Starting one
 /// costs as much as dozens of payments.
@@ -34,6 +34,8 @@ const SWEEP: Duration = Duration::from_secs(1);
 /// How long a request waits before the ledger is asked whether it refuses this gateway its blocks, and
 /// how long all requests then share that answer.
 const ACCESS_CHECK: Duration = Duration::from_secs(2);
+/// The memory for the recent blocks of all ledgers, of which each gets an equal share.
+const RECENT_BYTES: usize = 256 << 20;
 
 /// What a session has learnt of a transaction.
 pub enum Verdict {
@@ -45,6 +47,19 @@ pub enum Verdict {
     Problem(Problem),
 }
 
+impl Verdict {
+    /// What remains of a verdict from memory, given the `era` that a quorum has shown since, if any has.
+    pub fn in_era(self, era: Option<Era>) -> Self {
+        match (self, era) {
+            (Self::Final(_), None) => Self::Undecided,
+            (Self::Final(receipt), Some(era)) => {
+                Self::Final(receipt.filter(|it| era <= it.signed_header.header.era))
+            }
+            (verdict, _) => verdict,
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct SessionPool(Mutex<BTreeMap<LedgerId, Weak<SharedSession>>>);
 
@@ -54,6 +69,7 @@ pub struct SharedSession {
     session: Session,
     waiting: Mutex<Waiting>,
     access: Cached<Result<(), Error>>,
+    pub era: EraReader,
 }
 
 #[derive(Default)]
@@ -73,14 +89,23 @@ struct Request {
 }
 
 impl SessionPool {
-    pub fn session(&self, client: &Client, ledger: LedgerId) -> Result<Arc<SharedSession>, Error> {
+    pub fn session(
+        &self,
+        observer: &Observer,
+        ledger: LedgerId,
+    ) -> Result<Arc<SharedSession>, Error> {
         let mut sessions = self.0.lock();
         if let Some(shared) = sessions.get(&ledger).and_then(Weak::upgrade) {
             return Ok(shared);
         }
         // The session does not resend deferred transactions. The sender is told to retry, so each
         // attempt costs it a request.
-        let options = SessionOptions { resends_deferred: false, ..SessionOptions::default() };
+        let options = SessionOptions {
+            resends_deferred: false,
+            recent_bytes: RECENT_BYTES / observer.network.ledgers().len(),
+            ..SessionOptions::default()
+        };
+        let client = &observer.client;
         let (session, events) = client.session_with(ledger, options)?;
         let shared = Arc::new(SharedSession {
             client: client.clone(),
@@ -88,6 +113,7 @@ impl SessionPool {
             session,
             waiting: Mutex::default(),
             access: Cached::with_ttl(ACCESS_CHECK),
+            era: EraReader::start(client.clone(), ledger),
         });
         tokio::spawn(notify_requests(events, Arc::downgrade(&shared)));
         tokio::spawn(keep(shared.clone()));
@@ -97,6 +123,11 @@ impl SessionPool {
 }
 
 impl SharedSession {
+    /// Whether a recent block has these very bytes, whose signature is then valid.
+    pub fn is_repeat(&self, transaction: &Transaction) -> bool {
+        self.session.has_recent(TransactionId::of(transaction))
+    }
+
     /// Submits `transactions` in order, and returns their verdicts once each has one or the time
     /// `until` has come. It returns sooner, with that refusal, if the gateway may not read the ledger.
     pub async fn submit(
@@ -118,7 +149,9 @@ impl SharedSession {
         });
         let is_light = permits.iter().all(|it| it.is_light);
         for (tag, transaction) in (first..).zip(transactions) {
-            let is_unqueued = is_light || transaction.bytes().len() < PAYMENT_BYTES;
+            let is_unqueued = is_light
+                || transaction.bytes().len() < PAYMENT_BYTES
+                || self.is_repeat(transaction);
             let submit = if is_unqueued { Session::submit_unqueued } else { Session::submit };
             if submit(&self.session, transaction.clone(), tag).is_err() {
                 self.waiting.lock().decide(tag, |_| Verdict::Problem(Problem::full()));

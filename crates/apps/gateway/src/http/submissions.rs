@@ -2,9 +2,11 @@
 //!
 //! Each takes its ledger's permits before anything waits or checks a signature, and they are held until
 //! the answer. So all that a request keeps in memory is charged, and a full gateway refuses cheaply.
+//! A repeat of a transaction in a recent block is answered from that block, once a quorum has shown that
+//! no recovery has come since.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
     sync::Arc,
     time::Duration,
 };
@@ -12,7 +14,7 @@ use std::{
 use futures::{StreamExt, stream::FuturesUnordered};
 use tidewater_ledger_client::{Error, TransactionId};
 use tidewater_ledger_state::{Receipt, Transaction};
-use tidewater_protocol::NetworkId;
+use tidewater_protocol::{LedgerId, NetworkId};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{
@@ -40,9 +42,15 @@ pub type Answer = HttpResult<Box<Receipt>>;
 /// A request's transactions for one ledger.
 struct Part {
     session: Arc<SharedSession>,
-    /// Each with its place in the request.
-    transactions: Vec<(usize, Transaction)>,
+    transactions: Vec<Admitted>,
     permits: Vec<Permits>,
+}
+
+struct Admitted {
+    /// Its place in the request.
+    place: usize,
+    transaction: Transaction,
+    is_repeat: bool,
 }
 
 impl Gateway {
@@ -55,16 +63,13 @@ impl Gateway {
     ) -> Vec<Answer> {
         let (mut answers, mut parts) = (Vec::new(), BTreeMap::new());
         for (place, transaction) in transactions.into_iter().enumerate() {
-            match transaction.and_then(|it| Ok((self.admit(caller, &it)?, it))) {
-                Ok(((session, permit), transaction)) => {
-                    let empty = Part { session, transactions: Vec::new(), permits: Vec::new() };
-                    let part = parts.entry(transaction.ledger()).or_insert(empty);
-                    part.transactions.push((place, transaction));
-                    part.permits.push(permit);
-                }
-                Err(problem) => answers.push((place, Err(problem))),
+            if let Err(problem) =
+                transaction.and_then(|it| self.admit(caller, place, it, &mut parts))
+            {
+                answers.push((place, Err(problem)));
             }
         }
+        parts.retain(|_, part| !part.transactions.is_empty());
         let mut awaited = BTreeSet::from_iter(parts.keys().copied());
         let run = |(ledger, part)| async move {
             (ledger, self.finalize_part(caller, deadline - DEADLINE_MARGIN, part).await)
@@ -83,17 +88,33 @@ impl Gateway {
         answers.into_iter().map(|(_, answer)| answer).collect()
     }
 
+    /// Adds `transaction` to its ledger's part, if there are permits for it.
     fn admit(
         &self,
         caller: Caller,
-        transaction: &Transaction,
-    ) -> HttpResult<(Arc<SharedSession>, Permits)> {
+        place: usize,
+        transaction: Transaction,
+        parts: &mut BTreeMap<LedgerId, Part>,
+    ) -> HttpResult<()> {
         let ledger = transaction.ledger();
-        self.observer.ledger(ledger)?;
+        let part = match parts.entry(ledger) {
+            Entry::Occupied(part) => part.into_mut(),
+            Entry::Vacant(vacant) => {
+                self.observer.ledger(ledger)?;
+                let session = self.sessions.session(&self.observer, ledger)?;
+                vacant.insert(Part { session, transactions: Vec::new(), permits: Vec::new() })
+            }
+        };
+        let is_repeat = part.session.is_repeat(&transaction);
+        let bulkhead = if is_repeat { Bulkhead::Repeats } else { Bulkhead::Submissions };
         let bytes = transaction.bytes().len() + size_of_val(transaction.requests());
-        let count = 1 + bytes / BYTES_PER_PERMIT;
-        let permits = self.bulkheads.take(Bulkhead::Submissions(ledger), caller, count)?;
-        Ok((self.sessions.session(&self.observer.client, ledger)?, permits))
+        part.permits.push(self.bulkheads.take(
+            bulkhead(ledger),
+            caller,
+            1 + bytes / BYTES_PER_PERMIT,
+        )?);
+        part.transactions.push(Admitted { place, transaction, is_repeat });
+        Ok(())
     }
 
     /// Returns each transaction's place and answer, by the time `until`.
@@ -101,33 +122,34 @@ impl Gateway {
         &self,
         caller: Caller,
         until: Instant,
-        Part { session, transactions, permits }: Part,
+        Part { session, mut transactions, permits }: Part,
     ) -> Vec<(usize, Answer)> {
-        let (verdicts_until, permits) =
-            (until.min(Instant::now() + REPLY_TIMEOUT), Arc::from(permits));
-        let (places, transactions): (Vec<_>, Vec<_>) = transactions.into_iter().unzip();
-        let checks = check_signatures(&transactions, self.observer.network.id()).await;
-        let (mut answers, mut sent_places, mut sent) = (Vec::new(), Vec::new(), Vec::new());
-        for ((place, transaction), check) in places.into_iter().zip(transactions).zip(checks) {
-            match check {
-                Ok(()) => {
-                    sent_places.push(place);
-                    sent.push(transaction);
-                }
-                Err(problem) => answers.push((place, Err(problem))),
-            }
-        }
-        let (verdicts, refusal) = session.submit(&sent, Arc::clone(&permits), verdicts_until).await;
+        let verdicts_until = until.min(Instant::now() + REPLY_TIMEOUT);
+        let (permits, mut answers) = (Arc::from(permits), Vec::new());
+        let mut checks =
+            check_signatures(&transactions, self.observer.network.id()).await.into_iter();
+        transactions.retain(|it| {
+            let problem = if it.is_repeat { None } else { checks.next().and_then(Result::err) };
+            problem.map(|problem| answers.push((it.place, Err(problem)))).is_none()
+        });
+        let sent = Vec::from_iter(transactions.iter().map(|it| it.transaction.clone()));
+        let era = async {
+            transactions.iter().find(|it| it.is_repeat)?;
+            timeout_at(verdicts_until, session.era.current()).await.ok()?
+        };
+        let ((verdicts, refusal), era) =
+            tokio::join!(session.submit(&sent, Arc::clone(&permits), verdicts_until), era);
         let (mut verdicts, lookups) = (verdicts.into_iter(), FuturesUnordered::new());
-        for (place, transaction) in sent_places.into_iter().zip(&sent) {
-            match verdicts.next().unwrap_or(Verdict::Undecided) {
-                Verdict::Final(Some(receipt)) => answers.push((place, Ok(receipt))),
+        for Admitted { place, transaction, is_repeat } in &transactions {
+            let verdict = verdicts.next().unwrap_or(Verdict::Undecided);
+            match if *is_repeat { verdict.in_era(era) } else { verdict } {
+                Verdict::Final(Some(receipt)) => answers.push((*place, Ok(receipt))),
                 Verdict::Final(None) => lookups.push(async move {
-                    (place, self.look_up_final(caller, TransactionId::of(transaction), until).await)
+                    (*place, self.look_up_final(caller, transaction, until).await)
                 }),
-                Verdict::Problem(problem) => answers.push((place, Err(problem))),
+                Verdict::Problem(problem) => answers.push((*place, Err(problem))),
                 Verdict::Undecided => {
-                    answers.push((place, Err(undecided(transaction, refusal.as_ref()))));
+                    answers.push((*place, Err(undecided(transaction, refusal.as_ref()))));
                 }
             }
         }
@@ -135,8 +157,14 @@ impl Gateway {
         answers
     }
 
-    /// Asks the replicas for the receipt of a transaction that is known to be final.
-    async fn look_up_final(&self, caller: Caller, id: TransactionId, until: Instant) -> Answer {
+    /// Asks the replicas for the receipt of a transaction that was final, unless a recovery has lost its block.
+    async fn look_up_final(
+        &self,
+        caller: Caller,
+        transaction: &Transaction,
+        until: Instant,
+    ) -> Answer {
+        let id = TransactionId::of(transaction);
         let found = async {
             loop {
                 let lookup = async { Box::pin(self.observer.client.transaction_by_id(id)).await };
@@ -147,17 +175,16 @@ impl Gateway {
                 }
             }
         };
-        timeout_at(until, found).await.map_err(|_| {
-            let why = format!("transaction {id} is final, but its receipt is late: ask again");
-            ProblemKind::Unavailable.because(why)
-        })
+        timeout_at(until, found).await.map_err(|_| undecided(transaction, None))
     }
 }
 
-/// At a replica, a bad signature would count against the key that all of this gateway's clients share.
-async fn check_signatures(transactions: &[Transaction], network: NetworkId) -> Vec<HttpResult<()>> {
-    let mut checks = Vec::new();
-    for (turn, transactions) in transactions.chunks(SIGNATURES_PER_TURN).enumerate() {
+/// Returns a result for each that is no repeat. At a replica, a bad signature would count against the key
+/// that all of this gateway's clients share.
+async fn check_signatures(admitted: &[Admitted], network: NetworkId) -> Vec<HttpResult<()>> {
+    let new = admitted.iter().filter(|it| !it.is_repeat);
+    let (new, mut checks) = (Vec::from_iter(new.map(|it| it.transaction.clone())), Vec::new());
+    for (turn, transactions) in new.chunks(SIGNATURES_PER_TURN).enumerate() {
         if turn > 0 {
             tokio::task::yield_now().await;
         }

@@ -160,7 +160,8 @@ impl<'a> EventBuilder<'a> {
         }
     }
 
-    fn verdict(
+    /// Ends a transaction with the result that it has in the block of `header`.
+    pub fn verdict(
         &mut self,
         header: &Header,
         pending: PendingTransaction,

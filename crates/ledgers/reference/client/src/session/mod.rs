@@ -49,11 +49,14 @@ pub struct SessionOptions {
     /// Whether a transaction is sent again after [`Event::Deferred`]. If not, that is its last event,
     /// though it may still take effect.
     pub resends_deferred: bool,
+    /// How much memory each ledger's blocks of the last minute may take, for [`Session::recent_receipt`]
+    /// and [`Session::submit_unqueued`]. With 0, only the last few that gave an event are kept.
+    pub recent_bytes: usize,
 }
 
 impl Default for SessionOptions {
     fn default() -> Self {
-        Self { max_pending: 2_000_000, resends_deferred: true }
+        Self { max_pending: 2_000_000, resends_deferred: true, recent_bytes: 0 }
     }
 }
 
@@ -115,7 +118,12 @@ impl Session {
         let open = |replicas: &Arc<Replicas>| {
             let (commands, inbox) = mpsc::channel(options.max_pending.max(1));
             let covered_weight = AtomicU64::new(INITIAL_WINDOW as u64);
-            let counters = Arc::new(SharedCounters { covered_weight, ..SharedCounters::default() });
+            let recent_blocks = RecentBlocks::new(options.recent_bytes);
+            let counters = Arc::new(SharedCounters {
+                covered_weight,
+                recent_blocks,
+                ..SharedCounters::default()
+            });
             let driver = Driver::new(
                 replicas.clone(),
                 ledgers,
@@ -144,6 +152,7 @@ impl Session {
 
     /// Like [`submit`](Self::submit), but needs no credit, and so waits for no other transaction. This
     /// is for a caller that sends on behalf of unauthenticated clients, and limits them itself.
+    /// A transaction that is in a [recent block](Self::has_recent) gets its event from there, and is not sent.
     pub fn submit_unqueued(&self, transaction: Transaction, tag: u64) -> Result<(), Busy> {
         self.enqueue(
             transaction.ledger(),
@@ -186,7 +195,12 @@ impl Session {
         }
     }
 
-    /// Returns the receipt of a transaction whose event has just come, if the session still has its block.
+    /// Returns whether the session has a final block with this transaction.
+    pub fn has_recent(&self, id: TransactionId) -> bool {
+        self.handle(id.ledger).is_some_and(|it| it.counters.recent_blocks.contains(id.hash))
+    }
+
+    /// Returns the receipt of a transaction, if the session has its block.
     /// A later restore may lose that block: compare its era with [`Client::era`](crate::Client::era).
     pub fn recent_receipt(&self, id: TransactionId) -> Option<Receipt> {
         self.handle(id.ledger)?.counters.recent_blocks.receipt(id.hash)

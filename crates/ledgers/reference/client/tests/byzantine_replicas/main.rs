@@ -8,6 +8,7 @@ mod lane_diff;
 mod lane_excerpts;
 mod network;
 mod proof_file;
+mod repeats;
 mod replica;
 mod restore;
 
