@@ -71,7 +71,7 @@ export async function statement(_, ledger, query = "") {
       page.height ? `oldest first, up to height ${count(page.height)} at ${moment(page.time_ms)}` : "the archive has read no block yet",
       table(TITLES, page.items.map(row), page.more ? "No message matches so far." : "No message matches."),
       page.more && html("p", {}, link(statementRoute(ledger, { ...filter, after: page.next }), "Later messages")),
-      html("a", { class: "button", href: file, download: "" }, partial ? "Download what the archive has, as CSV" : "Download all as CSV"),
+      html("p", {}, html("a", { class: "button", href: file, download: "" }, partial ? "Download what the archive has, as CSV" : "Download all as CSV")),
     ),
   ];
 }
