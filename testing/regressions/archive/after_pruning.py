@@ -1,4 +1,4 @@
-# test: an_archive_answers_for_pruned_payments_shows_its_gaps_and_tells_only_their_ledgers
+# test: heavy::an_archive_answers_for_pruned_payments_shows_its_gaps_and_tells_only_their_ledgers
 """Two payments are archived. A third is made and pruned while the archives are down."""
 
 import time
