@@ -285,6 +285,7 @@ async def adopt(finished):
     for ledger, accounts in json.load(open(A.ledgers)).items():
         if (ledger := int(ledger)) in L:
             if accounts.get("keys") != L[ledger].get("keys"): L[ledger].update(keys=accounts["keys"]), log(e="new keys", about=ledger, t=now(), keys=accounts["keys"])
+            if (url := accounts.get("url")) != L[ledger].get("url"): L[ledger].update(url=url), pools[ledger].set_connect_args(url, timeout=5), await pools[ledger].expire_connections()
             continue
         status, network = await once("network", None, any_gateway(), "/v1/network", patience=2)
         if status != 200 or ledger >= len(network["ledgers"]): return

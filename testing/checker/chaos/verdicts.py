@@ -18,11 +18,12 @@ LEAST_SHARE = 0.9
 SAFETY = "P1 P2 P14 P26 P27 P28 P37"
 ANSWERS = "P29 P35 P36 P37 P38 P39 P40 P41 P43 P44 P45 P47"
 RETURN = SAFETY + " P17 P18 P38 P39"
+DATABASE = "P72 P73 P74 P75 P76 P77"
 # A promise's number: its subject, the counts that show it was exercised, and the other rules that break it.
 CHECKED = {
     1: ("only certified messages are applied", "applied heads", "P14 P26 P36"),
     2: ("exactly once, in order", "messages on all lanes", ""),
-    3: ("an applied message survives a crash", "fault kill (ledger|everything)", SAFETY + " P38"),
+    3: ("an applied message survives a power cut", "event lost writes", SAFETY + " P38"),
     4: ("99% within 10 s", "messages on all lanes", ""),
     6: ("the rate is carried", "messages a second", ""),
     7: ("a needed validator catches up", "fault (kill|cut|pause) validators", "P4 P18"),
@@ -69,6 +70,7 @@ CHECKED = {
     75: ("each send ends once", "database's sends", ""),
     76: ("a database's credits and refunds", "database's sends, refused", "P27"),
     77: ("a listener misses no row", "(outcomes|received) ", ""),
+    82: ("a failover loses nothing", "fault failover", f"{SAFETY} {DATABASE}"),
     83: ("a connector's books", "(sends|arrivals) of kind connector", "P2 P28"),
     86: ("an agent outlasts its store", "fault kill (database|connector)", "P17 P18"),
     89: ("a change of committee", "event rotated", RETURN + " P4"),
@@ -82,6 +84,9 @@ CHECKED = {
     151: ("new keys under load", "event revised", RETURN),
     163: ("answers beside new keys", "event revised", ANSWERS),
     164: ("proofs under new keys", "proofs under new keys", "P36"),
+    343: ("a replay loses no signed block", "event replayed", f"{SAFETY} {DATABASE}"),
+    344: ("a replay changes no answer", "event replayed", f"{ANSWERS} {DATABASE}"),
+    350: ("payments arrive after a replay", "event replayed", "P17 P18 P94"),
 }
 
 

@@ -1,10 +1,14 @@
 """The script of `../full`: faults of each kind of node, beside new validators, new keys and a join.
+Then the whole network loses power, and the database fails over and is restored from a backup.
 
 It needs --evm, --connector, a database, and two reference ledgers without a liar.
-No fault begins more than --seconds after the start of the set-up.
+No fault begins more than --seconds after the start of the set-up, unless it completes a runbook.
 """
 
 import time
+
+from lost_servers import Owner
+from lost_writes import Power
 
 import __main__ as play
 
@@ -82,3 +86,17 @@ together(
 together(False, 3, [("cut replica", ledger(FIRST, 1), play.cut)], play.join)
 everything = play.nodes("(ledger|validator|relayer|database|connector)/.*", False)
 together(True, 1, [("kill everything", everything, play.kill)])
+
+power, owner = Power(everything), Owner(DATABASE)
+together(True, 1, [("kill everything", everything, power.connect)])
+together(True, 1, [("power cut", everything, power.cut)])
+if time.time() < LAST_START:
+    # Each of these needs the one before.
+    LAST_START = float("inf")
+    owner.add_standbys()
+    together(True, 0, [("kill agent", [owner.agent], owner.require_standbys)])
+    owner.back_up()
+    together(True, 1, [("failover", [owner.primary], owner.fail_over)])
+    together(True, 1, [("replay", [owner.primary], owner.lose_servers)])
+else:
+    play.note("left out, for lack of time", faults=["failover", "replay"])
