@@ -21,3 +21,4 @@ Somebody who wrote none of them read the changes from `ffe6407e` to `15451b00`, 
 | The flood of handshakes runs alone | The same flood and limit, without other tests' load beside it. |
 | [The audit waits for a backfill](../bugs/audit-gave-up-on-a-backfill.md) | It compares the same data. Weaker in one respect: a backfill may take 120 s where it had 10 s, which no document promises. A replica that falsely says that it backfills fails after that time. |
 | `copy_of_another_branch.py` makes its branch by an operator's word | As strict: the newer copy still has a payment that the ledger did not go on from. |
+| Two fixtures learn the ends of eras, two tests ask by whole ids, and the checker expects a receipt's era | As strict. Each follows the rules of ids, and the test of governors also asserts that the bare id is refused. |

@@ -9,6 +9,7 @@ import json
 import os
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 from pathlib import Path
@@ -95,10 +96,14 @@ class Sqlite(Application):
     def submit(self, sender, order, network):
         value = (network.assets[order["asset"]].name, str(order["amount"])) if order["amount"] else ("", "")
         to = str(order["to"])
-        try:
-            return self.example.send(sender, network.ledgers[order["dest"]].name, to, *value, order["mark"])
-        except SystemExit:
-            return None
+        while True:
+            try:
+                return self.example.send(sender, network.ledgers[order["dest"]].name, to, *value, order["mark"])
+            except SystemExit as refusal:
+                # The gate is shut from the store's start until its agent has checked it.
+                if "takes no send" not in str(refusal):
+                    return None
+            time.sleep(0.2)
 
     def sequence(self, send):
         ((state, sequence),) = self.query("SELECT state, sequence FROM sends WHERE id = ?", send)

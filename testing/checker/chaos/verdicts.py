@@ -23,7 +23,7 @@ DATABASE = "P72 P73 P74 P75 P76 P77"
 CHECKED = {
     1: ("only certified messages are applied", "applied heads", "P14 P26 P36"),
     2: ("exactly once, in order", "messages on all lanes", ""),
-    3: ("an applied message survives a power cut", "event lost writes", SAFETY + " P38"),
+    3: ("an applied message survives a power cut", "event lost writes", f"{SAFETY} {DATABASE} P38"),
     4: ("99% within 10 s", "messages on all lanes", ""),
     6: ("the rate is carried", "messages a second", ""),
     7: ("a needed validator catches up", "fault (kill|cut|pause) validators", "P4 P18"),
@@ -110,7 +110,8 @@ def print_verdicts(found, counts):
     for number, (subject, shown_by, others) in CHECKED.items():
         cases = sum(count for name, count in counts.items() if re.match(shown_by, name))
         causes = sorted(broken & {f"P{number}", *others.split()})
-        verdict = "BROKEN: " + " ".join(causes) if causes else "held" if cases else "not exercised"
+        is_broken = causes and (cases or f"P{number}" in broken)
+        verdict = "BROKEN: " + " ".join(causes) if is_broken else "held" if cases else "not exercised"
         print(f"P{number:<4}{subject:40}{cases:>10}  {verdict}")
     listed = re.findall(r"(?m)^\| P(\d+) ", PROMISES.read_text())
     print("Not checked by this play:", *(it for it in listed if int(it) not in CHECKED))
