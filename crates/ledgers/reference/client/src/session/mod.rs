@@ -13,9 +13,12 @@ mod receipts;
 mod recent_blocks;
 mod used_nonce;
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+use std::{
+    collections::HashSet,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use bytes::Bytes;
@@ -46,11 +49,14 @@ pub struct SessionOptions {
     /// Whether a transaction is sent again after [`Event::Deferred`]. If not, that is its last event,
     /// though it may still take effect.
     pub resends_deferred: bool,
+    /// How much memory each ledger's blocks of the last minute may take, for [`Session::recent_receipt`]
+    /// and [`Session::submit_unqueued`]. With 0, only the last few that gave an event are kept.
+    pub recent_bytes: usize,
 }
 
 impl Default for SessionOptions {
     fn default() -> Self {
-        Self { max_pending: 2_000_000, resends_deferred: true }
+        Self { max_pending: 2_000_000, resends_deferred: true, recent_bytes: 0 }
     }
 }
 
@@ -62,6 +68,7 @@ pub struct Busy(pub LedgerId);
 enum Command {
     Submit(PendingTransaction),
     Copy(Transaction),
+    Abandon(HashSet<u64>),
 }
 
 #[derive(Default)]
@@ -111,7 +118,12 @@ impl Session {
         let open = |replicas: &Arc<Replicas>| {
             let (commands, inbox) = mpsc::channel(options.max_pending.max(1));
             let covered_weight = AtomicU64::new(INITIAL_WINDOW as u64);
-            let counters = Arc::new(SharedCounters { covered_weight, ..SharedCounters::default() });
+            let recent_blocks = RecentBlocks::new(options.recent_bytes);
+            let counters = Arc::new(SharedCounters {
+                covered_weight,
+                recent_blocks,
+                ..SharedCounters::default()
+            });
             let driver = Driver::new(
                 replicas.clone(),
                 ledgers,
@@ -140,6 +152,7 @@ impl Session {
 
     /// Like [`submit`](Self::submit), but needs no credit, and so waits for no other transaction. This
     /// is for a caller that sends on behalf of unauthenticated clients, and limits them itself.
+    /// A transaction that is in a [recent block](Self::has_recent) gets its event from there, and is not sent.
     pub fn submit_unqueued(&self, transaction: Transaction, tag: u64) -> Result<(), Busy> {
         self.enqueue(
             transaction.ledger(),
@@ -174,7 +187,20 @@ impl Session {
         }
     }
 
-    /// Returns the receipt of a transaction whose event has just come, if the session still has its block.
+    /// Stops waiting for the submissions to `ledger` that have these `tags`. Their transactions may still
+    /// take effect. Each call looks at all that is pending, so gather the tags of a second or so.
+    pub async fn abandon(&self, ledger: LedgerId, tags: HashSet<u64>) {
+        if let Some(handle) = self.handle(ledger) {
+            let _ = handle.commands.send(Command::Abandon(tags)).await;
+        }
+    }
+
+    /// Returns whether the session has a final block with this transaction.
+    pub fn has_recent(&self, id: TransactionId) -> bool {
+        self.handle(id.ledger).is_some_and(|it| it.counters.recent_blocks.contains(id.hash))
+    }
+
+    /// Returns the receipt of a transaction, if the session has its block.
     /// A later restore may lose that block: compare its era with [`Client::era`](crate::Client::era).
     pub fn recent_receipt(&self, id: TransactionId) -> Option<Receipt> {
         self.handle(id.ledger)?.counters.recent_blocks.receipt(id.hash)
@@ -196,7 +222,7 @@ impl Session {
 
     fn enqueue(&self, ledger: LedgerId, pending: PendingTransaction) -> Result<(), Busy> {
         let handle = self.handle(ledger).ok_or(Busy(ledger))?;
-        let (counters, weight) = (&handle.counters, pending.weight() as u64);
+        let (counters, weight) = (&handle.counters, pending.credit_used() as u64);
         if pending.gives_up && !self.has_credit(ledger) {
             return Err(Busy(ledger));
         }
