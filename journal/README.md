@@ -107,6 +107,7 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [Reaching an EVM chain: logs, nonces, couriers and the local chain](decisions/evm-couriers.md) | current |
 | [Full load over HTTP](decisions/http-batches.md) | current |
 | [The replica's speed: what limits a drain, a round and the capacity](decisions/replica-speed.md) | current |
+| [A backlog's messages stay in their buffers](decisions/shared-buffers.md) | current |
 | [Rolling upgrades](decisions/rolling-upgrades.md) | current |
 | [Sealers replay the chain into the ordinary host](decisions/sealers.md) | current |
 | [Cold sends, and the copies of a step](decisions/sql-cold-sends-and-drains.md) | current |
