@@ -25,3 +25,12 @@ These had debug programs of `15451b00`, four validators and one liar among them,
 ## The manual, as typed
 
 Both of the README's tours print what it shows, with two ledgers and fewer accounts, and the second with seven validators. The restore of backups.md and steps 1 to 5 of succession.md work on a reference ledger, and the successor's balances were exact.
+
+The scenes of [`outside`](../../testing/regressions/outside) that had never run to their end now did, under load and beside liars:
+
+| scenes | payments | result |
+| --- | --- | --- |
+| A base backup, a disk's snapshot and a lagging standby, each with a replay that is killed and repeated | 69,900 | passed |
+| An operator's word, and mirrors | 33,180 | passed |
+
+The first play of the replays failed on a fault of the script. It read only the lines "Put back", and a repeated replay lists the killed run's sends as "An earlier run replayed". It now reads both, and requires the repeat alone to list every send, which is stricter.
