@@ -161,7 +161,7 @@ begin
     end if;
 
     ids := array(select nextval('tidewater_private.sends_id_seq') from generate_series(1, cardinality(requests)));
-    was_open := (select xmin = tidewater_private.open_gate_version() or tidewater_private.is_gate_open() from tidewater_private.send_gate) is true;
+    was_open := (select xmin = tidewater_private.open_gate_version() or tidewater_private.recheck_gate() from tidewater_private.send_gate) is true;
     begin
         payments := case when was_open then tidewater_private.store_sends(requests, ids) else '{}' end;
     exception when data_exception then

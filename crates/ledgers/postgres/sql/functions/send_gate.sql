@@ -158,3 +158,16 @@ begin
 exception when object_not_in_prerequisite_state then
     return null;
 end $$;
+
+-- `is_gate_open`, for a send whose plan has another version of the gate. If the gate now lets every account send, the
+-- session plans again. Otherwise one that has tried to send while it was shut would check it in full ever after.
+create or replace function tidewater_private.recheck_gate() returns boolean
+language plpgsql as $$
+begin
+    if tidewater_private.is_gate_open() is not true then
+        return false;
+    elsif not exists (select from tidewater_private.unposted where kind = 'debit') then
+        discard plans;
+    end if;
+    return true;
+end $$;

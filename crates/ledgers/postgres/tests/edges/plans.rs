@@ -1,6 +1,8 @@
-//! The plans of the guide's queries, under PostgreSQL's default settings.
+//! The plans of sends, and of the guide's queries under PostgreSQL's default settings.
 
-use crate::fixture::{Ledger, run};
+use tidewater_connector::api::CommitRequest;
+
+use crate::fixture::{Ledger, assert_fails, pay, run};
 
 const HISTORY: &str = "
     insert into tidewater_private.sends (key, sender, destination, recipient, reference)
@@ -28,4 +30,25 @@ async fn a_lookup_is_not_compiled_and_a_listeners_query_is_planned_for_its_few_r
         let cost = plan[0]["Plan"]["Total Cost"].as_f64().unwrap();
         assert!(cost < limit, "{query} costs {cost}");
     }
+}
+
+#[tokio::test]
+async fn a_session_that_has_met_a_shut_gate_stops_checking_it_in_full_once_it_is_open() {
+    let mut ledger = Ledger::start().await;
+    run(&ledger.owner, "update tidewater_private.send_gate set written_as = null").await;
+    assert_fails(&ledger.app, &pay("early", "alice", "1"), "restore check").await;
+    ledger.agent.step(CommitRequest::default()).await;
+    for key in ["early", "planned again"] {
+        run(&ledger.app, &pay(key, "alice", "1")).await;
+    }
+    // Only the full check reads this table.
+    let reads =
+        "select seq_scan + idx_scan from pg_stat_xact_user_tables where relname = 'installation'";
+    let before = run(&ledger.app, &format!("begin; {reads}")).await;
+    run(&ledger.app, &pay("later", "alice", "1")).await;
+    assert_eq!(run(&ledger.app, reads).await, before);
+    run(&ledger.app, "commit").await;
+
+    run(&ledger.owner, "update tidewater_private.send_gate set written_as = null").await;
+    assert_fails(&ledger.app, &pay("shut again", "alice", "1"), "restore check").await;
 }
