@@ -133,7 +133,9 @@ returns bigint
 language plpgsql security definer set search_path = pg_catalog, pg_temp set enable_seqscan = off set jit = off as $$
 declare
     -- This comes first, so that no caller can hold another's idempotency key even for a moment.
-    payer record := ledger_private.own_sender(sender collate "C", key collate "C");
+    payer record := case when tidewater_private.has_default_account()
+                         then ledger_private.own_account(tidewater_private.account(sender collate "default") collate "C")
+                         else ledger_private.own_sender(sender collate "C", key collate "C") end;
 begin
     return tidewater.pay(key, sender, destination, recipient, asset, amount, reference, expires_at);
 end $$;
@@ -149,7 +151,7 @@ declare
 begin
     for address in select distinct sender from unnest(requests) loop
         begin
-            payer := ledger_private.own_account(coalesce(tidewater_private.find_account(address), address) collate "C");
+            payer := ledger_private.own_account(coalesce(tidewater_private.sender_account(address), address) collate "C");
         exception when insufficient_privilege then
             denied := denied || address;
         end;

@@ -130,6 +130,22 @@ exception when data_exception or integrity_constraint_violation or plpgsql_error
     return null;
 end $$;
 
+-- Whether the owner has left `account` as it was installed, so that it cannot fail. It is declared immutable so that a
+-- session works it out when it plans. Only call `account` on the strength of it: replacing that then drops the plan.
+create or replace function tidewater_private.has_default_account() returns boolean
+language plpgsql immutable as $$
+begin
+    return pg_get_function_sqlbody(to_regprocedure('tidewater_private.account(text)')) is not distinct from 'RETURN address';
+end $$;
+
+-- `find_account` for a send, which needs no subtransaction unless the owner has a function of its own.
+-- It is not declared stable, since it would then not be inlined beside a volatile `account`.
+create or replace function tidewater_private.sender_account(address text) returns text
+language sql as $$
+    select case when tidewater_private.has_default_account() then tidewater_private.account(address collate "default")
+                else tidewater_private.find_account(address) end
+$$;
+
 -- The sender under which a key is stored: the address's account, unless the key was used under this very
 -- spelling before the owner's function knew it.
 create or replace function tidewater_private.key_owner(address text, key text) returns text

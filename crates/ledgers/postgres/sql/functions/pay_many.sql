@@ -150,7 +150,7 @@ begin
         raise invalid_parameter_value using message = format('a set must be a list of at most %s requests', max_requests);
     end if;
     select array_agg(sender) filter (where account <> sender), array_agg(sender) filter (where account is null) into respelled, unnamed
-    from (select sender, tidewater_private.find_account(sender) collate "C" as account
+    from (select sender, tidewater_private.sender_account(sender) collate "C" as account
           from (select distinct sender from unnest(requests) offset 0) senders offset 0) named;
     if respelled <> '{}' then
         requests := array(
