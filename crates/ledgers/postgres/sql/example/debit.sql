@@ -1,0 +1,88 @@
+-- The owner's function `debit`: it checks each new send's account, and debits it. The rows are locked in one order.
+--
+-- An upgrade keeps the earlier function if the owner has changed it, or the one that it calls for each account.
+-- The hashes are of their bodies in versions 20 and 21.
+do $create$ begin
+    if exists (select from pg_proc
+               where oid = to_regprocedure('tidewater_private.debit(tidewater_private.payment[])')
+                 and md5(prosrc) <> '55e285862925d81e1df5275cbdd801c6'
+                 and (md5(prosrc) <> 'e26b78b915611643bca3087a086c2fd8' or prosecdef or proconfig is not null
+                      or pg_get_userbyid(proowner) <> current_user
+                      or not exists (select from pg_proc where oid = to_regprocedure('ledger_private.debit(text, text, numeric)')
+                                                           and md5(prosrc) = 'e4096d112829eea1bb0cf36283226403'))) then
+        return;
+    end if;
+    create or replace function tidewater_private.debit(payments tidewater_private.payment[])
+    returns table (index integer, account text, refusal text)
+    language plpgsql as $$
+    declare
+        p tidewater_private.payment := payments[1];
+        due record;
+        balance text;
+        spent numeric;
+        refusals text[] := '{}';
+    begin
+        -- The usual single payment or notice has no rate limit.
+        if cardinality(payments) = 1 then
+            perform from ledger_private.accounts where address = p.sender and not closed and bytes_per_s is null;
+        end if;
+        if found then
+            if p.asset is not null then
+                update ledger_private.totals t set debited = debited + trim_scale(p.amount)
+                where t.account = p.sender and asset = p.asset and debited + p.amount <= credited;
+                if not found then
+                    if not ledger_private.first_debit(p.sender collate "C", p.asset, trim_scale(p.amount)) then
+                        perform ledger_private.debit(p.sender collate "C", p.asset, trim_scale(p.amount));
+                    end if;
+                end if;
+                insert into ledger_private.entries (at, send, debit, credit, asset, amount, step, is_summarized)
+                values (tidewater_private.debit_time(p.send), p.send, p.sender, 'clearing:' || p.destination, p.asset, trim_scale(p.amount), null, true);
+            end if;
+            index := p.index;
+            account := p.sender;
+            return next;
+            return;
+        end if;
+
+        for due in
+            select * from (
+                -- A message takes 384 bytes of its lane's budget, besides its data.
+                select sender collate "C", asset collate "C", sum(trim_scale(amount)) as amount, count(*)::integer as count,
+                       sum(384 + octet_length(reference)) as bytes, min(384 + octet_length(reference)) as least_bytes
+                from unnest(payments) group by 1, 2) sums
+            left join lateral (select closed, bytes_per_s from ledger_private.accounts where address = sender limit 1) a on true
+            order by sender, asset
+        loop
+            if due.closed is not false then
+                raise invalid_parameter_value using message = format('there is no open account %L', due.sender);
+            elsif due.bytes_per_s is not null then
+                -- A charge passes whatever its size, so one payment is charged after the others.
+                perform ledger_private.limit_rate(due.sender, bytes * interval '1 s' / due.bytes_per_s)
+                from unnest(array[due.bytes - due.least_bytes, due.least_bytes]) bytes where bytes > 0;
+            end if;
+            -- Only a large group is worth a subtransaction. `pay_many` soon finds the refusals in a small one.
+            if due.asset is not null and due.count < 64 then
+                perform ledger_private.debit(due.sender, due.asset, due.amount);
+            elsif due.asset is not null then
+                begin
+                    perform ledger_private.debit(due.sender, due.asset, due.amount);
+                exception when check_violation then
+                    get stacked diagnostics balance = pg_exception_detail;
+                    spent := 0;
+                    for p in select * from unnest(payments) where sender = due.sender and asset = due.asset loop
+                        if spent + p.amount <= balance::numeric then
+                            spent := spent + trim_scale(p.amount);
+                        else
+                            refusals[p.index] := ledger_private.too_little(p.sender, p.asset, balance::numeric - spent, trim_scale(p.amount));
+                        end if;
+                    end loop;
+                    perform ledger_private.debit(due.sender, due.asset, spent);
+                end;
+            end if;
+        end loop;
+        insert into ledger_private.entries (at, send, debit, credit, asset, amount, step, is_summarized)
+        select tidewater_private.debit_time(send), send, sender, 'clearing:' || destination, asset, trim_scale(amount), null, true
+        from unnest(payments) given where asset is not null and refusals[given.index] is null;
+        return query select given.index, sender, refusals[given.index] from unnest(payments) given;
+    end $$;
+end $create$;
