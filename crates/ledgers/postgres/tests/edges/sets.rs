@@ -172,6 +172,40 @@ async fn the_rows_that_an_account_cannot_pay_are_found_in_a_few_debits() {
 }
 
 #[tokio::test]
+async fn a_set_of_many_senders_is_debited_in_one_statement_and_overdraws_none() {
+    let ledger = Ledger::start().await;
+    let books = "select ledger.deposit(array(select generate_series(1, 20)::text), 'EUR', 10);
+        create sequence public.writes;
+        create function hook() returns trigger language plpgsql as $$
+            begin perform nextval('public.writes'); return null; end $$";
+    run(&ledger.owner, books).await;
+    let set = |round: u32, euros: &str| {
+        format!(
+            "select count(id), min(error) from ledger.pay_many(array(
+                 select tidewater.request('{round}-' || n, (1 + n % 20)::text, 'paris', 'c', 'EUR', {euros})
+                 from generate_series(0, 39) n))"
+        )
+    };
+    assert_eq!(run(&ledger.app, &set(1, "1")).await, "40|");
+    let count =
+        "create trigger hook before update on ledger_private.totals execute function hook()";
+    run(&ledger.owner, count).await;
+    assert_eq!(run(&ledger.app, &set(2, "1")).await, "40|");
+    assert_eq!(run(&ledger.owner, "select nextval('public.writes')").await, "2");
+
+    // Both of these accounts need more than was summed, and only one has it.
+    run(&ledger.owner, "select ledger.deposit('{1}', 'EUR', 2)").await;
+    let results = run(&ledger.app, &set(3, "case when n % 20 < 2 then 4 else 1 end")).await;
+    assert_eq!(results, "39|'2' has 2 EUR, and cannot pay 4");
+    for (account, balance) in [("1", "0.00"), ("2", "2.00"), ("20", "4.00")] {
+        assert_eq!(ledger.balance(account).await, balance);
+    }
+    run(&ledger.owner, "update ledger_private.accounts set closed = true where address = '9'")
+        .await;
+    assert_eq!(run(&ledger.app, &set(4, "1")).await, "36|'1' has 0 EUR, and cannot pay 1");
+}
+
+#[tokio::test]
 async fn the_key_of_a_failed_row_goes_to_a_later_row_as_it_would_among_single_payments() {
     let mut ledger = Ledger::start().await;
     let rows = [
