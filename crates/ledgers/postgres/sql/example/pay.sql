@@ -57,13 +57,20 @@ end $$;
 create or replace function ledger.pay(key text, sender text, destination text, recipient text, asset text, amount numeric,
                                       reference text default '', expires_at timestamptz default null)
 returns bigint
-language plpgsql security definer set search_path = pg_catalog, pg_temp set enable_seqscan = off set jit = off as $$
+language plpgsql security definer set search_path = pg_catalog, pg_temp set enable_seqscan = off set jit = off
+set plan_cache_mode = force_generic_plan as $$
 declare
     -- This comes first, so that no caller can hold another's idempotency key even for a moment.
-    payer record := case when tidewater_private.has_default_account()
-                         then ledger_private.own_account(tidewater_private.account(sender collate "default") collate "C")
-                         else ledger_private.own_sender(sender collate "C", key collate "C") end;
+    payer ledger_private.accounts :=
+        case when tidewater_private.has_default_account()
+             then ledger_private.own_account(tidewater_private.account(sender collate "default") collate "C")
+             else ledger_private.own_sender(sender collate "C", key collate "C") end;
 begin
+    -- This does what `tidewater.pay` and the installed `debit` would, without looking the account up again.
+    if payer.address = sender collate "C" and not payer.closed and payer.bytes_per_s is null and ledger_private.has_installed_debit() then
+        return ledger_private.debit_one(
+            tidewater_private.queue_send(key, sender, destination, recipient, asset, amount, reference, expires_at));
+    end if;
     return tidewater.pay(key, sender, destination, recipient, asset, amount, reference, expires_at);
 end $$;
 

@@ -145,6 +145,29 @@ async fn nothing_is_sent_unless_the_owners_function_names_the_sender_as_debited(
 }
 
 #[tokio::test]
+async fn a_change_of_the_owners_functions_holds_for_a_sessions_next_payment() {
+    let ledger = Ledger::start().await;
+    let first = run(&ledger.app, &pay("first", "alice", "1")).await;
+    for (name, edit, error) in [
+        ("tidewater_private.debit", "begin raise 'no debits';", "no debits"),
+        ("ledger_private.own_account", "begin raise 'no payers';", "no payers"),
+    ] {
+        let source =
+            run(&ledger.owner, &format!("select pg_get_functiondef('{name}'::regproc)")).await;
+        run(&ledger.owner, &source.replacen("begin", edit, 1)).await;
+        assert_fails(&ledger.app, &pay(name, "alice", "1"), error).await;
+        run(&ledger.owner, &source).await;
+        run(&ledger.app, &pay(name, "alice", "1")).await;
+    }
+    let account = "create or replace function tidewater_private.account(address text) returns text
+                   language plpgsql as $$ begin raise 'no names'; end $$";
+    run(&ledger.owner, account).await;
+    assert_fails(&ledger.app, &pay("new", "alice", "1"), "no names").await;
+    assert_eq!(run(&ledger.app, &pay("first", "alice", "1")).await, first);
+    assert_eq!(ledger.balance("alice").await, "997.00");
+}
+
+#[tokio::test]
 async fn keys_and_views_compare_addresses_as_the_owners_books_do() {
     let mut ledger = Ledger::start().await;
     let books = "
