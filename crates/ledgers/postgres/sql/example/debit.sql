@@ -95,16 +95,13 @@ begin
     return query select given.index, sender, refusals[given.index] from unnest(payments) given;
 end $$;
 
--- The owner's function. An upgrade keeps the earlier one if the owner has changed it, or the one that it calls for
--- each account. The hashes are of their bodies in versions 20 and 21.
+-- The owner's function. An upgrade keeps one that the owner has changed. The hashes are of its bodies in versions 20 and 21.
 do $create$ begin
     if exists (select from pg_proc
                where oid = to_regprocedure('tidewater_private.debit(tidewater_private.payment[])')
                  and md5(prosrc) <> '55e285862925d81e1df5275cbdd801c6'
                  and (md5(prosrc) <> 'e26b78b915611643bca3087a086c2fd8' or prosecdef or proconfig is not null
-                      or pg_get_userbyid(proowner) <> current_user
-                      or not exists (select from pg_proc where oid = to_regprocedure('ledger_private.debit(text, text, numeric)')
-                                                           and md5(prosrc) = 'e4096d112829eea1bb0cf36283226403'))) then
+                      or pg_get_userbyid(proowner) <> current_user)) then
         return;
     end if;
     create or replace function tidewater_private.debit(payments tidewater_private.payment[])

@@ -643,24 +643,18 @@ async fn an_upgrade_from_21_keeps_keys_sends_receipts_and_the_owners_checks() {
 }
 
 #[tokio::test]
-async fn an_upgrade_from_21_keeps_the_owners_checks_of_a_debit_for_every_set() {
-    for (name, check) in [
-        ("tidewater_private.debit", "assert (select max(amount) from unnest(payments)) < 50"),
-        ("ledger_private.debit", "assert due < 50"),
-    ] {
-        let ledger = Ledger::start().await;
-        let owner = install_released(&ledger, VERSION_21).await;
-        let source = run(&owner, &format!("select pg_get_functiondef('{name}'::regproc)")).await;
-        run(&owner, &source.replace("\nbegin\n", &format!("\nbegin {check}, 'too much';\n"))).await;
-        let open =
-            "select ledger.deposit('{bob}', 'EUR', 1), ledger.assign('{bob}', 'ledger_app', null)";
-        run(&owner, open).await;
-        upgrade(&ledger).await;
-        let app = bank(&ledger, Login::App).connect().await.unwrap();
-        let set = pay_many([request("a", "alice", "50"), request("b", "bob", "1")]);
-        let results = run(&app, &set).await;
-        assert!(results.starts_with("1||P0004|too much\n") && results.ends_with("||"), "{results}");
-    }
+async fn an_upgrade_from_21_keeps_a_debit_that_the_owner_has_changed() {
+    let ledger = Ledger::start().await;
+    let owner = install_released(&ledger, VERSION_21).await;
+    let source = run(&owner, "select pg_get_functiondef('tidewater_private.debit'::regproc)").await;
+    let check = "begin assert (select max(amount) from unnest(payments)) < 50, 'too much';";
+    run(&owner, &source.replacen("begin", check, 1)).await;
+    upgrade(&ledger).await;
+    let app = bank(&ledger, Login::App).connect().await.unwrap();
+    assert_fails(&app, &pay("a", "alice", "50"), "too much").await;
+    let results =
+        run(&app, &pay_many([request("a", "alice", "50"), request("b", "alice", "1")])).await;
+    assert!(results.starts_with("1||P0004|too much\n") && results.ends_with("||"), "{results}");
 }
 
 /// A step of version 21 in `era`, which credits `alice` with a cent.
