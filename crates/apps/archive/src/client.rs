@@ -1,0 +1,117 @@
+//! [`Archives`]: the client of the archives that a network file lists.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{self, BoxStream, StreamExt};
+use tidewater_connector::LedgerError;
+use tidewater_ledger_client::Client;
+use tidewater_net::{Channel, Dialer, MAX_FRAME, Network};
+use tidewater_protocol::{Decode, Encode, LedgerId, MessageName};
+use tokio::time::timeout;
+use tonic::{Code, Response, Status};
+
+use crate::pb::{self, payments_client::PaymentsClient};
+use crate::proof::ArchivedProof;
+use crate::{Bookmark, Query, Statement};
+
+/// How long an archive may take to answer.
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Reads from the ledgers' archives what the ledgers themselves have pruned. It is cheap to clone.
+#[derive(Clone)]
+pub struct Archives {
+    pub(crate) network: Network,
+    pub(crate) dialer: Dialer,
+    pub(crate) client: Client,
+    channels: Arc<BTreeMap<LedgerId, Channel>>,
+}
+
+impl Archives {
+    /// Creates a client, which asks the ledgers through `client`. It connects on first use.
+    pub fn new(network: &Network, dialer: &Dialer, client: &Client) -> Self {
+        let listed = network.file().archives.iter();
+        let channels =
+            BTreeMap::from_iter(listed.map(|it| (it.ledger, dialer.channel(&it.contact()))));
+        Self {
+            network: network.clone(),
+            dialer: dialer.clone(),
+            client: client.clone(),
+            channels: channels.into(),
+        }
+    }
+
+    /// Whether the network file lists an archive of `ledger`.
+    pub fn has(&self, ledger: LedgerId) -> bool {
+        self.channels.contains_key(&ledger)
+    }
+
+    /// Returns how far a statement reaches now, as a last page without entries, and all its pages up to
+    /// there. So the stream ends, however fast the archive grows.
+    pub async fn whole_statement(
+        &self,
+        ledger: LedgerId,
+        query: Query,
+    ) -> Result<(Statement, BoxStream<'static, Result<Statement, LedgerError>>), LedgerError> {
+        let extent = self
+            .search(
+                ledger,
+                &Query { start: Bookmark { position: u64::MAX, ..query.start }, ..query.clone() },
+            )
+            .await?;
+        let period = query.period.start..query.period.end.min(extent.time_ms.saturating_add(1));
+        let first = Some((self.clone(), Query { period, ..query }));
+        let pages = stream::try_unfold(first, move |state| async move {
+            let Some((archives, query)) = state else { return Ok(None) };
+            let page = archives.search(ledger, &query).await?;
+            let rest = page.has_more.then(|| (archives, Query { start: page.next, ..query }));
+            Ok(Some((page, rest)))
+        });
+        Ok((extent, pages.boxed()))
+    }
+
+    /// Why a search has failed as pruned.
+    pub const STALE_BOOKMARK: &str = "the archive has begun anew since it gave out that cursor: begin again \
+        without it, and recognize rows by their `message`";
+
+    /// Returns one page of a statement from the archive of `ledger`. Fails as pruned if the query's
+    /// bookmark is another store's.
+    pub async fn search(&self, ledger: LedgerId, query: &Query) -> Result<Statement, LedgerError> {
+        let request = pb::SearchRequest { query: query.to_bytes() };
+        let reply = self.call(ledger, |mut it| async move { it.search(request).await }).await?;
+        let page =
+            Statement::from_bytes(reply.statement).map_err(|it| self.unavailable(ledger, it))?;
+        [0, page.next.store].contains(&query.start.store).then_some(page).ok_or(LedgerError::Pruned)
+    }
+
+    /// What the archive of `ledger` has of a message. One that is silent, or refuses this key, has nothing.
+    pub(crate) async fn ask(&self, ledger: LedgerId, name: MessageName) -> Option<ArchivedProof> {
+        let request = pb::ProveRequest { message: name.id.to_bytes() };
+        let reply = self.call(ledger, |mut it| async move { it.prove(request).await }).await;
+        Option::from_bytes(reply.ok()?.proof).ok()?
+    }
+
+    async fn call<T, F: Future<Output = Result<Response<T>, Status>>>(
+        &self,
+        ledger: LedgerId,
+        call: impl FnOnce(PaymentsClient<Channel>) -> F,
+    ) -> Result<T, LedgerError> {
+        let unlisted = || self.unavailable(ledger, "network.toml lists none under [[archives]]");
+        let channel = self.channels.get(&ledger).ok_or_else(unlisted)?;
+        let stub = PaymentsClient::new(channel.clone()).max_decoding_message_size(MAX_FRAME);
+        match timeout(ARCHIVE_TIMEOUT, call(stub)).await {
+            Ok(Ok(reply)) => Ok(reply.into_inner()),
+            Ok(Err(it)) if it.code() == Code::PermissionDenied => {
+                Err(LedgerError::Refused(it.message().into()))
+            }
+            Ok(Err(it)) => Err(self.unavailable(ledger, it.message())),
+            Err(_) => Err(self.unavailable(ledger, "it does not answer")),
+        }
+    }
+
+    fn unavailable(&self, ledger: LedgerId, why: impl std::fmt::Display) -> LedgerError {
+        let name = self.network.register().ledger_name(ledger);
+        LedgerError::Unavailable(format!("the archive of ledger {name}: {why}"))
+    }
+}
