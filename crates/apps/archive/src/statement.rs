@@ -1,0 +1,180 @@
+//! A search of an archive, and its result.
+
+use std::fmt;
+use std::ops::Range;
+use std::str::FromStr;
+
+use tidewater_ledger_state::{Body, MessageError};
+use tidewater_protocol::{
+    AccountAddress, Bytes, Era, Height, Lane, MessageId, MessageName, Sequence, canonical,
+};
+
+/// The most entries in one [`Statement`].
+pub const MAX_ENTRIES: u32 = 10_000;
+
+/// Selects the messages that meet all of its conditions.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Query {
+    /// The account on the archive's own ledger that sent or received them.
+    pub account: Option<AccountAddress>,
+    /// The whole reference of a transfer.
+    pub reference: Option<Bytes>,
+    /// The times of the ledger's blocks that sent or applied them, in Unix milliseconds.
+    pub period: Range<u64>,
+    /// Where to begin.
+    pub start: Bookmark,
+    /// The most entries that are wanted, from 1 to [`MAX_ENTRIES`].
+    pub limit: u32,
+}
+
+canonical!(struct Query { account, reference, period, start, limit });
+
+/// A place in an archive's rows, written `STORE.POSITION`. An archive that has begun anew counts its
+/// positions otherwise, so it refuses its predecessor's bookmarks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Bookmark {
+    /// The id of the store that gave it out, or 0 for any.
+    pub store: u64,
+    /// The first [position](Entry::position) that is wanted.
+    pub position: u64,
+}
+
+canonical!(struct Bookmark { store, position });
+
+impl Bookmark {
+    /// That position of any store.
+    pub fn at(position: u64) -> Self {
+        Self { store: 0, position }
+    }
+}
+
+impl fmt::Display for Bookmark {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", self.store, self.position)
+    }
+}
+
+impl FromStr for Bookmark {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let numbers = text.split_once('.').and_then(|(a, b)| a.parse().ok().zip(b.parse().ok()));
+        let (store, position) = numbers.ok_or("expected the cursor that an earlier page gave")?;
+        Ok(Self { store, position })
+    }
+}
+
+impl Default for Query {
+    fn default() -> Self {
+        let period = 0..u64::MAX;
+        Self { account: None, reference: None, period, start: Bookmark::at(0), limit: MAX_ENTRIES }
+    }
+}
+
+/// One page of the result of a [`Query`]. It is the archive's own word, and has no proof.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Statement {
+    /// The messages, in the order of the ledger's blocks.
+    pub entries: Vec<Entry>,
+    /// Where to go on, now or later.
+    pub next: Bookmark,
+    /// Whether later messages may match already. If so, this page may be short, or even empty.
+    pub has_more: bool,
+    /// Whether the archive has read to the end of the period. One without an end is read up to the
+    /// moment of the question.
+    pub is_current: bool,
+    /// The first of the gaps that may hide something of the period.
+    pub gaps: Vec<Gap>,
+    /// The newest block that the archive has read.
+    pub height: Height,
+    /// That block's time, in Unix milliseconds.
+    pub time_ms: u64,
+}
+
+canonical!(struct Statement { entries, next, has_more, is_current, gaps, height, time_ms });
+
+impl Statement {
+    /// Whether this is the last page, and nothing of the period is missing.
+    pub fn is_complete(&self) -> bool {
+        !self.has_more && self.is_current && self.gaps.is_empty()
+    }
+}
+
+/// A message that the ledger has sent or applied.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    /// How many messages the archive stored before this one.
+    pub position: u64,
+    /// The time of the ledger's block that sent or applied it, in Unix milliseconds.
+    pub time_ms: u64,
+    /// Its id.
+    pub id: MessageId,
+    /// The newest era of its source that the archive has seen.
+    pub source_era: Era,
+    /// Its bytes.
+    pub body: Bytes,
+    /// What has become of it.
+    pub outcome: EntryOutcome,
+}
+
+canonical!(struct Entry { position, time_ms, id, source_era, body, outcome });
+
+impl Entry {
+    /// An id that names no other message. A recovery of the source may have used the number twice, so
+    /// after one the id has a digest.
+    pub fn name(&self) -> MessageName {
+        let name = self.id.in_era(Body::era(&self.body));
+        if self.source_era > name.era { name.with_digest_of(&self.body) } else { name }
+    }
+}
+
+/// What has become of an [`Entry`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EntryOutcome {
+    /// The archive has not read a receipt of it yet.
+    Pending,
+    /// It took effect on its destination.
+    Delivered,
+    /// Its destination refused it. If this ledger sent it, no value has come back so far.
+    Refused(MessageError),
+    /// Its destination refused it, and this ledger has credited the refund.
+    Refunded(MessageError),
+    /// Its value, or that of its refund, went to a suspense account.
+    Suspended,
+    /// Its receipt was pruned before the archive could read it.
+    Unknown,
+}
+
+canonical!(enum EntryOutcome {
+    0 => Pending, 1 => Delivered, 2 => Refused(reason), 3 => Refunded(reason), 4 => Suspended, 5 => Unknown,
+});
+
+/// Consecutive messages of which something was pruned before the archive could read it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Gap {
+    /// What the archive lacks.
+    pub missing: Missing,
+    /// The messages' lane.
+    pub lane: Lane,
+    /// For an inbound lane, the era of its source under which they were applied. Otherwise 0.
+    pub era: Era,
+    /// Their sequence numbers.
+    pub sequences: Range<Sequence>,
+    /// A period within which this ledger sent or applied them, in Unix milliseconds.
+    pub period: Range<u64>,
+}
+
+canonical!(struct Gap { missing, lane, era, sequences, period });
+
+/// What a [`Gap`] lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Missing {
+    /// The messages themselves.
+    Messages,
+    /// Their destination's receipts.
+    Outcomes,
+    /// The blocks that sent them. Their entries have the time of a later block.
+    Times,
+}
+
+canonical!(enum Missing { 0 => Messages, 1 => Outcomes, 2 => Times });
