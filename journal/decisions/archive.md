@@ -24,10 +24,26 @@ A peer's receipt names its messages by number. Reading them again under the rece
 
 An earlier comparison of stores wrote 200 bytes and three indexes for each message, with a sync for 10,000, for 20 s on two cores: fjall took 11 µs for each, RocksDB 15, redb 19 and SQLite 20, against 1.5 for an unmerged log.
 
+## What it costs
+
+Each figure is from one run, on four cores of a machine that was overloaded with builds.
+
+| run | result | target |
+| --- | --- | --- |
+| `keeps_up.py 20000 40`: two ledgers of one replica, the test build, data in memory | 19,577 messages a second in 0.28 cores, or 14.1 µs each. At most 1.8 s behind, and 217 bytes each | 20,000 a second in one core |
+| `store/cost.rs`: writing 20 million rows of two million accounts to a disk | 530 s, or 27 µs and 138 bytes each, without proofs | 50 µs |
+| Then 200 searches for up to 100 rows, by reference | median 0.15 ms, longest 7.1 ms | 50 ms |
+| by account | 3.6 ms and 14.3 ms | 50 ms |
+| by time | 2.9 ms and 7.4 ms | 50 ms |
+
+The searches read files that had just been written, so probably from the page cache. The target's ten minutes were not run, and neither was a comparison of payments' latency with and without archives.
+
 ## The date of a row
 
 The date of a certificate is only a bound, and after an outage it is days late. A row has the time of its own ledger's block, which is when the account's balance changed.
 So the two ends can list one payment on different days. A database dates its outcomes and receipts by the same blocks, so they agree with its statement. Its `sent_at` is earlier, by the wait for a step.
+
+An agent passes over pruned blocks as it does over idle ones. If it still had their messages, those were listed on a later day, and the earlier day was called complete. This was found by reading. The archive now records a gap when the next block is of another day and is the oldest that is kept. No test spans a midnight.
 
 ## Forks
 
@@ -35,6 +51,8 @@ A peer's recovery reopens numbers, so runs are keyed by the adopted era, and an 
 If the archive's own ledger abandons the branch that it followed, the archive stops. Rolling back would give one position to two messages, and a reader that follows positions would miss the second.
 
 An archive answers only after its first attempt to read its ledger. At first it served at once, and so showed an abandoned branch for a moment at each restart.
+
+With every ledger down, a payment under revised keys had no proof, as `recovery_and_revision.py` showed. The file needs the change of committee that endorsed the keys, and a command read that only from a ledger. It now reads the folder's stored changes too.
 
 ## Forgeries
 
