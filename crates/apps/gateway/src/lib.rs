@@ -1,8 +1,8 @@
 //! The HTTP gateway and the web explorer, and the read-only view of a network behind them.
 //!
 //! An [`Observer`] reads the network's [`Health`] and a message's [`Status`], for the commands and
-//! for [`serve`] alike. Nothing runs in the background, and readings are cached briefly: an
-//! unwatched network is asked nothing, and many readers cost as much as one.
+//! for [`serve`] alike. A ledger is followed only while callers use it, and readings are cached
+//! briefly: an unwatched network is asked nothing, and many readers cost as much as one.
 
 mod account_names;
 mod body;

@@ -5,6 +5,7 @@ mod captured;
 mod client;
 #[path = "../driver/mod.rs"]
 mod driver;
+mod feed;
 mod limits;
 mod mixed_kinds;
 mod no_wrong_answers;

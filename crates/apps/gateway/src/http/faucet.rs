@@ -18,7 +18,10 @@ use tidewater_ledger_state::{AccountId, Action, AssetId, Payload, SendRequest, T
 use tidewater_protocol::{
     AccountAddress, Era, Lane, LedgerId, LedgerKind, MessageId, Sequence, TextError, VerifyingKey,
 };
-use tokio::{sync::Mutex, time::timeout_at};
+use tokio::{
+    sync::Mutex,
+    time::{Instant, timeout_at},
+};
 use utoipa::ToSchema;
 
 use super::{
@@ -274,7 +277,8 @@ pub async fn open_account(
     let applied = async {
         let _permit =
             gateway.bulkheads.take(Bulkhead::Waiting(lane.destination), Caller::LOCAL, 1)?;
-        let receipt = || gateway.receipt(id.in_era(Era(paid.era)), SourceCheck::IfItAnswers);
+        let (name, arrived) = (id.in_era(Era(paid.era)), Instant::now());
+        let receipt = || gateway.receipt(name, SourceCheck::IfItAnswers, arrived);
         HttpResult::Ok(
             gateway.once_applied(Caller::LOCAL, id, Bulkhead::Wakeups, None, receipt).await?,
         )

@@ -9,10 +9,9 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use tidewater_connector::LedgerError;
-use tidewater_ledger_client::{Error, MessageStatus, SourceCheck};
+use tidewater_ledger_client::{Error, SourceCheck};
 use tidewater_ledger_state::OutcomeProof;
-use tidewater_ledger_state::Receipt;
-use tidewater_protocol::{Encode, Era, Lane, MessageId, MessageName, Sequence, WithAdmission};
+use tidewater_protocol::{Encode, Lane, MessageId, MessageName, WithAdmission};
 use tokio::time::{Instant, sleep};
 use utoipa::{IntoParams, ToSchema};
 
@@ -24,7 +23,7 @@ use super::{
     shared_lookup::SharedLookup,
     weak_map::WeakMap,
 };
-use crate::{MessageReceipt, Status, observer::applied, receipts::file_with_keys};
+use crate::{MessageReceipt, Status, receipts::file_with_keys};
 
 /// The interval at which a waiting request polls the ledger.
 pub const POLL: Duration = Duration::from_millis(25);
@@ -98,70 +97,30 @@ pub async fn receipt(
         (_, Some(true)) => SourceCheck::Skipped,
         _ => SourceCheck::IfItAnswers,
     };
-    let look = || gateway.receipt(name, check);
+    let arrived = Instant::now();
+    let look = || gateway.receipt(name, check, arrived);
     if wait.is_zero() {
         let _permit = gateway.bulkheads.take(Bulkhead::Lane(id.lane), caller, 1)?;
         return Ok(Json(Box::pin(look()).await?));
     }
     let _permit = gateway.bulkheads.take(Bulkhead::Waiting(id.lane.destination), caller, 1)?;
-    let arrived = Instant::now();
     let shared = gateway.awaited_receipts.share((name, check), SharedLookup::empty);
     let look = || shared.get(arrived, Box::pin(look()));
     Ok(Json(gateway.once_applied(caller, id, Bulkhead::Wakeups, Some(wait), look).await?))
 }
 
 impl Gateway {
+    /// The receipt of `name`, for a request that `arrived` then.
     pub async fn receipt(
         &self,
         name: MessageName,
         check: SourceCheck,
+        arrived: Instant,
     ) -> Result<MessageReceipt, Error> {
-        let bound = self.observer.receipt(name, check).await?;
+        let bound = self.observer.receipt(name, check, arrived).await?;
         let mut shown = MessageReceipt::bound(&bound).ok_or_else(stray_receipt)?;
         shown.file = file_with_keys(&bound.receipt, &self.observer.network);
         Ok(shown)
-    }
-
-    /// The receipts from the one that covers a number on, for a reader of the whole lane.
-    pub async fn lane_receipts(&self, id: MessageId) -> Result<Vec<MessageReceipt>, Error> {
-        match self.observer.client.lane_receipts(id).await? {
-            MessageStatus::Pending => Err(Error::NotApplied(id.into())),
-            MessageStatus::Pruned => Err(LedgerError::Pruned.into()),
-            MessageStatus::Applied(receipts) => {
-                let era = adopted_era(receipts.first().ok_or_else(stray_receipt)?, id.lane);
-                let of_era = receipts.iter().take_while(|it| adopted_era(it, id.lane) == era);
-                let shown: Option<Vec<_>> = of_era.map(MessageReceipt::of).collect();
-                let mut shown = shown.ok_or_else(stray_receipt)?;
-                let end = shown.last().map_or(0, |it| it.end);
-                let end = self.first_reopened(id, end, era).await?;
-                shown.retain(|it| it.start < end);
-                shown.iter_mut().for_each(|it| it.truncate(end));
-                Ok(shown)
-            }
-        }
-    }
-
-    /// Of the numbers from `id` to `end`, which were applied in the source's `era`, the first that
-    /// an adoption has reopened. `end` if there is none.
-    async fn first_reopened(&self, id: MessageId, mut end: u64, era: Era) -> Result<u64, Error> {
-        let tip = self.observer.tip(id.lane.destination).await?;
-        if tip.adopted.get(id.lane.source.index()).is_none_or(|it| *it <= era) {
-            return Ok(end);
-        }
-        // A binary search that tries the last number first, since usually none is reopened.
-        let (mut kept, mut probe) = (id.sequence.0, end.saturating_sub(1));
-        while kept + 1 < end {
-            let probed = MessageId { sequence: Sequence(probe), ..id };
-            let is_kept = match self.observer.client.lane_receipts(probed).await? {
-                MessageStatus::Applied(found) => {
-                    found.first().is_some_and(|it| adopted_era(it, id.lane) == era)
-                }
-                MessageStatus::Pending | MessageStatus::Pruned => false,
-            };
-            *(if is_kept { &mut kept } else { &mut end }) = probe;
-            probe = kept.midpoint(end);
-        }
-        Ok(end)
     }
 
     /// Calls `look` until it gives a final answer, through any outage, for `wait` or without limit.
@@ -175,14 +134,11 @@ impl Gateway {
         wait: Option<Duration>,
         look: impl Fn() -> F,
     ) -> Result<T, Error> {
-        let (destination, began) = (id.lane.destination, Instant::now());
+        let began = Instant::now();
         let (until, queue_until) =
             wait.map(|wait| (began + wait, began + LONGEST_QUEUEING)).unzip();
         loop {
-            let tip = self.observer.last_tip(destination);
-            if tip.is_none_or(|tip| applied(&tip, id.lane.source) <= id.sequence.0) {
-                before(until, self.number_applied(id)).await;
-            }
+            before(until, self.number_applied(id)).await;
             // Boxed, so that a waiting client does not hold the memory of a lookup.
             let lookup = async { Box::pin(look()).await };
             match self.bulkheads.queue(queue(id.lane), caller, queue_until, lookup).await {
@@ -195,12 +151,7 @@ impl Gateway {
     }
 }
 
-/// The era of the source of `lane` that the destination had adopted when it made `receipt`.
-fn adopted_era(receipt: &Receipt, lane: Lane) -> Era {
-    receipt.signed_header.header.adopted.get(lane.source.index()).copied().unwrap_or_default()
-}
-
-fn stray_receipt() -> Error {
+pub fn stray_receipt() -> Error {
     LedgerError::Unavailable("a stray receipt".into()).into()
 }
 

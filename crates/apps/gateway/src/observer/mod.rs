@@ -11,6 +11,7 @@ pub mod diagnosis;
 pub mod drain;
 pub mod evidence;
 mod evidence_keys;
+pub mod feed;
 pub mod freeze;
 pub mod gone;
 pub mod header_cache;
@@ -42,7 +43,7 @@ use tidewater_connector::replicas::{CurrentState, Replicas};
 use tidewater_connector::{Destination, GrpcLedger, InboundLane, connect_all};
 use tidewater_ledger_client::{Client, Error, RecentHeaders, Resolution, Resolver, SourceCheck};
 use tidewater_net::{Dialer, Network};
-use tidewater_protocol::{Header, Lane, LedgerId, MessageName};
+use tidewater_protocol::{Era, Header, Lane, LedgerId, MessageName};
 use tokio::time::{Instant, timeout};
 
 use crate::{
@@ -50,6 +51,7 @@ use crate::{
     observer::cache::{Cached, SharedRead},
     observer::clock::LedgerClock,
     observer::evidence::{RecordedEvidence, VerifiedCache},
+    observer::feed::Feed,
     observer::header_cache::HeaderCache,
     observer::limits::LaneReport,
     observer::replica_problems::ReplicaDiagnostics,
@@ -66,6 +68,8 @@ pub const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 /// report on the others. Headers found by then are cached for the next report.
 pub const HEALTH_SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
 const TIP_TTL: Duration = Duration::from_millis(40);
+/// The time between two readings of a quorum's newest header, which all who ask meanwhile share.
+const NEWEST_SPACING: Duration = Duration::from_millis(10);
 const HEALTH_TTL: Duration = Duration::from_millis(800);
 /// The CPU limit for the connections to the validators, whatever they send.
 const CORES_FOR_VALIDATORS: f64 = 0.5;
@@ -75,6 +79,7 @@ const EVIDENCE_TTL: Duration = Duration::from_secs(2);
 pub struct Observer {
     pub(crate) network: Network,
     pub(crate) client: Client,
+    pub(crate) feed: Arc<Feed>,
     dialer: Dialer,
     committees: SharedChain,
     pub(crate) ledgers: Vec<Ledger>,
@@ -91,6 +96,8 @@ pub struct Ledger {
     pub destination: Arc<dyn Destination>,
     /// The newest header, with the time at which it was requested.
     tip: Cached<Result<(Arc<Header>, Instant), Error>>,
+    newest: SharedRead<Result<Arc<Header>, Error>>,
+    era: Cached<Result<Era, Error>>,
     clock: LedgerClock,
     snapshot: SharedRead<Option<LedgerSnapshot>>,
     /// The sources of the frozen lanes into the ledger.
@@ -149,6 +156,8 @@ impl Observer {
             chain: HeaderCache::new(source, client.clone()),
             destination,
             tip: Cached::with_ttl(TIP_TTL),
+            newest: SharedRead::spaced(NEWEST_SPACING),
+            era: Cached::with_ttl(TIP_TTL),
             clock: LedgerClock::default(),
             snapshot: SharedRead::default(),
             frozen: Cached::with_ttl(EVIDENCE_TTL),
@@ -160,6 +169,7 @@ impl Observer {
         Self {
             network: network.clone(),
             client: client.clone(),
+            feed: Feed::new(network, &client),
             dialer: dialer.clone(),
             committees: SharedChain::of(network),
             ledgers: sources
@@ -201,6 +211,24 @@ impl Observer {
     /// Returns a ledger's newest header if it is cached, without asking the ledger.
     pub(crate) fn last_tip(&self, ledger: LedgerId) -> Option<Arc<Header>> {
         Some(self.ledger(ledger).ok()?.tip.peek()?.ok()?.0)
+    }
+
+    /// Returns a header that is at least as new as any that anybody saw before this call.
+    pub(crate) async fn newest(&self, ledger: LedgerId) -> Result<Arc<Header>, Error> {
+        let Ledger { chain, tip, newest, .. } = self.ledger(ledger)?;
+        let read = async {
+            let asked = Instant::now();
+            let header = Arc::new(Box::pin(self.client.newest(ledger)).await?.header().clone());
+            chain.on_tip(&header);
+            tip.set(Ok((header.clone(), asked)));
+            Ok(header)
+        };
+        newest.or(read).await
+    }
+
+    /// Like [`Client::era`], but a crowd asks the quorum once.
+    async fn era(&self, ledger: LedgerId) -> Result<Era, Error> {
+        self.ledger(ledger)?.era.or(async { Box::pin(self.client.era(ledger)).await }).await
     }
 
     async fn dated_tip(&self, ledger: LedgerId) -> Result<(Arc<Header>, Instant), Error> {

@@ -6,7 +6,7 @@
 //! That holds for a reference ledger. An agent keeps only some blocks, and is trusted to show all
 //! that had an event, since its one key could sign anything. Its stream may end at any new era.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{cell::LazyCell, collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{
     StreamExt,
@@ -19,11 +19,11 @@ use tidewater_connector::{
     replicas::{DEADLINE, Feed, Opening, Position, ReplicaError, Replicas, Route, Stub, follow},
 };
 use tidewater_ledger_rpc::{LedgerStub, pb};
-use tidewater_ledger_state::{Block, EventSalt, LaneExcerpt, LedgerEvent};
+use tidewater_ledger_state::{Block, EventSalt, LaneExcerpt, LedgerEvent, Receipt};
 use tidewater_net::{MAX_FRAME, RECONNECT_INTERVAL, tonic::Code};
 use tidewater_protocol::{
-    Bytes, Decode, Delivery, Encode, Era, Frontier, Header, Height, LedgerId, SignedHeader,
-    VerifiedHeader, Versioned, leaf_hash,
+    Bytes, Decode, Delivery, Encode, Era, Frontier, Header, Height, LedgerId, MemoryTree,
+    RangeProof, SignedHeader, VerifiedHeader, Versioned, leaf_hash,
 };
 use tokio::{
     task::spawn_blocking,
@@ -49,6 +49,31 @@ pub struct FinalBlock {
     pub entries: Vec<LedgerEvent>,
     /// Each event after its salt, as the header's tree has it. Empty if only some events were served.
     pub leaves: Vec<Bytes>,
+}
+
+impl FinalBlock {
+    /// Returns the receipts of the events that are `wanted`. There are none if only some events were served.
+    pub fn receipts(&self, wanted: impl Fn(&LedgerEvent) -> bool) -> Vec<Receipt> {
+        let tree: LazyCell<MemoryTree, _> =
+            LazyCell::new(|| self.leaves.iter().map(|it| leaf_hash(it)).collect());
+        let places = self.entries.iter().enumerate().filter(|(_, event)| wanted(event));
+        places
+            .filter_map(|(place, _)| receipt_at(&self.finality, &self.leaves, &tree, place))
+            .collect()
+    }
+}
+
+/// The receipt of the event at `place` among a block's `leaves`, of which `tree` was made.
+pub fn receipt_at(
+    finality: &VerifiedHeader,
+    leaves: &[Bytes],
+    tree: &MemoryTree,
+    place: usize,
+) -> Option<Receipt> {
+    let (signed_header, index) = (finality.proof().clone(), place as u64);
+    let (salt, event) = EventSalt::split(signed_header.rules(), leaves.get(place)?.clone()).ok()?;
+    let path = RangeProof::build(tree, index..index + 1, tree.size())?;
+    Some(Receipt { signed_header, index, salt, event, path })
 }
 
 /// Follows a ledger's blocks. Without `from`, the stream starts at the newest block. It may then

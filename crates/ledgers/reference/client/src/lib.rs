@@ -54,7 +54,7 @@ pub use naming::{check_proof_is_of, era_shown_by};
 pub use non_delivery::ClosedTransfer;
 pub use proof_file::LedgerProof;
 pub use reads::{Notice, NoticeCursor, NoticePage};
-pub use resolver::{RecentHeaders, Resolver, SourceCheck};
+pub use resolver::{RecentHeaders, RecentRecords, Resolver, SourceCheck};
 pub use salt::Salt;
 pub use session::{Busy, Event, Events, Session, SessionOptions};
 pub use transaction_id::TransactionId;

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use futures::future::{BoxFuture, ready};
 use tidewater_connector::LedgerError;
 use tidewater_ledger_state::BoundReceipt;
-use tidewater_protocol::{BatchWithProof, Era, Header, Lane, LedgerId, MessageBatch, MessageName};
+use tidewater_protocol::{Era, Header, Lane, LedgerId, MessageBatch, MessageId, MessageName};
 use tokio::time::{error::Elapsed, timeout};
 
 use crate::displacement::{Answers, judge};
@@ -42,17 +42,54 @@ impl RecentHeaders for Client {
     }
 }
 
+/// Where a [`Resolver`] gets the verified records that a stale replica might also have given it.
+pub trait RecentRecords: Sync {
+    /// Like [`Client::status`]. "Pending" needs a quorum that was asked after this call.
+    fn applied(&self, id: MessageId) -> BoxFuture<'_, Result<MessageStatus, Error>>;
+
+    /// Returns message `id` of the history in which its source made the header `tip`.
+    fn sent_under<'a>(
+        &'a self,
+        id: MessageId,
+        tip: &'a Header,
+    ) -> BoxFuture<'a, Result<MessageBatch, Error>>;
+
+    /// Like [`Client::era`].
+    fn recent_era(&self, ledger: LedgerId) -> BoxFuture<'_, Result<Era, Error>>;
+}
+
+impl RecentRecords for Client {
+    fn applied(&self, id: MessageId) -> BoxFuture<'_, Result<MessageStatus, Error>> {
+        Box::pin(self.status(id))
+    }
+
+    fn sent_under<'a>(
+        &'a self,
+        id: MessageId,
+        tip: &'a Header,
+    ) -> BoxFuture<'a, Result<MessageBatch, Error>> {
+        Box::pin(
+            async move { Ok(self.sent(id, tip.lane_head(id.lane.destination)).await?.messages) },
+        )
+    }
+
+    fn recent_era(&self, ledger: LedgerId) -> BoxFuture<'_, Result<Era, Error>> {
+        Box::pin(self.era(ledger))
+    }
+}
+
 /// Says what became of a message, given only its id. Get one from [`Client::resolver`].
 #[derive(Clone, Copy)]
 pub struct Resolver<'a> {
     client: &'a Client,
     headers: &'a dyn RecentHeaders,
+    records: &'a dyn RecentRecords,
 }
 
 impl Client {
     /// Returns a resolver that uses this client's connections.
     pub fn resolver(&self) -> Resolver<'_> {
-        Resolver { client: self, headers: self }
+        Resolver { client: self, headers: self, records: self }
     }
 }
 
@@ -64,6 +101,11 @@ impl<'a> Resolver<'a> {
     /// Takes recent headers from a cache, which saves a request for each message.
     pub fn with_headers(self, headers: &'a dyn RecentHeaders) -> Self {
         Self { headers, ..self }
+    }
+
+    /// Takes recent records from a cache, which saves the other requests.
+    pub fn with_records(self, records: &'a dyn RecentRecords) -> Self {
+        Self { records, ..self }
     }
 
     /// Returns the verified receipt of message `name`, or the reason why it has none. It does not wait.
@@ -137,7 +179,7 @@ impl<'a> Resolver<'a> {
     async fn applied_since(&self, name: MessageName) -> Result<MessageStatus, Error> {
         let is_earlier =
             |it: &MessageStatus| matches!(it, MessageStatus::Applied(it) if predates(it, name));
-        let mut status = self.client.status(name.id).await?;
+        let mut status = self.records.applied(name.id).await?;
         // One replica may be stale, so "not applied" needs a quorum.
         if is_earlier(&status) {
             status = self.client.agreed_status(name.id).await?;
@@ -152,8 +194,8 @@ impl<'a> Resolver<'a> {
         let tip = self.headers.recent(destination).await?;
         let replicas = self.client.ledger(source)?;
         if tip.adopted.get(source.index()) <= Some(&name.era) {
-            let era = timeout(SOURCE_TIMEOUT, async { Ok(replicas.era().await?) });
-            if era.await.unwrap_or_else(silent)? <= name.era {
+            let era = timeout(SOURCE_TIMEOUT, self.records.recent_era(source));
+            if era.await.unwrap_or_else(silent)?.max(replicas.seen_era()) <= name.era {
                 return Ok(());
             }
         }
@@ -175,7 +217,7 @@ impl<'a> Resolver<'a> {
             async { self.client.unless_lost(name, self.as_sent(name, needs_source).await).await };
         let sent = timeout(SOURCE_TIMEOUT, sent).await.unwrap_or_else(silent);
         // Other bytes may be a stale replica's, from a history that the source has lost.
-        if !needs_source && sent.as_ref().is_ok_and(|it| it.messages != applied.batch.messages) {
+        if !needs_source && sent.as_ref().is_ok_and(|it| *it != applied.batch.messages) {
             return Box::pin(self.compare_with_source(name, true)).await;
         }
         let shown = MessageStatus::Applied(applied);
@@ -183,8 +225,7 @@ impl<'a> Resolver<'a> {
             Ok(_) | Err(Error::Ledger(LedgerError::NotYet)) => {
                 let (source, destination) =
                     (self.client.ledger(id.lane.source)?, self.client.ledger(id.lane.destination)?);
-                let is_ours =
-                    |it: &MessageBatch| sent.as_ref().is_ok_and(|sent| sent.messages == *it);
+                let is_ours = |it: &MessageBatch| sent.as_ref().is_ok_and(|sent| sent == it);
                 let at_source = ready(sent.as_ref().map(drop).map_err(Error::clone));
                 return judge(source, destination, id, shown, is_ours, at_source).await;
             }
@@ -216,11 +257,7 @@ impl<'a> Resolver<'a> {
 
     /// Reads a message from its source. Fails with "not yet" only if the source has sent none under
     /// this sequence number. Only `needs_quorum` rules out a history that the source has lost.
-    async fn as_sent(
-        &self,
-        name: MessageName,
-        needs_quorum: bool,
-    ) -> Result<BatchWithProof, Error> {
+    async fn as_sent(&self, name: MessageName, needs_quorum: bool) -> Result<MessageBatch, Error> {
         let id = name.id;
         let (source, to) = (id.lane.source, id.lane.destination);
         let mut tip = match needs_quorum {
@@ -233,7 +270,8 @@ impl<'a> Resolver<'a> {
         if tip.era < name.era {
             return Err(Error::era_not_seen(name));
         }
-        let sent = self.client.sent(id, tip.lane_head(to)).await?;
-        self.client.check_identity(name, &sent.messages, tip.era).await.map(|()| sent)
+        let records: &dyn RecentRecords = if needs_quorum { self.client } else { self.records };
+        let sent = records.sent_under(id, &tip).await?;
+        self.client.check_identity(name, &sent, tip.era).await.map(|()| sent)
     }
 }
