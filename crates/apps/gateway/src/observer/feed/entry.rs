@@ -57,7 +57,8 @@ impl Entry {
             event: ReceiptEvent::of(&MessageReceipt::of(&receipt)?)?,
             lane: Lane { source: applied.source, destination: header.ledger },
             head: applied.head,
-            eras: Eras::of(header, applied.source),
+            // Not the header's: a block that adopts an era may reopen numbers that it has itself applied.
+            eras: Eras { destination: header.era, adopted: applied.certified.era() },
             revision,
             was_polled: AtomicBool::new(false),
             messages: OnceCell::new(),

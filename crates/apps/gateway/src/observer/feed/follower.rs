@@ -13,7 +13,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{Eras, Feed, Sighting};
+use super::{Feed, Sighting};
 
 /// How long a lane is followed after its last use, at least.
 const LINGER: Duration = Duration::from_secs(5);
@@ -52,8 +52,7 @@ impl Feed {
                     && let Ok(mut blocks) = self.client.blocks(ledger, None)
                 {
                     while let Some(block) = blocks.next().await {
-                        let previous = last.borrow().clone();
-                        previous.inspect(|it| self.keep_receipts(&block, it));
+                        self.keep_receipts(&block);
                         last.send_replace(Some(Arc::new(block.finality.header().clone())));
                     }
                     last.send_replace(None);
@@ -83,14 +82,10 @@ impl Feed {
         !following.used.is_empty()
     }
 
-    fn keep_receipts(&self, block: &FinalBlock, previous: &Header) {
+    fn keep_receipts(&self, block: &FinalBlock) {
         let header = block.finality.header();
         let used = self.following.lock().entry(header.ledger).or_default().used.clone();
-        // A block that adopts an era may reopen numbers that it has itself applied.
-        let is_wanted = |event: &LedgerEvent| {
-            matches!(event, LedgerEvent::Applied(it) if used.contains_key(&it.source)
-                && Eras::of(header, it.source) == Eras::of(previous, it.source))
-        };
+        let is_wanted = |event: &LedgerEvent| matches!(event, LedgerEvent::Applied(it) if used.contains_key(&it.source));
         let sighting = Sighting { at: Instant::now(), revision: block.finality.revision() };
         for receipt in block.receipts(is_wanted) {
             self.keep(receipt, sighting);
