@@ -15,6 +15,7 @@ Reading the code showed three more faults.
 - **The ring is only a cache.** It is one map of receipts by lane and number, bounded in bytes and in age. It need not be contiguous, and an absence proves nothing. So its edge is no special case: a miss makes the lookup that was made before.
 - **The resolver is unchanged.** It already treats one replica's receipt as possibly stale, and the ring stands in for that replica. The rules on forks, freezes and lost messages are still written once.
 - **An entry counts only under the destination's present era, adopted era and keys.** Nothing has to be cleared at a recovery, so nothing can be cleared too late.
+  The first version took the adopted era from the receipt's header. A review found that a block may apply numbers and then reopen them by an adoption, so it is now the era of the receipt's certificate.
 - **An entry counts only if the ledger showed it after the request arrived, or within the lane's lease.** One lookup a second renews the lease. This is what stops the answers when a ledger drops the gateway's key. Headers are public, so without it a refused key would get "not yet" in place of 403.
 - **"Not yet" is one quorum's header for all who asked before it was read**, at most every 10 ms.
 - **A receipt's messages are read once, at its second poll**, from the source and under the receipt's own head. One consistency proof then confirms them all against the source's header.
@@ -31,7 +32,22 @@ Reading the code showed three more faults.
 
 ## Measurements
 
-MEASUREMENTS
+Test builds, on four cores that also ran two ledgers of four replicas and the client. The old and the new gateway took turns on one network, three times each. In the first pair both had two threads, and in the others the new one had more.
+128 connections asked about one message for 2.5 s. The streams had three events a second. The replicas' figures include their idle 0.35 cores.
+
+| | gateway, µs each | replicas, cores | a second |
+| --- | --- | --- | --- |
+| poll, before | 474, 410, 436 | 1.72 to 1.79 | 2,600 to 3,000 |
+| after | 63, 52, 67 | 0.34 to 0.41 | 27,700 to 43,500 |
+| with `any_bytes`, before | 314, 277, 293 | 1.58 to 1.69 | 4,300 to 5,000 |
+| after | 56, 51, 60 | 0.34 to 0.39 | 32,200 to 42,900 |
+| "not yet", before | 263, 229, 305 | 1.36 to 1.40 | 4,500 to 6,300 |
+| after | 78, 81, 91 | 0.42 to 0.46 | 11,100 to 11,200, which the 10 ms bound |
+| event among 10,000 streams, before | 303, 290, 357 | 0.80 to 0.96 | |
+| after | 24, 22, 26 | 0.37 to 0.47 | |
+
+Before, 632 to 732 of the 10,000 streams got their events, and the others got none. Now all do, at a p99 age of 170, 109 and 130 ms.
+A bare route was not measured in this build. Against the release build's 19 µs, a poll misses the aim of twice the floor. The lock, the ring and the pushed blocks were not measured apart.
 
 ## What is left
 

@@ -1,8 +1,8 @@
 # test: a_gateway_gives_no_receipt_from_memory_that_a_fork_has_replaced
-"""A client polls a lane without pause, so the gateway has its receipts in memory. Then london forks.
+"""A client keeps polling a lane, so the gateway has its receipts in memory. Then london forks.
 
-A new payment, which frankfurt will refuse, has the number of a lost one that it credited. No poll and no
-new stream may give the new payment the lost one's outcome, before the adoption or after it.
+A new payment, which frankfurt will refuse, has the number of a lost one that it credited. No poll
+and no new stream may give the new payment the lost one's outcome, before the adoption or after it.
 """
 
 import json
