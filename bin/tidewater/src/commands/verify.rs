@@ -11,6 +11,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tidewater_aggregator::anchored_genesis;
+use tidewater_archive::timestamp;
 use tidewater_cli::Output;
 use tidewater_gateway::Contents;
 use tidewater_ledger_client::{TransactionId, era_shown_by};
@@ -174,6 +175,16 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         checkpoint.height,
         checkpoint.network,
     );
+    // Each time is that of a block, by the clock of the ledger that signed it.
+    let applied_ms = match &proof {
+        OutcomeProof::Settled { receipt, .. } => Some(receipt.signed_header.header.time_ms),
+        _ => None,
+    };
+    text += &format!("\nThat height's time is {}.", timestamp(checkpoint.time_ms));
+    text.extend(applied_ms.map(|ms| {
+        let destination = names::ledger(message.id.lane.destination);
+        format!(" Ledger {destination} recorded the outcome at {}.", timestamp(ms))
+    }));
     if from_source {
         text += &format!(
             "\nOnly ledger {}, which sent it, attests whether a refusal came back. A proof with the destination's receipt does not rest on that.",
@@ -198,6 +209,8 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         "reason": reason.map(|reason| reason.to_string()),
         "network": checkpoint.network,
         "height": checkpoint.height,
+        "time_ms": checkpoint.time_ms,
+        "applied_ms": applied_ms,
         "era": checkpoint.era,
         "rests_on_governors": rests_on_governors,
         "rests_on_anchor": is_anchored,
@@ -303,11 +316,12 @@ fn report_transaction(
         ensure!(is_same, "this receipt is about {name}, and proves nothing about {asked}");
     }
     let text = format!(
-        "Transaction {name}: {outcome}{}.\nFinal on ledger {} at height {}. Signed by a quorum of its replicas, on network {:.16}.",
+        "Transaction {name}: {outcome}{}.\nFinal on ledger {} at height {}. Signed by a quorum of its replicas, on network {:.16}.\nThat height's time is {}.",
         reason.as_ref().map(|reason| format!(" ({reason})")).unwrap_or_default(),
         names::ledger(header.ledger),
         header.height,
         header.network,
+        timestamp(header.time_ms),
     ) + if is_anchored { RESTS_ON_ANCHOR } else { "" }
         + &keys.note();
     let result = json!({
@@ -320,6 +334,7 @@ fn report_transaction(
         "network": header.network,
         "ledger": header.ledger,
         "height": header.height,
+        "time_ms": header.time_ms,
     });
     out.result(&result, text)?;
     let shown = if reason.is_some() { Accept::Failed } else { Accept::Accepted };

@@ -117,7 +117,12 @@ impl Gateway {
         check: SourceCheck,
         arrived: Instant,
     ) -> Result<MessageReceipt, Error> {
-        let bound = self.observer.receipt(name, check, arrived).await?;
+        let bound = match self.observer.receipt(name, check, arrived).await {
+            Err(pruned @ Error::Ledger(LedgerError::Pruned)) if check != SourceCheck::Required => {
+                self.observer.archives.receipt(name).await.ok_or(pruned)?
+            }
+            found => found?,
+        };
         let mut shown = MessageReceipt::bound(&bound).ok_or_else(stray_receipt)?;
         shown.file = file_with_keys(&bound.receipt, &self.observer.network);
         Ok(shown)
@@ -180,13 +185,10 @@ impl ProofQuery {
         name: MessageName,
     ) -> Result<WithAdmission<OutcomeProof>, Error> {
         let observer = &gateway.observer;
-        let read = || async move {
-            match self.aggregate {
-                true => observer.prove_with_aggregate(name).await,
-                false => observer.client.prove(name).await,
-            }
-        };
-        observer.client.proof_file(read).await
+        match self.aggregate {
+            true => observer.client.proof_file(|| observer.prove_with_aggregate(name)).await,
+            false => observer.archives.prove(name).await,
+        }
     }
 }
 

@@ -88,4 +88,7 @@ alter table tidewater_private.received_batches add eras jsonb;
 -- In the order of the effects, the time of each that an earlier step has decided (times.sql).
 alter table tidewater_private.received_batches add times timestamptz[];
 
+-- An asset may have no home.
+alter table tidewater_private.assets alter home drop not null;
+
 alter type tidewater_private.step_result add attribute keys text[], add attribute extras text[];
