@@ -220,6 +220,7 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [How the explorer knows, without costing the network anything](decisions/explorer.md) | current |
 | [Times for the stages that no header records](decisions/stage-times.md) | current |
 | [Why the gateway's reads fell behind](decisions/gateway-lag.md) | current |
+| [One feed for streams and polls](decisions/gateway-feed.md) | current |
 | [The archive](decisions/archive.md) | current |
 | [Statements and webhooks](decisions/statements.md) | current |
 | [A replica's service](decisions/replica-api.md) | partly superseded |
