@@ -56,7 +56,7 @@ core-5 passes with and without [its fix](bug-core-5.md), since its forced pause 
 
 Smaller things that were noticed and not mended:
 
-- A gateway's handlers are bounded by count and not by bytes, and a listed key is not charged for the read buffers that it pins.
+- A gateway's handlers of reads are bounded by count and not by bytes, and a listed key is not charged for the read buffers that it pins.
 - Only the lanes' state has a type that proves a quorum's fresh word.
 - With one replica stopped and another backfilling behind a slow link, some question of `every_answer.py` went unanswered for over 55 s in two runs. It is not known which, and no case plays that now.
 - The simulation's counter of votes in doubt stays at 0.

@@ -34,3 +34,17 @@ The scenes of [`outside`](../../testing/regressions/outside) that had never run 
 | An operator's word, and mirrors | 33,180 | passed |
 
 The first play of the replays failed on a fault of the script. It read only the lines "Put back", and a repeated replay lists the killed run's sends as "An earlier run replayed". It now reads both, and requires the repeat alone to list every send, which is stricter.
+
+## The later changes
+
+The same small network was played again with each of these, before they were merged with one another.
+
+| programs | play | result |
+| --- | --- | --- |
+| With [the gateway's feed](../decisions/gateway-feed.md) | The three new faults | Clean: 4,184 messages and 6,635 answers |
+| The same | 17 random faults of replicas, gateways and agents, and a change of committee | Clean: 7,039 messages and 13,236 answers |
+| With the agent's overlapped step | The three new faults | Clean: 10,954 messages and 6,134 answers |
+| The same | Two failovers of `outside/databases.py` | passed, with 31,060 payments |
+| With the feed and the archive's code | The whole script, with three ledgers and 30 messages a second | Every step up to the failover settled within 10 s, at 138 s. The replay then failed, and the play was stopped, so it has no verdict |
+
+That replay said "interrupted: another agent has taken the lease". The script had started the agent and the command together, where the runbook first waits for the agent's refusal. It now waits, and the three new faults were then clean again.

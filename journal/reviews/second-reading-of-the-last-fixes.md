@@ -22,3 +22,13 @@ Somebody who wrote none of them read the changes from `ffe6407e` to `15451b00`, 
 | [The audit waits for a backfill](../bugs/audit-gave-up-on-a-backfill.md) | It compares the same data. Weaker in one respect: a backfill may take 120 s where it had 10 s, which no document promises. A replica that falsely says that it backfills fails after that time. |
 | `copy_of_another_branch.py` makes its branch by an operator's word | As strict: the newer copy still has a payment that the ledger did not go on from. |
 | Two fixtures learn the ends of eras, two tests ask by whole ids, and the checker expects a receipt's era | As strict. Each follows the rules of ids, and the test of governors also asserts that the bare id is refused. |
+
+## The changes after those
+
+The same reader went through the gateway's submissions and its feed, the shorter send and step of a database, the drain's shared buffers, and most of the archive, before each was merged.
+
+| find | outcome |
+| --- | --- |
+| An archive's proof of a forged message beat the source's proof of the true one, so a displaced payment was shown as delivered. | Mended before the merge: the source's bytes decide. |
+| The feed could keep a receipt whose own block had reopened its numbers, and give it to a stream as current. | Mended before the merge: a receipt has its certificate's era. |
+| The test of the retention lets the gateway that took a payment answer its repeat from memory. | As strict. A new gateway must still say "too old", and the other's receipt must be the true one. |
