@@ -1,4 +1,6 @@
 //! Reads a ledger's era from a quorum, once for all who have asked since the last reading began.
+//!
+//! It also reads when nobody asks, so that [`Client::era`] is fresh and holds up no block's receipts.
 
 use std::{sync::Arc, time::Duration};
 
@@ -7,11 +9,13 @@ use tidewater_protocol::{Era, LedgerId};
 use tokio::{
     sync::{Notify, watch},
     task::JoinSet,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 /// The time between two readings, which bounds what any number of askers cost the replicas.
 const PAUSE: Duration = Duration::from_millis(20);
+/// The longest wait for an asker. It is half of the time for which [`Client::era`] keeps a reading.
+const REFRESH: Duration = Duration::from_millis(500);
 
 pub struct EraReader {
     wanted: Arc<Notify>,
@@ -26,7 +30,7 @@ impl EraReader {
         let (mut task, asks, tell) = (JoinSet::new(), wanted.clone(), read.clone());
         task.spawn(async move {
             loop {
-                asks.notified().await;
+                timeout(REFRESH, asks.notified()).await.ok();
                 let began = Instant::now();
                 match client.newest(ledger).await {
                     Ok(newest) => _ = tell.send_replace(Some((began, newest.header().era))),
