@@ -54,6 +54,19 @@ That is a tenth, together with the subtransactions, and far from the prototype's
 The bench's load did not prepare its query of `tidewater.sends`. One lookup took 3,920 to 4,330 µs, and takes 620 to 730 when it is prepared. That is still as much as a send, because the executor starts both branches of the view.
 `outcomes_after` takes 1.8 ms for each call, nearly all of it planning. The readers of outcomes take 0.2 cores in `postgres.toml`, so it was left.
 
+## In a network
+
+Two databases, four validators and one relayer ran for 10 s on four cores, in debug builds, before and after in turn. No full-size network has run with only these changes.
+
+| | before | now |
+| --- | --- | --- |
+| 2,500 a second: the databases' cores | 2.19, 2.68, 2.66 | 2.28, 2.44, 2.23 |
+| its p99, in ms | 73, 160, 137 | 94, 144, 90 |
+| 1,000 a second with a status query for each, once: the databases' cores | 3.26 | 1.84 |
+| its rate and p99 | 667, and 6.1 s: it failed | 1,002, and 62 ms |
+
+The first two rows are within the machine's noise.
+
 ## What failed
 
 A first test of the upgrade expected a check in `ledger_private.debit` to hold for a set. It had never held: a set that fails is bisected into single payments, which seldom call that function.
