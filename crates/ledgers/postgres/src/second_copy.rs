@@ -26,7 +26,7 @@ pub(crate) struct SecondCopy {
 }
 
 /// One reading of the positions in the WAL.
-struct Progress {
+pub(crate) struct Progress {
     flushed: i64,
     /// The greatest position that a standby has flushed.
     copied: Option<i64>,
@@ -35,35 +35,35 @@ struct Progress {
 impl SecondCopy {
     /// Fails if the server's commits wait for no standby.
     pub async fn new(client: &Client) -> Result<Self, Error> {
-        let replication = client.prepare(REPLICATION).await?;
-        let had_standby = read(client, &replication).await?.copied.is_some();
-        Ok(Self { replication, had_standby })
+        let mut check =
+            Self { replication: client.prepare(REPLICATION).await?, had_standby: false };
+        check.had_standby = check.read(client).await?.copied.is_some();
+        Ok(check)
     }
 
-    /// Succeeds once a standby is seen to have the connection's last commit.
-    pub async fn check(&self, client: &Client) -> Result<(), Error> {
-        let began = Instant::now();
-        let Progress { flushed, mut copied } = read(client, &self.replication).await?;
+    /// Succeeds once a standby is seen to have each commit that preceded the `first` reading.
+    pub async fn await_copy(&self, client: &Client, first: Progress) -> Result<(), Error> {
+        let (began, Progress { flushed, mut copied }) = (Instant::now(), first);
         while copied < Some(flushed) {
             if began.elapsed() >= CATCH_UP {
                 let problem = "a commit shows no second copy: no standby has flushed it";
                 return Err(Error::Unavailable(problem.into()));
             }
             tokio::time::sleep(began.elapsed() / 4).await;
-            copied = read(client, &self.replication).await?.copied;
+            copied = self.read(client).await?.copied;
         }
         Ok(())
     }
-}
 
-async fn read(client: &Client, replication: &Statement) -> Result<Progress, Error> {
-    let row = client.query_one(replication, &[]).await?;
-    if row.try_get("is_hidden")? {
-        return Err(Error::Unavailable(
-            "the server shows no second copy, because PostgreSQL hides its receivers: grant \
-             pg_read_all_stats to the role that `tidewater postgres install` names"
-                .into(),
-        ));
+    pub async fn read(&self, client: &Client) -> Result<Progress, Error> {
+        let row = client.query_one(&self.replication, &[]).await?;
+        if row.try_get("is_hidden")? {
+            return Err(Error::Unavailable(
+                "the server shows no second copy, because PostgreSQL hides its receivers: grant \
+                 pg_read_all_stats to the role that `tidewater postgres install` names"
+                    .into(),
+            ));
+        }
+        Ok(Progress { flushed: row.try_get("flushed")?, copied: row.try_get("copied")? })
     }
-    Ok(Progress { flushed: row.try_get("flushed")?, copied: row.try_get("copied")? })
 }
