@@ -270,6 +270,8 @@ impl<'a> Process<'a> {
             let (last_signed, timings) = (&mut self.last_signed, self.node.timings.as_ref());
             let (ledger, step_size) = (ledger.clone(), &mut self.step_size);
             let (held, turns) = Default::default();
+            let is_current = async { Ok(records.connector.is_current(lease, stored).await) };
+            let polls_for_callers = with_timeout(is_current).await?.is_none();
             Sequencer {
                 config,
                 keep_bytes,
@@ -277,6 +279,7 @@ impl<'a> Process<'a> {
                 lease,
                 run: store.run.unwrap_or(Run::UNKNOWN),
                 is_vouched,
+                polls_for_callers,
                 ledger,
                 state,
                 last_signed,

@@ -253,6 +253,9 @@ end $$;
 -- Whether a lease is current, and `shown_step` is the last. It waits for no step, so the agent can ask
 -- before it answers a caller.
 create or replace function tidewater_private.has_lease(held_lease bigint, shown_step bigint) returns boolean
-language sql stable security definer set search_path = pg_catalog, pg_temp set enable_seqscan = off set jit = off
-return exists (select from tidewater_private.lease where lease = held_lease and lease <> 0)
-       and exists (select from tidewater_private.last_step where step = shown_step);
+language plpgsql stable security definer set search_path = pg_catalog, pg_temp set jit = off
+set enable_seqscan = off set plan_cache_mode = force_generic_plan as $$
+begin
+    return exists (select from tidewater_private.lease where lease = held_lease and lease <> 0)
+           and exists (select from tidewater_private.last_step where step = shown_step);
+end $$;
