@@ -269,7 +269,7 @@ impl<'a> Process<'a> {
             let checkpoint_ms = config.checkpoint_ms.unwrap_or(default_ms).get();
             let (last_signed, timings) = (&mut self.last_signed, self.node.timings.as_ref());
             let (ledger, step_size) = (ledger.clone(), &mut self.step_size);
-            let (held, turns) = Default::default();
+            let (held, turns, signed) = Default::default();
             let is_current = async { Ok(records.connector.is_current(lease, stored).await) };
             let polls_for_callers = with_timeout(is_current).await?.is_none();
             Sequencer {
@@ -284,6 +284,7 @@ impl<'a> Process<'a> {
                 state,
                 last_signed,
                 journal: self.journal.lock()?,
+                signed,
                 timings,
                 step_size,
                 slow_lanes: &mut self.slow_lanes,

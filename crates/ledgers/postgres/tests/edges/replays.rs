@@ -348,6 +348,28 @@ async fn the_views_show_no_step_before_the_agent_has_it_in_its_journal() {
 }
 
 #[tokio::test]
+async fn a_step_that_is_shown_after_later_commits_hides_those_until_their_own_turn() {
+    let mut ledger = Ledger::start().await;
+    run(&ledger.app, &pay("rent", "alice", "1")).await;
+    let send = ledger.agent.take(1).await[0].id;
+    let numbered = vec![Numbered { send, destination: "paris".into(), sequence: 0 }];
+    let requests = [
+        applying([transfer(0, "bob", 100)]),
+        CommitRequest { numbered, ..Default::default() },
+        CommitRequest::default(),
+    ];
+    for (step, request) in (3..).zip(requests) {
+        let request = CommitRequest { lease: ledger.agent.lease, step, ..request };
+        ledger.agent.connector.commit(request).await.unwrap();
+    }
+    for (step, status) in [(3, "waiting"), (5, "sent")] {
+        ledger.agent.show(step).await.unwrap();
+        assert_eq!(ledger.balance("bob").await, "1001.00");
+        assert_eq!(run(&ledger.app, "select status from tidewater.sends").await, status);
+    }
+}
+
+#[tokio::test]
 async fn an_agent_that_stands_by_again_reads_a_server_that_has_restarted() {
     let mut ledger = Ledger::start().await;
     let connector = &ledger.agent.connector;

@@ -50,7 +50,8 @@ pub trait Connector: Send + Sync + 'static {
     async fn load(&self, request: LoadRequest) -> Result<LoadReply, ConnectorError>;
 
     /// Lets applications see the steps up to `step`, which the agent's journal now has. The agent calls
-    /// it after each commit and each replayed step. A connector behind a socket has no such call.
+    /// it for its newest step, and begins the next one without waiting. A connector behind a socket has
+    /// no such call.
     async fn show(&self, _step: u64) -> Result<(), ConnectorError> {
         Ok(())
     }
