@@ -187,6 +187,7 @@ begin
     perform tidewater_private.record_outcomes(shown_step, request);
     last.refused := '{}';
     last.reasons := '{}';
+    last.taken := '{}';
     if (select min(retry_at) from tidewater_private.unposted) <= now() then
         due := tidewater_private.due_unposted((request ->> 'max_returns')::integer);
         credits := array(select u from unnest(due) u where u.kind <> 'debit');
@@ -208,8 +209,8 @@ begin
     if is_replay then
         last.taken := tidewater_private.put_back_sends(shown_step, request);
         perform tidewater_private.shut_gate(this_step);
-    else
-        last.taken := tidewater_private.take_all(request -> 'takes');
+    elsif request -> 'takes' <> '[]' then
+        last.taken := (tidewater_private.take(request -> 'takes')).taken;
     end if;
     insert into tidewater_private.last_step select (last).*;
     perform tidewater_private.restore_durability();
@@ -229,9 +230,13 @@ begin
     if not exists (select from tidewater_private.lease where lease = held_lease and lease <> 0) then
         raise sqlstate 'TW001' using message = 'another agent has taken the lease';
     end if;
-    return array(select l.name from tidewater_private.ledgers l, tidewater_private.take(l.name, 0, 0) t
-                 where t.has_more or (select min(retry_at) from tidewater_private.pending_returns) <= now()
-                    or (select min(retry_at) from tidewater_private.unposted) <= now() limit 1024);
+    if (select min(retry_at) from tidewater_private.pending_returns) <= now()
+       or (select min(retry_at) from tidewater_private.unposted) <= now() then
+        return array(select name from tidewater_private.ledgers limit 1024);
+    end if;
+    return (tidewater_private.take((
+        select jsonb_agg(jsonb_build_object('destination', name, 'max_sends', 0, 'max_bytes', 0))
+        from tidewater_private.ledgers))).unfinished[:1024];
 end $$;
 
 -- `Load`.

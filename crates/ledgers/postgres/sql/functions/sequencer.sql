@@ -1,4 +1,4 @@
--- The sequencer, which finds the committed sends that wait for one destination.
+-- The sequencer, which finds the committed sends that wait for each destination.
 --
 -- A send is waiting exactly while it has a row in `queue`, so nothing is lost or taken twice whatever
 -- the cursor says. The cursor only keeps the scan away from dead and uncommitted rows. It is the set of
@@ -8,19 +8,17 @@
 -- The cursor is a session variable, which rolls back with the transaction and leaves no dead rows.
 -- A new session starts with the set of all ids, and so scans the whole queue once.
 
--- Removes up to `max_sends` sends from the queue, in the order of their transactions' ids, and stops
--- early once they have `max_bytes`. `has_more` tells whether a committed send is still waiting.
-create or replace function tidewater_private.take(lane text, max_sends bigint, max_bytes bigint,
-                                       out taken bigint[], out has_more boolean)
-language plpgsql as $$
+-- For each of `takes`, removes up to `max_sends` sends to its `destination` from the queue, in the order of their
+-- transactions' ids, and stops early once they have `max_bytes`. `unfinished` names those for which a committed
+-- send is still waiting. One statement serves all lanes, so that an idle one costs little.
+create or replace function tidewater_private.take(takes jsonb, out taken bigint[], out unfinished text[])
+language plpgsql set enable_seqscan = off set enable_bitmapscan = off set plan_cache_mode = force_generic_plan as $$
 declare
-    cursors jsonb := coalesce(nullif(current_setting('tidewater.cursors', true), ''), '{}');
-    unread int8multirange := coalesce(cursors -> lane ->> 0, '{[0,)}');
-    -- The first send that the last scan left, so that a huge transaction is not read from its start again.
-    next_row bigint[] := array[cursors -> lane ->> 1, cursors -> lane ->> 2];
-    snapshot pg_snapshot := pg_current_snapshot();
+    cursors constant jsonb := coalesce(nullif(current_setting('tidewater.cursors', true), ''), '{}');
+    snapshot constant pg_snapshot := pg_current_snapshot();
     ended int8multirange;
     locations tid[];
+    moved jsonb;
 begin
     select int8multirange(int8range(0, pg_snapshot_xmax(snapshot)::text::bigint))
            - coalesce(range_agg(int8range(x::text::bigint, x::text::bigint, '[]')), '{}')
@@ -28,36 +26,40 @@ begin
     from (select pg_snapshot_xip(snapshot) union all select pg_current_xact_id_if_assigned()) running (x)
     where x is not null;
 
-    select array_agg(send order by xid, send) filter (where fits),
-           array_agg(ctid) filter (where fits),
-           min(array[xid, send]) filter (where not fits)
-    into taken, locations, next_row
-    from (
-        select *, row_number() over w <= max_sends and sum(bytes) over w - bytes < max_bytes as fits
-        from (
-            select q.* from unnest(unread * ended) span, lateral (
-                select ctid, xid, send, bytes from tidewater_private.queue
-                where destination = lane and xid < upper(span)
-                  and (xid, send) >= (lower(span), case when lower(span) = next_row[1] then next_row[2] else 0 end)
-                order by xid, send limit max_sends + 1) q
-            limit max_sends + 1) candidates
-        window w as (order by xid, send)) numbered;
+    with lanes as (
+        -- A cursor also has the first send that the last scan left, so that a huge transaction is not read from its start again.
+        select distinct on (lane) *, coalesce(cursors -> lane ->> 0, '{[0,)}')::int8multirange as unread,
+               (cursors -> lane ->> 1)::bigint as left_xid, (cursors -> lane ->> 2)::bigint as left_send
+        from rows from (jsonb_to_recordset(takes) as (destination text, max_sends bigint, max_bytes bigint))
+             with ordinality given (lane, max_sends, max_bytes, place)
+    ), scans as materialized (
+        select lane, place, unread, scan.*
+        from lanes, lateral (
+            select array_agg(send order by xid, send) filter (where fits) as sends,
+                   array_agg(ctid) filter (where fits) as ctids,
+                   min(array[xid, send]) filter (where not fits) as next_row
+            from (
+                select *, row_number() over w <= max_sends and sum(bytes) over w - bytes < max_bytes as fits
+                from (
+                    select q.* from unnest(unread * ended) span, lateral (
+                        select ctid, xid, send, bytes from tidewater_private.queue
+                        where destination = lane and xid < upper(span)
+                          and (xid, send) >= (lower(span), case when lower(span) = left_xid then left_send else 0 end)
+                        order by xid, send limit max_sends + 1) q
+                    limit max_sends + 1) candidates
+                window w as (order by xid, send rows unbounded preceding)) numbered) scan
+    )
+    select array(select unnest(sends) from (select sends from scans order by place) in_order),
+           array(select unnest(ctids) from scans),
+           array(select lane from scans where next_row is not null order by place),
+           (select jsonb_object_agg(lane, jsonb_build_array(
+                       (unread - ended * int8multirange(int8range(0, next_row[1])))::text, next_row[1], next_row[2])) from scans)
+    into taken, locations, unfinished, moved;
 
-    if locations is not null then
+    if locations <> '{}' then
         delete from tidewater_private.queue where ctid = any (locations);
     end if;
-    has_more := next_row is not null;
-    unread := unread - ended * int8multirange(int8range(0, next_row[1]));
-    perform set_config('tidewater.cursors', (cursors ||
-        jsonb_build_object(lane, jsonb_build_array(unread::text, next_row[1], next_row[2])))::text, false);
-end $$;
-
-create or replace function tidewater_private.take_all(takes jsonb) returns bigint[]
-language plpgsql set enable_seqscan = off set enable_bitmapscan = off set plan_cache_mode = force_generic_plan as $$
-begin
-    return array(
-        select unnest((tidewater_private.take(r.destination, greatest(r.max_sends, 1), greatest(r.max_bytes, 1))).taken)
-        from jsonb_to_recordset(takes) r (destination text, max_sends bigint, max_bytes bigint));
+    perform set_config('tidewater.cursors', coalesce(cursors || moved, cursors)::text, false);
 end $$;
 
 -- Fails if one of these sends has no row. Its sender has been debited, so it must not be skipped.

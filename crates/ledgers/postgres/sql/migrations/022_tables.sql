@@ -13,7 +13,8 @@ drop function if exists tidewater_private.initialize_gate, tidewater_private.is_
     tidewater_private.debit_each, tidewater_private.judge, tidewater_private.judge_after_others,
     tidewater_private.judge_in_one_pass, tidewater_private.find_failures, tidewater_private.apply_batch,
     tidewater_private.receive, tidewater_private.record_refusals, tidewater_private.store_batch,
-    tidewater_private.after_returns, tidewater_private.set_gate, tidewater_private.unstored_result;
+    tidewater_private.after_returns, tidewater_private.set_gate, tidewater_private.unstored_result,
+    tidewater_private.take, tidewater_private.take_all;
 
 -- `replayed_from` is the first step that was replayed since the owner last opened the gate, or 0 (send_gate.sql).
 alter table tidewater_private.send_gate
