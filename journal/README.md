@@ -111,6 +111,7 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [Sealers replay the chain into the ordinary host](decisions/sealers.md) | current |
 | [Cold sends, and the copies of a step](decisions/sql-cold-sends-and-drains.md) | current |
 | [A database's step in one round trip](decisions/one-round-trip.md) | current |
+| [A shorter send, with its rules written once](decisions/sql-shorter-send.md) | current |
 | [A wide network that is short of processor time](decisions/wide-overload.md) | current |
 | [What each role costs from 6 to 128 ledgers](measurements/cost-by-width.md) | current |
 | [`target.toml` on many machines](measurements/target-on-many-machines.md) | current |
@@ -175,6 +176,7 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | entry | status |
 | --- | --- |
 | [Limits on what one ledger can do to another](decisions/limits.md) | partly superseded |
+| [Assets without a home](decisions/assets-without-a-home.md) | current |
 | [Rates and quotas for users](decisions/fair-shares.md) | superseded |
 | [Hostile users at their full rate, and what the review had left](decisions/hostile-users-at-full-rate.md) | superseded |
 | [Pricing contracts against their worst cases](decisions/fuel-prices.md) | current |
@@ -219,6 +221,8 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [How the explorer knows, without costing the network anything](decisions/explorer.md) | current |
 | [Times for the stages that no header records](decisions/stage-times.md) | current |
 | [Why the gateway's reads fell behind](decisions/gateway-lag.md) | current |
+| [The archive](decisions/archive.md) | current |
+| [Statements and webhooks](decisions/statements.md) | current |
 | [A replica's service](decisions/replica-api.md) | partly superseded |
 | [The transport: gRPC, with our own dialling and our own door](decisions/transport.md) | current |
 
@@ -289,6 +293,8 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [Random plays of the runbooks](reviews/random-runbooks.md) | current |
 | [The last recorded check of the promises](reviews/last-recorded-check.md) | current |
 | [One history for each ledger, from outside](reviews/one-history-from-outside.md) | current |
+| [A second reading of the round's last fixes](reviews/second-reading-of-the-last-fixes.md) | current |
+| [A power cut, a failover and a replay in the recorded check](reviews/lost-data-in-the-recorded-check.md) | current |
 | [PostgreSQL: a queue with a cursor of transaction ids](decisions/postgres.md) | current |
 | [A SQLite ledger, written from the guide alone](decisions/sqlite-example.md) | current |
 | [Running, loading and auditing databases](decisions/ledger-kinds.md) | current |

@@ -50,14 +50,17 @@ struct Ledger {
     /// The numbers of the accounts that have a named address, by that address.
     #[schema(value_type = BTreeMap<String, u64>)]
     addresses: BTreeMap<AccountAddress, u64>,
+    /// Whether this gateway knows an archive of it, and so has its statement.
+    archive: bool,
 }
 
 /// An asset in the register.
 #[derive(Serialize, ToSchema)]
 struct Asset {
     name: String,
-    /// The name of the ledger that locks and releases it.
-    home: String,
+    /// The name of the ledger that locks and releases it, or null if it has no home.
+    #[schema(required)]
+    home: Option<String>,
     /// The number of digits after the decimal point.
     decimals: u8,
 }
@@ -69,11 +72,11 @@ pub async fn network(Extension(gateway): Shared) -> Json<Network> {
     let ledger = |id| {
         let LedgerEntry { name, kind, accounts, addresses, .. } = network.ledger(id)?.clone();
         let accounts = (accounts > 0 || !network.has_joined(id)).then_some(accounts);
-        Some(Ledger { name, kind, accounts, addresses })
+        Some(Ledger { name, kind, accounts, addresses, archive: gateway.observer.archives.has(id) })
     };
     let asset = |AssetInfo { name, home, decimals }| Asset {
         name,
-        home: network.register().ledger_name(home),
+        home: home.map(|home| network.register().ledger_name(home)),
         decimals,
     };
     Json(Network {

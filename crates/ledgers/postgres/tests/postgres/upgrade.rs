@@ -642,6 +642,21 @@ async fn an_upgrade_from_21_keeps_keys_sends_receipts_and_the_owners_checks() {
     }
 }
 
+#[tokio::test]
+async fn an_upgrade_from_21_keeps_a_debit_that_the_owner_has_changed() {
+    let ledger = Ledger::start().await;
+    let owner = install_released(&ledger, VERSION_21).await;
+    let source = run(&owner, "select pg_get_functiondef('tidewater_private.debit'::regproc)").await;
+    let check = "begin assert (select max(amount) from unnest(payments)) < 50, 'too much';";
+    run(&owner, &source.replacen("begin", check, 1)).await;
+    upgrade(&ledger).await;
+    let app = bank(&ledger, Login::App).connect().await.unwrap();
+    assert_fails(&app, &pay("a", "alice", "50"), "too much").await;
+    let results =
+        run(&app, &pay_many([request("a", "alice", "50"), request("b", "alice", "1")])).await;
+    assert!(results.starts_with("1||P0004|too much\n") && results.ends_with("||"), "{results}");
+}
+
 /// A step of version 21 in `era`, which credits `alice` with a cent.
 fn step_of_21(step: u64, era: u64) -> String {
     format!(
