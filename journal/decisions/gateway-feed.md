@@ -49,8 +49,16 @@ Test builds, on four cores that also ran two ledgers of four replicas and the cl
 Before, 632 to 732 of the 10,000 streams got their events, and the others got none. Now all do, at a p99 age of 170, 109 and 130 ms.
 A bare route was not measured in this build. Against the release build's 19 µs, a poll misses the aim of twice the floor. The lock, the ring and the pushed blocks were not measured apart.
 
+A scenario on the same four cores had two ledgers, one gateway, 2,000 payments a second with two polls each, and a replica of each ledger cut off for half of the time. The new build also has the gateway's new admission and threads, so this is the gain of both. Every audit passed.
+
+| | p99 to receipt, ms | polls answered, of 60,570 |
+| --- | --- | --- |
+| before | 2,390, 1,195, 1,176 | 14,087, 26,125, 26,483 |
+| after | 355, 381, 314 | 42,795, 49,581, 47,757 |
+
 ## What is left
 
+- In that scenario 18 to 29% of the polls are still unanswered. They come in bursts, and each holds one of its lane's 256 permits while it waits for the shared header, which is the likely cause. Only a lookup should need that permit.
 - A status does not use the feed. It asks both ledgers and the validators about a dozen things, of which the ring has two.
 - A gateway that may read only one lane of a destination gets no pushed blocks. Up to 32 of its streams then look up each event, and the others share it.
 - "Not yet" about an EVM chain is still a lookup, since only that reads the chain.
