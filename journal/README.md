@@ -52,6 +52,9 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [An outcome that the books cannot post stands, as an unposted entry](decisions/unposted-entries.md) | current |
 | [Speed after the lossy restore was deleted](measurements/after-the-deletion.md) | current |
 | [Where the time goes](measurements/where-the-time-goes.md) | current |
+| [What limited `banks.toml`](measurements/what-limits-banks.md) | current |
+| [Sharing a round's hashes, signatures and paths](decisions/sharing-a-rounds-work.md) | current |
+| [512 ledgers, and the loss of a region](measurements/wider-and-regions.md) | current |
 
 ## Restores, privacy, the checks and the next rules
 
