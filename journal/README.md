@@ -110,6 +110,7 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [Reaching an EVM chain: logs, nonces, couriers and the local chain](decisions/evm-couriers.md) | current |
 | [Full load over HTTP](decisions/http-batches.md) | current |
 | [The replica's speed: what limits a drain, a round and the capacity](decisions/replica-speed.md) | current |
+| [A backlog's messages stay in their buffers](decisions/shared-buffers.md) | current |
 | [Rolling upgrades](decisions/rolling-upgrades.md) | current |
 | [Sealers replay the chain into the ordinary host](decisions/sealers.md) | current |
 | [Cold sends, and the copies of a step](decisions/sql-cold-sends-and-drains.md) | current |
@@ -223,6 +224,7 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [How the explorer knows, without costing the network anything](decisions/explorer.md) | current |
 | [Times for the stages that no header records](decisions/stage-times.md) | current |
 | [Why the gateway's reads fell behind](decisions/gateway-lag.md) | current |
+| [One feed for streams and polls](decisions/gateway-feed.md) | current |
 | [The archive](decisions/archive.md) | current |
 | [Statements and webhooks](decisions/statements.md) | current |
 | [A replica's service](decisions/replica-api.md) | partly superseded |
