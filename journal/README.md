@@ -52,6 +52,9 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [An outcome that the books cannot post stands, as an unposted entry](decisions/unposted-entries.md) | current |
 | [Speed after the lossy restore was deleted](measurements/after-the-deletion.md) | current |
 | [Where the time goes](measurements/where-the-time-goes.md) | current |
+| [What limited `banks.toml`](measurements/what-limits-banks.md) | current |
+| [Sharing a round's hashes, signatures and paths](decisions/sharing-a-rounds-work.md) | current |
+| [512 ledgers, and the loss of a region](measurements/wider-and-regions.md) | current |
 
 ## Restores, privacy, the checks and the next rules
 
@@ -107,9 +110,11 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [Reaching an EVM chain: logs, nonces, couriers and the local chain](decisions/evm-couriers.md) | current |
 | [Full load over HTTP](decisions/http-batches.md) | current |
 | [The replica's speed: what limits a drain, a round and the capacity](decisions/replica-speed.md) | current |
+| [A backlog's messages stay in their buffers](decisions/shared-buffers.md) | current |
 | [Rolling upgrades](decisions/rolling-upgrades.md) | current |
 | [Sealers replay the chain into the ordinary host](decisions/sealers.md) | current |
 | [Cold sends, and the copies of a step](decisions/sql-cold-sends-and-drains.md) | current |
+| [A database's step in one round trip](decisions/one-round-trip.md) | current |
 | [A shorter send, with its rules written once](decisions/sql-shorter-send.md) | current |
 | [A wide network that is short of processor time](decisions/wide-overload.md) | current |
 | [What each role costs from 6 to 128 ledgers](measurements/cost-by-width.md) | current |
@@ -220,6 +225,7 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [How the explorer knows, without costing the network anything](decisions/explorer.md) | current |
 | [Times for the stages that no header records](decisions/stage-times.md) | current |
 | [Why the gateway's reads fell behind](decisions/gateway-lag.md) | current |
+| [One feed for streams and polls](decisions/gateway-feed.md) | current |
 | [The archive](decisions/archive.md) | current |
 | [Statements and webhooks](decisions/statements.md) | current |
 | [A replica's service](decisions/replica-api.md) | partly superseded |
