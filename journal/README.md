@@ -52,6 +52,9 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [An outcome that the books cannot post stands, as an unposted entry](decisions/unposted-entries.md) | current |
 | [Speed after the lossy restore was deleted](measurements/after-the-deletion.md) | current |
 | [Where the time goes](measurements/where-the-time-goes.md) | current |
+| [What limited `banks.toml`](measurements/what-limits-banks.md) | current |
+| [Sharing a round's hashes, signatures and paths](decisions/sharing-a-rounds-work.md) | current |
+| [512 ledgers, and the loss of a region](measurements/wider-and-regions.md) | current |
 
 ## Restores, privacy, the checks and the next rules
 
@@ -107,9 +110,12 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [Reaching an EVM chain: logs, nonces, couriers and the local chain](decisions/evm-couriers.md) | current |
 | [Full load over HTTP](decisions/http-batches.md) | current |
 | [The replica's speed: what limits a drain, a round and the capacity](decisions/replica-speed.md) | current |
+| [A backlog's messages stay in their buffers](decisions/shared-buffers.md) | current |
 | [Rolling upgrades](decisions/rolling-upgrades.md) | current |
 | [Sealers replay the chain into the ordinary host](decisions/sealers.md) | current |
 | [Cold sends, and the copies of a step](decisions/sql-cold-sends-and-drains.md) | current |
+| [A database's step in one round trip](decisions/one-round-trip.md) | current |
+| [A shorter send, with its rules written once](decisions/sql-shorter-send.md) | current |
 | [A wide network that is short of processor time](decisions/wide-overload.md) | current |
 | [What each role costs from 6 to 128 ledgers](measurements/cost-by-width.md) | current |
 | [`target.toml` on many machines](measurements/target-on-many-machines.md) | current |
@@ -174,6 +180,7 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | entry | status |
 | --- | --- |
 | [Limits on what one ledger can do to another](decisions/limits.md) | partly superseded |
+| [Assets without a home](decisions/assets-without-a-home.md) | current |
 | [Rates and quotas for users](decisions/fair-shares.md) | superseded |
 | [Hostile users at their full rate, and what the review had left](decisions/hostile-users-at-full-rate.md) | superseded |
 | [Pricing contracts against their worst cases](decisions/fuel-prices.md) | current |
@@ -219,6 +226,9 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [Times for the stages that no header records](decisions/stage-times.md) | current |
 | [Why the gateway's reads fell behind](decisions/gateway-lag.md) | current |
 | [Admission, and repeats from memory](decisions/gateway-admission.md) | current |
+| [One feed for streams and polls](decisions/gateway-feed.md) | current |
+| [The archive](decisions/archive.md) | current |
+| [Statements and webhooks](decisions/statements.md) | current |
 | [A replica's service](decisions/replica-api.md) | partly superseded |
 | [The transport: gRPC, with our own dialling and our own door](decisions/transport.md) | current |
 
@@ -289,6 +299,8 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [Random plays of the runbooks](reviews/random-runbooks.md) | current |
 | [The last recorded check of the promises](reviews/last-recorded-check.md) | current |
 | [One history for each ledger, from outside](reviews/one-history-from-outside.md) | current |
+| [A second reading of the round's last fixes](reviews/second-reading-of-the-last-fixes.md) | current |
+| [A power cut, a failover and a replay in the recorded check](reviews/lost-data-in-the-recorded-check.md) | current |
 | [PostgreSQL: a queue with a cursor of transaction ids](decisions/postgres.md) | current |
 | [A SQLite ledger, written from the guide alone](decisions/sqlite-example.md) | current |
 | [Running, loading and auditing databases](decisions/ledger-kinds.md) | current |

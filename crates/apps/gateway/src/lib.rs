@@ -1,8 +1,8 @@
 //! The HTTP gateway and the web explorer, and the read-only view of a network behind them.
 //!
 //! An [`Observer`] reads the network's [`Health`] and a message's [`Status`], for the commands and
-//! for [`serve`] alike. Nothing runs in the background, and readings are cached briefly: an
-//! unwatched network is asked nothing, and many readers cost as much as one.
+//! for [`serve`] alike. A ledger is followed only while callers use it, and readings are cached
+//! briefly: an unwatched network is asked nothing, and many readers cost as much as one.
 
 mod account_names;
 mod body;
@@ -11,6 +11,7 @@ mod http;
 mod lists;
 mod observer;
 mod receipts;
+mod statement;
 
 pub use account_names::explain_unknown_name;
 pub use body::{Contents, Kind, MessageBody};
@@ -37,3 +38,4 @@ pub use observer::traffic::{InboundTraffic, lanes_of, most_urgent};
 pub use observer::transaction::TransactionStatus;
 pub use observer::verdict::{Finding, Severity, Verdict};
 pub use receipts::{MessageReceipt, RefusedMessage, Reply, Span, TransactionReceipt};
+pub use statement::{CSV_HEADER, JSON_FORMS, StatementGap, StatementPage, StatementRow};

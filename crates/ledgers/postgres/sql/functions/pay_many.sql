@@ -150,7 +150,7 @@ begin
         raise invalid_parameter_value using message = format('a set must be a list of at most %s requests', max_requests);
     end if;
     select array_agg(sender) filter (where account <> sender), array_agg(sender) filter (where account is null) into respelled, unnamed
-    from (select sender, tidewater_private.find_account(sender) collate "C" as account
+    from (select sender, tidewater_private.sender_account(sender) collate "C" as account
           from (select distinct sender from unnest(requests) offset 0) senders offset 0) named;
     if respelled <> '{}' then
         requests := array(
@@ -161,7 +161,7 @@ begin
     end if;
 
     ids := array(select nextval('tidewater_private.sends_id_seq') from generate_series(1, cardinality(requests)));
-    was_open := (select xmin = tidewater_private.open_gate_version() or tidewater_private.is_gate_open() from tidewater_private.send_gate) is true;
+    was_open := (select xmin = tidewater_private.open_gate_version() or tidewater_private.recheck_gate() from tidewater_private.send_gate) is true;
     begin
         payments := case when was_open then tidewater_private.store_sends(requests, ids) else '{}' end;
     exception when data_exception then

@@ -6,7 +6,7 @@
 //! That holds for a reference ledger. An agent keeps only some blocks, and is trusted to show all
 //! that had an event, since its one key could sign anything. Its stream may end at any new era.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{cell::LazyCell, collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{
     StreamExt,
@@ -19,11 +19,11 @@ use tidewater_connector::{
     replicas::{DEADLINE, Feed, Opening, Position, ReplicaError, Replicas, Route, Stub, follow},
 };
 use tidewater_ledger_rpc::{LedgerStub, pb};
-use tidewater_ledger_state::{Block, EventSalt, LaneExcerpt, LedgerEvent};
+use tidewater_ledger_state::{Block, EventSalt, LaneExcerpt, LedgerEvent, Receipt};
 use tidewater_net::{MAX_FRAME, RECONNECT_INTERVAL, tonic::Code};
 use tidewater_protocol::{
-    Bytes, Decode, Delivery, Encode, Era, Frontier, Header, Height, LedgerId, SignedHeader,
-    VerifiedHeader, Versioned, leaf_hash,
+    Bytes, Decode, Delivery, Encode, Era, Frontier, Header, Height, LedgerId, MemoryTree,
+    RangeProof, SignedHeader, VerifiedHeader, Versioned, leaf_hash,
 };
 use tokio::{
     task::spawn_blocking,
@@ -49,6 +49,31 @@ pub struct FinalBlock {
     pub entries: Vec<LedgerEvent>,
     /// Each event after its salt, as the header's tree has it. Empty if only some events were served.
     pub leaves: Vec<Bytes>,
+}
+
+impl FinalBlock {
+    /// Returns the receipts of the events that are `wanted`. There are none if only some events were served.
+    pub fn receipts(&self, wanted: impl Fn(&LedgerEvent) -> bool) -> Vec<Receipt> {
+        let tree: LazyCell<MemoryTree, _> =
+            LazyCell::new(|| self.leaves.iter().map(|it| leaf_hash(it)).collect());
+        let places = self.entries.iter().enumerate().filter(|(_, event)| wanted(event));
+        places
+            .filter_map(|(place, _)| receipt_at(&self.finality, &self.leaves, &tree, place))
+            .collect()
+    }
+}
+
+/// The receipt of the event at `place` among a block's `leaves`, of which `tree` was made.
+pub fn receipt_at(
+    finality: &VerifiedHeader,
+    leaves: &[Bytes],
+    tree: &MemoryTree,
+    place: usize,
+) -> Option<Receipt> {
+    let (signed_header, index) = (finality.proof().clone(), place as u64);
+    let (salt, event) = EventSalt::split(signed_header.rules(), leaves.get(place)?.clone()).ok()?;
+    let path = RangeProof::build(tree, index..index + 1, tree.size())?;
+    Some(Receipt { signed_header, index, salt, event, path })
 }
 
 /// Follows a ledger's blocks. Without `from`, the stream starts at the newest block. It may then
@@ -322,14 +347,39 @@ pub async fn read_block_or_excerpt(
         let reply = stub.history().block(request).await?.into_inner();
         (reply.finality, reply.events, reply.deliveries, source.zip(reply.lane))
     };
-    let shown = verify_block(replicas, &Decode::from_bytes(header)?, events, excerpt.clone())?;
-    let header = shown.finality.header();
-    let is_asked_for =
-        header.height == height || header.height > height && !replicas.is_reference();
-    ReplicaError::unless(is_asked_for, "another block")?;
-    if let Some((_, excerpt)) = excerpt {
+    if let Some((source, excerpt)) = excerpt {
+        let header = Decode::from_bytes(header)?;
+        let shown = verify_block(replicas, &header, events, Some((source, excerpt.clone())))?;
+        check_height(replicas, &shown, height)?;
         return Ok((shown, LaneExcerpt::from_bytes(excerpt)?));
     }
+    let (shown, deliveries) =
+        verify_with_deliveries(replicas, height, (header, events, items)).await?;
+    Ok((shown, LaneExcerpt { events: Vec::new(), deliveries }))
+}
+
+/// Only an agent may answer with a later block than was asked for.
+fn check_height(
+    replicas: &Replicas,
+    shown: &FinalBlock,
+    asked: Height,
+) -> Result<(), ReplicaError> {
+    let height = shown.finality.header().height;
+    ReplicaError::unless(
+        height == asked || height > asked && !replicas.is_reference(),
+        "another block",
+    )
+}
+
+/// Verifies a whole block that was asked for at `height`, and takes its [`deliveries`] from its `items`.
+pub async fn verify_with_deliveries(
+    replicas: &Replicas,
+    height: Height,
+    (header, events, items): (Bytes, Vec<Bytes>, Bytes),
+) -> Result<(FinalBlock, Vec<Delivery>), ReplicaError> {
+    let shown = verify_block(replicas, &Decode::from_bytes(header)?, events, None)?;
+    check_height(replicas, &shown, height)?;
+    let header = shown.finality.header();
     let deliveries: Vec<Delivery> = if replicas.is_reference() {
         let block = spawn_blocking(|| Block::with_keys_up_to(MAX_KEYS, items)).await;
         let block = block.map_err(|_| ReplicaError::NotYet)??;
@@ -342,7 +392,7 @@ pub async fn read_block_or_excerpt(
     for delivery in &deliveries {
         delivery.batch.verify_under(&delivery.certificate.checkpoint)?;
     }
-    Ok((shown, LaneExcerpt { events: Vec::new(), deliveries }))
+    Ok((shown, deliveries))
 }
 
 /// Fails if the ledger refuses this key its blocks, or with a `source` even that lane's part of them.
