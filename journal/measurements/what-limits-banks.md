@@ -25,6 +25,29 @@ So a query cost the database 3.9 ms. Queries over HTTP cost the gateways and the
 - **Budgets and windows.** The bench raises each budget to four times the peak, and a window grows with what its lane acknowledges.
 - **The delays, the mirrors and the attacking relayers**, at this size. With all of them and no polls, both p99 were under half of the limit.
 
-## What may come next, by reading
+## After the fixes
 
-The busiest of 240 lanes has 16.5% of the traffic, which at the peak is 430 kB in each checkpoint. A source attaches at most 512 KiB for a lane, and a relayer caches 2 MiB. So a tick that is 20 ms late makes relayers read that lane after its certificate, and a larger gap goes by claims, which the stalling relayer hoards. The small network's lanes are too light to show that.
+`16ae3b48` prepares the query, and has the gateway's new paths for submissions and for polls. The same small scenario, with `polls = 1`:
+
+| three runs | |
+| --- | --- |
+| cores of the database | 0.61, 0.63, 0.66 |
+| of its agent | 0.23, 0.24, 0.25 |
+| of the gateways | 0.74, 0.75, 0.73 |
+| p99 over SQL, ms | 442, 444, 458 |
+| p99 over HTTP, ms | 259, 264, 287 |
+
+These did not alternate with the runs above, and their build was incremental, which may cost up to a tenth. The gateways take a fifth more than before, and we did not find out why. They took 0.76 in one run that had the new submissions and the old polls.
+None of this says whether the whole of `banks.toml` passes.
+
+## The busiest lane
+
+The busiest of 240 lanes has 16.5% of the traffic, which at the peak is 3,300 payments a second, or 430 kB in each checkpoint. A source attaches at most 512 KiB for a lane. Beyond that, relayers read the lane after its certificate, and divide it by claims.
+We played that lane alone over HTTP, across the longest delay and with the same attackers, once at each rate:
+
+| payments a second | p99 from send to receipt, ms | from final to applied | copies uploaded |
+| --- | --- | --- | --- |
+| 3,300 | 252 | 174 | 2.0 |
+| 4,500 | 547 | 464 | 1.1 |
+
+So crossing that size costs 0.3 s, which the slice can afford. The busiest lane of `target-banks.toml` is always beyond it, with about 10,000 a second.
