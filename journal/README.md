@@ -116,6 +116,7 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [Cold sends, and the copies of a step](decisions/sql-cold-sends-and-drains.md) | current |
 | [A database's step in one round trip](decisions/one-round-trip.md) | current |
 | [A shorter send, with its rules written once](decisions/sql-shorter-send.md) | current |
+| [Review: the shorter send, and a step in one round trip](reviews/review-shorter-send-and-step.md) | current |
 | [A wide network that is short of processor time](decisions/wide-overload.md) | current |
 | [What each role costs from 6 to 128 ledgers](measurements/cost-by-width.md) | current |
 | [`target.toml` on many machines](measurements/target-on-many-machines.md) | current |
