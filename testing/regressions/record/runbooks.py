@@ -44,6 +44,12 @@ class Runbooks:
         message = self.send(source, destination, cents=cents)
         need(until(lambda: self.stage(message) == "applied"), f"{message} was not applied")
 
+    def deliver_and_confirm(self, source, destination):
+        """Also waits for the source's outcome, which shows that validators know the credit's block.
+        Until then they cannot refute a word that the destination never signed it."""
+        path = f"/v1/messages/{self.send(source, destination)}"
+        need(until(lambda: self.net.ask(path)[1].get("source_outcome")), f"{path} has no outcome")
+
     def change(self, *args):
         file = f"change-{next(self.count)}.toml"
         keys = [self.vote_key(it) for it in self.members]

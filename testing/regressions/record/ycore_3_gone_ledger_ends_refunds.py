@@ -19,7 +19,7 @@ def play(net):
         books.stop_for_good(2)
     books.deliver(0, 1)
     net.backup(1, "backup")
-    books.deliver(0, 1)
+    books.deliver_and_confirm(0, 1)
     with Disks(net.root, 1).refusing("backup"):
         pass
     books.do("limits", "close", "new-york/frankfurt", *net.governors(1))

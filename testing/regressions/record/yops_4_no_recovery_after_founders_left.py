@@ -21,7 +21,7 @@ def play(net):
         books.replace_a_validator()
     for ledger in 0, 1:
         net.backup(ledger, f"backup-{ledger}")
-    books.deliver(0, 1)
+    books.deliver_and_confirm(0, 1)
     ledgers = [Disks(net.root, it) for it in (0, 1)]
     net.run("nodes", "stop", "ledger/0..1/0..3")
     net.run("backup", "newest")
