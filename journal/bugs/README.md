@@ -491,3 +491,5 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [The repeat of a lost payment got 503 for good](a-lost-nonce-got-503-for-good.md)
 - [A send that the gate overtook failed with an undocumented state](send-overtaken-by-the-gate.md)
 - [A replay changed a payment's date](a-replay-changed-a-payments-date.md)
+- [The audit gave up on replicas that were still backfilling](audit-gave-up-on-a-backfill.md)
+- [A test's false word was taken before the next checkpoint](a-word-was-taken-before-the-next-checkpoint.md)

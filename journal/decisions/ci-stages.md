@@ -108,6 +108,14 @@ We had guessed that the tests mostly wait, and that the run was short of slots. 
 
 The longest test, `evidence_at_the_end_of_a_long_chain_can_be_exported`, took 545 s of the 900 that any test may take.
 
+## A test waits for room
+
+With a fixed number of slots, a run on a slow host had 200 to 500 runnable threads, and lost 25 to 45% of its time to the host. One or two tests then failed in most runs, and seldom the same ones.
+Fewer slots would have slowed every quick host, and longer limits would have weakened the checks. So a test now starts only while the processor's use, with stolen time, is below its stage's limit.
+
+In the first two runs with that rule no test failed for want of the processor, although the host took up to 29% during the deadlines. The first took 34 minutes from a fresh clone.
+The networks' stage ran with 11 to 74 runnable threads in the samples that we read. The deadlines' stage doubled, from 253 s to 543, partly because seven tests moved into it. Two runs do not show that the suite is steady.
+
 ## Packages
 
 `cargo package` needed a version for each dependency of the workspace, and three files that lay outside their crates, which are now reached through links. `testing/packages` unpacks the packages outside the checkout and checks that the program compiles from them.
