@@ -95,8 +95,11 @@ def check():
     net.stop("archive/0")
     expect(net.get(ROUTE)[0] == 503, "a silent archive passes for an empty one")
     net.data("archive/0").rename(net.root / "aside")
+    net.data("archive/0").mkdir()
+    net.data("archive/0").chmod(0o755)
     net.start("archive/0")
     until("the new archive", lambda: net.get(f"{ROUTE}?account=2")[1].get("complete"))
+    expect(not net.data("archive/0").stat().st_mode & 0o077, "every user can read the payments")
     expect(net.get(f"{ROUTE}?account=2{after}")[0] == 410, "another store's cursor is taken")
 
     net.stop("ledger/0/0")

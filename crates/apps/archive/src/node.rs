@@ -1,14 +1,13 @@
 //! The archive's process: it follows its ledger, reads the outcomes of that ledger's messages, and serves both.
 
 use std::convert::Infallible;
-use std::fs::DirBuilder;
-use std::os::unix::fs::DirBuilderExt;
 
 use futures::future::OptionFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tidewater_aggregator::{discover, follow_register};
 use tidewater_connector::AddressBook;
 use tidewater_ledger_client::Client;
+use tidewater_net::durable_file::{create_private_folder, make_private};
 use tidewater_net::{Access, Dialer, Metrics, Network, Runtimes, keyfile, listen, serve_on};
 use tidewater_protocol::{LedgerId, LedgerKind, MAX_LEDGERS, VerifyingKey};
 use tokio::sync::watch;
@@ -26,7 +25,7 @@ use crate::{Config, Error, JsonForms, blocks, outcomes};
 pub async fn run(config: Config, forms: JsonForms) -> Result<Infallible, Error> {
     let (network, key) = (Network::load(&config.network)?, keyfile::read_signing_key(&config.key)?);
     let Config { ledger, data, .. } = &config;
-    let created = DirBuilder::new().recursive(true).mode(0o700).create(data);
+    let created = create_private_folder(data).and_then(|()| make_private(data));
     created.map_err(|error| Error::File(data.clone(), error))?;
     // Only on a reference ledger does the network file say which account a name stands for.
     let entry = network.ledger(*ledger).filter(|it| it.kind == LedgerKind::Reference);
