@@ -54,6 +54,8 @@ def check_agreement(net, client, references):
     for reference in AWKWARD:
         found = client.reported_statement("frankfurt", reference=reference).rows
         expect([it.reference.decode() for it in found] == [reference], f"{reference} gives {found}")
+        again = client.reported_statement("frankfurt", b"7", reference=found[0].reference).rows
+        expect(again == found, f"the bytes of {reference} give {again}")
     expect(len(client.reported_statement(0, limit=260).rows) == 260, "Python ignores its limit")
 
     with urlopen(f"{net.url}{ROUTE}.csv?account=1&partial=true") as answer:

@@ -475,9 +475,9 @@ class Client:
     def reported_statement(
         self,
         ledger: int | str,
-        account: int | str | None = None,
+        account: int | str | bytes | None = None,
         *,
-        reference: str | None = None,
+        reference: str | bytes | None = None,
         first_day: date | str | None = None,
         last_day: date | str | None = None,
         after: str | None = None,
@@ -485,8 +485,8 @@ class Client:
     ) -> Statement:
         """What a ledger or an account has sent and received, oldest first. Days are in UTC."""
         filters: dict[str, str | int | date | None] = {
-            "account": account,
-            "reference": reference,
+            "account": f"0x{account.hex()}" if isinstance(account, bytes) else account,
+            "reference": reference.decode() if isinstance(reference, bytes) else reference,
             "from": first_day,
             "to": last_day,
             "after": after,
