@@ -8,10 +8,10 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from fixture import Network, expect, free_port, main, until, within
 from standardwebhooks import Webhook
-from statements import await_outcome
+from statements import await_outcome, statement
 
 SECRET = f"whsec_{base64.b64encode(os.urandom(32)).decode()}"
-attempts, taken = [], {"/all": [], "/one": []}
+attempts, taken = [], {"/all": [], "/one": [], "/later": []}
 is_stalled, may_go_on = threading.Event(), threading.Event()
 
 
@@ -55,6 +55,23 @@ def configure(net, port):
     net.start("archive/1")
 
 
+def check_start(net, port):
+    """A new name begins at a cursor, unless that is another store's."""
+    cursor = until("a cursor", lambda: statement(net, "frankfurt").get("next"))
+    config = net.config("archive/1")
+    table = f"[[webhook]]\nsecret = 'keys/hook.secret'\nurl = 'http://127.0.0.1:{port}/later'"
+    text = f"{config.read_text()}{table}\nname = 'later'\n"
+    net.stop("archive/1")
+    config.write_text(f"{text}after = '1.5000'\n")
+    said = net.run("archive", "--config", config, check=False).text
+    expect("another store's cursor" in said, f"a stale cursor gives: {said}")
+    config.write_text(f"{text}after = '{cursor}'\n")
+    net.start("archive/1")
+    net.pay("london/1", "frankfurt/2", 9)
+    found = until("a later credit", lambda: credits("/later"))
+    expect(found == [("transfer", "2", "9.00")], f"after the cursor it has {found}")
+
+
 def check():
     net, port = Network.local("reference,reference", "--archives=true", replicas=1), free_port()
     configure(net, port)
@@ -87,6 +104,7 @@ def check():
     expect(ids.count(ids[3]) > 1, "an event that got no answer was not repeated")
     expect(ids.count(ids[0]) == 1, "the cursor was lost with the process")
     expect("/elsewhere" not in attempts, "a redirect was followed")
+    check_start(net, port)
 
 
 main(check)

@@ -7,7 +7,7 @@ use serde::Deserialize;
 use tidewater_net::{Proxy, versioned_toml};
 use tidewater_protocol::{AccountAddress, LedgerId};
 
-use crate::Error;
+use crate::{Bookmark, Error};
 
 /// The configuration of one ledger's archive.
 #[derive(Clone, Debug, Deserialize)]
@@ -47,9 +47,8 @@ pub struct Webhook {
     pub secret: PathBuf,
     /// The only account whose credits it gets, if not every one's.
     pub account: Option<AccountAddress>,
-    /// The position at which it begins, if its name is new.
-    #[serde(default)]
-    pub from_position: u64,
+    /// A statement's cursor at which it begins, if its name is new. Otherwise that is the first row.
+    pub after: Option<Bookmark>,
 }
 
 impl Config {

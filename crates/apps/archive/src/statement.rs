@@ -4,6 +4,7 @@ use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
 
+use serde::{Deserialize, Deserializer, de};
 use tidewater_ledger_state::{Body, MessageError};
 use tidewater_protocol::{
     AccountAddress, Bytes, Era, Height, Lane, MessageId, MessageName, Sequence, canonical,
@@ -61,6 +62,12 @@ impl FromStr for Bookmark {
         let numbers = text.split_once('.').and_then(|(a, b)| a.parse().ok().zip(b.parse().ok()));
         let (store, position) = numbers.ok_or("expected the cursor that an earlier page gave")?;
         Ok(Self { store, position })
+    }
+}
+
+impl<'de> Deserialize<'de> for Bookmark {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        String::deserialize(deserializer)?.parse().map_err(de::Error::custom)
     }
 }
 

@@ -69,6 +69,11 @@ impl Reader<'_> {
         decode(&self.snapshot.get(&self.store.rows, position.to_be_bytes())?.ok_or(INCOMPLETE)?)
     }
 
+    /// The id that this store's bookmarks have.
+    pub fn id(&self) -> Result<u64, Error> {
+        Ok(self.record(Table::Id.prefix())?.ok_or(INCOMPLETE)?)
+    }
+
     pub fn cursor(&self) -> Result<Cursor, Error> {
         Ok(self.record(Table::Cursor.prefix())?.unwrap_or_default())
     }

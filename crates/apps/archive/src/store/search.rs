@@ -19,8 +19,7 @@ type Positions<'a> = Box<dyn Iterator<Item = Result<u64, Error>> + 'a>;
 impl Reader<'_> {
     pub fn search(&self, query: &Query) -> Result<Statement, Error> {
         let (cursor, period) = (self.cursor()?, &query.period);
-        let store = self.record(Table::Id.prefix())?.ok_or(INCOMPLETE)?;
-        let next = Bookmark { store, ..query.start };
+        let next = Bookmark { store: self.id()?, ..query.start };
         let Some(last) = cursor.last else {
             return Ok(Statement { next, ..Statement::default() });
         };

@@ -55,10 +55,16 @@ impl<'a> Sender<'a> {
             metrics.labelled("archive_webhook_failures", "Failed attempts at the current event");
         let positions: Labelled<Gauge> =
             metrics.labelled("archive_webhook_position", "The messages that it is done with");
+        let store = archive.store.reader().id()?;
         let sender = |(index, config): (usize, &'a Webhook)| {
             let unusable = |why| Error::Webhook(config.name.clone(), why);
             if webhooks[..index].iter().any(|it| it.name == config.name) {
                 return Err(unusable("another has the same `name`".into()));
+            }
+            // Another store counts its rows otherwise, so that position would skip credits.
+            if config.after.is_some_and(|it| it.store != store) {
+                let why = "its `after` is another store's cursor: remove it, or take a new one from a statement";
+                return Err(unusable(why.into()));
             }
             let (endpoint, label) =
                 (Endpoint::new(config).map_err(unusable)?, vec![("name", config.name.clone())]);
@@ -73,8 +79,8 @@ impl<'a> Sender<'a> {
         let (Archive { store, network, .. }, name) = (self.archive, self.config.name.clone());
         let saved = store.blocking(move |it| it.reader().webhook_progress(&name)).await?;
         let mut cursor = self.archive.cursor.subscribe();
-        let mut progress =
-            saved.unwrap_or(Progress { position: self.config.from_position, height: Height(0) });
+        let position = self.config.after.unwrap_or_default().position;
+        let mut progress = saved.unwrap_or(Progress { position, height: Height(0) });
         loop {
             cursor.mark_unchanged();
             let (account, start) = (self.config.account, Bookmark::at(progress.position));
