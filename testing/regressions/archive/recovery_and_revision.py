@@ -1,8 +1,42 @@
 # test: an_archive_follows_a_peers_fork_refuses_its_own_and_proves_payments_under_retired_keys
 """Frankfurt forks and uses a number again. Then both ledgers replace their replicas' keys."""
 
+import base64
+import json
+import os
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
 from fixture import Disks, Network, expect, main, until, within
 from statements import await_outcome, proven, statement
+
+TWICE = "applied on both branches"
+# The id and the time of each event about that payment.
+events = set()
+
+
+class Receiver(BaseHTTPRequestHandler):
+    def do_POST(self):
+        event = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        if event["type"] == "credit" and event["data"]["body"]["data"] == TWICE.encode().hex():
+            events.add((self.headers["webhook-id"], event["timestamp"]))
+        self.send_response(204)
+        self.end_headers()
+
+    def log_message(self, *_):
+        pass
+
+
+def add_webhook(net):
+    server = ThreadingHTTPServer(("127.0.0.1", 0), Receiver)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    secret, config = net.host / "keys/hook.secret", net.config("archive/1")
+    secret.touch(0o600)
+    secret.write_text(f"whsec_{base64.b64encode(os.urandom(32)).decode()}")
+    table = "[[webhook]]\nname = 'all'\nsecret = 'keys/hook.secret'\n"
+    net.stop("archive/1")
+    config.write_text(f"{config.read_text()}{table}url = 'http://127.0.0.1:{server.server_port}'\n")
+    net.start("archive/1")
 
 
 def pay(net, source, destination, reference):
@@ -32,12 +66,14 @@ def references(net, ledger):
 
 def check():
     net = Network.local("reference,reference", "--archives=true", replicas=1, recovery_delay=0)
+    add_webhook(net)
     frankfurt = Disks(net.root, 1)
     first = pay(net, "london", "frankfurt", "first")
     frankfurt.snapshot()
     abandoned = pay(net, "frankfurt", "london", "abandoned")
     await_outcome(net, "frankfurt", "abandoned", "delivered")
-    twice = pay(net, "london", "frankfurt", "applied on both branches")
+    twice = pay(net, "london", "frankfurt", TWICE)
+    until("its credit's event", lambda: events)
     before = proven(net, twice)["applied_ms"]
     frankfurt.fork()
     frankfurt.be_adopted(0)
@@ -52,9 +88,11 @@ def check():
     net.start("archive/1")
     until("the new archive", lambda: "last" in references(net, "frankfurt"))
     lists = [references(net, it) for it in ("london", "frankfurt")]
-    both = {"first", "applied on both branches", "again", "last"}
+    both = {"first", TWICE, "again", "last"}
     wanted = [sorted([*both, "abandoned"]), sorted(both)]
     expect([sorted(it) for it in lists] == wanted, f"the statements have {lists}")
+    until("the event of the other branch", lambda: len(events) > 1)
+    expect(len({it for it, _ in events}) == 1, f"a receiver would book it twice: {events}")
 
     net.stop("ledger/0..1/0", "archive/1")
     for message, reference in (first, "first"), (again, "again"), (last, "last"):

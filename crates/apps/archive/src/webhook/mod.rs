@@ -114,10 +114,10 @@ impl<'a> Sender<'a> {
         }
     }
 
-    /// Posts an event until the receiver takes it. Its id depends only on what the ledger has signed, so
-    /// an archive that begins anew gives it the same.
+    /// Posts an event until the receiver takes it. Its id depends only on its `subject`, so a credit has
+    /// the same id in an archive that begins anew, and on both branches of a fork.
     async fn deliver(&self, kind: &str, subject: &impl Encode, time_ms: u64, data: Value) {
-        let named = (self.archive.network.id(), time_ms, subject).to_bytes();
+        let named = (self.archive.network.id(), subject).to_bytes();
         let id = format!("msg_{:.32}", Digest::tagged("tidewater/webhook/1", &named));
         let body =
             json!({ "type": kind, "timestamp": timestamp(time_ms), "data": data }).to_string();
