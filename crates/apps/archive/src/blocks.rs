@@ -58,8 +58,9 @@ async fn read_page(archive: &Archive) -> Result<bool, Error> {
     let Archive { network, client, store, .. } = archive;
     archive.check_room()?;
     let (cursor, ring) = (archive.cursor.borrow().clone(), network.latest_genesis().ring.clone());
-    let (last, tip) =
-        (cursor.last.as_ref().map(|it| &it.header), client.newest(store.ledger()).await?);
+    // A statement that ends here is called complete, so a chain's sealers must not be behind it.
+    let tip = client.newest_on_chain(store.ledger()).await?;
+    let last = cursor.last.as_ref().map(|it| &it.header);
     let (first, tip) = (last.map_or(Height(1), |it| it.height.next()), tip.header());
     if let Some(last) = last.filter(|it| it.era < tip.era) {
         check_still_final(archive, last, tip).await?;

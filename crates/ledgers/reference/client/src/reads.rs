@@ -92,6 +92,12 @@ impl Client {
         Ok(self.ledger(ledger)?.newest().await?)
     }
 
+    /// Like [`Self::newest`], and for an EVM chain at least as new as its final block, which its
+    /// users see before it is sealed.
+    pub async fn newest_on_chain(&self, ledger: LedgerId) -> Result<VerifiedHeader, Error> {
+        Ok(self.ledger(ledger)?.newest_on_chain().await?)
+    }
+
     /// Returns the newest final header among the replicas that answer. The ledger may have a newer
     /// one.
     pub async fn tip(&self, ledger: LedgerId) -> Result<VerifiedHeader, Error> {
