@@ -300,6 +300,7 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [The last recorded check of the promises](reviews/last-recorded-check.md) | current |
 | [One history for each ledger, from outside](reviews/one-history-from-outside.md) | current |
 | [A second reading of the round's last fixes](reviews/second-reading-of-the-last-fixes.md) | current |
+| [A reading of assets without a home, the archive and statements](reviews/review-archive-and-statements.md) | current |
 | [A power cut, a failover and a replay in the recorded check](reviews/lost-data-in-the-recorded-check.md) | current |
 | [PostgreSQL: a queue with a cursor of transaction ids](decisions/postgres.md) | current |
 | [A SQLite ledger, written from the guide alone](decisions/sqlite-example.md) | current |
