@@ -15,6 +15,7 @@ A review that had no part in writing them read these at `01cbc6fd`, against [P37
 ## Open, and not reproduced
 
 - **An account with two addresses.** The index knows only the names in `network.toml`. So on a successor, and in a database that accepts several spellings, a complete statement of one address lacks the messages of the others, and so does a webhook's `account`. The archive would have to ask its ledger which account an address stands for.
+- **A new archive of a database that has received nothing** cannot tell pruned steps from idle ones, since an agent stores neither. Sends that outlive their steps then get a later time, and no gap. Assuming a gap would give one to every new network, so the agent must say how far it has pruned.
 - **Outcomes after a forgery.** A true message that was applied behind a forged one keeps that receipt, whose head covers the forgery. The archive compares whole frontiers, so it never takes that receipt, or any later one of the lane. Those rows stay `pending` unless a refusal comes back. It could compare that run leaf by leaf.
 - **An old copy of a store** keeps its id. If the ledger has pruned what the copy lacks, later rows get other positions, and the original's cursor skips some. The statement shows the gap, but not those rows.
 - **A fork of the archive's own ledger** that changes only outcomes goes unnoticed if the archive reads on into the surviving branch before the recovery. No event withdraws an abandoned credit.
