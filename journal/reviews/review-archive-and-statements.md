@@ -1,6 +1,6 @@
 # A reading of assets without a home, the archive and statements
 
-A review that had no part in writing them read these at `01cbc6fd`, against [P376 to P391](../../testing/promises.md#assets-without-a-home-the-archive-and-statements). It played no faults under load.
+A review that had no part in writing them read these at `01cbc6fd`, against [P376 to P392](../../testing/promises.md#archives-statements-and-a-gateways-memory). It played no faults under load.
 
 ## Fixed
 
