@@ -4,6 +4,8 @@ A review that had no part in writing them read these at `01cbc6fd`, against [P37
 
 ## Fixed
 
+The tests of the first, third and fifth fail with their fix taken out.
+
 | what went wrong | fix | test in `testing/regressions/archive` |
 | --- | --- | --- |
 | A chain's users see a payment before it is sealed. The archive took the sealers' newest header for the end, so a complete statement could deny that payment. | It asks the sealers to read their chain first, as `status` does. While they cannot, it reads nothing. | `unsealed_blocks.py` |
