@@ -54,6 +54,8 @@ def check_agreement(net, client, references):
     for reference in AWKWARD:
         found = client.reported_statement("frankfurt", reference=reference).rows
         expect([it.reference.decode() for it in found] == [reference], f"{reference} gives {found}")
+        again = client.reported_statement("frankfurt", b"7", reference=found[0].reference).rows
+        expect(again == found, f"the bytes of {reference} give {again}")
     expect(len(client.reported_statement(0, limit=260).rows) == 260, "Python ignores its limit")
 
     with urlopen(f"{net.url}{ROUTE}.csv?account=1&partial=true") as answer:
@@ -95,8 +97,11 @@ def check():
     net.stop("archive/0")
     expect(net.get(ROUTE)[0] == 503, "a silent archive passes for an empty one")
     net.data("archive/0").rename(net.root / "aside")
+    net.data("archive/0").mkdir()
+    net.data("archive/0").chmod(0o755)
     net.start("archive/0")
     until("the new archive", lambda: net.get(f"{ROUTE}?account=2")[1].get("complete"))
+    expect(not net.data("archive/0").stat().st_mode & 0o077, "every user can read the payments")
     expect(net.get(f"{ROUTE}?account=2{after}")[0] == 410, "another store's cursor is taken")
 
     net.stop("ledger/0/0")

@@ -55,10 +55,16 @@ impl<'a> Sender<'a> {
             metrics.labelled("archive_webhook_failures", "Failed attempts at the current event");
         let positions: Labelled<Gauge> =
             metrics.labelled("archive_webhook_position", "The messages that it is done with");
+        let store = archive.store.reader().id()?;
         let sender = |(index, config): (usize, &'a Webhook)| {
             let unusable = |why| Error::Webhook(config.name.clone(), why);
             if webhooks[..index].iter().any(|it| it.name == config.name) {
                 return Err(unusable("another has the same `name`".into()));
+            }
+            // Another store counts its rows otherwise, so that position would skip credits.
+            if config.after.is_some_and(|it| it.store != store) {
+                let why = "its `after` is another store's cursor: remove it, or take a new one from a statement";
+                return Err(unusable(why.into()));
             }
             let (endpoint, label) =
                 (Endpoint::new(config).map_err(unusable)?, vec![("name", config.name.clone())]);
@@ -73,8 +79,8 @@ impl<'a> Sender<'a> {
         let (Archive { store, network, .. }, name) = (self.archive, self.config.name.clone());
         let saved = store.blocking(move |it| it.reader().webhook_progress(&name)).await?;
         let mut cursor = self.archive.cursor.subscribe();
-        let mut progress =
-            saved.unwrap_or(Progress { position: self.config.from_position, height: Height(0) });
+        let position = self.config.after.unwrap_or_default().position;
+        let mut progress = saved.unwrap_or(Progress { position, height: Height(0) });
         loop {
             cursor.mark_unchanged();
             let (account, start) = (self.config.account, Bookmark::at(progress.position));
@@ -108,10 +114,10 @@ impl<'a> Sender<'a> {
         }
     }
 
-    /// Posts an event until the receiver takes it. Its id depends only on what the ledger has signed, so
-    /// an archive that begins anew gives it the same.
+    /// Posts an event until the receiver takes it. Its id depends only on its `subject`, so a credit has
+    /// the same id in an archive that begins anew, and on both branches of a fork.
     async fn deliver(&self, kind: &str, subject: &impl Encode, time_ms: u64, data: Value) {
-        let named = (self.archive.network.id(), time_ms, subject).to_bytes();
+        let named = (self.archive.network.id(), subject).to_bytes();
         let id = format!("msg_{:.32}", Digest::tagged("tidewater/webhook/1", &named));
         let body =
             json!({ "type": kind, "timestamp": timestamp(time_ms), "data": data }).to_string();
