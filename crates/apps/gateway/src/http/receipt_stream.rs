@@ -18,8 +18,8 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use tidewater_connector::LedgerError;
 use tidewater_ledger_client::{Error, MessageStatus};
-use tidewater_ledger_state::Receipt;
-use tidewater_protocol::{Era, Lane, MessageId, Sequence};
+use tidewater_ledger_state::{LedgerEvent, Receipt};
+use tidewater_protocol::{Era, Header, Lane, LedgerId, MessageId, Sequence};
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep, timeout},
@@ -160,10 +160,11 @@ impl Gateway {
             MessageStatus::Pruned => return Err(LedgerError::Pruned.into()),
             MessageStatus::Applied(receipts) => *receipts,
         };
-        let era = adopted_era(receipts.first().ok_or_else(stray_receipt)?, id.lane);
-        receipts.truncate(receipts.iter().take_while(|it| adopted_era(it, id.lane) == era).count());
+        let era = SourceEra::of(receipts.first().ok_or_else(stray_receipt)?);
+        let era = era.ok_or_else(stray_receipt)?;
+        receipts.truncate(receipts.iter().take_while(|it| SourceEra::of(it) == Some(era)).count());
         let tip = self.observer.tip(id.lane.destination).await?;
-        let events = match Eras::of(&tip, id.lane.source).adopted <= era {
+        let events = match era.lasts_until(&tip) {
             true => receipts.into_iter().map(|it| self.observer.feed.keep(it, sighting)).collect(),
             false => {
                 let shown: Option<Vec<_>> = receipts.iter().map(MessageReceipt::of).collect();
@@ -179,15 +180,18 @@ impl Gateway {
 
     /// Of the numbers from `id` to `end`, which were applied in the source's `era`, the first that
     /// an adoption has reopened. `end` if there is none.
-    async fn first_reopened(&self, id: MessageId, mut end: u64, era: Era) -> Result<u64, Error> {
+    async fn first_reopened(
+        &self,
+        id: MessageId,
+        mut end: u64,
+        era: SourceEra,
+    ) -> Result<u64, Error> {
         // A binary search that tries the last number first, since usually none is reopened.
         let (mut kept, mut probe) = (id.sequence.0, end.saturating_sub(1));
         while kept + 1 < end {
             let probed = MessageId { sequence: Sequence(probe), ..id };
             let is_kept = match self.observer.client.lane_receipts(probed).await? {
-                MessageStatus::Applied(found) => {
-                    found.first().is_some_and(|it| adopted_era(it, id.lane) == era)
-                }
+                MessageStatus::Applied(found) => found.first().and_then(SourceEra::of) == Some(era),
                 MessageStatus::Pending | MessageStatus::Pruned => false,
             };
             *(if is_kept { &mut kept } else { &mut end }) = probe;
@@ -197,7 +201,68 @@ impl Gateway {
     }
 }
 
-/// The era of the source of `lane` that the destination had adopted when it made `receipt`.
-fn adopted_era(receipt: &Receipt, lane: Lane) -> Era {
-    Eras::of(&receipt.signed_header.header, lane.source).adopted
+/// The era of their source in which a receipt's messages were applied. A block may apply numbers and then
+/// reopen them by an adoption, and a certificate of rules 1 names no era, so it takes both to tell.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct SourceEra {
+    source: LedgerId,
+    certified: Era,
+    /// The era that the destination had adopted at the end of the receipt's block.
+    adopted: Era,
+}
+
+impl SourceEra {
+    fn of(Receipt { event, signed_header, .. }: &Receipt) -> Option<Self> {
+        let LedgerEvent::Applied(applied) = event else { return None };
+        let adopted = Eras::of(&signed_header.header, applied.source).adopted;
+        Some(Self { source: applied.source, certified: applied.certified.era(), adopted })
+    }
+
+    /// Whether the destination has surely adopted no later era, up to its header `tip`.
+    fn lasts_until(self, tip: &Header) -> bool {
+        self.adopted.max(Eras::of(tip, self.source).adopted) <= self.certified
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_ledger_state::Applied;
+    use tidewater_protocol::{
+        Height, TreeHead,
+        testing::{self, Testnet},
+    };
+
+    use super::*;
+
+    const SOURCE: LedgerId = LedgerId(1);
+
+    fn header(adopted: u64) -> Header {
+        let mut header = Testnet::new(4, 2).source(LedgerId(0)).cut();
+        header.adopted[SOURCE.index()] = Era(adopted);
+        header
+    }
+
+    fn era_of_receipt(certified: u64, adopted: u64) -> SourceEra {
+        let (failures, replies, burned, salt, path) = Default::default();
+        let event = LedgerEvent::Applied(Applied {
+            source: SOURCE,
+            sequences: Sequence(0)..Sequence(10),
+            certified: Height(certified << 40),
+            head: TreeHead::empty(),
+            failures,
+            replies,
+            burned,
+        });
+        let signed_header = testing::finalize(&header(adopted));
+        SourceEra::of(&Receipt { signed_header, index: 0, salt, event, path }).unwrap()
+    }
+
+    #[test]
+    fn a_receipt_from_before_an_adoption_in_its_own_block_may_have_reopened_numbers() {
+        let (before, beside, after) =
+            (era_of_receipt(0, 0), era_of_receipt(0, 1), era_of_receipt(1, 1));
+        let lasts = |tip| [before, beside, after].map(|it| it.lasts_until(&header(tip)));
+        assert_eq!([lasts(0), lasts(1)], [[true, false, true], [false, false, true]]);
+        assert!(beside != after, "a number that was applied again would count as kept");
+    }
 }
