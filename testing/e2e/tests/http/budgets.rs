@@ -63,6 +63,25 @@ fn requests_that_wait_on_a_frozen_ledger_fill_only_that_ledgers_budget() {
 }
 
 #[test]
+fn polls_that_need_lookups_on_a_frozen_ledger_fill_only_their_lanes_budget() {
+    let workspace = Workspace::new();
+    let up = workspace.up(SMALL);
+    let gateway = Gateway::of(&up);
+    let replicas =
+        [0, 1, 2, 3].map(|it| up.ready["pids"][format!("ledger/1/{it}")].as_u64().unwrap());
+    replicas.iter().for_each(|pid| signal(*pid, Signal::STOP));
+
+    let (poll, mut stuck) = ("/v1/messages/0/1/0/receipt", Vec::new());
+    eventually(|| {
+        stuck = Vec::from_iter((0..600).map(|_| gateway.begin(&format!("GET {poll}"), "", "")));
+        gateway.get(poll).text().contains("limit of 256 requests about lane")
+    });
+    let other = gateway.get("/v1/ledgers/0/accounts/2").status;
+    replicas.iter().for_each(|pid| signal(*pid, Signal::CONT));
+    assert_eq!(other, 200);
+}
+
+#[test]
 fn a_transaction_over_a_rate_is_told_the_limit_and_when_to_try_again() {
     let workspace = Workspace::new();
     let up = workspace.up(SMALL);

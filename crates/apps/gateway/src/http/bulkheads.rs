@@ -61,6 +61,8 @@ pub enum Bulkhead {
     Lane(Lane),
     /// Long polls and streams that wait for a ledger to apply messages.
     Waiting(LedgerId),
+    /// Polls of a ledger's receipts, while they wait for the readings that all of them share.
+    Polls(LedgerId),
     /// Receipt lookups for long polls whose message has been applied. They queue when the bulkhead
     /// is full.
     Wakeups(Lane),
@@ -87,7 +89,11 @@ impl Bulkhead {
             Self::Monitoring | Self::Streams(_) => 32,
             Self::Wakeups(_) | Self::Confirmations(_) => 128,
             Self::Network | Self::Ledger(_) | Self::Lane(_) | Self::Faucet(_) => 256,
-            Self::Uploads | Self::Waiting(_) | Self::Submissions(_) | Self::Repeats(_) => 16_384,
+            Self::Uploads
+            | Self::Waiting(_)
+            | Self::Polls(_)
+            | Self::Submissions(_)
+            | Self::Repeats(_) => 16_384,
         }
     }
 
@@ -124,6 +130,7 @@ impl fmt::Display for Bulkhead {
                 write!(f, "requests about lane {lane}")
             }
             Self::Waiting(id) => write!(f, "clients waiting for ledger {id}"),
+            Self::Polls(id) => write!(f, "polls of ledger {id}'s receipts"),
             Self::Submissions(id) => write!(f, "permits for transactions waiting for ledger {id}"),
             Self::Statements(id) => write!(f, "downloads of ledger {id}'s statement"),
             Self::Repeats(id) => write!(f, "permits for repeated transactions of ledger {id}"),

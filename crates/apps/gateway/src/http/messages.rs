@@ -23,7 +23,7 @@ use super::{
     shared_lookup::SharedLookup,
     weak_map::WeakMap,
 };
-use crate::{MessageReceipt, Status, receipts::file_with_keys};
+use crate::{MessageReceipt, Status, observer::feed::records::Records, receipts::file_with_keys};
 
 /// The interval at which a waiting request polls the ledger.
 pub const POLL: Duration = Duration::from_millis(25);
@@ -98,14 +98,16 @@ pub async fn receipt(
         _ => SourceCheck::IfItAnswers,
     };
     let arrived = Instant::now();
-    let look = || gateway.receipt(name, check, arrived);
     if wait.is_zero() {
+        let waiting = gateway.bulkheads.take(Bulkhead::Polls(id.lane.destination), caller, 1)?;
+        let records = Box::pin(Records::recall(&gateway.observer, id, arrived)).await?;
+        drop(waiting);
         let _permit = gateway.bulkheads.take(Bulkhead::Lane(id.lane), caller, 1)?;
-        return Ok(Json(Box::pin(look()).await?));
+        return Ok(Json(Box::pin(gateway.receipt_from(name, check, &records)).await?));
     }
     let _permit = gateway.bulkheads.take(Bulkhead::Waiting(id.lane.destination), caller, 1)?;
     let shared = gateway.awaited_receipts.share((name, check), SharedLookup::empty);
-    let look = || shared.get(arrived, Box::pin(look()));
+    let look = || shared.get(arrived, Box::pin(gateway.receipt(name, check, arrived)));
     Ok(Json(gateway.once_applied(caller, id, Bulkhead::Wakeups, Some(wait), look).await?))
 }
 
@@ -117,7 +119,17 @@ impl Gateway {
         check: SourceCheck,
         arrived: Instant,
     ) -> Result<MessageReceipt, Error> {
-        let bound = match self.observer.receipt(name, check, arrived).await {
+        let records = Records::recall(&self.observer, name.id, arrived).await?;
+        self.receipt_from(name, check, &records).await
+    }
+
+    async fn receipt_from(
+        &self,
+        name: MessageName,
+        check: SourceCheck,
+        records: &Records<'_>,
+    ) -> Result<MessageReceipt, Error> {
+        let bound = match self.observer.receipt(name, check, records).await {
             Err(pruned @ Error::Ledger(LedgerError::Pruned)) if check != SourceCheck::Required => {
                 self.observer.archives.receipt(name).await.ok_or(pruned)?
             }

@@ -45,6 +45,7 @@ use tidewater_connector::{Destination, GrpcLedger, InboundLane, connect_all};
 use tidewater_ledger_client::{Client, Error, RecentHeaders, Resolution, Resolver, SourceCheck};
 use tidewater_net::{Dialer, Network};
 use tidewater_protocol::{Era, Header, Lane, LedgerId, MessageName};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
 use crate::{
@@ -71,6 +72,8 @@ pub const HEALTH_SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
 const TIP_TTL: Duration = Duration::from_millis(40);
 /// The time between two readings of a quorum's newest header, which all who ask meanwhile share.
 const NEWEST_SPACING: Duration = Duration::from_millis(10);
+/// How many receipts' messages the feed reads from one source at once.
+const MESSAGE_READS: usize = 256;
 const HEALTH_TTL: Duration = Duration::from_millis(800);
 /// The CPU limit for the connections to the validators, whatever they send.
 const CORES_FOR_VALIDATORS: f64 = 0.5;
@@ -100,6 +103,7 @@ pub struct Ledger {
     tip: Cached<Result<(Arc<Header>, Instant), Error>>,
     newest: SharedRead<Result<Arc<Header>, Error>>,
     era: Cached<Result<Era, Error>>,
+    message_reads: Semaphore,
     clock: LedgerClock,
     snapshot: SharedRead<Option<LedgerSnapshot>>,
     /// The sources of the frozen lanes into the ledger.
@@ -160,6 +164,7 @@ impl Observer {
             tip: Cached::with_ttl(TIP_TTL),
             newest: SharedRead::spaced(NEWEST_SPACING),
             era: Cached::with_ttl(TIP_TTL),
+            message_reads: Semaphore::new(MESSAGE_READS),
             clock: LedgerClock::default(),
             snapshot: SharedRead::default(),
             frozen: Cached::with_ttl(EVIDENCE_TTL),

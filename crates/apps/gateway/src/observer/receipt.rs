@@ -3,22 +3,21 @@
 use tidewater_ledger_client::{Error, SourceCheck};
 use tidewater_ledger_state::BoundReceipt;
 use tidewater_protocol::{Lane, MessageName};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use crate::Observer;
 use crate::observer::{REPLY_TIMEOUT, feed::records::Records};
 
 impl Observer {
     /// Returns the verified receipt of message `name`, or the reason why it has none. It does not wait.
-    /// The request for it `arrived` then.
+    /// The `records` were recalled for this message.
     pub(crate) async fn receipt(
         &self,
         name: MessageName,
         check: SourceCheck,
-        arrived: Instant,
+        records: &Records<'_>,
     ) -> Result<BoundReceipt, Error> {
-        let records = Records { observer: self, arrived };
-        let (lane, resolver) = (name.id.lane, self.resolver().with_records(&records));
+        let (lane, resolver) = (name.id.lane, self.resolver().with_records(records));
         // A caller who skips the check compares the bytes itself.
         let is_frozen = async { check != SourceCheck::Skipped && self.was_frozen(lane).await };
         let (receipt, is_frozen) = futures::join!(resolver.receipt(name, check), is_frozen);

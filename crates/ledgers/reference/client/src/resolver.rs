@@ -44,7 +44,7 @@ impl RecentHeaders for Client {
 
 /// Where a [`Resolver`] gets the verified records that a stale replica might also have given it.
 pub trait RecentRecords: Sync {
-    /// Like [`Client::status`]. "Pending" needs a quorum that was asked after this call.
+    /// Like [`Client::status`]. "Pending" needs a quorum that was asked after the question came.
     fn applied(&self, id: MessageId) -> BoxFuture<'_, Result<MessageStatus, Error>>;
 
     /// Returns message `id` of the history in which its source made the header `tip`.

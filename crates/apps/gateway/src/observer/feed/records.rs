@@ -5,6 +5,7 @@
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use tidewater_ledger_client::{Error, MessageStatus, RecentRecords};
 use tidewater_ledger_state::BoundReceipt;
 use tidewater_protocol::{
@@ -25,14 +26,16 @@ const SOURCE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The records for one request.
 pub struct Records<'a> {
-    pub observer: &'a Observer,
-    pub arrived: Instant,
+    observer: &'a Observer,
+    /// What the feed knew of the message. A resolver that asks again doubts it, and gets a lookup.
+    recalled: Mutex<Option<MessageStatus>>,
 }
 
 impl RecentRecords for Records<'_> {
     fn applied(&self, id: MessageId) -> BoxFuture<'_, Result<MessageStatus, Error>> {
         Box::pin(async move {
-            match self.without_lookup(id).await? {
+            let recalled = self.recalled.lock().take();
+            match recalled {
                 Some(status) => Ok(status),
                 None => Box::pin(self.look_up(id)).await,
             }
@@ -57,12 +60,34 @@ impl RecentRecords for Records<'_> {
     }
 }
 
-impl Records<'_> {
-    async fn without_lookup(&self, id: MessageId) -> Result<Option<MessageStatus>, Error> {
+impl<'a> Records<'a> {
+    /// The records of message `id`, for a request that `arrived` then. This waits only for readings that
+    /// requests share, and whose number is bounded however many ask.
+    pub async fn recall(
+        observer: &'a Observer,
+        id: MessageId,
+        arrived: Instant,
+    ) -> Result<Self, Error> {
+        let records = Self { observer, recalled: Mutex::default() };
+        let status = records.without_lookup(id, arrived).await?;
+        if status == Some(MessageStatus::Pending) {
+            // The resolver needs these two next, and then finds them cached.
+            _ = timeout(SOURCE_TIMEOUT, observer.era(id.lane.source)).await;
+            observer.tip(id.lane.destination).await?;
+        }
+        *records.recalled.lock() = status;
+        Ok(records)
+    }
+
+    async fn without_lookup(
+        &self,
+        id: MessageId,
+        arrived: Instant,
+    ) -> Result<Option<MessageStatus>, Error> {
         let feed = &self.observer.feed;
         let found = feed.find(id);
         let since = match &found {
-            Some((_, shown)) if *shown > self.arrived => Some(self.arrived),
+            Some((_, shown)) if *shown > arrived => Some(arrived),
             _ => feed.leased_since(id.lane),
         };
         let Some(since) = since else { return Ok(None) };
@@ -111,9 +136,12 @@ impl Records<'_> {
     /// The receipt's head determines the applied bytes, so it does not matter who shows them.
     async fn read_messages(&self, entry: &Entry) -> Option<InclusionProver> {
         let Entry { lane, numbers, head, .. } = entry;
-        let source = &self.observer.ledger(lane.source).ok()?.chain.source;
+        let source = self.observer.ledger(lane.source).ok()?;
         let wanted = Sequence(numbers.start)..Sequence(numbers.end);
-        let read = source.read(lane.destination, wanted, *head, MESSAGE_BYTES);
+        let read = async {
+            let _permit = source.message_reads.acquire().await;
+            source.chain.source.read(lane.destination, wanted, *head, MESSAGE_BYTES).await
+        };
         let batch = timeout(SOURCE_TIMEOUT, read).await.ok()?.ok()?;
         // A copy, since the batch keeps alive a replica's whole reply, which it may have padded.
         let batch = BatchWithProof::from_bytes(batch.to_bytes()).ok()?;
