@@ -56,9 +56,26 @@ A scenario on the same four cores had two ledgers, one gateway, 2,000 payments a
 | before | 2,390, 1,195, 1,176 | 14,087, 26,125, 26,483 |
 | after | 355, 381, 314 | 42,795, 49,581, 47,757 |
 
+## Polls wait without their lane's permit
+
+That left 18 to 29% of the polls unanswered. They come in bursts, and each held one of its lane's 256 permits while it waited for the shared header.
+That wait now has a bulkhead of its own, of 16,384 for each destination, and a poll takes the lane's permit after it. The shared reads of messages lost their bound by that, so each source allows 256 at once.
+
+The same scenario, in three alternating pairs on a quieter machine:
+
+| | p99 to receipt, ms | polls answered, of 60,570 |
+| --- | --- | --- |
+| before | 208, 257, 187 | 52,976, 54,652, 56,562 |
+| after | 342, 287, 193 | 59,414, 59,250, 59,698 |
+
+The p99 was higher in each pair. The new build ran first, and the times fell from run to run, so three pairs do not tell a cost from that drift.
+
+A second reading also found that a stream's lookup still dated a receipt by its header. It showed a receipt whole although its own block had reopened some of its numbers. It now compares the certificate's era too. A unit test covers the rule, and no network has played that block.
+
 ## What is left
 
-- In that scenario 18 to 29% of the polls are still unanswered. They come in bursts, and each holds one of its lane's 256 permits while it waits for the shared header, which is the likely cause. Only a lookup should need that permit.
+- About 2% of that scenario's polls are unanswered, and the cause was not traced. A poll without `any_bytes` still holds the lane's permit while it waits for the source's header, or for the list of frozen lanes.
+- A certificate of rules 1 names no era. There a stream can still show a receipt whole that its own block reopened, once the numbers have been applied again.
 - A status does not use the feed. It asks both ledgers and the validators about a dozen things, of which the ring has two.
 - A gateway that may read only one lane of a destination gets no pushed blocks. Up to 32 of its streams then look up each event, and the others share it.
 - "Not yet" about an EVM chain is still a lookup, since only that reads the chain.
