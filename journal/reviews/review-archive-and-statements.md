@@ -14,6 +14,8 @@ The tests of the first, third and fifth fail with their fix taken out.
 | Python sent a row's `reference`, which is bytes, as `b'…'`, and got a complete, empty statement. | It takes bytes for a reference and an account. | `interfaces.py` |
 | A data folder that existed, such as a copy from a backup, stayed open to every user. | It is closed as a replica's is. | `interfaces.py` |
 
+A later reading of the gateway found one more. With both ledgers silent and no archive of the source, the destination's archive was believed, though it may hold a forgery. The destination must now say that the lane is not frozen.
+
 ## Open, and not reproduced
 
 - **An account with two addresses.** The index knows only the names in `network.toml`. So on a successor, and in a database that accepts several spellings, a complete statement of one address lacks the messages of the others, and so does a webhook's `account`. The archive would have to ask its ledger which account an address stands for.

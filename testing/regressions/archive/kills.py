@@ -58,5 +58,10 @@ def check():
         expect(shown["applied_ms"], f"the proof has no receipt: {shown}")
     expect(proven(net, newest["0/1"])["epoch"] == 1, "the later committee's proof is missing")
 
+    # Now nobody can say that the destination's archive holds no forgery under that number.
+    net.stop("archive/0")
+    said = net.run("proof", newest["0/1"], "--out", "unchecked.proof", check=False)
+    expect(said.code != 0, f"the destination's archive alone is believed: {said.text}")
+
 
 main(check)

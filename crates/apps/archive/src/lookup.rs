@@ -56,8 +56,8 @@ impl Archives {
         if found.is_empty() {
             return None;
         }
-        let ((source_era, destination_era), sent, is_frozen) =
-            join3(self.newest_eras(lane), self.at_source(id), self.is_frozen(lane)).await;
+        let ((source_era, destination_era), sent, is_unfrozen) =
+            join3(self.newest_eras(lane), self.at_source(id), self.is_unfrozen(lane)).await;
         if matches!(sent, Err(Error::Ledger(LedgerError::Unavailable(_)))) {
             load_stored_changes(&self.network, &self.dialer).await;
         }
@@ -79,7 +79,7 @@ impl Archives {
         };
         let is_the_message = |shown: &Message| match &sent {
             Some(sent) => shown == sent,
-            None => !is_frozen,
+            None => is_unfrozen,
         };
         let verified = found.into_iter().filter_map(|it| it.into_file(&self.network));
         let VerifiedFile { file, .. } = verified
@@ -98,10 +98,10 @@ impl Archives {
         timeout(LEDGER_TIMEOUT, read).await.map_err(silence)?
     }
 
-    /// Whether the destination says that `lane` is frozen.
-    async fn is_frozen(&self, lane: Lane) -> bool {
+    /// Whether the destination says that `lane` is not frozen. A silent one may have applied a forgery.
+    async fn is_unfrozen(&self, lane: Lane) -> bool {
         let lanes = timeout(LEDGER_TIMEOUT, self.client.inbound(lane.destination)).await;
-        lanes.into_iter().flatten().flatten().any(|it| it.source == lane.source && it.frozen)
+        lanes.into_iter().flatten().flatten().any(|it| it.source == lane.source && !it.frozen)
     }
 
     /// The newest eras of the source and the destination of `lane` that either of them shows.
