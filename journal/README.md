@@ -51,6 +51,8 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [The time that a backlog has left](decisions/time-left.md) | current |
 | [An outcome that the books cannot post stands, as an unposted entry](decisions/unposted-entries.md) | current |
 | [Speed after the lossy restore was deleted](measurements/after-the-deletion.md) | current |
+| [Speed after the gateway's feeds and the shorter step](measurements/after-the-feeds.md) | current |
+| [The check at full size, with lost writes, a failover and a replay](reviews/check-at-full-size.md) | current |
 | [Where the time goes](measurements/where-the-time-goes.md) | current |
 | [What limited `banks.toml`](measurements/what-limits-banks.md) | current |
 | [Sharing a round's hashes, signatures and paths](decisions/sharing-a-rounds-work.md) | current |

@@ -16,6 +16,10 @@ The entries that [the index](README.md) marks as open have pages of their own.
 `git grep -e 'fails with:' -e should_panic` finds the tests that are expected to fail. One mark is of no bug: `votes_of_a_batch_that_was_never_logged_cannot_leave_with_another` checks an assertion. Those of rules 1 show limits that [trust.md](../../docs/concepts/trust.md) states, and that of a joined ledger's move one that [moving.md](../../docs/operating/moving.md) does.
 The headings below are those of the [known issues](../../README.md#known-issues). A test marked † runs no node: it gives the state machine, the store or the database what the commands, the agent or the peers would give it.
 
+### Wrong answers
+
+None has a test. [The review of the archive](../reviews/review-archive-and-statements.md) has the causes of its own.
+
 ### A ledger, a lane, a node or a command stops
 
 | issue | test |
