@@ -94,12 +94,21 @@ def check():
     until("the event of the other branch", lambda: len(events) > 1)
     expect(len({it for it, _ in events}) == 1, f"a receiver would book it twice: {events}")
 
-    net.stop("ledger/0..1/0", "archive/1")
-    for message, reference in (first, "first"), (again, "again"), (last, "last"):
+    def expect_proof(message, reference):
         shown = proven(net, message)
         found = shown["outcome"], bytes.fromhex(shown["contents"]["body"]["data"]).decode()
         expect(found == ("delivered", reference), f"{message} is proved as {shown}")
         expect(shown["rests_on_retired_key"] == (message != last), f"the keys are wrong: {shown}")
+
+    await_outcome(net, "frankfurt", "again", "delivered")
+    net.stop("ledger/0..1/0")
+    # With both ledgers down, only the source's archive can show that a payment is no forgery.
+    expect_proof(again, "again")
+    net.stop("archive/1")
+    said = net.run("proof", again, "--out", "unchecked.proof", check=False)
+    expect(said.code != 0, f"the destination's archive alone is believed: {said.text}")
+    expect_proof(first, "first")
+    expect_proof(last, "last")
     expect(proven(net, twice)["applied_ms"] > before, "an abandoned branch's receipt is served")
     # The old receipt of a reopened number must not pass for that of the message which has it now.
     said = net.run("proof", abandoned, "--out", "reopened.proof", check=False)
