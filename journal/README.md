@@ -41,6 +41,7 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [The agent's journal, and the replay](decisions/agent-journal.md) | current |
 | [Two failure domains, and copies that are never mixed](decisions/failure-domains.md) | current |
 | [One history for each ledger](decisions/one-history.md) | current |
+| [What shows it, and three runbooks as typed](reviews/one-history-audit.md) | current |
 | [Deleting the restore that lost blocks](decisions/deleting-lossy-restores.md) | current |
 | [Upgrading data that holds a restore](decisions/upgrade-after-the-deletion.md) | current |
 | [Telling a store's failover from its restore](decisions/failover-or-restore.md) | current |
@@ -52,7 +53,10 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [An outcome that the books cannot post stands, as an unposted entry](decisions/unposted-entries.md) | current |
 | [Speed after the lossy restore was deleted](measurements/after-the-deletion.md) | current |
 | [Speed after the gateway's feeds and the shorter step](measurements/after-the-feeds.md) | current |
+| [Speed after the spare shares and the watermark beside the step](measurements/after-the-spare-shares.md) | current |
 | [The check at full size, with lost writes, a failover and a replay](reviews/check-at-full-size.md) | current |
+| [Archives under faults, SQLite in a power cut, and the weakened checks](reviews/archives-under-faults.md) | current |
+| [The gateway's one layer, Python's `follow`, and two stalls](reviews/review-gateway-layers-and-stalls.md) | current |
 | [Where the time goes](measurements/where-the-time-goes.md) | current |
 | [What limited `banks.toml`](measurements/what-limits-banks.md) | current |
 | [Sharing a round's hashes, signatures and paths](decisions/sharing-a-rounds-work.md) | current |
@@ -113,12 +117,16 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [Full load over HTTP](decisions/http-batches.md) | current |
 | [The replica's speed: what limits a drain, a round and the capacity](decisions/replica-speed.md) | current |
 | [A backlog's messages stay in their buffers](decisions/shared-buffers.md) | current |
+| [Fewer passes over a backlog](decisions/fewer-passes.md) | current |
 | [Rolling upgrades](decisions/rolling-upgrades.md) | current |
 | [Sealers replay the chain into the ordinary host](decisions/sealers.md) | current |
 | [Cold sends, and the copies of a step](decisions/sql-cold-sends-and-drains.md) | current |
 | [A database's step in one round trip](decisions/one-round-trip.md) | current |
+| [The watermark beside the next step, and fewer copies in a step](decisions/watermark-beside-the-step.md) | current |
+| [Busy lanes get the spare shares of a step](decisions/spare-shares.md) | current |
 | [A shorter send, with its rules written once](decisions/sql-shorter-send.md) | current |
 | [Review: the shorter send, and a step in one round trip](reviews/review-shorter-send-and-step.md) | current |
+| [Review: spare shares, the watermark beside the step, and fewer passes](reviews/review-spare-shares-and-the-watermark.md) | current |
 | [A wide network that is short of processor time](decisions/wide-overload.md) | current |
 | [What each role costs from 6 to 128 ledgers](measurements/cost-by-width.md) | current |
 | [`target.toml` on many machines](measurements/target-on-many-machines.md) | current |
@@ -230,8 +238,12 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [Why the gateway's reads fell behind](decisions/gateway-lag.md) | current |
 | [Admission, and repeats from memory](decisions/gateway-admission.md) | current |
 | [One feed for streams and polls](decisions/gateway-feed.md) | current |
+| [Lookups on threads of their own](decisions/lookups-on-their-own-threads.md) | current |
 | [The archive](decisions/archive.md) | current |
+| [A file of payments](decisions/files-of-payments.md) | current |
 | [Statements and webhooks](decisions/statements.md) | current |
+| [The cut-off](decisions/cut-off.md) | current |
+| [An archive and a fork of its ledger](decisions/an-archive-and-a-fork.md) | current |
 | [A replica's service](decisions/replica-api.md) | partly superseded |
 | [The transport: gRPC, with our own dialling and our own door](decisions/transport.md) | current |
 
@@ -304,6 +316,9 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [One history for each ledger, from outside](reviews/one-history-from-outside.md) | current |
 | [A second reading of the round's last fixes](reviews/second-reading-of-the-last-fixes.md) | current |
 | [A reading of assets without a home, the archive and statements](reviews/review-archive-and-statements.md) | current |
+| [A reading of the close of a day](reviews/review-closing.md) | current |
+| [A reading of `send file`](reviews/review-files-of-payments.md) | current |
+| [A reading of the fixes of wrong answers](reviews/review-fixes-of-wrong-answers.md) | current |
 | [A power cut, a failover and a replay in the recorded check](reviews/lost-data-in-the-recorded-check.md) | current |
 | [PostgreSQL: a queue with a cursor of transaction ids](decisions/postgres.md) | current |
 | [A SQLite ledger, written from the guide alone](decisions/sqlite-example.md) | current |

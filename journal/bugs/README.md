@@ -2,6 +2,7 @@
 
 Each entry says how one bug showed, who found it, its cause, its fix, its test and its cost. The [known issues](../../README.md#known-issues) list those that are open.
 
+- [A complete statement lacked the payments to an account's other address](an-accounts-other-address.md)
 - [`recovery adopt` failed with "too old to know", or passed over pruned payments](bug-adopt-too-old.md)
 - [api-10: a nonce of a later era paid before a restore, and again after it](bug-api-10.md)
 - [After a restore, a payment that a forger had copied was credited twice](bug-copied-payment.md)
@@ -464,6 +465,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [A closed lane's claim and its transfer were both paid](closed-lanes-claim-paid-twice.md)
 - [The explorer looked healthier than `health`](explorer-looked-healthier-than-health.md)
 - [The losers of a race for nonces waited for two minutes](losers-of-a-race-waited-for-minutes.md)
+- [A decision of a fork's abandoned branch halts the ledger (open)](abandoned-decision-halts.md)
 - [A store took the loss of its oldest file for pruning](lost-file-passed-for-pruning.md)
 - [A newcomer waited for a ledger that was gone before it joined](newcomer-waits-for-a-gone-ledger.md)
 - [A refused payment looked paid](refused-payment-looked-paid.md)
@@ -486,6 +488,7 @@ Each entry says how one bug showed, who found it, its cause, its fix, its test a
 - [After a fork's recovery, a reader missed payments and a payment got another's receipt](answers-after-a-forks-recovery.md)
 - [A valid contract of many short functions was refused](bug-short-functions.md)
 - [`ledger succeed` refused to run while no ledger knew of a newcomer](a-succession-missed-a-newcomer.md)
+- [A stream skipped the receipt of a reopened number](a-stream-skipped-a-reopened-number.md)
 - [Python took a receipt of an abandoned branch](python-takes-a-receipt-of-an-abandoned-branch.md)
 - [An abandoned payment's id named a later payment](an-abandoned-payments-id-names-a-later-one.md)
 - [The repeat of a lost payment got 503 for good](a-lost-nonce-got-503-for-good.md)

@@ -14,3 +14,5 @@
 
 **One message that takes over 30 s** still stopped the whole ledger, since a step of one message cannot shrink. Now a lane that was in two slow, failed steps without moving is tried alone, and waits 4 to 16 times as long as each further failure took.
 `a_message_that_no_step_can_finish_holds_only_its_own_lane` failed before. The message is never refused for its time, and each attempt still holds the other lanes for 30 s. After the owner mends the function, the lane waits for up to eight minutes, or until the agent restarts.
+
+Two ways to spare the other lanes those 30 s were rejected on paper. A limit of a few seconds for each later attempt would hold the lane for good once the owner has mended the function to 10 s. An attempt on a second connection, rolled back, still holds the locks of the owner's tables that the other lanes' credits may need, and runs the function outside any step.

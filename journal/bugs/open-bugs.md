@@ -16,15 +16,12 @@ The entries that [the index](README.md) marks as open have pages of their own.
 `git grep -e 'fails with:' -e should_panic` finds the tests that are expected to fail. One mark is of no bug: `votes_of_a_batch_that_was_never_logged_cannot_leave_with_another` checks an assertion. Those of rules 1 show limits that [trust.md](../../docs/concepts/trust.md) states, and that of a joined ledger's move one that [moving.md](../../docs/operating/moving.md) does.
 The headings below are those of the [known issues](../../README.md#known-issues). A test marked † runs no node: it gives the state machine, the store or the database what the commands, the agent or the peers would give it.
 
-### Wrong answers
-
-None has a test. [The review of the archive](../reviews/review-archive-and-statements.md) has the causes of its own.
-
 ### A ledger, a lane, a node or a command stops
 
 | issue | test |
 | --- | --- |
 | A ledger that has left has too few validators | `more_than_f_validators_must_really_confirm_even_if_all_have_departed` †, which asserts the wait |
+| A decision of an abandoned branch | `a_decision_of_the_abandoned_branch_does_not_halt_a_recovered_ledger` and `an_abandoned_disk_that_answers_a_starting_replica_does_not_halt_a_recovered_ledger`. [The cause](abandoned-decision-halts.md) |
 | A recovery overtakes a revision of governors | `a_recovery_that_overtakes_a_revision_of_governors_stays_valid` † |
 | A backup that is older than the others' keys | `one_peer_with_a_backup_from_before_a_revision_restores_the_others` † |
 | A full lane stops a healthy one | `an_account_pays_a_healthy_ledger_between_its_payments_on_a_full_lane` † |

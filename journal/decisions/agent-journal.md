@@ -48,4 +48,4 @@ Two PostgreSQL ledgers paid each other 5,000 transfers in sets of 500, with a ch
 
 So a payment costs its reference and 65 to 115 bytes, at each end. A ledger that sends and receives 1,000 payments of 1 kB a second writes about 190 GB a day.
 
-The journal's sync replaces that of `last_signed`, so the number of syncs is as before. But an append also changes the file's size, which an overwrite does not. That difference is **not known**: in three alternating runs of 200 syncs, the medians were 0.3, 4.0 and 3.0 ms for the append, and 1.6, 4.0 and 0.3 ms for the overwrite, so the other load on the disk decided them. If a quiet disk shows a difference, segments can be filled with zeros ahead, at twice the bytes written. The speed of a replay was not measured.
+The journal's sync replaces that of `last_signed`, so the number of syncs is as before. But an append also changes the file's size, which an overwrite does not. That difference is **not known**: in three alternating runs of 200 syncs, the medians were 0.3, 4.0 and 3.0 ms for the append, and 1.6, 4.0 and 0.3 ms for the overwrite, so the other load on the disk decided them. If a quiet disk shows a difference, segments can be filled with zeros ahead, at twice the bytes written. [One replay](../reviews/one-history-audit.md#how-long-a-replay-takes) put back 20,001 sends in 2.7 s.

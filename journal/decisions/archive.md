@@ -43,7 +43,17 @@ The searches read files that had just been written, so probably from the page ca
 The date of a certificate is only a bound, and after an outage it is days late. A row has the time of its own ledger's block, which is when the account's balance changed.
 So the two ends can list one payment on different days. A database dates its outcomes and receipts by the same blocks, so they agree with its statement. Its `sent_at` is earlier, by the wait for a step.
 
-An agent passes over pruned blocks as it does over idle ones. If it still had their messages, those were listed on a later day, and the earlier day was called complete. This was found by reading. The archive now records a gap when the next block is of another day and is the oldest that is kept. No test spans a midnight.
+An agent passes over pruned blocks as it does over idle ones. If it still had their messages, those were listed on a later day, and the earlier day was called complete. This was found by reading. The archive now records a gap when the next block is of another day and is the oldest that is kept.
+
+That left out a new archive, which has no earlier block to compare with. Assuming a gap would give one to every new network. So each block now comes with the height before which the agent has released blocks, and only a height below that can hide a day. The agent sets it before it tells its store. `pruned_days.py` failed without it, and a unit test has the midnight. A page also ends with its day, since pruning can overtake a read and only a page's start is checked.
+
+The agent knows what it has released, and not what the owner has deleted. So a new archive of a database that has outgrown `keep_bytes` and was never pruned shows a gap for the sends of its first block. Linking each stored block to the one before would be exact, but no existing database has such links.
+
+## A cursor in an old copy
+
+A copy has its original's id, but after the ledger has pruned it reads fewer rows, or gives sends a later block. `old_copy.py` showed the original's cursor skipping a row. A cursor now has a hash of the row before it, with that row's time, and is refused if the store has another there. One beyond the last row waits until the archive has caught up, and is then checked. A webhook's `after` passes the same check. Its stored progress needs none, since it is copied with the rows.
+
+A new id at each start would refuse every cursor after a harmless restart. A running hash of all rows would have to be stored with each, and adds nothing: pruning only removes rows or moves them later, so the same row at the same position and time has the same rows before it.
 
 ## Forks
 

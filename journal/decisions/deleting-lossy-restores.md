@@ -86,4 +86,5 @@ It remains only on a ledger that an earlier release restored. In each case the f
 ## What is not tested
 
 A replica can still return with the history that an old restore abandoned, and the code that makes it drop that history stays. Its five tests began with the deleted order, and no saved store has such a history.
+`nemesis/abandoned_branch.rs` has since played them after a fork's recovery.
 A replica whose log has a vote to finalize in a restore that never made a block waits for good. It needs an empty data folder.

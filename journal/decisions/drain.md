@@ -26,7 +26,7 @@ Three million messages are 0.58 GB. Small shows no gain in time beyond the noise
 
 A proven delivery keeps its leaves, and its nodes from level 4 up. A refusal's root, a leader's cut for fuel and a replica's check of that cut each hashed a whole chunk before.
 Leaves and nodes are hashed sixteen at a time by the consensus library's AVX-512 code, behind the feature `simd`. It needs inputs of one length. Sorting 512 messages left three quarters of the hashing time in the single path, and sorting a whole chunk leaves a third.
-We did not time the wide hashing by itself.
+We did not time the wide hashing by itself. [Once we did](fewer-passes.md), it stayed only for nodes.
 
 ## Flow control
 

@@ -70,12 +70,11 @@ The same scenario, in three alternating pairs on a quieter machine:
 
 The p99 was higher in each pair. The new build ran first, and the times fell from run to run, so three pairs do not tell a cost from that drift.
 
-A second reading also found that a stream's lookup still dated a receipt by its header. It showed a receipt whole although its own block had reopened some of its numbers. It now compares the certificate's era too. A unit test covers the rule, and no network has played that block.
+A second reading also found that a stream's lookup still dated a receipt by its header. It showed a receipt whole although its own block had reopened some of its numbers. Comparing the certificate's era too [was not enough](../bugs/a-stream-skipped-a-reopened-number.md).
 
 ## What is left
 
 - About 2% of that scenario's polls are unanswered, and the cause was not traced. A poll without `any_bytes` still holds the lane's permit while it waits for the source's header, or for the list of frozen lanes.
-- A certificate of rules 1 names no era. There a stream can still show a receipt whole that its own block reopened, once the numbers have been applied again.
 - A status does not use the feed. It asks both ledgers and the validators about a dozen things, of which the ring has two.
 - A gateway that may read only one lane of a destination gets no pushed blocks. Up to 32 of its streams then look up each event, and the others share it.
 - "Not yet" about an EVM chain is still a lookup, since only that reads the chain.

@@ -62,7 +62,7 @@ No part can be halved by a local change. What is left is to overlap the agent wi
 
 ## Two syncs in place of three
 
-A signature waits for two syncs: the commit's and the journal's. The third is the watermark's, and the next commit still waits for it in the server. None of these ways around it was built.
+A signature waits for two syncs: the commit's and the journal's. The third is the watermark's, and the next commit still waits for it in the server. None of these ways around it was built at first. [The third now is](watermark-beside-the-step.md).
 
 | option | why not |
 | --- | --- |

@@ -31,5 +31,5 @@ Only the archive's configuration names an address. An API for subscriptions woul
 
 The same trial asked for two more things. Both were cut for lack of time.
 
-- **One closing figure for a day**, with `positions --day`, `settle --day` and a return that names its original. Each end's statement goes by its own blocks, so two banks can still count a payment on different days. A common figure needs the source's days, which the two headers around each midnight would prove.
+- **One closing figure for a day.** It has been [built since](cut-off.md).
 - **Files of payments**, in CSV or ISO 20022's pain.001.

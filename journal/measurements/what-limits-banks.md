@@ -51,3 +51,44 @@ We played that lane alone over HTTP, across the longest delay and with the same 
 | 4,500 | 547 | 464 | 1.1 |
 
 So crossing that size costs 0.3 s, which the slice can afford. The busiest lane of `target-banks.toml` is always beyond it, with about 10,000 a second.
+
+## The peak
+
+The next limit was [a lane's share of a step](../decisions/spare-shares.md). With that mended, the scenario still misses, as far as a busy machine can show.
+We played it with seed 7 and shorter phases: 10 s at 6,000 a second, 20 s at the peak, and 15 s more with the failover. Compilers took about six of the 32 cores, so the times say little. The first two audits were clean.
+
+| | p99 over SQL, s | over HTTP, s | cores of the network | of its databases | of the load and its proxy |
+| --- | --- | --- | --- | --- | --- |
+| 64 connections to each database | 26.7 | 16.1 | 20.3 | 8.0 | 3.5 |
+| the same again | 27.2 | 5.9 | 20.1 | 8.1 | 3.6 |
+| 12 connections | the run did not end: see below | | | | |
+
+**A mean of 20 cores hides that the peak needs nearly all 32.** In the first run, 6,000 a second already took 17 cores, without the load's own. A send and its poll cost a database 0.9 to 1.3 ms, so this seed's 7,400 a second need 7 to 10 cores before anything is credited.
+
+**When cores are short, the agent's step starves first.** It is one backend among 65, which share the processor equally, and the bench gives its own session, with all other nodes, 87 times their weight.
+The busiest agent's backend got 0.2 of a core at the peak. It made one step a second in place of 26, so the lanes into that database waited too, and with them the senders over HTTP.
+
+We played the busiest lane alone with a standby and its polls, on four cores, which are too few:
+
+| two runs each, alternately | 33 connections | 8 connections |
+| --- | --- | --- |
+| steps a second | 11, 7 | 20, 20 |
+| p99 from final to applied, ms | 238, 216 | 80, 55 |
+| the database's time for each send that it carried, ms | 1.27, 1.06 | 0.93, 0.86 |
+| p99 from send to receipt, s | 7.9, 3.7 | 5.2, 1.9 |
+
+So the guide now asks for few connections. The load keeps its 64, since 12 carried no more on the busiest lane of the whole scenario, about 1,300 a second. That comparison needs an idle machine.
+
+**A poll costs about as much as its send.** With polls and a standby, that lane's database took 3.0 cores in place of 1.4, and the standby's part was not measured apart. The plan of `tidewater.sends` has a branch for each kind of caller, and PostgreSQL sets up both for each lookup.
+
+| a lookup by `id`, on one warm connection | µs | |
+| --- | --- | --- |
+| the view | 210 to 260 | |
+| with one reading of the watermark, and no join to find the caller's role | 180 to 230 | Too little to tell, so it was not kept. |
+| a function that reads one branch, and checks no caller | 100 | It would save under two cores. It needs a second copy of the rule for who sees a row, since a function with the owner's privileges cannot ask for its caller's. |
+
+### A standby crashed after the failover
+
+In the third run, PostgreSQL 15 promoted one standby, and the other ended with `PANIC: could not open file "pg_wal/000000020000000000000023"`, just after `invalid contrecord length`.
+The primary had been killed within a record that crossed from one segment of the WAL into the next. The new primary then had no second copy, so its commits and its agent waited, as they must. The bench restarts no standby, so that run never came to rest.
+We then started both servers on the same folders, and the standby followed within two seconds. So the guide now says to start such a standby again. The bench still does not.

@@ -17,3 +17,5 @@ The power cut lost 31,626 sectors, and the replay put back 13,937 sends. Of 66 p
 
 The SQLite example's file became unreadable as soon as the model of a disk was preloaded into its connector. After the power cut it lacked a step, and its agent refused to sign, as it should. We stopped that play without a verdict.
 By reading, the model opens and closes each file that it saves, which drops the process's POSIX locks, and the application's writes bypass it. We did not force that. The example is now only killed, so its behaviour after a loss of power is still untested.
+
+[A later check](archives-under-faults.md) forced that and mended it, and found the cause of the two proofs.

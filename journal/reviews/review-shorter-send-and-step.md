@@ -16,9 +16,11 @@ A model that had not written them read [the shorter send](../decisions/sql-short
 | Without the poll, a fenced agent or an old primary goes on. | `has_lease` asks the same server for the same lease, and for the step too. Each commit still locks the lease. |
 | One lane starves another. | Each keeps its own limits and cursor. |
 
-## Left open
+## Finds
 
-- **A check in the example's `ledger_private.debit` misses most payments** of an account without a rate limit. That is so since schema 21, although the upgrade to it tells the owner to make such changes again in the new function. A set of many senders now calls it only for an uncovered total, and with an amount of 0. The guide now says where a check belongs.
+The first two are fixed. Both short ways are taken only while `ledger_private.debit` is as it was installed, and the total is written first again. `edges/debits.rs` has their tests.
+
+- **A check in the example's `ledger_private.debit` misses most payments** of an account without a rate limit. That is so since schema 21, although the upgrade to it tells the owner to make such changes again in the new function. A set of many senders now calls it only for an uncovered total, and with an amount of 0.
 - **`debit_one` writes the entry before the total, and a set writes it after.** The example has no trigger. An owner's trigger on `entries` would see a single payment's total without its debit, and one that locks a row could deadlock with a set. Schema 21 wrote the total first in both.
 - A step's measured time now includes the rest of the last watermark's write, so a slow standby can shrink steps a little more.
 
@@ -27,4 +29,4 @@ A model that had not written them read [the shorter send](../decisions/sql-short
 - `6ceaf75e` is sound. The first version made eight sends in one statement, which `pay` refuses. The sends, their order and every expectation are the same. The test of prepared and nested transactions covers a scan that resumes within one transaction.
 - `e07f9514` is **less strict**: it drops the case of a changed `ledger_private.debit`, with the rule that it tested. That case was wrong, since it expected what schema 21 did not do. The case that remains has one sender in place of two, which does not matter to a function that is kept whole.
 - No new test waits for a time or races, so a slow machine should fail none.
-- No test asserts that the short way is taken, that a changed `debit` stops an upgrade from 20, or that a failed watermark ends the agent's session. The lanes' test would pass if a left-out lane lost its cursor, which is only a hint.
+- No test asserts that a changed `debit` stops an upgrade from 20, or that a failed watermark ends the agent's session. The lanes' test would pass if a left-out lane lost its cursor, which is only a hint.

@@ -4,6 +4,8 @@
 //! end-to-end tests can build the same program for themselves.
 
 mod address;
+mod agreement;
+mod closing_report;
 mod commands;
 mod committee_change;
 mod connection;
@@ -20,6 +22,7 @@ mod message_outcome;
 mod message_text;
 mod names;
 mod network_dir;
+mod once;
 mod output_file;
 mod past_committees;
 mod placement;

@@ -311,7 +311,9 @@ class Connector(connector_pb2_grpc.ConnectorServicer):
             query = "SELECT run, replayed_from, (SELECT count(*) FROM unposted) FROM gate"
             run, first, unposted = db.execute(query).fetchone()
         server = f"{socket.gethostname()}:{os.path.abspath(os.environ['TIDEWATER_DATA'])}"
-        return pb.StoreStatus(server=server, run=run, can_replay=True, replayed_from=first, unposted=unposted)
+        return pb.StoreStatus(
+            server=server, run=run, can_replay=True, replayed_from=first, unposted=unposted, has_exact_addresses=True
+        )
 
     def OpenGate(self, request: pb.OpenGateRequest, context: grpc.ServicerContext) -> pb.OpenGateReply:
         with transaction() as db:

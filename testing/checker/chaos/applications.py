@@ -4,16 +4,18 @@ They run in the play's folder. Their calls block, so the recorder makes them thr
 """
 
 import asyncio
-import importlib
 import json
 import os
 import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from decimal import Decimal
+from multiprocessing.connection import Client
 from pathlib import Path
 
+import sqlite_application
 import wire
 
 sys.path.append(str(Path(__file__).resolve().parents[2] / "regressions/evm"))
@@ -80,37 +82,39 @@ class Evm(Application):
 
 
 class Sqlite(Application):
-    """The application of the SQLite example, whose copy is in the folder `sqlite`."""
+    """Accounts of the SQLite example."""
 
     has_expiry = False
 
     def __init__(self, _ledger):
         super().__init__()
-        sys.path.append("sqlite")
-        self.example = importlib.import_module("ledger")
+
+    def call(self, name, *arguments):
+        """Repeats the call until the application has answered it."""
+        while True:
+            with suppress(OSError, EOFError), Client(sqlite_application.SOCKET) as application:
+                application.send((name, arguments))
+                return application.recv()
+            time.sleep(0.2)
 
     def query(self, text, *values):
-        with self.example.transaction(write=False) as store:
-            return store.execute(text, values).fetchall()
+        return self.call("query", text, *values)
 
     def submit(self, sender, order, network):
         value = (network.assets[order["asset"]].name, str(order["amount"])) if order["amount"] else ("", "")
-        to = str(order["to"])
-        while True:
-            try:
-                return self.example.send(sender, network.ledgers[order["dest"]].name, to, *value, order["mark"])
-            except SystemExit as refusal:
-                # The gate is shut from the store's start until its agent has checked it.
-                if "takes no send" not in str(refusal):
-                    return None
+        # The mark is also the key, so a repeat pays nothing.
+        fields = sender, network.ledgers[order["dest"]].name, str(order["to"]), *value, order["mark"], order["mark"]
+        # The gate is shut from the store's start until its agent has checked it.
+        while "takes no send" in str(answer := self.call("send", *fields)):
             time.sleep(0.2)
+        return answer if isinstance(answer, int) else None
 
     def sequence(self, send):
         ((state, sequence),) = self.query("SELECT state, sequence FROM sends WHERE id = ?", send)
         return WAITING if state in ("waiting", "taken") else sequence
 
     def balance(self, account, asset):
-        return self.example.balance(account, asset)
+        return self.call("balance", account, asset)
 
     def books(self, network):
         ids = {it.name: number for number, it in enumerate(network.ledgers)}

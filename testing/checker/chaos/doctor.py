@@ -5,7 +5,7 @@ from unittest import mock
 
 import orjson
 
-import wire
+import falsified_statements, wire
 from check import check, lines
 
 LINES, PLAY = open(sys.argv[1] + "/record.jsonl", "rb").readlines(), list(lines(sys.argv[1] + "/faults.jsonl"))
@@ -69,6 +69,14 @@ def delay(R, read=wire.formats.Reader.header):
     return mock.patch.object(wire.formats.Reader, "header", slow)
 
 
+def thin_proof(R):
+    """A proof of sending alone, 11 s after the receipt, while the destination's keys change."""
+    first = {str(v["about"]): v["t"] for v in reversed(R) if v["e"] == "message" and v["status"] == 200}
+    v = pick(R, "aggregate", lambda v: str(v["about"]) in first)
+    v.update(e="proof", t0=(t := first[str(v["about"])] + 11), t=t)
+    PLAY.append(dict(e="healed", name="new keys", who=[f"ledger/{v['about'][1]}"], beyond=False, start=t - 12, t=t + 1))
+
+
 CASES = [  # what is done, the complaint that must follow, and whether the replicas are in on it
     ("a bit of a signed header", "P36 proof", False, lambda R: flip(pick(R, "stream")["answer"], 60)),
     ("a bit of a receipt's event", "P36 proof", False, lambda R: flip_event(pick(R, "stream")["answer"], 10)),
@@ -123,6 +131,8 @@ if PLAY[0]["arguments"].get("evm"): CASES += [
 if PLAY[0]["arguments"].get("connector"): CASES += [
     ("a connector loses a notice", "P83 arrivals", False, lambda R: own_books(R, "notice")["arrivals"].pop()),
     ("a connector misses a refusal", "P83 refusals", False, lambda R: own_books(R, "notice")["refused"].pop())]
+if PLAY[0]["arguments"].get("archives"): CASES += falsified_statements.CASES
+CASES.append(("new keys excuse an old proof", "P29 a proof", False, thin_proof))  # the last, since it adds a fault
 
 
 def complaints(spoil, colluding=False):

@@ -7,12 +7,12 @@ from decimal import Decimal
 import aiohttp, asyncpg, orjson, uvloop
 from nacl.signing import SigningKey
 
-import applications, wire
+import applications, record_statements, wire
 
 p = argparse.ArgumentParser(description=__doc__)
 p.add_argument("--gateway", action="append", required=True, help="URL; repeat it for more")
 p.add_argument("--key", required=True, help="the key file of all the senders")
-p.add_argument("--ledgers", required=True, help="a JSON file, read again during the run: {LEDGER: {senders, sinks, url, application, joined, keys}}. Only we use those accounts")
+p.add_argument("--ledgers", required=True, help="a JSON file, read again during the run: {LEDGER: {senders, sinks, url, application, joined, keys, archive}}. Only we use those accounts")
 p.add_argument("--until", required=True, help="send until this file exists, but not while FILE.hold does")
 p.add_argument("--rate", type=float, default=40, help="transactions a second, of two messages on average")
 p.add_argument("--revisits", type=float, default=60, help="questions a second about earlier payments, of all ages")
@@ -82,13 +82,15 @@ async def watch_stages(name):
         await asyncio.sleep(min(3, 0.03 * 1.6 ** turn))
 
 
-async def follow_message(name):
+async def follow_message(name, o=None):
     path = "/v1/messages/%d/%d/%d" % name
     old_messages.append((now(), name))
     if random.random() < 0.06: spawn(watch_stages(name), watchers)
     if first := await ask("message", name, path + "/receipt?wait_ms=20000", passing=("/problems/not-yet", "/problems/not-found")):
-        latest[name[1]] = name
+        latest[name[1]], record_statements.newest_ms[name[1]] = name, max(first["time_ms"], record_statements.newest_ms[name[1]])
         if random.random() < 0.1: await question(random.choice(about_message(name)))  # at once, while a replica may still be behind
+        if random.random() < 0.05: spawn(question(about_message(name)[4]), watchers)
+        if o and o["amount"] and random.random() < 0.1: spawn(record_statements.search(name, o["mark"]))
         e = wire.receipt(first["receipt"])[1]
         if reply := e.replies.get(name[2]): await follow_message(reply)
         if (back := e.refusals.get(name[2], (0, None))[1]) is not None:
@@ -109,7 +111,7 @@ async def send(sender, nonce, orders, kind, deadline):
     if answer:
         latest_tx[sender[0]] = questions
         for dest, span in wire.receipt(answer["receipt"])[1].spans.items():
-            for sequence in range(*span): spawn(follow_message((sender[0], dest, sequence)))
+            for sequence, o in zip(range(*span), itertools.chain((o for o in orders if o["dest"] == dest), itertools.repeat(None))): spawn(follow_message((sender[0], dest, sequence), o))
         if random.random() < 0.1: await question(random.choice(questions))
 
 
@@ -153,7 +155,7 @@ async def place(sender, o, is_overdraft):
     began, ticket, sequence = now(), await app.run(app.submit, sender[1], o, G), None
     while ticket and (sequence := await app.run(app.sequence, ticket)) is applications.WAITING: await asyncio.sleep(0.3 + (now() - began) / 2)
     log(e="ordered", about=o["mark"], t=now(), sequence=sequence)
-    if sequence is not None: await follow_message((sender[0], o["dest"], sequence))
+    if sequence is not None: await follow_message((sender[0], o["dest"], sequence), o)
 
 
 async def listen(ledger, finished):
@@ -167,14 +169,14 @@ async def listen(ledger, finished):
             if rows := [dict(r) for r in await sql(ledger, lambda c: c.fetch(query, last[view], mine))]:
                 log(e=view, about=ledger, t=now(), rows=rows)
                 last[view] = max(r["step"] for r in rows)
-        rows = await sql(ledger, lambda c: c.fetch("select id, key, destination, sequence, status from tidewater.sends where sender = any($1) and id >= $2", mine, low))
+        rows = await sql(ledger, lambda c: c.fetch("select id, key, destination, sequence, status, amount from tidewater.sends where sender = any($1) and id >= $2", mine, low))
         low = max(low, min([r["id"] for r in rows if r["status"] == "waiting"] + [max([0] + [r["id"] for r in rows]) - 20_000]))
         for r in rows:
             if r["sequence"] is not None and r["key"] not in numbered:
                 numbered.add(r["key"])
                 name = (ledger, [l.name for l in G.ledgers].index(r["destination"]), r["sequence"])
                 log(e="numbered", about=r["key"], t=now(), name=name)
-                spawn(follow_message(name))
+                spawn(follow_message(name, dict(amount=r["amount"], mark=r["key"])))
         if is_last: return
         await asyncio.sleep(0.7)
 
@@ -300,6 +302,7 @@ async def adopt(finished):
         for i, sender in enumerate(accounts["senders"]): nonces[ledger, sender] = itertools.count(opening[i]["next_nonce"] if opening else 0)
         for other in L:
             if other != ledger: spawn(stream(ledger, other), watchers), spawn(stream(other, ledger), watchers)
+        if "archive" in accounts: record_statements.start(ledger)
         for via in A.gateway: spawn(probe(via, ledger), watchers)
 
 
@@ -335,6 +338,7 @@ async def main():
         async def evidence(after=""):
             while (page := await ask("evidence", None, "/v1/evidence?limit=256" + after)) and page["items"]: after = "&after=" + page["next"]
         done, left = await asyncio.wait(readers + [asyncio.create_task(c) for c in [evidence(), *(books("closing", l) for l in L)]], timeout=60)
+        await record_statements.close()
         log(e="ended", t=now(), sent_until=ended, outstanding=outstanding + len(left), crashed=[repr(d.exception()) for d in done if d.exception()])
         RECORD.close()
         os._exit(0)

@@ -87,6 +87,15 @@ CHECKED = {
     343: ("a replay loses no signed block", "event replayed", f"{SAFETY} {DATABASE}"),
     344: ("a replay changes no answer", "event replayed", f"{ANSWERS} {DATABASE}"),
     350: ("payments arrive after a replay", "event replayed", "P17 P18 P94"),
+    376: ("an archive answers after pruning", "statuses of pruned messages", "P26 P36 P37 P43"),
+    377: ("a statement is whole and true", "rows of statements", "P388"),
+    378: ("a webhook gets each credit in order", "credits posted", ""),
+    380: ("an archive catches up", "fault kill archive", "P17 P18"),
+    381: ("the cap of an asset without a home", "blocks at the cap", ""),
+    384: ("the total of an asset without a home", "transfers of an asset without", "P27 P28"),
+    388: ("an account's statement", "our messages in statements", ""),
+    389: ("a statement's cursors", "pages after a cursor", ""),
+    390: ("a webhook's signature", "credits posted", ""),
 }
 
 

@@ -11,7 +11,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from common import CONTROL, Net, http, json, verdict
 from fixture import Disks
-from tidewater import Client, Problem, VerifyError, reported_genesis
+from tidewater import Client, Problem, reported_genesis
 
 with Net() as net:
     net.open(2)
@@ -52,8 +52,10 @@ with Net() as net:
     url = net.url if CONTROL else f"http://127.0.0.1:{liar.server_port}"
     try:
         told = str(next(Client(url, genesis, patience_s=30).follow(0, 1)).message)
-    except VerifyError as error:
-        told = error.reason
+    except Problem as problem:
+        # An honest gateway gives just such a receipt for a number that was passed over.
+        assert problem.kind == "recovered" and "reopened" in str(problem), problem
+        told = problem.kind
     if not CONTROL:
         try:
             Client(url, genesis, patience_s=30).wait(paid)

@@ -1,42 +1,11 @@
 # test: an_archive_follows_a_peers_fork_refuses_its_own_and_proves_payments_under_retired_keys
 """Frankfurt forks and uses a number again. Then both ledgers replace their replicas' keys."""
 
-import base64
-import json
-import os
-import threading
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-
 from fixture import Disks, Network, expect, main, until, within
+from receiver import Receiver
 from statements import await_outcome, proven, statement
 
 TWICE = "applied on both branches"
-# The id and the time of each event about that payment.
-events = set()
-
-
-class Receiver(BaseHTTPRequestHandler):
-    def do_POST(self):
-        event = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-        if event["type"] == "credit" and event["data"]["body"]["data"] == TWICE.encode().hex():
-            events.add((self.headers["webhook-id"], event["timestamp"]))
-        self.send_response(204)
-        self.end_headers()
-
-    def log_message(self, *_):
-        pass
-
-
-def add_webhook(net):
-    server = ThreadingHTTPServer(("127.0.0.1", 0), Receiver)
-    threading.Thread(target=server.serve_forever, daemon=True).start()
-    secret, config = net.host / "keys/hook.secret", net.config("archive/1")
-    secret.touch(0o600)
-    secret.write_text(f"whsec_{base64.b64encode(os.urandom(32)).decode()}")
-    table = "[[webhook]]\nname = 'all'\nsecret = 'keys/hook.secret'\n"
-    net.stop("archive/1")
-    config.write_text(f"{config.read_text()}{table}url = 'http://127.0.0.1:{server.server_port}'\n")
-    net.start("archive/1")
 
 
 def pay(net, source, destination, reference):
@@ -66,20 +35,21 @@ def references(net, ledger):
 
 def check():
     net = Network.local("reference,reference", "--archives=true", replicas=1, recovery_delay=0)
-    add_webhook(net)
-    frankfurt = Disks(net.root, 1)
+    receiver, frankfurt = Receiver(net), Disks(net.root, 1)
     first = pay(net, "london", "frankfurt", "first")
     frankfurt.snapshot()
     abandoned = pay(net, "frankfurt", "london", "abandoned")
     await_outcome(net, "frankfurt", "abandoned", "delivered")
     twice = pay(net, "london", "frankfurt", TWICE)
-    until("its credit's event", lambda: events)
+    until("its credit's event", lambda: TWICE in receiver.booked())
     before = proven(net, twice)["applied_ms"]
     frankfurt.fork()
     frankfurt.be_adopted(0)
     again = pay(net, "frankfurt", "london", "again")
     expect(within(120, lambda: "has abandoned" in net.log("archive/1")), "the fork went unnoticed")
     expect(not references(net, "frankfurt"), "an abandoned branch is still served")
+    expect(receiver.told("credit.withdrawn") == [TWICE], f"it was told {receiver.events}")
+    expect(receiver.booked() == ["first"], f"the receiver has booked {receiver.booked()}")
     net.stop("archive/1")
     net.data("archive/1").rename(net.root / "aside")
 
@@ -91,7 +61,10 @@ def check():
     both = {"first", TWICE, "again", "last"}
     wanted = [sorted([*both, "abandoned"]), sorted(both)]
     expect([sorted(it) for it in lists] == wanted, f"the statements have {lists}")
-    until("the event of the other branch", lambda: len(events) > 1)
+    until("the last credit", lambda: "last" in receiver.booked())
+    expect(receiver.booked() == ["first", TWICE, "last"], f"it has booked {receiver.booked()}")
+    events = {it[2:] for it in receiver.events if it[:2] == ("credit", TWICE)}
+    expect(len(events) == 2, f"each branch must have its event: {events}")
     expect(len({it for it, _ in events}) == 1, f"a receiver would book it twice: {events}")
 
     def expect_proof(message, reference):
@@ -100,20 +73,27 @@ def check():
         expect(found == ("delivered", reference), f"{message} is proved as {shown}")
         expect(shown["rests_on_retired_key"] == (message != last), f"the keys are wrong: {shown}")
 
+    def expect_no_old_receipt():
+        """A reopened number's old receipt must not pass for that of its present message."""
+        said = net.run("proof", abandoned, "--out", "reopened.proof", check=False)
+        shown = said.code == 0 and net.run("verify", "reopened.proof", check=False).text
+        expect("abandoned" not in str(shown), f"{abandoned} is proved as: {shown}")
+
+    net.stop("ledger/1/0", "archive/1")
+    expect_proof(again, "again")
+    net.start("ledger/1/0", "archive/1")
     await_outcome(net, "frankfurt", "again", "delivered")
     net.stop("ledger/0..1/0")
     # With both ledgers down, only the source's archive can show that a payment is no forgery.
     expect_proof(again, "again")
+    expect_no_old_receipt()
     net.stop("archive/1")
     said = net.run("proof", again, "--out", "unchecked.proof", check=False)
     expect(said.code != 0, f"the destination's archive alone is believed: {said.text}")
     expect_proof(first, "first")
     expect_proof(last, "last")
     expect(proven(net, twice)["applied_ms"] > before, "an abandoned branch's receipt is served")
-    # The old receipt of a reopened number must not pass for that of the message which has it now.
-    said = net.run("proof", abandoned, "--out", "reopened.proof", check=False)
-    shown = said.code == 0 and net.run("verify", "reopened.proof", check=False).text
-    expect("abandoned" not in str(shown), f"{abandoned} is proved as: {shown}")
+    expect_no_old_receipt()
 
 
 main(check)

@@ -62,7 +62,7 @@ def check_start(net, port):
     table = f"[[webhook]]\nsecret = 'keys/hook.secret'\nurl = 'http://127.0.0.1:{port}/later'"
     text = f"{config.read_text()}{table}\nname = 'later'\n"
     net.stop("archive/1")
-    config.write_text(f"{text}after = '1.5000'\n")
+    config.write_text(f"{text}after = '1.5000.1'\n")
     said = net.run("archive", "--config", config, check=False).text
     expect("another store's cursor" in said, f"a stale cursor gives: {said}")
     config.write_text(f"{text}after = '{cursor}'\n")

@@ -18,7 +18,7 @@ use crate::names;
 use crate::network_dir::NetworkDirArg;
 use crate::table::Table;
 
-/// The exit code when the archive has a gap in the period, or has not read to its end.
+/// The exit code when the statement may lack a message.
 const INCOMPLETE: u8 = 3;
 
 #[derive(clap::Args)]
@@ -84,7 +84,8 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
             out.result(&page, format!("{text}\n{}", notes(&page, ledger)))?;
             page
         };
-        let lacks_nothing = page.complete || page.more && page.gaps.is_empty();
+        let lacks_nothing =
+            page.complete || page.more && page.gaps.is_empty() && !page.one_spelling;
         Ok(if lacks_nothing { ExitCode::SUCCESS } else { ExitCode::from(INCOMPLETE) })
     })
 }
@@ -119,7 +120,7 @@ async fn print_csv(
         .await
         .map_err(explain)?;
     let (mut pages, mut is_open) = (pin!(pages), is_read(CSV_HEADER.as_bytes())?);
-    while is_open && let Some(page) = pages.try_next().await? {
+    while is_open && let Some(page) = pages.try_next().await.map_err(explain)? {
         is_open = is_read(&StatementPage::of(&page, register).csv(register))?;
     }
     Ok(extent)
@@ -157,8 +158,14 @@ fn notes(page: &StatementPage, ledger: LedgerId) -> String {
     }
     if page.more {
         notes.push(format!("There may be more: add --after {}.", page.next));
-    } else if !page.complete && page.gaps.is_empty() {
+    } else if !page.current {
         notes.push("So this statement may lack later messages of its period.".into());
+    }
+    if page.one_spelling {
+        notes.push(format!(
+            "This lists only that very address. The archive cannot tell whether ledger {name} accepts other \
+             spellings for its account: see \"An account's addresses\" in docs/building/statements.md."
+        ));
     }
     notes.join("\n")
 }

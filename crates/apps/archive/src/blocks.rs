@@ -11,15 +11,18 @@ use tidewater_connector::LedgerError;
 use tidewater_ledger_client::{Error as ClientError, WholeBlock};
 use tidewater_ledger_state::{Applied, LedgerEvent};
 use tidewater_protocol::{
-    BatchWithProof, Certificate, Header, Height, LedgerId, MessageBatch, RangeProof, TreeHead,
+    BatchWithProof, Certificate, Header, Height, LedgerId, MessageBatch, RangeProof, SignedHeader,
+    TreeHead,
 };
 use tokio::time::Instant;
 
+use crate::closing::CutOff;
 use crate::context::Archive;
+use crate::fork::{abandon, check_recovery, check_still_final, check_tip, has_other_parent};
 use crate::inbound::{Step, goes_back, peers, steps};
 use crate::page::{Page, PageBlock, sent_between};
 use crate::polling::{first_that_holds, repeat};
-use crate::store::AppliedProof;
+use crate::store::{AppliedProof, Cursor};
 use crate::{Day, Error};
 
 /// A lane's messages in one page, beyond which the page is halved. One block may have more.
@@ -35,7 +38,11 @@ pub async fn follow(archive: &Archive) -> Result<Infallible, Error> {
     let time = metrics.gauge("archive_time_seconds", "The Unix time of the last archived block");
     let step = async || {
         let began = Instant::now();
-        let has_more = read_page(archive).await?;
+        let read = read_page(archive).await;
+        if let Err(Error::Diverged(height)) = read {
+            abandon(archive, height).await?;
+        }
+        let has_more = read?;
         if !has_more {
             archive.freshness.reach(began);
         }
@@ -62,13 +69,21 @@ async fn read_page(archive: &Archive) -> Result<bool, Error> {
     let tip = client.newest_on_chain(store.ledger()).await?;
     let last = cursor.last.as_ref().map(|it| &it.header);
     let (first, tip) = (last.map_or(Height(1), |it| it.height.next()), tip.header());
-    if let Some(last) = last.filter(|it| it.era < tip.era) {
-        check_still_final(archive, last, tip).await?;
-    }
+    last.map_or(Ok(()), |it| check_tip(it, tip))?;
     if tip.height < first {
+        read_names(archive).await?;
         return Ok(false);
     }
     let (mut blocks, follows_pruned) = read_blocks(archive, last, first, tip.height).await?;
+    let mut uncompared = cursor.uncompared;
+    if let Some((last, next)) = last.zip(blocks.first()).filter(|it| it.1.header().height > first) {
+        let kept_from = if follows_pruned { next.header().height } else { next.kept_from };
+        uncompared = check_still_final(archive, last, kept_from).await?.or(uncompared);
+    }
+    check_recovery(uncompared, last, blocks.iter().map(WholeBlock::header).chain([tip]))?;
+    // Pruning can overtake a read, and only the start of a page is checked for it. So each day begins one.
+    let day = |it: &WholeBlock| Day::of(it.header().time_ms);
+    blocks.truncate(blocks.partition_point(|it| day(it) == day(&blocks[0])));
     let sent = loop {
         let end = blocks.last().ok_or(LedgerError::NotYet)?;
         let most_bytes = if blocks.len() == 1 { usize::MAX } else { LANE_BYTES };
@@ -77,7 +92,9 @@ async fn read_page(archive: &Archive) -> Result<bool, Error> {
             None => blocks.truncate(blocks.len() / 2),
         }
     };
-    let (mut page, mut previous) = (Page { blocks: Vec::new(), sent, follows_pruned }, last);
+    let cut_offs = read_cut_offs(archive, cursor.last.as_ref(), &blocks).await?;
+    let mut page = Page { blocks: Vec::new(), sent, follows_pruned, cut_offs };
+    let mut previous = last;
     for block in &blocks {
         page.blocks.push(verify_inbound(archive, previous.replace(block.header()), block).await?);
     }
@@ -85,23 +102,29 @@ async fn read_page(archive: &Archive) -> Result<bool, Error> {
     if ring != network.latest_genesis().ring {
         return Ok(true);
     }
+    read_names(archive).await?;
     let has_more = previous.is_some_and(|it| it.height < tip.height);
+    let cursor = Cursor { uncompared, ..cursor };
     let (cursor, gaps) = store.blocking(move |store| page.commit(store, cursor)).await?;
     archive.gaps.inc_by(gaps as i64);
     archive.cursor.send_replace(cursor);
     Ok(has_more)
 }
 
-/// Fails if a recovery has gone on from a fork on whose other branch `last` is.
-async fn check_still_final(archive: &Archive, last: &Header, tip: &Header) -> Result<(), Error> {
-    let is_abandoned = tip.height <= last.height
-        || match archive.client.header_at(last.ledger, last.height).await {
-            Ok(found) => found.header().digest() != last.digest(),
-            // Each lane is still compared with that header.
-            Err(ClientError::Ledger(LedgerError::Pruned)) => false,
-            Err(error) => return Err(error.into()),
-        };
-    if is_abandoned { Err(Error::Diverged(last.height)) } else { Ok(()) }
+/// Learns which addresses stand for one account. A database's owner can change that at any time, so it
+/// is asked after the blocks were read, and before their rows can be seen.
+async fn read_names(archive: &Archive) -> Result<(), Error> {
+    let Archive { network, client, store, cursor, .. } = archive;
+    if store.knows_addresses() && network.latest().register().is_reference(store.ledger()) {
+        return Ok(());
+    }
+    let names = client.account_names(store.ledger()).await?;
+    if names.is_some() != store.knows_addresses() {
+        store.blocking(move |it| it.set_names(names)).await?;
+        // A webhook may be waiting for this.
+        cursor.send_modify(|_| ());
+    }
+    Ok(())
 }
 
 /// Reads blocks from `first` on, or else from the oldest that is kept, in which case the flag is set.
@@ -144,15 +167,51 @@ async fn may_follow_pruned_day(
     last: Option<&Header>,
     blocks: &[WholeBlock],
 ) -> Result<bool, Error> {
-    let Some((last, next)) = last.zip(blocks.first().map(WholeBlock::header)) else {
+    let may_skip = |it: &&WholeBlock| may_skip_a_day(last, it.header(), it.kept_from);
+    let Some(next) = blocks.first().filter(may_skip).map(WholeBlock::header) else {
         return Ok(false);
     };
-    if next.height == last.height.next() || Day::of(last.time_ms) == Day::of(next.time_ms) {
-        return Ok(false);
-    }
     // Pruning takes the oldest first, so any earlier block that is kept rules it out.
     let oldest = client.whole_blocks(store.ledger(), Height(1)..=Height(1), |_| true).await?;
     Ok(oldest.first().is_none_or(|it| it.header().height >= next.height))
+}
+
+/// Whether a height between `last` and `next` is before `kept_from`, and may be of an earlier day than `next`.
+fn may_skip_a_day(last: Option<&Header>, next: &Header, kept_from: Height) -> bool {
+    last.map_or(Height(1), |it| it.height.next()) < next.height.min(kept_from)
+        && last.is_none_or(|it| Day::of(it.time_ms) != Day::of(next.time_ms))
+}
+
+/// The headers around each moment between `last` and the end of `blocks` that may be a cut-off.
+async fn read_cut_offs(
+    Archive { client, config, .. }: &Archive,
+    last: Option<&SignedHeader>,
+    blocks: &[WholeBlock],
+) -> Result<Vec<CutOff>, Error> {
+    let step_ms = u64::from(config.cut_off_step_s.get()) * 1000;
+    let (mut before, mut found) = (last, Vec::new());
+    for after in blocks.iter().map(|it| it.block.finality.proof()) {
+        let Some(mut cut_off) = CutOff::around_step(before.replace(after), after, step_ms) else {
+            continue;
+        };
+        // An agent passes over idle blocks, even the one before a send.
+        if cut_off.lacks_parent() {
+            let Header { ledger, height, .. } = after.header;
+            match client.header_at(ledger, Height(height.0.saturating_sub(1))).await {
+                Err(ClientError::Ledger(LedgerError::Pruned)) => {}
+                parent => {
+                    let parent = parent?.proof().clone();
+                    found.extend(CutOff::around_step(cut_off.before.as_ref(), &parent, step_ms));
+                    let Some(rest) = CutOff::around_step(Some(&parent), after, step_ms) else {
+                        continue;
+                    };
+                    cut_off = rest;
+                }
+            }
+        }
+        found.push(cut_off);
+    }
+    Ok(found)
 }
 
 fn steps_to(previous: Option<&Header>, block: &WholeBlock) -> Vec<Step> {
@@ -220,7 +279,9 @@ async fn verify_inbound(
     previous: Option<&Header>,
     block: &WholeBlock,
 ) -> Result<PageBlock, Error> {
-    if let Some(it) = previous.filter(|it| goes_back(it, block.header(), &block.block.entries)) {
+    let (header, events) = (block.header(), &block.block.entries);
+    let forks = |it: &&Header| has_other_parent(it, header) || goes_back(it, header, events);
+    if let Some(it) = previous.filter(forks) {
         return Err(Error::Diverged(it.height));
     }
     let (steps, mut applied) = (steps_to(previous, block), BTreeMap::new());
@@ -262,4 +323,25 @@ async fn carried(
     });
     let why = || format!("block {} came without a valid certificate", block.header().height);
     found.ok_or_else(|| LedgerError::Unavailable(why()).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_protocol::testing::Testnet;
+
+    use super::*;
+
+    #[test]
+    fn only_a_released_height_of_another_day_can_hide_the_day_of_a_send() {
+        let any = Testnet::new(4, 2).source(LedgerId(0)).cut();
+        let at = |height, time_ms| Header { height: Height(height), time_ms, ..any.clone() };
+        let midnight = Day::of(0).period().end;
+        let (last, next) = (at(10, midnight - 1), at(20, midnight));
+        assert!(may_skip_a_day(Some(&last), &next, Height(12)));
+        assert!(!may_skip_a_day(Some(&last), &next, Height(11)), "they were idle");
+        assert!(!may_skip_a_day(Some(&last), &at(11, midnight), Height(30)), "none is between");
+        assert!(!may_skip_a_day(Some(&last), &at(20, midnight - 1), Height(30)), "it is one day");
+        assert!(may_skip_a_day(None, &next, Height(2)));
+        assert!(!may_skip_a_day(None, &next, Height(0)), "the ledger has released nothing");
+    }
 }

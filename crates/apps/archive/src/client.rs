@@ -54,12 +54,8 @@ impl Archives {
         ledger: LedgerId,
         query: Query,
     ) -> Result<(Statement, BoxStream<'static, Result<Statement, LedgerError>>), LedgerError> {
-        let extent = self
-            .search(
-                ledger,
-                &Query { start: Bookmark { position: u64::MAX, ..query.start }, ..query.clone() },
-            )
-            .await?;
+        let end = Query { start: Bookmark::at(u64::MAX), ..query.clone() };
+        let extent = self.search(ledger, &end).await?;
         let period = query.period.start..query.period.end.min(extent.time_ms.saturating_add(1));
         let first = Some((self.clone(), Query { period, ..query }));
         let pages = stream::try_unfold(first, move |state| async move {
@@ -72,17 +68,15 @@ impl Archives {
     }
 
     /// Why a search has failed as pruned.
-    pub const STALE_BOOKMARK: &str = "the archive has begun anew since it gave out that cursor: begin again \
-        without it, and recognize rows by their `message`";
+    pub const STALE_BOOKMARK: &str = "the archive has begun anew, or was put back from a copy, since it gave \
+        out that cursor: begin again without it, and recognize rows by their `message`";
 
     /// Returns one page of a statement from the archive of `ledger`. Fails as pruned if the query's
-    /// bookmark is another store's.
+    /// bookmark is no place in that archive's rows.
     pub async fn search(&self, ledger: LedgerId, query: &Query) -> Result<Statement, LedgerError> {
         let request = pb::SearchRequest { query: query.to_bytes() };
         let reply = self.call(ledger, |mut it| async move { it.search(request).await }).await?;
-        let page =
-            Statement::from_bytes(reply.statement).map_err(|it| self.unavailable(ledger, it))?;
-        [0, page.next.store].contains(&query.start.store).then_some(page).ok_or(LedgerError::Pruned)
+        Statement::from_bytes(reply.statement).map_err(|it| self.unavailable(ledger, it))
     }
 
     /// What the archive of `ledger` has of a message. One that is silent, or refuses this key, has nothing.
@@ -92,7 +86,7 @@ impl Archives {
         Option::from_bytes(reply.ok()?.proof).ok()?
     }
 
-    async fn call<T, F: Future<Output = Result<Response<T>, Status>>>(
+    pub(crate) async fn call<T, F: Future<Output = Result<Response<T>, Status>>>(
         &self,
         ledger: LedgerId,
         call: impl FnOnce(PaymentsClient<Channel>) -> F,
@@ -105,12 +99,13 @@ impl Archives {
             Ok(Err(it)) if it.code() == Code::PermissionDenied => {
                 Err(LedgerError::Refused(it.message().into()))
             }
+            Ok(Err(it)) if it.code() == Code::FailedPrecondition => Err(LedgerError::Pruned),
             Ok(Err(it)) => Err(self.unavailable(ledger, it.message())),
             Err(_) => Err(self.unavailable(ledger, "it does not answer")),
         }
     }
 
-    fn unavailable(&self, ledger: LedgerId, why: impl std::fmt::Display) -> LedgerError {
+    pub(crate) fn unavailable(&self, ledger: LedgerId, why: impl std::fmt::Display) -> LedgerError {
         let name = self.network.register().ledger_name(ledger);
         LedgerError::Unavailable(format!("the archive of ledger {name}: {why}"))
     }

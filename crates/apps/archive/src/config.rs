@@ -1,6 +1,7 @@
 //! An archive's configuration file.
 
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
@@ -28,6 +29,9 @@ pub struct Config {
     /// It stores nothing more while its disk has less room than this, since nodes may share that disk.
     #[serde(default = "Config::default_min_free_bytes")]
     pub min_free_bytes: u64,
+    /// It keeps the headers around each multiple of so many seconds. A cut-off must be one of those.
+    #[serde(default = "Config::default_cut_off_step_s")]
+    pub cut_off_step_s: NonZeroU32,
     /// A proxy for its connections to the ledgers.
     pub proxy: Option<Proxy>,
     /// The receivers of the ledger's credits.
@@ -47,6 +51,10 @@ pub struct Webhook {
     pub secret: PathBuf,
     /// The only account whose credits it gets, if not every one's.
     pub account: Option<AccountAddress>,
+    /// Whether it may lack the credits to other spellings of `account`. Otherwise it waits while the
+    /// archive cannot tell that there are none.
+    #[serde(default)]
+    pub one_spelling: bool,
     /// A statement's cursor at which it begins, if its name is new. Otherwise that is the first row.
     pub after: Option<Bookmark>,
 }
@@ -54,6 +62,10 @@ pub struct Webhook {
 impl Config {
     fn default_min_free_bytes() -> u64 {
         2 << 30
+    }
+
+    fn default_cut_off_step_s() -> NonZeroU32 {
+        const { NonZeroU32::new(60).unwrap() }
     }
 
     /// Reads the file at `path`. Paths in the file are relative to it.

@@ -47,10 +47,17 @@ pub enum Error {
     Foreign,
     /// The ledger has forked, and has gone on with the branch that the archive did not follow.
     #[error(
-        "this archive's block {0} is on a branch that its ledger has abandoned in a recovery. Move \
+        "this archive's block {0} is on a branch that its ledger has abandoned in a fork. Move \
          its folder aside, and start it again: it then reads all that the ledger still has"
     )]
     Diverged(Height),
+    /// The ledger pruned this block before the archive could compare it, and has been recovered.
+    #[error(
+        "this archive cannot tell whether a fork has undone its block {0}, since its ledger pruned \
+         that block and has been recovered. Move its folder aside, and start it again: it then \
+         reads all that the ledger still has"
+    )]
+    Uncompared(Height),
 }
 
 impl From<LedgerError> for Error {

@@ -7,6 +7,9 @@ use std::time::Duration;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 
+use crate::store::Store;
+use crate::{Bookmark, Error};
+
 /// How long a search waits for the archive to catch up.
 const PATIENCE: Duration = Duration::from_secs(3);
 
@@ -32,5 +35,18 @@ impl Freshness {
         let (asked, mut complete_at) = (Instant::now(), self.complete_at.subscribe());
         self.wake.notify_one();
         timeout(PATIENCE, complete_at.wait_for(|it| *it >= Some(asked))).await.is_ok()
+    }
+
+    /// Whether `bookmark` is a place in the rows of `store`. `None` while that is too far behind to tell.
+    pub async fn has_place(
+        &self,
+        store: &Store,
+        bookmark: Bookmark,
+    ) -> Result<Option<bool>, Error> {
+        let check = || store.blocking(move |it| it.reader().has_place(bookmark));
+        match check().await? {
+            None if self.catch_up().await => Ok(check().await?.or(Some(false))),
+            found => Ok(found),
+        }
     }
 }

@@ -5,16 +5,18 @@
 //! commits its cursor with its rows. Whatever was pruned before it could be read is recorded as a [`Gap`].
 //!
 //! - [`run`] is the process. `blocks` follows the ledger, and `outcomes` reads the other ledgers' receipts.
-//!   `webhook` posts the credits.
-//! - [`Archives`] is its client. `lookup` checks what it is told of one message.
+//!   `webhook` posts the credits, and withdraws those that a `fork` undoes.
+//! - [`Archives`] is its client. `lookup` checks what it is told of one message, and `closing` of a day.
 
 mod blocks;
 mod client;
+mod closing;
 mod committees;
 mod config;
 mod context;
 mod dates;
 mod error;
+mod fork;
 mod freshness;
 mod inbound;
 mod lookup;
@@ -24,15 +26,20 @@ mod page;
 pub mod pb;
 mod polling;
 mod proof;
+mod reference;
 mod service;
 mod statement;
 mod store;
 mod webhook;
 
 pub use client::Archives;
+pub use closing::{
+    Agreement, Closing, DAY_FILE_MAGIC, Flow, NoFigure, Question, Sum, Terms, verify_day_file,
+};
 pub use config::{Config, Webhook};
 pub use dates::{Day, timestamp};
 pub use error::Error;
 pub use node::run;
+pub use reference::{Reference, Remittance};
 pub use statement::{Bookmark, Entry, EntryOutcome, Gap, MAX_ENTRIES, Missing, Query, Statement};
 pub use webhook::JsonForms;

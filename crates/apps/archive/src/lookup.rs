@@ -16,7 +16,7 @@ use crate::inbound::adopted_era;
 use crate::proof::{ArchivedProof, VerifiedFile};
 
 /// How long a ledger may take to answer, before the archives answer without it.
-const LEDGER_TIMEOUT: Duration = Duration::from_secs(3);
+pub const LEDGER_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Archives {
     /// Returns the file that shows the most of message `name`: its ledgers' proof, or else an archive's.
@@ -105,7 +105,7 @@ impl Archives {
     }
 
     /// The newest eras of the source and the destination of `lane` that either of them shows.
-    async fn newest_eras(&self, Lane { source, destination }: Lane) -> (Era, Era) {
+    pub(crate) async fn newest_eras(&self, Lane { source, destination }: Lane) -> (Era, Era) {
         let newest = |it| timeout(LEDGER_TIMEOUT, self.client.newest(it));
         let (first, second) = join(newest(source), newest(destination)).await;
         let tips = Vec::from_iter([first, second].into_iter().flatten().flatten());

@@ -1,15 +1,16 @@
 //! The archive's process: it follows its ledger, reads the outcomes of that ledger's messages, and serves both.
 
 use std::convert::Infallible;
+use std::io;
 
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, try_join, try_join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tidewater_aggregator::{discover, follow_register};
 use tidewater_connector::AddressBook;
 use tidewater_ledger_client::Client;
 use tidewater_net::durable_file::{create_private_folder, make_private};
 use tidewater_net::{Access, Dialer, Metrics, Network, Runtimes, keyfile, listen, serve_on};
-use tidewater_protocol::{LedgerId, LedgerKind, MAX_LEDGERS, VerifyingKey};
+use tidewater_protocol::{Height, LedgerId, MAX_LEDGERS, VerifyingKey};
 use tokio::sync::watch;
 use tonic::service::Routes;
 
@@ -27,10 +28,7 @@ pub async fn run(config: Config, forms: JsonForms) -> Result<Infallible, Error> 
     let Config { ledger, data, .. } = &config;
     let created = create_private_folder(data).and_then(|()| make_private(data));
     created.map_err(|error| Error::File(data.clone(), error))?;
-    // Only on a reference ledger does the network file say which account a name stands for.
-    let entry = network.ledger(*ledger).filter(|it| it.kind == LedgerKind::Reference);
-    let names = entry.map(|it| it.addresses.clone()).unwrap_or_default();
-    let store = Store::open(&data.join("store"), network.id(), *ledger, &names)?;
+    let store = Store::open(&data.join("store"), network.id(), *ledger)?;
 
     let dialer = Dialer::new(&key).through(config.proxy.clone()).with_addresses_of(&network);
     let dialer = AddressBook::of_client(&network, dialer, data.join("addresses")).dialer();
@@ -62,29 +60,43 @@ pub async fn run(config: Config, forms: JsonForms) -> Result<Infallible, Error> 
         archive.freshness.first_attempt.notified().await;
         serve_on(listener, &key, routes, access, Runtimes::current()).await
     };
+    let work = async {
+        discover(&network, &dialer).await;
+        let webhooks = try_join_all(webhooks.into_iter().map(Sender::run));
+        tokio::select! {
+            never = follow_register(&network, &dialer) => Ok(never),
+            ended = try_join(archive.follow_and(serve), webhooks) => Err(Error::Diverged(ended?.0)),
+        }
+    };
     tokio::select! {
-        ended = serve => ended.map_err(Error::Serve),
         Some(Err(error)) = monitor => Err(Error::Serve(error)),
-        ended = archive.follow(&dialer, webhooks) => ended,
+        ended = work => ended,
     }
 }
 
 impl Archive {
-    async fn follow(
+    /// Reads the ledgers and runs `serve`, until its own ledger abandons a block, whose height it returns.
+    async fn follow_and(
         &self,
-        dialer: &Dialer,
-        webhooks: Vec<Sender<'_>>,
-    ) -> Result<Infallible, Error> {
-        discover(&self.network, dialer).await;
+        serve: impl Future<Output = io::Result<Infallible>>,
+    ) -> Result<Height, Error> {
+        let abandoned = self.cursor.borrow().abandoned;
         // A reader waits until its lane has a message, so those of ledgers that may join cost nothing.
         let peers = (0..MAX_LEDGERS as u16).map(LedgerId).filter(|it| *it != self.store.ledger());
         let mut outcomes = FuturesUnordered::from_iter(peers.map(|it| outcomes::follow(self, it)));
-        let mut webhooks = FuturesUnordered::from_iter(webhooks.into_iter().map(Sender::run));
-        tokio::select! {
-            Some(ended) = webhooks.next() => ended,
-            never = follow_register(&self.network, dialer) => Ok(never),
-            ended = blocks::follow(self) => ended,
-            Some(ended) = outcomes.next() => ended,
-        }
+        let Err(ended) = match abandoned {
+            Some(it) => Err(Error::Diverged(it.height)),
+            None => tokio::select! {
+                ended = serve => ended.map_err(Error::Serve),
+                ended = blocks::follow(self) => ended,
+                Some(ended) = outcomes.next() => ended,
+            },
+        };
+        let Error::Diverged(height) = ended else { return Err(ended) };
+        let why = "its ledger has forked, so it stops once its webhooks have withdrawn the other branch's credits";
+        tracing::warn!(why, "cannot follow the ledger");
+        self.metrics.set_ready(false);
+        self.metrics.set_problem(Some(why.into()));
+        Ok(height)
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! A receipt names its messages by number, and by the head of the lane in which they were. The proof of
 //! a run's last message under that head commits to all earlier ones. So one small lookup binds the whole
-//! run to the stored bytes, and brings its certificate.
+//! run to the stored bytes, and brings its certificate. A head that covers a forgery binds nothing, so under
+//! one each message is looked up.
 
 use std::convert::Infallible;
 use std::ops::Range;
@@ -22,6 +23,8 @@ use crate::{Error, Gap, Missing};
 
 /// How many runs' last messages are looked up at once.
 const CONCURRENT_LOOKUPS: usize = 8;
+/// How many messages are looked up singly for one commit.
+const SINGLE_LOOKUPS: usize = 256;
 
 /// Consecutive messages under one receipt, with the destination's proof of the last.
 struct Run {
@@ -72,11 +75,28 @@ async fn read_receipts(archive: &Archive, lane: Lane) -> Result<bool, Error> {
             return skip_pruned(archive, lane, stored.start..end).await;
         }
     };
-    let runs = receipts.iter().filter_map(|receipt| {
+    let runs = Vec::from_iter(receipts.iter().filter_map(|receipt| {
         let LedgerEvent::Applied(it) = &receipt.event else { return None };
         let sequences = it.sequences.start.max(stored.start)..it.sequences.end.min(stored.end);
-        (!sequences.is_empty()).then(|| read_run(archive, lane, sequences, receipt))
-    });
+        (!sequences.is_empty()).then_some((sequences, receipt))
+    }));
+    match (store_runs(archive, lane, runs.iter().cloned()).await, runs.first()) {
+        // This run may follow a forgery, or hold one, whose number a later receipt may have by now.
+        (Err(Error::Ledger(_)), Some((run, receipt))) if run.start.next() < run.end => {
+            let singles = (run.start.0..run.end.0).take(SINGLE_LOOKUPS).map(Sequence);
+            store_runs(archive, lane, singles.map(|it| (it..it.next(), *receipt))).await
+        }
+        (stored, _) => stored,
+    }
+}
+
+/// Looks up and commits the first of these runs, or fails. Returns whether there may be more at once.
+async fn store_runs(
+    archive: &Archive,
+    lane: Lane,
+    runs: impl Iterator<Item = (Range<Sequence>, &Receipt)>,
+) -> Result<bool, Error> {
+    let runs = runs.map(|(sequences, receipt)| read_run(archive, lane, sequences, receipt));
     let (mut lookups, mut runs) = (stream::iter(runs).buffered(CONCURRENT_LOOKUPS), Vec::new());
     while let Some(read) = lookups.next().await {
         match read {
@@ -88,7 +108,7 @@ async fn read_receipts(archive: &Archive, lane: Lane) -> Result<bool, Error> {
     }
     // A reply with few receipts had no more, and the next ones come cheaper together.
     let has_more = runs.len() > CONCURRENT_LOOKUPS;
-    store.blocking(move |it| commit(it, lane, runs)).await.map(|()| has_more)
+    archive.store.blocking(move |it| commit(it, lane, runs)).await.map(|()| has_more)
 }
 
 /// Drops the stored receipts before `next` that the recovery which began `era` has abandoned. On the
@@ -170,24 +190,30 @@ fn commit(store: &Store, lane: Lane, runs: Vec<Run>) -> Result<(), Error> {
     let (mut frontier, mut next) =
         (reader.frontier_before(MessageId { lane, sequence: first })?, first);
     for Run { sequences, last, certificate } in runs {
+        if sequences.start != next {
+            break;
+        }
         let left = Vec::from_iter(frontier.nodes().map(|(_, _, peak)| peak));
         let messages = reader.messages((lane, Era(0)), sequences.clone())?;
         messages.leaf_hashes().for_each(|leaf| frontier.append(leaf));
         let mut applied = last.batch.proof.frontier(sequences.end.0 - 1).unwrap_or_default();
         last.batch.messages.leaf_hashes().for_each(|leaf| applied.append(leaf));
-        if applied != frontier {
+        let range_proof = if applied == frontier {
+            RangeProof { left, right: last.batch.proof.right }
+        } else if last.batch.messages == messages {
+            // A true message that was applied behind a forgery keeps that receipt.
+            last.batch.proof
+        } else {
             break;
-        }
-        let range_proof = RangeProof { left, right: last.batch.proof.right };
+        };
         next = sequences.end;
         let proof = AppliedProof { receipt: last.receipt, certificate, range_proof };
         writer.add_applied((lane, Era(0)), sequences, &proof);
     }
     if next == first {
         // A recovery of the lane will apply the true messages.
-        let why = format!(
-            "it has applied other messages than this ledger sent, from number {first} on or before"
-        );
+        let why =
+            format!("it has applied other messages than this ledger sent, under number {first}");
         return Err(LedgerError::Unavailable(why).into());
     }
     writer.set_outcome_cursor(lane.destination, next);

@@ -3,15 +3,16 @@
 use std::sync::Arc;
 
 use tidewater_net::{Caller, Network, ReadPolicy, Scope, async_trait};
-use tidewater_protocol::{Bytes, Decode, Encode, Lane, MessageId};
+use tidewater_protocol::{Bytes, Decode, Encode, Lane, LedgerId, MessageId};
 use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status};
 
+use crate::closing::Question;
 use crate::context::Archive;
 use crate::freshness::Freshness;
 use crate::pb::{self, payments_server::Payments};
 use crate::store::{Reader, Store};
-use crate::{Error, Query};
+use crate::{Archives, Error, Query};
 
 /// The most requests that read the store at once. The others wait, so that its writer keeps up.
 const READERS: usize = 4;
@@ -53,11 +54,13 @@ impl Service {
             let _permit = permit;
             read(&store.reader())
         });
-        read.await.map_err(|error| {
-            tracing::error!(%error, "cannot read the archive");
-            Status::internal(error.to_string())
-        })
+        read.await.map_err(internal)
     }
+}
+
+fn internal(error: Error) -> Status {
+    tracing::error!(%error, "cannot read the archive");
+    Status::internal(error.to_string())
 }
 
 fn decode<T: Decode>(bytes: &Bytes) -> Result<T, Status> {
@@ -81,12 +84,30 @@ impl Payments for Service {
         Ok(Response::new(pb::ProveReply { proof }))
     }
 
+    async fn day(
+        &self,
+        request: Request<pb::DayRequest>,
+    ) -> Result<Response<pb::DayReply>, Status> {
+        let (peer, question): (LedgerId, Question) = decode(&request.get_ref().question)?;
+        if peer == self.store.ledger() {
+            return Err(Status::invalid_argument("that is no lane of this archive's ledger"));
+        }
+        self.authorize(&request, Scope::LanesWith(peer))?;
+        let answer = self.read(move |it| it.day(peer, question)).await?.to_bytes();
+        Ok(Response::new(pb::DayReply { answer }))
+    }
+
     async fn search(
         &self,
         request: Request<pb::SearchRequest>,
     ) -> Result<Response<pb::SearchReply>, Status> {
         self.authorize(&request, Scope::Ledger)?;
         let query: Query = decode(&request.get_ref().query)?;
+        match self.freshness.has_place(&self.store, query.start).await.map_err(internal)? {
+            Some(true) => {}
+            Some(false) => return Err(Status::failed_precondition(Archives::STALE_BOOKMARK)),
+            None => return Err(Status::unavailable("it has not read as far as that cursor yet")),
+        }
         let search = |query: Query| self.read(move |it| it.search(&query));
         let mut page = search(query.clone()).await?;
         if !page.has_more && !page.is_current && self.freshness.catch_up().await {

@@ -30,28 +30,30 @@ pub struct Query {
 
 canonical!(struct Query { account, reference, period, start, limit });
 
-/// A place in an archive's rows, written `STORE.POSITION`. An archive that has begun anew counts its
-/// positions otherwise, so it refuses its predecessor's bookmarks.
+/// A place in an archive's rows, written `STORE.POSITION.ROW`. An archive that has begun anew, or was put
+/// back from a copy, may count its positions otherwise. It then refuses the bookmark.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Bookmark {
     /// The id of the store that gave it out, or 0 for any.
     pub store: u64,
     /// The first [position](Entry::position) that is wanted.
     pub position: u64,
+    /// A hash of the row before that position.
+    pub row: u64,
 }
 
-canonical!(struct Bookmark { store, position });
+canonical!(struct Bookmark { store, position, row });
 
 impl Bookmark {
     /// That position of any store.
     pub fn at(position: u64) -> Self {
-        Self { store: 0, position }
+        Self { store: 0, position, row: 0 }
     }
 }
 
 impl fmt::Display for Bookmark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}.{}", self.store, self.position)
+        write!(f, "{}.{}.{}", self.store, self.position, self.row)
     }
 }
 
@@ -59,9 +61,10 @@ impl FromStr for Bookmark {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let numbers = text.split_once('.').and_then(|(a, b)| a.parse().ok().zip(b.parse().ok()));
-        let (store, position) = numbers.ok_or("expected the cursor that an earlier page gave")?;
-        Ok(Self { store, position })
+        match Vec::from_iter(text.splitn(3, '.').map(str::parse))[..] {
+            [Ok(store @ 1..), Ok(position), Ok(row)] => Ok(Self { store, position, row }),
+            _ => Err("expected the cursor that an earlier page gave"),
+        }
     }
 }
 
@@ -90,6 +93,9 @@ pub struct Statement {
     /// Whether the archive has read to the end of the period. One without an end is read up to the
     /// moment of the question.
     pub is_current: bool,
+    /// Whether it lists only the messages of the very address that was asked for, because the ledger's
+    /// books may accept other spellings of it.
+    pub is_one_spelling: bool,
     /// The first of the gaps that may hide something of the period.
     pub gaps: Vec<Gap>,
     /// The newest block that the archive has read.
@@ -98,12 +104,12 @@ pub struct Statement {
     pub time_ms: u64,
 }
 
-canonical!(struct Statement { entries, next, has_more, is_current, gaps, height, time_ms });
+canonical!(struct Statement { entries, next, has_more, is_current, is_one_spelling, gaps, height, time_ms });
 
 impl Statement {
     /// Whether this is the last page, and nothing of the period is missing.
     pub fn is_complete(&self) -> bool {
-        !self.has_more && self.is_current && self.gaps.is_empty()
+        !self.has_more && self.is_current && !self.is_one_spelling && self.gaps.is_empty()
     }
 }
 

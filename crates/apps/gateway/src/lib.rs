@@ -12,6 +12,8 @@ mod lists;
 mod observer;
 mod receipts;
 mod statement;
+#[cfg(test)]
+mod test_receipts;
 
 pub use account_names::explain_unknown_name;
 pub use body::{Contents, Kind, MessageBody};
@@ -38,4 +40,4 @@ pub use observer::traffic::{InboundTraffic, lanes_of, most_urgent};
 pub use observer::transaction::TransactionStatus;
 pub use observer::verdict::{Finding, Severity, Verdict};
 pub use receipts::{MessageReceipt, RefusedMessage, Reply, Span, TransactionReceipt};
-pub use statement::{CSV_HEADER, JSON_FORMS, StatementGap, StatementPage, StatementRow};
+pub use statement::{CSV_HEADER, JSON_FORMS, StatementGap, StatementPage, StatementRow, text_cell};

@@ -1,6 +1,8 @@
 //! The JSON form of receipts. Each includes its canonical bytes, so a client can verify it and need
 //! not trust the other fields.
 
+use std::ops::Range;
+
 use serde::Serialize;
 use tidewater_aggregator::anchored_genesis;
 use tidewater_ledger_client::TransactionId;
@@ -11,6 +13,15 @@ use tidewater_ledger_state::{
 use tidewater_net::Network;
 use tidewater_protocol::{Encode, Era, Lane, MessageId, MessageName, Register, Sequence};
 use utoipa::ToSchema;
+
+/// Room for an ordinary receipt. A buffer that began empty would be copied eight times on the way.
+const USUAL_BYTES: usize = 2048;
+
+fn in_hex(value: &impl Encode) -> String {
+    let mut bytes = Vec::with_capacity(USUAL_BYTES);
+    value.encode(&mut bytes);
+    const_hex::encode(bytes)
+}
 
 /// The receipt for consecutive messages that one block applied. Every message that is not listed as
 /// failed took effect.
@@ -96,12 +107,12 @@ pub struct BurnedFuel {
 }
 
 impl MessageReceipt {
-    /// Leaves out the numbers from `end` on.
-    pub(crate) fn truncate(&mut self, end: u64) {
-        self.end = self.end.min(end);
-        self.refusals.retain(|it| it.sequence < end);
-        self.replies.retain(|it| it.sequence < end);
-        self.burned.retain(|it| it.sequence < end);
+    /// Leaves out all but these `numbers`.
+    pub(crate) fn narrow(&mut self, numbers: Range<u64>) {
+        (self.start, self.end) = (self.start.max(numbers.start), self.end.min(numbers.end));
+        self.refusals.retain(|it| numbers.contains(&it.sequence));
+        self.replies.retain(|it| numbers.contains(&it.sequence));
+        self.burned.retain(|it| numbers.contains(&it.sequence));
     }
 
     /// Converts a receipt. Returns `None` if it proves another kind of event.
@@ -128,7 +139,7 @@ impl MessageReceipt {
             refusals: applied.failures.iter().map(refusal).collect(),
             replies: applied.replies.iter().map(reply).collect(),
             burned: applied.burned.iter().map(burned).collect(),
-            receipt: const_hex::encode(receipt.to_bytes()),
+            receipt: in_hex(receipt),
             excerpt: None,
             file: None,
         })
@@ -136,7 +147,7 @@ impl MessageReceipt {
 
     /// Converts a receipt, together with the proof of the message that it is about.
     pub fn bound(BoundReceipt { batch: excerpt, receipt }: &BoundReceipt) -> Option<Self> {
-        Some(Self { excerpt: Some(const_hex::encode(excerpt.to_bytes())), ..Self::of(receipt)? })
+        Some(Self { excerpt: Some(in_hex(excerpt)), ..Self::of(receipt)? })
     }
 
     /// Returns why message `sequence` failed, if it did.
@@ -166,7 +177,7 @@ pub struct TransactionReceipt {
     /// Why the transaction failed, if it did.
     pub reason: Option<String>,
     /// The `Receipt` that proves all this, in hex.
-    receipt: String,
+    pub receipt: String,
     /// If its ledger has revised its keys, the receipt with the proof of those keys, in hex. That file
     /// verifies from genesis alone. Batches, streams and statuses leave it out.
     pub file: Option<String>,
@@ -231,7 +242,7 @@ impl TransactionReceipt {
             era: header.era.0,
             created,
             reason,
-            receipt: const_hex::encode(receipt.to_bytes()),
+            receipt: in_hex(receipt),
             file: None,
         })
     }
@@ -244,5 +255,5 @@ pub fn file_with_keys(receipt: &Receipt, network: &Network) -> Option<String> {
     let roots = anchored_genesis(&network);
     let revision = receipt.signed_header.verify_since(&roots, 0).ok()?.revision();
     let file = network.proof_file(receipt.clone(), &roots.at_revision(ledger, revision), &[ledger]);
-    (!file.keys.is_empty()).then(|| const_hex::encode(file.to_bytes()))
+    (!file.keys.is_empty()).then(|| in_hex(&file))
 }

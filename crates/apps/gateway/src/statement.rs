@@ -28,8 +28,14 @@ pub struct StatementPage {
     /// Whether another page follows now. If so, this one may be short, or even empty.
     pub more: bool,
     /// Whether the statement ends with this page, and lacks nothing: the archive has no gap in the
-    /// period, and has read to its end. Without a last day, that end is the time of the request.
+    /// period, it is `current`, and it is not of `one_spelling`.
     pub complete: bool,
+    /// Whether the archive has read to the end of the period. Without a last day, that end is the time
+    /// of the request.
+    pub current: bool,
+    /// Whether it lists only the very address in `account`, because the ledger's books may accept other
+    /// spellings of it.
+    pub one_spelling: bool,
     /// What was pruned before the archive could read it, and may be of the period.
     pub gaps: Vec<StatementGap>,
     /// The newest block that the archive has read, or 0.
@@ -83,6 +89,8 @@ impl StatementPage {
             next: statement.next.to_string(),
             more: statement.has_more,
             complete: statement.is_complete(),
+            current: statement.is_current,
+            one_spelling: statement.is_one_spelling,
             gaps: statement.gaps.iter().map(StatementGap::of).collect(),
             height: statement.height.0,
             time_ms: statement.time_ms,
@@ -159,8 +167,8 @@ impl StatementGap {
 }
 
 /// A payer's bytes as a cell. A spreadsheet would compute a formula, and rewrite a number, so text that
-/// begins with no letter gets an apostrophe in front. Bytes that are not [plain](is_plain) are shown in hex.
-fn text_cell(data: &[u8]) -> String {
+/// begins with no letter gets an apostrophe in front. Bytes that are not plain are shown in hex.
+pub fn text_cell(data: &[u8]) -> String {
     match str::from_utf8(data).ok().filter(|it| is_plain(it)) {
         Some(text) if text.chars().next().is_none_or(char::is_alphabetic) => text.into(),
         Some(text) => format!("'{text}"),

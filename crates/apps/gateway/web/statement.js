@@ -58,14 +58,15 @@ export async function statement(_, ledger, query = "") {
   const given = Object.fromEntries(new URLSearchParams(query));
   const filter = Object.fromEntries(FIELDS.map(([, name]) => [name, given[name]]));
   const page = await ask(`ledgers/${ledger}/statement?${asQuery({ ...filter, after: given.after, limit: ROWS })}`);
-  const isBehind = !page.more && !page.complete && !page.gaps.length;
-  const partial = isBehind || page.gaps.length > 0 || page.time_ms < Date.parse(`${filter.to}T24:00Z`);
+  const isBehind = !page.more && !page.current;
+  const partial = isBehind || page.one_spelling || page.gaps.length > 0 || page.time_ms < Date.parse(`${filter.to}T24:00Z`);
   const file = `v1/ledgers/${ledger}/statement.csv?${asQuery({ ...filter, partial })}`;
   return [
     heading("Statement", ledgerName(ledgerId(ledger))),
     card("Filter", "", form(ledger, filter)),
     page.gaps.map(gap),
     isBehind && banner("warn", html("b", {}, "Not complete: "), "the archive has not read to the end of this period."),
+    page.one_spelling && banner("warn", html("b", {}, "Only this address: "), "the archive cannot tell whether the ledger accepts other spellings for its account."),
     card(
       "Messages",
       page.height ? `oldest first, up to height ${count(page.height)} at ${moment(page.time_ms)}` : "the archive has read no block yet",

@@ -107,7 +107,8 @@ async fn block(
             ledger.block_from((from_height > 0).then_some(Height(from_height)))?;
         let height = signed.header.height;
         let deliveries = with_deliveries.then(|| deliveries(&ledger, height)).transpose()?;
-        let mut reply = pb::BlockReply { finality: signed.to_bytes(), ..Default::default() };
+        let (finality, kept_from) = (signed.to_bytes(), Some(ledger.kept_from()));
+        let mut reply = pb::BlockReply { finality, kept_from, ..Default::default() };
         if let Some(source) = source {
             let excerpt = LaneExcerpt::build(source, &events, deliveries.iter().flatten());
             reply.lane = Some(excerpt.to_bytes());

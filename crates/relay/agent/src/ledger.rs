@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -31,9 +31,10 @@ use crate::metrics::AgentMetrics;
 use crate::outbox::{Outbox, unavailable};
 use crate::recent_records::RecentRecords;
 use crate::records::{Log, Records};
+use crate::retention::Retention;
 use crate::seals::Seals;
 use crate::state::StepInput;
-use crate::stored_history::StoredBlock;
+use crate::stored_history::{StoredBlock, StoredHistory};
 
 /// The newest headers that stay in memory. They include heartbeats, which are not stored.
 const RECENT_HEADERS: usize = 2048;
@@ -86,6 +87,8 @@ pub struct Shared {
     headers: Mutex<VecDeque<Header>>,
     /// The newest records that receipts are made from.
     recent: Mutex<[RecentRecords; 2]>,
+    /// The height before which the store may have pruned blocks.
+    kept_from: AtomicU64,
     pub cursor_index: Mutex<CursorIndex>,
     /// A sealer's [`FinalChain::finality_lag_ms`].
     pub finality_lag_ms: Mutex<u64>,
@@ -118,7 +121,7 @@ impl AgentLedger {
     pub fn new(
         agent: Arc<Agent>,
         host: &Host,
-        outboxes: &[Outbox],
+        stored: &StoredHistory,
         headers: VecDeque<Header>,
     ) -> Self {
         let (header, mut pool) = (host.header(), SubmissionPool::new(host.header()));
@@ -128,9 +131,10 @@ impl AgentLedger {
             work: Notify::new(),
             lease_awaited: Notify::new(),
             clock_correction_ms: AtomicI64::new(0),
-            executed: RwLock::new((host.clone(), outboxes.to_vec()).into()),
+            executed: RwLock::new((host.clone(), stored.outboxes.clone()).into()),
             headers: headers.into(),
             recent: [Log::Headers, Log::Deliveries].map(RecentRecords::new).into(),
+            kept_from: stored.retention.released(Log::Headers).into(),
             cursor_index: Mutex::default(),
             finality_lag_ms: Mutex::default(),
             pool: pool.into(),
@@ -263,6 +267,16 @@ impl AgentLedger {
             None => records.load_blocking(log, start, 1).map(|mut it| it.pop()),
         };
         found.map_err(unavailable)
+    }
+
+    /// The height from which no block that was read before this call can have been pruned.
+    pub fn kept_from(&self) -> u64 {
+        self.kept_from.load(Ordering::SeqCst)
+    }
+
+    /// Records what is released. This must come before the store is told, since it may prune at once.
+    pub fn on_release(&self, retention: &Retention) {
+        self.kept_from.store(retention.released(Log::Headers), Ordering::SeqCst);
     }
 
     /// Caches the records of a step that the store has committed.

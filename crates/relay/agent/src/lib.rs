@@ -13,6 +13,7 @@
 //! a takeover by a standby all recover in the same way: `process` starts a new session.
 //! docs/operating/agent.md is the operator's guide, and journal/decisions/agent.md gives the reasons.
 
+mod accounts;
 mod adopted_records;
 mod alerts;
 mod asset_names;
@@ -50,6 +51,7 @@ mod sends;
 mod sequencer;
 mod slow_lanes;
 mod snapshot;
+mod spare_shares;
 mod standby;
 mod state;
 mod step_size;

@@ -9,6 +9,7 @@ use std::time::Duration;
 use tidewater_aggregator::{await_admission, await_own_key};
 use tidewater_connector::AddressBook;
 use tidewater_connector::api::{self, Connector, OpenRequest, StoreStatus};
+use tidewater_connector::pb::accounts_server::AccountsServer;
 use tidewater_connector::pb::diagnostics_server::DiagnosticsServer;
 use tidewater_connector::pb::history_server::HistoryServer;
 use tidewater_connector::pb::relay_server::RelayServer;
@@ -25,6 +26,7 @@ use tidewater_server::{
     known_nodes, poll_validators, submit_close_pages, submit_conflicts, submit_handover_proofs,
 };
 
+use crate::accounts::AccountsService;
 use crate::config::last_signed_file;
 use crate::history::HistoryService;
 use crate::ledger::{Agent, AgentLedger, wall_clock};
@@ -259,6 +261,7 @@ impl<'a> Node<'a> {
         let routes = routes
             .add_service(RelayServer::new(relay).max_decoding_message_size(MAX_MESSAGE))
             .add_service(ArchiveService::start(frontend.clone()))
+            .add_service(AccountsServer::new(AccountsService(frontend.clone())))
             .add_service(HistoryServer::new(HistoryService(frontend)))
             .add_service(InterceptedService::new(
                 DiagnosticsServer::from_arc(gate.clone()),

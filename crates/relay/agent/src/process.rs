@@ -218,7 +218,7 @@ impl<'a> Process<'a> {
         self.journal.keep_bytes = self.config.single_copy.then_some(keep_bytes);
         agent.metrics.registry.set_problem(None);
 
-        let ledger = AgentLedger::new(agent.clone(), &state.host, &state.stored.outboxes, headers);
+        let ledger = AgentLedger::new(agent.clone(), &state.host, &state.stored, headers);
         let last_signed = self.last_signed.read(ledger.genesis(), ledger.id())?;
         let is_new = is_missing && state.step() == 0;
         let store = self.node.store(&status, state.step());
@@ -288,6 +288,7 @@ impl<'a> Process<'a> {
                 timings,
                 step_size,
                 slow_lanes: &mut self.slow_lanes,
+                busy_lanes: Default::default(),
                 held,
                 turns,
             }

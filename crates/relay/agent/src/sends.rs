@@ -3,7 +3,7 @@
 //! Each lane has its own queue, and sends are taken only for a lane whose queue is empty. So at most
 //! one step's sends wait here, the rest wait in the connector's store, and no lane delays another.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 
 use tidewater_connector::api::{CommitRequest, Numbered, Outgoing, Returned, Take};
 use tidewater_host::budget::{Cost, Limit, OverLimit};
@@ -23,7 +23,8 @@ const MAX_KEY: usize = 1024;
 /// The whole ledger is one sponsor. Its connector decides the order among its own users.
 const SPONSOR: AccountId = AccountId(0);
 
-/// The waiting sends that a step asks for. The limits apply to each destination.
+/// The waiting sends that a step asks for. A destination may have `max_sends`, and `max_bytes` for each of its
+/// entries.
 #[derive(Clone, Debug, Default)]
 pub struct Takes {
     pub destinations: Vec<String>,
@@ -35,9 +36,19 @@ canonical!(struct Takes { destinations, max_sends, max_bytes });
 
 impl Takes {
     pub fn to_request(&self) -> Vec<Take> {
-        let &Self { max_sends, max_bytes, .. } = self;
-        let take = |name: &String| Take { destination: name.clone(), max_sends, max_bytes };
-        self.destinations.iter().map(take).collect()
+        let (mut takes, mut places) = (Vec::new(), HashMap::new());
+        for name in &self.destinations {
+            let place = *places.entry(name).or_insert_with(|| {
+                takes.push(Take {
+                    destination: name.clone(),
+                    max_sends: self.max_sends,
+                    max_bytes: 0,
+                });
+                takes.len() - 1
+            });
+            takes[place].max_bytes += self.max_bytes;
+        }
+        takes
     }
 }
 
@@ -90,13 +101,12 @@ impl SendQueues {
             return Ok(());
         }
         let mut ids = HashSet::<_>::from_iter(self.0.iter().flat_map(|it| &it.last_taken));
-        let mut used = vec![(0, 0); takes.destinations.len()];
+        let mut left = takes.to_request();
         for send in sends {
             let Outgoing { id, destination, sender, recipient, asset, amount, data, .. } = send;
-            let index = takes.destinations.iter().position(|it| it == destination);
             let longest =
                 [sender.len(), recipient.len(), asset.len(), amount.len()].into_iter().max();
-            let problem = match index.map(|index| &mut used[index]) {
+            let problem = match left.iter_mut().find(|it| it.destination == *destination) {
                 None => "whose destination the agent did not ask for",
                 Some(_) if !ids.insert(id) => "which was taken before",
                 Some(_) if data.len() > MAX_DATA || longest > Some(MAX_FIELD) => {
@@ -105,11 +115,12 @@ impl SendQueues {
                 Some(_) if send.key.len().max(send.extra.len()) > MAX_KEY => {
                     "whose key is oversized"
                 }
-                Some((count, bytes)) if *count >= takes.max_sends || *bytes >= takes.max_bytes => {
+                Some(Take { max_sends: 0, .. } | Take { max_bytes: 0, .. }) => {
                     "which is more than the agent asked for"
                 }
-                Some((count, bytes)) => {
-                    (*count, *bytes) = (*count + 1, *bytes + data.len() as u32);
+                Some(take) => {
+                    take.max_sends -= 1;
+                    take.max_bytes = take.max_bytes.saturating_sub(data.len() as u32);
                     continue;
                 }
             };

@@ -123,7 +123,7 @@ impl StepInput {
     /// The most returns that the step reports. It is as many as it can take, so none pile up.
     fn max_returns(&self) -> usize {
         match self.seed {
-            Some(_) => self.takes.max_sends as usize * self.takes.destinations.len().max(1),
+            Some(_) => self.takes.max_sends as usize * self.takes.to_request().len().max(1),
             None => usize::MAX,
         }
     }
@@ -145,12 +145,12 @@ pub fn deliveries_of(step: u64, stored: Option<(u64, StepInput)>) -> Vec<Deliver
     input.flat_map(|(_, input)| input.submissions).filter_map(delivery).collect()
 }
 
-/// The digest of a result, without the fields that only a replay needs. So a header does not depend on
-/// whether the connector has begun to report those.
-fn digest_of(result: &StepResult) -> Digest {
-    let mut result = result.clone();
+/// Empties the fields of a result that only a replay needs, and returns its digest. So a header does not
+/// depend on whether the connector has begun to report those.
+fn strip_and_digest(result: &mut StepResult) -> Digest {
     for send in &mut result.sends {
-        (send.key, send.extra) = Default::default();
+        send.key.clear();
+        send.extra.clear();
     }
     Digest::of(&result.encode_to_vec())
 }
@@ -459,7 +459,7 @@ impl State {
         &mut self,
         input: &StepInput,
         planned: &[Option<MessageId>],
-        result: StepResult,
+        mut result: StepResult,
         records: &Records,
         verifier: &mut impl Verifier,
     ) -> Result<BlockEvents<NoEvent>, AgentError> {
@@ -468,7 +468,7 @@ impl State {
             .map_err(|problem| AgentError::BadResult { step, problem })?;
         (self.next, self.result) = (CommitRequest::default(), result.encode_to_vec().into());
         let ids = Vec::from_iter(input.submissions.iter().map(Submission::id));
-        let contents = (input.parent, input.time_ms, ids, digest_of(&result));
+        let contents = (input.parent, input.time_ms, ids, strip_and_digest(&mut result));
         // The digest is public, and without the seed it would confirm a guess of the step's sends.
         let digest = match input.seed {
             Some(seed) => Digest::tagged("tidewater/agent-block/2", &(contents, seed).to_bytes()),

@@ -76,13 +76,15 @@ impl StoredHistory {
             }
         }
         // The headers of an idle ledger's heartbeats are not stored, except for the two between which
-        // an era begins. Those prove where the earlier era ended.
+        // an era begins, and the one before a send. Those prove where the earlier era ended, and that
+        // the send was not made before a cut-off.
         let newest_start = host.relay_state().recoveries().last();
         let begins_era = newest_start.is_some_and(|it| it.header.height == header.height);
         let is_stored = begins_era || !events.is_empty() || !sent.is_empty();
         let parent = replace(&mut self.unstored, (!is_stored).then(|| header.clone()));
         let no_events = BlockEvents::default();
-        let parent = parent.as_ref().filter(|_| begins_era).map(|it| (it, &no_events, 0));
+        let is_needed = begins_era || !sent.is_empty();
+        let parent = parent.as_ref().filter(|_| is_needed).map(|it| (it, &no_events, 0));
         for (header, events, kept_bytes) in
             parent.into_iter().chain(is_stored.then_some((header, events, kept_bytes)))
         {

@@ -16,13 +16,18 @@ use tonic::Status;
 use tonic::codec::{DecodeBuf, Decoder};
 use tonic_prost::{ProstCodec, ProstEncoder};
 
-/// The most items in one list of any message, except a block's events.
+/// The most items in one list of any message, except a block's events and an agent's step.
 pub const MAX_ITEMS: usize = 1 << 16;
 /// The replies that list all events of a block. Only the block's size limits their number, and a
 /// final block must be readable whatever its leader put in it. No server decodes these.
 const EVENT_LISTS: [&str; 2] = ["FinalBlock", "BlockReply"];
 /// The most items in those. It allows a block of 16 MiB an event for every four bytes.
 const MAX_EVENTS: usize = 1 << 22;
+/// The messages of an agent's step, which pass only between it and its owner's connector. A step has up to
+/// 131,072 messages each way, and the agent cannot go on without one that is committed.
+const STEP_LISTS: [&str; 3] = ["CommitRequest", "StepResult", "ReplayReply"];
+/// The most items in all lists of those.
+const MAX_STEP_ITEMS: usize = 1 << 20;
 /// The most fields in a message beside one full list.
 const OTHER_FIELDS: usize = 16;
 
@@ -58,7 +63,12 @@ impl<T, U: Message + Name + Default> Decoder for Codec<T, U> {
 
     fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<U>, Status> {
         let bytes = buffer.copy_to_bytes(buffer.remaining());
-        check_fields(&bytes, if EVENT_LISTS.contains(&U::NAME) { MAX_EVENTS } else { MAX_ITEMS })?;
+        let items = match U::NAME {
+            name if EVENT_LISTS.contains(&name) => MAX_EVENTS,
+            name if STEP_LISTS.contains(&name) => MAX_STEP_ITEMS,
+            _ => MAX_ITEMS,
+        };
+        check_fields(&bytes, items)?;
         U::decode(&bytes[..]).map(Some).map_err(malformed)
     }
 }

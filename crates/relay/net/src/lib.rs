@@ -38,6 +38,7 @@ mod reconnect;
 mod reply_body;
 mod resolver;
 mod route;
+mod running_time;
 mod runtime_thread;
 mod send_queue;
 mod serve;
@@ -70,6 +71,7 @@ pub use parameters::{InitialLimits, Parameters};
 pub use queue_limit::QueueLimit;
 pub use read_policy::{LedgerAccess, ReadPolicy, Rights, Scope};
 pub use reconnect::{RECONNECT_INTERVAL, StreamEvent, reconnect};
+pub use running_time::running_time;
 pub use runtime_thread::{RuntimeThread, run_on};
 pub use send_queue::SendQueue;
 pub use serve::{

@@ -22,9 +22,19 @@ pub struct RuntimeThread {
 impl RuntimeThread {
     /// Starts the thread.
     pub fn start(name: &str) -> io::Result<Self> {
+        Self::build(name, Builder::new_current_thread())
+    }
+
+    /// Starts a runtime with so many `workers`, for tasks that one core cannot carry.
+    pub fn with_workers(name: &str, workers: usize) -> io::Result<Self> {
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(workers).thread_name(name);
+        Self::build(name, builder)
+    }
+
+    fn build(name: &str, mut builder: Builder) -> io::Result<Self> {
         // Tasks from other threads arrive in the global queue, which is polled as often as the
         // local one.
-        let mut builder = Builder::new_current_thread();
         builder.global_queue_interval(2).thread_keep_alive(WORKER_KEEP_ALIVE);
         let runtime = builder.enable_all().build()?;
         let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());

@@ -3,7 +3,7 @@
 //! A message's Merkle leaf covers its lane and sequence number, so its proof is valid at no other
 //! position. Bodies are opaque here: the ledgers interpret them.
 
-use alloc::{vec, vec::Vec};
+use alloc::vec::Vec;
 use core::ops::Range;
 
 use bytes::Bytes;
@@ -33,16 +33,11 @@ impl MessageId {
     /// The Merkle leaf of the message with this id and `body`.
     #[inline]
     pub fn leaf_hash(&self, body: &[u8]) -> Digest {
-        Digest::of_parts(&[&self.leaf_prefix(), body])
-    }
-
-    #[inline]
-    fn leaf_prefix(&self) -> [u8; 13] {
         let mut prefix = [0; 13];
         prefix[1..3].copy_from_slice(&self.lane.source.0.to_be_bytes());
         prefix[3..5].copy_from_slice(&self.lane.destination.0.to_be_bytes());
         prefix[5..].copy_from_slice(&self.sequence.0.to_be_bytes());
-        prefix
+        Digest::of_parts(&[&prefix, body])
     }
 }
 
@@ -123,35 +118,6 @@ impl MessageBatch {
     /// Each message's leaf.
     pub fn leaf_hashes(&self) -> impl ExactSizeIterator<Item = Digest> {
         self.iter().map(|(sequence, body)| MessageId { lane: self.lane, sequence }.leaf_hash(body))
-    }
-
-    /// The same as [`Self::leaf_hashes`], and faster for many messages.
-    pub(crate) fn leaves(&self) -> Vec<Digest> {
-        /// So many messages are sorted at a time, so that most have others of their length.
-        const SORTED: usize = 8192;
-        /// So many of one length are hashed side by side.
-        const SIDE_BY_SIDE: usize = 16;
-        let (mut leaves, mut bodies) = (vec![Digest::default(); self.len()], self.iter());
-        let mut inputs = Vec::new();
-        prefetch(&self.packed);
-        while bodies.len() > 0 {
-            let mut sorted = Vec::from_iter(bodies.by_ref().take(SORTED));
-            sorted.sort_unstable_by_key(|(_, body)| body.len());
-            let runs = sorted.chunk_by(|(_, one), (_, other)| one.len() == other.len());
-            for group in runs.flat_map(|run| run.chunks(SIDE_BY_SIDE)) {
-                inputs.clear();
-                for &(sequence, body) in group {
-                    inputs
-                        .extend_from_slice(&MessageId { lane: self.lane, sequence }.leaf_prefix());
-                    inputs.extend_from_slice(body);
-                }
-                let each = Vec::from_iter(inputs.chunks(inputs.len() / group.len()));
-                for ((sequence, _), leaf) in group.iter().zip(Digest::of_each(&each)) {
-                    leaves[(sequence.0 - self.first().0) as usize] = leaf;
-                }
-            }
-        }
-        leaves
     }
 
     /// The messages before `sequence`, and the rest. Nothing is copied.

@@ -80,6 +80,12 @@ def _now_ms() -> int:
     return int(time.time() * 1000)
 
 
+def _reopened(name: MessageId) -> Problem:
+    """An honest gateway, too, has no newer receipt if the lane then passed over the same bytes."""
+    detail = f"a recovery has reopened {name}, so only its bytes can tell its outcome"
+    return Problem({"type": "/problems/recovered", "detail": detail})
+
+
 def _says_the_same(sent: Message, meant: Message) -> bool:
     """Whether they differ only in that one has no stamp. The caller checks the era of `sent`.
 
@@ -586,9 +592,7 @@ class Client:
     ) -> None:
         """Requires proof that no adoption has replaced the receipt of `name` under `header`."""
         if name.sequence >= self._first_reopened(header, name.source, adopted, since_ms):
-            # An honest gateway has no newer receipt if the lane then passed over the same bytes.
-            detail = f"a recovery has reopened {name}, so only its bytes can tell its outcome"
-            raise Problem({"type": "/problems/recovered", "detail": detail})
+            raise _reopened(name)
 
     def _first_reopened(self, header: Header, source: int, adopted: int, since_ms: int) -> int:
         """The lowest number from `source` that was reopened after its era `adopted`, if any.
@@ -677,7 +681,8 @@ class Client:
         if eras:
             reopened = self._first_reopened(header, first.source, adopted, since_ms)
         for sequence in range(first.sequence, entry.sequences.end):
-            require(sequence < reopened, "OtherEra", "a receipt that an adoption has replaced")
+            if sequence >= reopened:
+                raise _reopened(replace(first, sequence=sequence))
             refused = refund = None
             if refusal := refusals.get(sequence):
                 refused = REASONS[refusal.reason]

@@ -66,6 +66,10 @@ class Statement:
     next: str
     """What to pass as `after` for the rows that follow, now or later."""
     gaps: tuple[StatementGap, ...]
+    current: bool
+    """Whether the archive has read to the end of the period."""
+    one_spelling: bool
+    """Whether it has only the very address that you gave, since the ledger may accept others."""
 
 
 def read_statement(
@@ -86,4 +90,5 @@ def read_statement(
         StatementGap(it["missing"], it["source"], it["destination"], it["start"], it["end"])
         for it in page["gaps"]
     )
-    return Statement(tuple(rows), page["complete"], page["more"], page["next"], tuple(gaps))
+    fields = {it: page[it] for it in ("complete", "more", "next", "current", "one_spelling")}
+    return Statement(rows=tuple(rows), gaps=tuple(gaps), **fields)

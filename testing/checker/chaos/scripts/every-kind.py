@@ -1,7 +1,7 @@
 """The script of `../full`: faults of each kind of node, beside new validators, new keys and a join.
 Then the whole network loses power, and the database fails over and is restored from a backup.
 
-It needs --evm, --connector, a database, and two reference ledgers without a liar.
+It needs --evm, --connector, --archives, a database, and two reference ledgers without a liar.
 No fault begins more than --seconds after the start of the set-up, unless it completes a runbook.
 """
 
@@ -52,6 +52,8 @@ together(
         ("kill sealer, empty disk", ledger(CHAIN, 1), crash("empty")),
         ("kill relayer", honest("relayer/.*", 1), play.kill),
         ("kill gateway", honest("gateway/.*", 1), play.kill),
+        ("kill archive, stale disk", [play.N[f"archive/{FIRST}"]], crash("stale")),
+        ("kill receiver", honest("receiver/.*"), play.kill),
     ],
 )
 together(
@@ -62,6 +64,7 @@ together(
         ("kill database", honest("database/.*", 1), play.kill),
         ("kill connector", honest("connector/.*"), play.kill),
         ("pause chain", honest("chain/.*"), play.pause),
+        ("pause archives", honest("archive/.*", 3), play.pause),
     ],
     play.rotate,
 )
@@ -81,10 +84,12 @@ together(
         ("pause two replicas", ledger(SECOND, 2), play.pause),
         ("kill sealers, empty disk", ledger(CHAIN), crash("empty")),
         ("kill agents", ledger(DATABASE) + ledger(CONNECTOR), play.kill),
+        ("kill archives", honest("archive/.*", 3), play.kill),
+        ("pause receiver", honest("receiver/.*"), play.pause),
     ],
 )
 together(False, 3, [("cut replica", ledger(FIRST, 1), play.cut)], play.join)
-everything = play.nodes("(ledger|validator|relayer|database|connector)/.*", False)
+everything = play.nodes("(ledger|validator|relayer|database|connector|application|archive)/.*", False)
 together(True, 1, [("kill everything", everything, play.kill)])
 
 power, owner = Power(everything), Owner(DATABASE)

@@ -121,12 +121,44 @@ impl ColludingValidators {
         self.runtime.block_on(forgery::continuation(&*self.sources[0], truth, ledger)).unwrap()
     }
 
+    /// All of the lane to ledger 1 under `truth`, with a forged transfer in place of message `forged`.
+    pub fn delivery_with_one_forgery(&self, truth: &Checkpoint, forged: u64) -> Submission {
+        let head = truth.lane(LedgerId(1)).copied().unwrap();
+        let read =
+            self.sources[0].read(LedgerId(1), Sequence(0)..Sequence(head.size), head, 1 << 20);
+        let sent = self.runtime.block_on(read).unwrap().messages;
+        let (mut messages, forgery) =
+            (MessageBatchBuilder::new(sent.lane(), Sequence(0)), forgery::BODY.to_bytes());
+        for (number, body) in sent.iter() {
+            messages.push(if number.0 == forged { &forgery } else { body });
+        }
+        let messages = messages.finish();
+        let (tree, mut checkpoint) = (MemoryTree::from_iter(messages.leaf_hashes()), truth.clone());
+        checkpoint.edit_rows(|rows| rows.outbound[1] = tree.head());
+        self.delivery(&checkpoint, BatchWithProof::build(&tree, messages, head.size).unwrap())
+    }
+
     /// The last message to ledger 1 under `truth`.
     pub fn true_delivery(&self, truth: &Checkpoint) -> Submission {
         let head = truth.lane(LedgerId(1)).copied().unwrap();
         let last = Sequence(head.size - 1)..Sequence(head.size);
         let excerpt = self.runtime.block_on(self.sources[0].read(LedgerId(1), last, head, 0));
         self.delivery(truth, excerpt.unwrap())
+    }
+
+    /// All the messages to ledger 1 under `truth`, with an empty one in place of number `forged`.
+    pub fn delivery_with_forgery(&self, truth: &Checkpoint, forged: Sequence) -> Submission {
+        let head = truth.lane(LedgerId(1)).copied().unwrap();
+        let all =
+            self.sources[0].read(LedgerId(1), Sequence(0)..Sequence(head.size), head, 1 << 20);
+        let sent = self.runtime.block_on(all).unwrap().messages;
+        let mut run = MessageBatchBuilder::new(sent.lane(), Sequence(0));
+        sent.iter().for_each(|(it, body)| _ = run.push(if it == forged { &[] } else { body }));
+        let excerpt = BatchWithProof { messages: run.finish(), proof: RangeProof::default() };
+        let (mut lie, tree) =
+            (truth.clone(), MemoryTree::from_iter(excerpt.messages.leaf_hashes()));
+        lie.edit_rows(|rows| rows.outbound[1] = tree.head());
+        self.delivery(&lie, excerpt)
     }
 
     /// Ledger 0's word that it has applied one more of ledger 1's messages than it has.

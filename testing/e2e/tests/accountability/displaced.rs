@@ -1,6 +1,6 @@
 //! A payment whose number was taken by a forgery is shown as applied to nobody.
 
-use tidewater_protocol::{Checkpoint, Height};
+use tidewater_protocol::{Checkpoint, Height, Sequence};
 
 use crate::client::Gateway;
 use crate::colluding_validators::ColludingValidators;
@@ -56,4 +56,31 @@ fn no_archive_passes_a_forgerys_receipt_off_as_that_of_the_payment_that_it_displ
     workspace.wait_for("statement london", "/items/1/outcome", "pending");
     workspace.run("nodes stop ledger/0/0..3");
     assert_only_sent("by-its-archive.proof");
+}
+
+#[test]
+fn a_statement_gets_the_outcomes_of_the_payments_that_were_applied_around_a_forgery() {
+    let workspace = &Workspace::new();
+    let _up = workspace.up(&format!("{THREE_LEDGERS} --archives true --recovery-delay 0"));
+    let colluders = ColludingValidators::of(workspace);
+    workspace.run("nodes stop relayer/0");
+    (1..=4).for_each(|amount| _ = pay(workspace, 0, 1, amount, ""));
+    eventually(|| colluders.header().outbound[1].size == 4);
+    colluders
+        .show_until_accepted(&colluders.delivery_with_forgery(&colluders.truth(), Sequence(1)));
+    workspace.wait_for("lanes", "/lanes/0/applied", 4);
+    workspace.wait_for("statement london/5", "/items/0/outcome", "delivered");
+    workspace.wait_for("statement london/5", "/items/1/outcome", "pending");
+
+    crate::repeated_forgery::recover(workspace);
+    workspace.run("nodes start relayer/0");
+    pay(workspace, 0, 1, 5, "--wait");
+    for row in 1..5 {
+        workspace.wait_for("statement london/5", &format!("/items/{row}/outcome"), "delivered");
+    }
+    let behind = workspace.attempt("statement london/5").1["items"][3]["message"].clone();
+    workspace.run("nodes stop archive/1 ledger/1/0..3");
+    let prove = format!("proof {} --out behind.proof", behind.as_str().unwrap());
+    workspace.run(&prove);
+    assert_eq!(workspace.attempt("verify behind.proof").1["outcome"], "delivered");
 }

@@ -3,10 +3,11 @@
 use serde_json::{Value, json};
 use tidewater_connector::SubmitResult;
 use tidewater_protocol::{
-    Attestation, Checkpoint, Decode, Epoch, Era, Height, OfflineEvidence, Submission,
+    Attestation, Checkpoint, Decode, Epoch, Era, Height, LedgerId, OfflineEvidence, Submission,
     ValidatorIndex,
 };
 
+use crate::client::Gateway;
 use crate::colluding_validators::ColludingValidators;
 use crate::driver::{LONG_TIMEOUT, OPENING_BALANCE, Workspace, eur, eventually};
 use crate::{THREE_LEDGERS, await_offence, each, pay, vote_key};
@@ -204,6 +205,32 @@ fn a_lane_that_was_led_away_by_forged_handovers_is_recovered_and_rotates_again()
     assert_eq!(workspace.run("balance 1/5")["balances"]["EUR"], eur(OPENING_BALANCE + 111));
     workspace.run("proof 0/1/2 --out last.proof");
     assert_eq!(workspace.run("verify last.proof")["epoch"], 2);
+}
+
+/// The true messages on both sides of the forgery keep their receipt, which they share with it.
+#[test]
+fn a_stream_shows_the_true_message_that_replaced_a_forgery_in_the_middle_of_a_receipt() {
+    let workspace = &Workspace::new();
+    let up = workspace.up(&format!("{THREE_LEDGERS} --recovery-delay 0"));
+    let colluders = &ColludingValidators::of(workspace);
+    workspace.run("nodes stop relayer/0");
+    (0..3).for_each(|_| _ = pay(workspace, 0, 1, 1, ""));
+    eventually(|| colluders.truth().lane(LedgerId(1)).unwrap().size == 3);
+    colluders.show_until_accepted(&colluders.delivery_with_one_forgery(&colluders.truth(), 1));
+    workspace.wait_for("lanes", "/lanes/0/applied", 3);
+    workspace.run("nodes start relayer/0");
+    FROZEN.iter().for_each(|lane| workspace.wait_for("lanes", lane, true));
+    recover(workspace);
+    workspace.wait_for("balance 1/5", "/balances/EUR", eur(OPENING_BALANCE + 3));
+
+    let mut stream = Gateway::of(&up).get("/v1/lanes/0/1/receipts?from=0").events();
+    let events = [1, 2, 3].map(|end| {
+        let event = stream.next().unwrap();
+        assert_eq!([&event["start"], &event["end"]], [end - 1, end], "{event}");
+        event
+    });
+    let [before, replaced, after] = events.map(|it| it["height"].as_u64().unwrap());
+    assert!(before == after && before < replaced, "{before}, {replaced}, {after}");
 }
 
 /// It would let ledger 1 prune a message that was never delivered. By the time that the relayer

@@ -9,7 +9,7 @@ use crate::recovery::sign;
 use crate::{THREE_LEDGERS, pay};
 
 /// Ledger 0 begins a new era with the same committee, and ledger 1 adopts it.
-fn recover(workspace: &Workspace) {
+pub fn recover(workspace: &Workspace) {
     std::fs::remove_file(workspace.path("plan.toml")).ok();
     workspace.run("recovery propose plan.toml");
     for (step, ledger) in [("order", 0), ("adopt", 1)] {

@@ -104,6 +104,29 @@ fn a_crash_or_a_lost_reply_before_or_after_any_kind_of_commit_loses_and_repeats_
 }
 
 #[test]
+fn a_busy_lane_gets_a_spare_share_and_a_crash_after_that_step_loses_nothing() {
+    const SHARE: usize = 1 << 20;
+    let network = Network::start(2, |_| {});
+    let (has_crashed, supervisor) = (Arc::new(AtomicBool::new(false)), network.supervisor.clone());
+    let crashed = has_crashed.clone();
+    network.connectors[0].set_hook(move |_, result| {
+        let taken: usize = result.iter().flat_map(|it| &it.sends).map(|it| it.data.len()).sum();
+        if taken > SHARE && !crashed.load(SeqCst) {
+            supervisor.kill(agent(0));
+            crashed.store(true, SeqCst);
+        }
+        Ok(())
+    });
+    let mut store = network.store(0);
+    (0..512).for_each(|_| _ = store.send(notice(1, SHARE / 64)));
+    drop(store);
+    eventually(|| has_crashed.load(SeqCst));
+    network.start_node(agent(0));
+    network.audit();
+    assert_eq!(network.store(0).count(Stage::Delivered), 512);
+}
+
+#[test]
 fn agents_that_are_killed_at_any_time_lose_and_repeat_nothing() {
     let network = Network::start(2, |_| {});
     under_load(&network, || {

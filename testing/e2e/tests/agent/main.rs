@@ -15,4 +15,5 @@ mod messages;
 mod network;
 mod replay;
 mod restore;
+mod socket;
 mod storage;

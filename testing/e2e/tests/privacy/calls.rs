@@ -6,8 +6,10 @@ use std::{fs, time::Duration};
 
 use futures::stream;
 use prost::Message;
-use tidewater_archive::Query;
-use tidewater_archive::pb::{ProveRequest, SearchRequest, payments_client::PaymentsClient};
+use tidewater_archive::pb::{
+    DayRequest, ProveRequest, SearchRequest, payments_client::PaymentsClient,
+};
+use tidewater_archive::{Query, Question};
 use tidewater_connector::replicas::Stub;
 use tidewater_ledger_rpc::LedgerStub;
 use tidewater_ledger_rpc::pb::{self, lookup_request::Subject};
@@ -165,9 +167,11 @@ pub fn try_all(network: &PrivateNetwork, payments: &Payments) {
 }
 
 /// Asks london's archive for its payment as each caller, and returns the calls.
-async fn try_archive(network: &PrivateNetwork, payments: &Payments) -> [&'static str; 2] {
+async fn try_archive(network: &PrivateNetwork, payments: &Payments) -> [&'static str; 3] {
     let lane = Lane { source: LedgerId(0), destination: LedgerId(1) };
-    let message = MessageId { lane, sequence: Sequence(payments.sequences[0]) }.to_bytes();
+    let sequence = Sequence(payments.sequences[0]);
+    let message = MessageId { lane, sequence }.to_bytes();
+    let question = (lane.destination, Question::Runs(sequence..sequence.next())).to_bytes();
     let ask = async |caller: &str| {
         let (folder, mut all) = (network.folder(caller), Attempts::default());
         let contact = folder.network().file().archives[0].contact();
@@ -176,6 +180,8 @@ async fn try_archive(network: &PrivateNetwork, payments: &Payments) -> [&'static
         all.add("Payments/Prove", Rank::Peer, proof);
         let page = archive.search(SearchRequest { query: Query::default().to_bytes() }).await;
         all.add("Payments/Search", Rank::Own, page);
+        let day = archive.day(DayRequest { question: question.clone() }).await;
+        all.add("Payments/Day", Rank::Peer, day);
         all.0
     };
     let reveals = |it: &Attempt| it.reply.as_ref().is_ok_and(|it| has_a_secret(it));
@@ -189,7 +195,7 @@ async fn try_archive(network: &PrivateNetwork, payments: &Payments) -> [&'static
             assert_eq!((is_refused, reveals(&it)), due, "{caller}, {}: {:?}", it.call, it.reply);
         }
     }
-    ["Payments/Prove", "Payments/Search"]
+    ["Payments/Prove", "Payments/Search", "Payments/Day"]
 }
 
 fn defined_calls(path: &Path, calls: &mut BTreeSet<String>) {
@@ -269,6 +275,8 @@ async fn attempts(
     relay_calls(&mut all, node.clone(), end).await;
     limits_calls(&mut all, node.clone(), lanes).await;
     directory_calls(&mut all, node.clone(), network).await;
+    let names = Stub::new(node.clone()).accounts().names(pb::NamesRequest::default()).await;
+    all.add("Accounts/Names", Rank::Own, names);
     match end.own {
         0 => replica_calls(&mut all, node, end, lanes, payments, forged_transaction(network)).await,
         _ => agent_calls(&mut all, node, end, lanes).await,

@@ -58,7 +58,7 @@ fn time(store: &Store, query: impl Fn(u64) -> Query) -> [Duration; 2] {
 #[ignore = "it takes minutes"]
 fn a_search_among_twenty_million_messages_takes_under_50_ms() {
     let (folder, keys, began) = (tempfile::tempdir().unwrap(), Testnet::new(4, 2), Instant::now());
-    let store = Store::open(folder.path(), keys.genesis.network, LedgerId(0), &BTreeMap::new());
+    let store = Store::open(folder.path(), keys.genesis.network, LedgerId(0));
     let store = store.unwrap();
     fill(&store, &keys);
     println!("{:?} to write {} bytes", began.elapsed(), store.database.disk_space().unwrap());

@@ -5,8 +5,11 @@
 //! once for a run of messages, and cut to one message when it is asked for. Only the receipts of a
 //! branch that another ledger has abandoned are ever deleted.
 
+mod accounts;
+mod bookmarks;
 #[cfg(test)]
 mod cost;
+mod days;
 mod proofs;
 mod read;
 mod search;
@@ -14,17 +17,18 @@ mod search;
 mod tests;
 mod write;
 
-use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions};
+use parking_lot::RwLock;
 use tidewater_ledger_state::{Body, Content, MessageFailure, Receipt};
 use tidewater_protocol::{
-    AccountAddress, Bytes, Certificate, Checkpoint, Digest, Encode, Height, Lane, LedgerId,
-    MessageId, NetworkId, RangeProof, SignedHeader, canonical,
+    Bytes, Certificate, Checkpoint, Digest, Encode, Height, Lane, LedgerId, MessageId, NetworkId,
+    RangeProof, SignedHeader, canonical,
 };
 
+use self::accounts::Numbers;
 pub use self::read::Reader;
 pub use self::write::Writer;
 use crate::Error;
@@ -73,8 +77,14 @@ enum Table {
     Missed = 15,
     /// By a webhook's name, what its receiver has taken.
     Webhooks = 16,
+    /// The accounts' names, unless the ledger cannot list all its addresses.
+    Names = 24,
     /// The store's id, which is the time of its creation.
     Id = 17,
+    /// By the time of the later, the two headers around each moment that may be a cut-off.
+    CutOffs = 20,
+    /// By the position of its first row, each inbound run's first id and its era.
+    Arrivals = 30,
 }
 
 impl Table {
@@ -98,9 +108,26 @@ pub struct Cursor {
     pub last: Option<SignedHeader>,
     /// The number of rows.
     pub rows: u64,
+    /// Set once the ledger has shown another branch. The cursor then never moves again.
+    pub abandoned: Option<Abandoned>,
+    /// The last block after which the archive read on, although the ledger had pruned all proof of its branch.
+    pub uncompared: Option<Height>,
 }
 
-canonical!(struct Cursor { last, rows });
+canonical!(struct Cursor { last, rows, abandoned, uncompared });
+
+/// The end of an archive whose ledger has gone on with another branch of a fork.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Abandoned {
+    /// A block of the archive that the ledger does not have.
+    pub height: Height,
+    /// The inbound rows from this position on are from such blocks.
+    pub first_row: u64,
+    /// When the archive found that, in Unix milliseconds.
+    pub time_ms: u64,
+}
+
+canonical!(struct Abandoned { height, first_row, time_ms });
 
 /// What a webhook's receiver has taken.
 #[derive(Clone, Copy, Debug)]
@@ -109,9 +136,11 @@ pub struct Progress {
     pub position: u64,
     /// The first block whose gaps it has not been told.
     pub height: Height,
+    /// Whether `position` has gone back for the [`Abandoned`] rows, and counts their withdrawals.
+    pub withdraws: bool,
 }
 
-canonical!(struct Progress { position, height });
+canonical!(struct Progress { position, height, withdraws });
 
 /// A message that the ledger has sent or applied.
 #[derive(Clone, Debug)]
@@ -153,8 +182,8 @@ impl CommitteeId {
 #[derive(Clone)]
 pub struct Store {
     ledger: LedgerId,
-    /// The numbers of the accounts that have a name as their second address.
-    numbers: Arc<BTreeMap<Vec<u8>, Vec<u8>>>,
+    /// What [`Table::Names`] holds.
+    numbers: Arc<RwLock<Option<Numbers>>>,
     database: Database,
     /// The rows, by position.
     rows: Keyspace,
@@ -166,13 +195,8 @@ pub struct Store {
 }
 
 impl Store {
-    /// Opens or creates the store of `ledger`, whose accounts have these `names`.
-    pub fn open(
-        folder: &Path,
-        network: NetworkId,
-        ledger: LedgerId,
-        names: &BTreeMap<AccountAddress, u64>,
-    ) -> Result<Self, Error> {
+    /// Opens or creates the store of `ledger`.
+    pub fn open(folder: &Path, network: NetworkId, ledger: LedgerId) -> Result<Self, Error> {
         let builder = Database::builder(folder).cache_size(CACHE_BYTES);
         let database = builder.max_journaling_size(JOURNAL_BYTES).worker_threads(2).open()?;
         let plain = |name| database.keyspace(name, KeyspaceCreateOptions::default);
@@ -181,10 +205,9 @@ impl Store {
             KeyspaceCreateOptions::default()
                 .with_kv_separation(Some(KvSeparationOptions::default()))
         };
-        let numbers = names.iter().map(|(name, it)| (name.to_vec(), it.to_string().into_bytes()));
         let store = Self {
             ledger,
-            numbers: Arc::new(numbers.collect()),
+            numbers: Arc::default(),
             rows: plain("rows")?,
             accounts: plain("accounts")?,
             references: plain("references")?,
@@ -198,6 +221,7 @@ impl Store {
             Some(VERSION) => return Err(Error::Foreign),
             Some(found) => return Err(Error::UnknownVersion(found)),
         }
+        store.load_names()?;
         Ok(store)
     }
 
@@ -219,12 +243,6 @@ impl Store {
         let store = self.clone();
         let done = tokio::task::spawn_blocking(move || work(&store)).await;
         done.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
-    }
-
-    /// The start of an account's keys in its index. Both of an account's addresses give the same.
-    fn account_key(&self, address: &[u8]) -> Vec<u8> {
-        let address = self.numbers.get(address).map_or(address, Vec::as_slice);
-        [&[address.len() as u8], address].concat()
     }
 
     /// The address on this ledger that a message of `lane` is from or to.

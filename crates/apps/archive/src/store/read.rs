@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use fjall::{Guard, Readable, Snapshot};
 use tidewater_protocol::{
-    Bytes, Chain, Decode, DecodeError, Digest, Era, Height, Lane, LedgerId, MessageBatch,
+    Bytes, Chain, Decode, DecodeError, Digest, Era, Header, Height, Lane, LedgerId, MessageBatch,
     MessageBatchBuilder, MessageId, Sequence,
 };
 
@@ -70,7 +70,7 @@ impl Reader<'_> {
     }
 
     /// The id that this store's bookmarks have.
-    pub fn id(&self) -> Result<u64, Error> {
+    pub(super) fn id(&self) -> Result<u64, Error> {
         Ok(self.record(Table::Id.prefix())?.ok_or(INCOMPLETE)?)
     }
 
@@ -92,6 +92,17 @@ impl Reader<'_> {
     pub fn receipt_block(&self, id: MessageId) -> Result<Option<Digest>, Error> {
         let found = self.run::<AppliedProof>(Table::Applied, id, Era(0))?;
         Ok(found.map(|(_, it)| it.receipt.signed_header.header.digest()))
+    }
+
+    /// The header of the block that applied the last inbound row up to `position`.
+    pub fn applying_header(&self, position: u64) -> Result<Option<Header>, Error> {
+        let keys = Table::Arrivals.prefix()..=Table::Arrivals.key(position);
+        let Some(found) = self.snapshot.range(&self.store.records, keys).next_back() else {
+            return Ok(None);
+        };
+        let (id, era) = value_of(found)?;
+        let (_, proof) = self.run::<AppliedProof>(Table::Applied, id, era)?.ok_or(INCOMPLETE)?;
+        Ok(Some(proof.receipt.signed_header.header))
     }
 
     pub fn chain(&self, committee: CommitteeId) -> Result<Option<Chain>, Error> {

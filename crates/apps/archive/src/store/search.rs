@@ -7,7 +7,7 @@ use tidewater_protocol::{Era, MessageId};
 use super::read::{INCOMPLETE, value_of};
 use super::{Reader, Row, Table, reference_key, reference_of};
 use crate::inbound::adopted_era;
-use crate::{Bookmark, Entry, EntryOutcome, Error, Gap, MAX_ENTRIES, Query, Statement};
+use crate::{Entry, EntryOutcome, Error, Gap, MAX_ENTRIES, Query, Statement};
 
 /// A page ends once it has read so many bytes of rows, whether or not they matched.
 const PAGE_BYTES: usize = 2 << 20;
@@ -19,7 +19,7 @@ type Positions<'a> = Box<dyn Iterator<Item = Result<u64, Error>> + 'a>;
 impl Reader<'_> {
     pub fn search(&self, query: &Query) -> Result<Statement, Error> {
         let (cursor, period) = (self.cursor()?, &query.period);
-        let next = Bookmark { store: self.id()?, ..query.start };
+        let next = self.bookmark(query.start.position)?;
         let Some(last) = cursor.last else {
             return Ok(Statement { next, ..Statement::default() });
         };
@@ -31,6 +31,7 @@ impl Reader<'_> {
             height: last.header.height,
             time_ms: last.header.time_ms,
             is_current: period.end <= last.header.time_ms,
+            is_one_spelling: query.account.is_some() && !self.store.knows_addresses(),
             ..Statement::default()
         };
         let first = self.position_at(period.start)?.unwrap_or(cursor.rows).max(next.position);
@@ -54,6 +55,7 @@ impl Reader<'_> {
                 page.entries.push(Entry { position, time_ms, id, source_era, body, outcome });
             }
         }
+        page.next = self.bookmark(page.next.position)?;
         Ok(page)
     }
 

@@ -1,5 +1,6 @@
 //! Tests of the store, which is given pages of a ledger that only sends.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use tempfile::TempDir;
@@ -31,8 +32,9 @@ impl Ledger {
 
     /// Account 7 is also called GB33.
     fn open(&self) -> Store {
-        let names = BTreeMap::from([("GB33".parse().unwrap(), 7)]);
-        Store::open(self.folder.path(), self.keys.genesis.network, OWN, &names).unwrap()
+        let store = Store::open(self.folder.path(), self.keys.genesis.network, OWN).unwrap();
+        store.set_names(Some(vec![("GB33".parse().unwrap(), 7)])).unwrap();
+        store
     }
 
     /// Makes a block with a transfer for each payer and reference.
@@ -50,7 +52,8 @@ impl Ledger {
     fn commit(&mut self, store: &Store, kept: Range<u64>, follows_pruned: bool) {
         let blocks = std::mem::take(&mut self.blocks);
         let size = blocks.last().unwrap().header.header.lane_head(PEER).size;
-        let page = Page { blocks, sent: vec![self.source.batch(PEER, kept, size)], follows_pruned };
+        let sent = vec![self.source.batch(PEER, kept, size)];
+        let page = Page { blocks, sent, follows_pruned, ..Page::default() };
         page.commit(store, store.reader().cursor().unwrap()).unwrap();
     }
 
@@ -108,6 +111,31 @@ fn pages_follow_each_other_without_a_gap_or_a_repeat() {
 }
 
 #[test]
+fn a_copy_goes_on_from_a_bookmark_only_if_it_has_read_the_same_row_before_it() {
+    let blocks = |ledger: &mut Ledger| {
+        ledger.block(1, &[("7", "a"), ("7", "b")]);
+        ledger.block(2, &[("7", "c"), ("7", "d")]);
+    };
+    let mut ledger = Ledger::new();
+    let original = ledger.open();
+    blocks(&mut ledger);
+    ledger.commit(&original, 0..4, false);
+    let bookmark = original.reader().search(&Query { limit: 2, ..Query::default() }).unwrap().next;
+    assert_eq!(bookmark.to_string().parse(), Ok(bookmark));
+    // The copy has lost nothing, the first message, or the first block's time.
+    for (first, pruned_blocks, goes_on) in [(0, 0, true), (1, 0, false), (0, 1, false)] {
+        let mut ledger = Ledger::new();
+        let copy = ledger.open();
+        copy.records.insert(Table::Id.prefix(), bookmark.store.to_be_bytes()).unwrap();
+        assert_eq!(copy.reader().has_place(bookmark).unwrap(), None);
+        blocks(&mut ledger);
+        ledger.blocks.drain(..pruned_blocks);
+        ledger.commit(&copy, first..4, pruned_blocks > 0);
+        assert_eq!(copy.reader().has_place(bookmark).unwrap(), Some(goes_on));
+    }
+}
+
+#[test]
 fn a_reopened_store_has_its_cursor_and_proves_each_message_from_the_proof_of_its_run() {
     let (ledger, store) = Ledger::with_five_payments();
     drop(store);
@@ -144,8 +172,7 @@ fn pruned_messages_and_pruned_times_are_gaps_in_the_periods_that_they_may_concer
 #[test]
 fn another_ledgers_store_and_a_later_releases_are_refused() {
     let ledger = Ledger::new();
-    let open =
-        |id| Store::open(ledger.folder.path(), ledger.keys.genesis.network, id, &BTreeMap::new());
+    let open = |id| Store::open(ledger.folder.path(), ledger.keys.genesis.network, id);
     drop(ledger.open());
     assert!(matches!(open(PEER), Err(Error::Foreign)));
     ledger.open().records.insert(Table::Version.prefix(), 2u32.to_be_bytes()).unwrap();

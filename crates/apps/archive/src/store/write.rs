@@ -14,6 +14,7 @@ use super::{
     AppliedProof, CommitteeId, Cursor, Progress, Row, Store, Table, VERSION, reference_key,
     reference_of,
 };
+use crate::closing::CutOff;
 use crate::{Error, Gap};
 
 /// One atomic change of the store.
@@ -27,6 +28,12 @@ impl Store {
         Writer { store: self, batch: self.database.batch() }
     }
 
+    pub fn set_cursor(&self, cursor: &Cursor) -> Result<(), Error> {
+        let mut writer = self.writer();
+        writer.put(Table::Cursor.prefix(), cursor);
+        writer.commit()
+    }
+
     /// This outlasts a crash of the process, but perhaps not one of the machine.
     pub fn set_webhook_progress(&self, name: &str, progress: Progress) -> Result<(), Error> {
         let mut writer = self.writer();
@@ -36,7 +43,7 @@ impl Store {
 }
 
 impl Writer<'_> {
-    fn put(&mut self, key: Vec<u8>, value: impl Encode) {
+    pub(super) fn put(&mut self, key: Vec<u8>, value: impl Encode) {
         self.batch.insert(&self.store.records, key, &value.to_bytes()[..]);
     }
 
@@ -91,6 +98,10 @@ impl Writer<'_> {
     ) {
         let (store, lane) = (self.store, messages.lane());
         self.put_run(Table::Positions, (lane, era), messages.range(), cursor.rows);
+        if lane.destination == store.ledger {
+            let first = MessageId { lane, sequence: messages.first() };
+            self.put(Table::Arrivals.key(cursor.rows), (first, era));
+        }
         for (sequence, bytes) in messages.iter() {
             let (id, position) = (MessageId { lane, sequence }, cursor.rows.to_be_bytes());
             let body = messages.packed().slice_ref(bytes);
@@ -140,6 +151,10 @@ impl Writer<'_> {
             self.put_run(Table::Failures, (lane, era), sequences.clone(), &applied.failures);
         }
         self.put_run(Table::Applied, (lane, era), sequences, proof);
+    }
+
+    pub fn add_cut_off(&mut self, cut_off: &CutOff) {
+        self.put(Table::CutOffs.key(cut_off.after.header.time_ms), cut_off);
     }
 
     pub fn add_adoption(&mut self, source: LedgerId, era: Era, first: Sequence) {

@@ -4,22 +4,25 @@
 //! The cursor moves only after the receiver has taken an event. It is written without a sync, since
 //! losing it only repeats events. No event is ever given up, so a receiver that fails holds up its own
 //! webhook, and nothing else.
+//!
+//! After a fork the cursor goes back to the first abandoned row. Every credit from there on is withdrawn,
+//! since one may have been posted although the cursor had not passed it. A store that was lost can withdraw
+//! nothing, so the receiver is also told of each recovery.
 
 mod endpoint;
 
-use std::convert::Infallible;
 use std::time::Duration;
 
 use serde_json::{Value, json};
 use tidewater_ledger_state::Body;
 use tidewater_net::{Gauge, Labelled};
-use tidewater_protocol::{Digest, Encode, Height, LedgerId, Register};
+use tidewater_protocol::{Digest, Encode, Era, Height, LedgerId, Register};
 use tokio::time::sleep;
 
 use self::endpoint::Endpoint;
 use crate::config::Webhook;
 use crate::context::Archive;
-use crate::store::Progress;
+use crate::store::{Abandoned, Progress};
 use crate::{Bookmark, Entry, EntryOutcome, Error, Gap, Query, timestamp};
 
 /// The pause after a failed attempt begins at the first of these, and doubles up to the second.
@@ -55,16 +58,10 @@ impl<'a> Sender<'a> {
             metrics.labelled("archive_webhook_failures", "Failed attempts at the current event");
         let positions: Labelled<Gauge> =
             metrics.labelled("archive_webhook_position", "The messages that it is done with");
-        let store = archive.store.reader().id()?;
         let sender = |(index, config): (usize, &'a Webhook)| {
             let unusable = |why| Error::Webhook(config.name.clone(), why);
             if webhooks[..index].iter().any(|it| it.name == config.name) {
                 return Err(unusable("another has the same `name`".into()));
-            }
-            // Another store counts its rows otherwise, so that position would skip credits.
-            if config.after.is_some_and(|it| it.store != store) {
-                let why = "its `after` is another store's cursor: remove it, or take a new one from a statement";
-                return Err(unusable(why.into()));
             }
             let (endpoint, label) =
                 (Endpoint::new(config).map_err(unusable)?, vec![("name", config.name.clone())]);
@@ -75,14 +72,29 @@ impl<'a> Sender<'a> {
         webhooks.iter().enumerate().map(sender).collect()
     }
 
-    pub async fn run(self) -> Result<Infallible, Error> {
+    /// Posts events. It ends only once the receiver has taken the last withdrawal after a fork.
+    pub async fn run(self) -> Result<(), Error> {
         let (Archive { store, network, .. }, name) = (self.archive, self.config.name.clone());
         let saved = store.blocking(move |it| it.reader().webhook_progress(&name)).await?;
         let mut cursor = self.archive.cursor.subscribe();
-        let position = self.config.after.unwrap_or_default().position;
-        let mut progress = saved.unwrap_or(Progress { position, height: Height(0) });
-        loop {
-            cursor.mark_unchanged();
+        let mut progress = match saved {
+            Some(saved) => saved,
+            None => Progress {
+                position: self.first_position().await?,
+                height: Height(0),
+                withdraws: false,
+            },
+        };
+        let mut told_era = Era(0);
+        'pages: loop {
+            let abandoned = cursor.borrow_and_update().abandoned;
+            if let Some(it) = abandoned.filter(|_| !progress.withdraws) {
+                (progress.position, progress.withdraws) =
+                    (progress.position.min(it.first_row), true);
+            }
+            if abandoned.is_none() {
+                told_era = self.tell_of_recovery(told_era).await;
+            }
             let (account, start) = (self.config.account, Bookmark::at(progress.position));
             let query = Query { account, start, limit: PAGE_ENTRIES, ..Query::default() };
             let read = store.blocking(move |store| {
@@ -90,16 +102,33 @@ impl<'a> Sender<'a> {
                 Ok((reader.missed_from(progress.height)?, reader.search(&query)?))
             });
             let (missed, page) = read.await?;
+            // Withdrawals cannot wait, and the archive that follows a fork has every credit again.
+            if page.is_one_spelling && !self.config.one_spelling && abandoned.is_none() {
+                self.await_addresses().await;
+                continue;
+            }
             for (height, gaps) in missed {
                 let time_ms = gaps.iter().map(|it| it.period.end - 1).max().unwrap_or_default();
                 let data = json!({ "gaps": Vec::from_iter(gaps.iter().map(self.forms.gap)) });
-                self.deliver("credits.missed", &gaps, time_ms, data).await;
+                self.deliver("credits.missed", self.id_of(&gaps), time_ms, data).await;
                 progress.height = height.next();
                 self.save(progress).await?;
             }
             for entry in page.entries.iter().filter(|it| is_credit(it, store.ledger())) {
-                let data = (self.forms.entry)(entry, network.latest().register());
-                self.deliver("credit", &(entry.id, &entry.body), entry.time_ms, data).await;
+                if cursor.borrow().abandoned != abandoned {
+                    continue 'pages;
+                }
+                let mut data = (self.forms.entry)(entry, network.latest().register());
+                let id = self.id_of(&(entry.id, &entry.body));
+                match abandoned {
+                    Some(Abandoned { first_row, time_ms, .. }) if first_row <= entry.position => {
+                        // A later archive may post this credit again, and withdraw it again.
+                        let own_id = self.id_of(&(entry.id, &entry.body, time_ms));
+                        data["credit_id"] = id.into();
+                        self.deliver("credit.withdrawn", own_id, time_ms, data).await;
+                    }
+                    _ => self.deliver("credit", id, entry.time_ms, data).await,
+                }
                 progress.position = entry.position + 1;
                 self.save(progress).await?;
             }
@@ -108,17 +137,65 @@ impl<'a> Sender<'a> {
                 self.save(progress).await?;
             }
             self.position.set(progress.position as i64);
-            if !page.has_more {
-                _ = cursor.changed().await;
+            match (page.has_more, abandoned) {
+                (true, _) => {}
+                (false, Some(_)) => return Ok(()),
+                (false, None) => _ = cursor.changed().await,
             }
         }
     }
 
-    /// Posts an event until the receiver takes it. Its id depends only on its `subject`, so a credit has
-    /// the same id in an archive that begins anew, and on both branches of a fork.
-    async fn deliver(&self, kind: &str, subject: &impl Encode, time_ms: u64, data: Value) {
+    /// Posts an event if the archive has read into a later era than `told`. Returns the era that it is in.
+    async fn tell_of_recovery(&self, told: Era) -> Era {
+        let last =
+            self.archive.cursor.borrow().last.as_ref().map(|it| (it.header.era, it.header.time_ms));
+        let Some((era, time_ms)) = last.filter(|(era, _)| *era > told) else { return told };
+        let id = self.id_of(&(self.archive.store.ledger(), era));
+        self.deliver("ledger.recovered", id, time_ms, json!({ "era": era.0 })).await;
+        era
+    }
+
+    /// Where a new name begins. A store that counts its rows otherwise would skip credits from there.
+    async fn first_position(&self) -> Result<u64, Error> {
+        let (Archive { store, freshness, .. }, after) =
+            (self.archive, self.config.after.unwrap_or_default());
+        let why = "its `after` is another store's cursor, or this one was put back from a copy: \
+            remove it, or take a new one from a statement";
+        loop {
+            match freshness.has_place(store, after).await? {
+                Some(true) => return Ok(after.position),
+                Some(false) => return Err(Error::Webhook(self.config.name.clone(), why.into())),
+                // No more rows will be read, so this is behind all of them.
+                None if self.archive.cursor.borrow().abandoned.is_some() => return Ok(u64::MAX),
+                None => {}
+            }
+        }
+    }
+
+    /// Waits until the ledger vouches for its addresses. The cursor stays, so no credit is passed over.
+    async fn await_addresses(&self) {
+        tracing::warn!(
+            name = self.config.name,
+            "a webhook waits, since the ledger may accept other spellings of its `account`: see \
+             \"An account's addresses\" in docs/building/statements.md"
+        );
+        self.failures.set(1);
+        let mut cursor = self.archive.cursor.subscribe();
+        _ = cursor
+            .wait_for(|it| it.abandoned.is_some() || self.archive.store.knows_addresses())
+            .await;
+        self.failures.set(0);
+    }
+
+    /// An event's id. It depends only on its `subject`, so a credit has the same id in an archive that
+    /// begins anew, and on both branches of a fork.
+    fn id_of(&self, subject: &impl Encode) -> String {
         let named = (self.archive.network.id(), subject).to_bytes();
-        let id = format!("msg_{:.32}", Digest::tagged("tidewater/webhook/1", &named));
+        format!("msg_{:.32}", Digest::tagged("tidewater/webhook/1", &named))
+    }
+
+    /// Posts an event until the receiver takes it.
+    async fn deliver(&self, kind: &str, id: String, time_ms: u64, data: Value) {
         let body =
             json!({ "type": kind, "timestamp": timestamp(time_ms), "data": data }).to_string();
         let mut pause = FIRST_PAUSE;

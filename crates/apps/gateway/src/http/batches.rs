@@ -1,6 +1,6 @@
 //! The route that takes many signed transactions in one request.
 
-use axum::{Extension, Json};
+use axum::{Extension, http::header::CONTENT_TYPE, response::IntoResponse};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -15,6 +15,8 @@ use super::{
 use crate::TransactionReceipt;
 
 const MAX_TRANSACTIONS: usize = 1024;
+/// About what a result takes in JSON, beside its proof.
+const FIELD_BYTES: usize = 400;
 
 /// Transactions to be sent, of any ledgers.
 #[derive(Deserialize, ToSchema)]
@@ -51,7 +53,7 @@ pub async fn submit_batch(
     Extension(caller): Extension<Caller>,
     Extension(deadline): Extension<Deadline>,
     Body(Batch { transactions }): Body<Batch>,
-) -> HttpResult<Json<BatchResults>> {
+) -> HttpResult<impl IntoResponse> {
     if transactions.len() > MAX_TRANSACTIONS {
         let why = format!("a batch has at most {MAX_TRANSACTIONS} transactions: none was sent");
         return Err(ProblemKind::Malformed.because(why));
@@ -62,5 +64,11 @@ pub async fn submit_batch(
         Ok(receipt) => BatchResult { receipt: Some(receipt), problem: None },
         Err(problem) => BatchResult { receipt: None, problem: Some(problem) },
     });
-    Ok(Json(BatchResults { results: results.collect() }))
+    let results = BatchResults { results: results.collect() };
+    // The answer is up to megabytes long, so its buffer is sized once.
+    let proofs = results.results.iter().flat_map(|it| &it.receipt).map(|it| it.receipt.len());
+    let mut json = Vec::with_capacity(proofs.sum::<usize>() + FIELD_BYTES * results.results.len());
+    serde_json::to_writer(&mut json, &results)
+        .map_err(|why| ProblemKind::Unavailable.because(why))?;
+    Ok(([(CONTENT_TYPE, "application/json")], json))
 }

@@ -1,15 +1,9 @@
-//! Middleware that asks the network before the gateway denies a ledger or an asset.
+//! Asks the network before the gateway denies a ledger or an asset.
 //!
 //! The gateway may have been cut off or paused during a join. So an answer that rests on a name's
 //! absence from its register stands only if every ledger confirms that register.
 
-use std::sync::Arc;
-
-use axum::{
-    extract::{Request, State},
-    middleware::Next,
-    response::Response,
-};
+use axum::response::Response;
 use tidewater_aggregator::confirm_register;
 use tidewater_connector::LedgerError;
 use tidewater_net::{Dialer, Network};
@@ -29,19 +23,18 @@ pub struct RegisterCheck {
 }
 
 impl RegisterCheck {
-    pub fn new(network: Network, dialer: Dialer) -> Arc<Self> {
+    pub fn new(network: Network, dialer: Dialer) -> Self {
         let (confirmation, waiters) = (SharedRead::default(), Semaphore::new(WAITERS));
-        Arc::new(Self { network, dialer, confirmation, waiters })
+        Self { network, dialer, confirmation, waiters }
     }
 }
 
 pub async fn confirm(
-    State(check): State<Arc<RegisterCheck>>,
-    request: Request,
-    next: Next,
+    check: &RegisterCheck,
+    response: impl Future<Output = Response>,
 ) -> HttpResult<Response> {
     let known = check.network.latest();
-    let response = next.run(request).await;
+    let response = response.await;
     if response.extensions().get::<DeniesName>().is_none() {
         return Ok(response);
     }

@@ -1,11 +1,12 @@
-//! Middleware that gives each request a concurrency permit, a deadline and connections to the
-//! network. The connections are closed when no request has come for a while, because even an idle
-//! connection is pinged.
+//! Middleware that checks each request's caller, and gives it a concurrency permit, a deadline and
+//! connections to the network. The connections are closed when no request has come for a while, because
+//! even an idle connection is pinged.
 //!
 //! Each [`Class`] of request has its own connections and bulkheads, so it never waits behind
 //! another class.
 
 use std::{
+    future::poll_fn,
     net::IpAddr,
     sync::{
         Arc, Weak,
@@ -19,9 +20,9 @@ use axum::{
     extract::{ConnectInfo, Request, State},
     http::Method,
     middleware::Next,
-    response::Response,
+    response::{IntoResponse, Response},
 };
-use futures::TryStreamExt;
+use futures::{FutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use tidewater_deploy::Faucet;
 use tidewater_net::{Dialer, Network, run_on};
@@ -31,7 +32,10 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::{
     Gateway, LARGEST_BODY,
     bulkheads::{BYTES_PER_PERMIT, Bulkhead, Bulkheads, Caller},
+    denials::{self, RegisterCheck},
+    host_check,
     problem::{HttpResult, ProblemKind},
+    token_check::{self, Audience},
 };
 
 const DEADLINE: Duration = Duration::from_secs(35);
@@ -52,7 +56,8 @@ enum Class {
     /// The network's health and metrics. A reading that other requests delay would call a healthy
     /// ledger down, so these have a thread of their own too.
     Monitoring,
-    /// Everything else: accounts, statuses and receipts.
+    /// Everything else: accounts, statuses and receipts. They can outnumber the payments many times
+    /// over, so they have threads of their own too.
     Lookups,
 }
 
@@ -70,6 +75,13 @@ impl Class {
     }
 }
 
+/// The runtimes beside the main one, which has the sockets, the transactions and the streams.
+pub struct Runtimes {
+    pub lookups: Handle,
+    pub downloads: Handle,
+    pub monitoring: Handle,
+}
+
 pub struct Connections {
     network: Network,
     /// Calls with the operator's key, for [`Class::Monitoring`], whose answers are public.
@@ -77,8 +89,7 @@ pub struct Connections {
     /// Calls for every other class.
     for_callers: Dialer,
     faucet: Option<Faucet>,
-    downloads: Handle,
-    monitoring: Handle,
+    runtimes: Runtimes,
     /// The shared state of each [`Class`], while it is in use.
     gateways: [Mutex<Weak<Gateway>>; 4],
     was_used: [AtomicBool; 4],
@@ -90,20 +101,10 @@ impl Connections {
         dialer: Dialer,
         for_callers: Dialer,
         faucet: Option<Faucet>,
-        downloads: Handle,
-        monitoring: Handle,
+        runtimes: Runtimes,
     ) -> Arc<Self> {
         let (gateways, was_used) = Default::default();
-        Arc::new(Self {
-            network,
-            dialer,
-            for_callers,
-            faucet,
-            downloads,
-            monitoring,
-            gateways,
-            was_used,
-        })
+        Arc::new(Self { network, dialer, for_callers, faucet, runtimes, gateways, was_used })
     }
 
     fn gateway(self: &Arc<Self>, class: Class) -> Arc<Gateway> {
@@ -133,24 +134,53 @@ impl Connections {
     }
 }
 
-pub async fn admit(
-    State(connections): State<Arc<Connections>>,
+/// What every request passes before its route.
+pub struct Guards {
+    pub names: host_check::Names,
+    pub audience: Audience,
+    pub register_check: RegisterCheck,
+    pub connections: Arc<Connections>,
+}
+
+/// All the guards are one layer, since each layer clones and boxes all those inside it for every request.
+pub async fn guard(
+    State(guards): State<Arc<Guards>>,
+    request: Request,
+    next: Next,
+) -> HttpResult<Response> {
+    host_check::check(&guards.names, &request)?;
+    if let Some(refusal) = token_check::refusal(guards.audience, &request) {
+        return Ok(refusal);
+    }
+    let response = admit(&guards.connections, request, next).map(IntoResponse::into_response);
+    denials::confirm(&guards.register_check, response).await
+}
+
+async fn admit(
+    connections: &Arc<Connections>,
     request: Request,
     next: Next,
 ) -> HttpResult<Response> {
     let class = Class::of(&request);
-    let thread = match class {
-        Class::Downloads => Some(connections.downloads.clone()),
-        Class::Monitoring => Some(connections.monitoring.clone()),
-        Class::Transactions | Class::Lookups => None,
+    let Runtimes { lookups, downloads, monitoring } = &connections.runtimes;
+    let response = Box::pin(respond(connections.clone(), class, request, next));
+    let answer = match class {
+        Class::Transactions => Ok(response.await),
+        Class::Downloads => run_on(downloads, response).await,
+        Class::Monitoring => run_on(monitoring, response).await,
+        Class::Lookups => run_on(lookups, spawning_here(response)).await,
     };
-    let response = respond(connections, class, request, next);
-    match thread {
-        Some(thread) => {
-            run_on(&thread, response).await.map_err(|why| ProblemKind::Unavailable.because(why))?
-        }
-        None => response.await,
-    }
+    answer.map_err(|why| ProblemKind::Unavailable.because(why))?
+}
+
+/// Wherever `work` runs, the tasks that it spawns run on the caller's runtime. So the connections to the
+/// nodes and the feed, for which all lookups and streams wait, never queue behind the lookups.
+fn spawning_here<F: Future + Unpin>(mut work: F) -> impl Future<Output = F::Output> {
+    let here = Handle::current();
+    poll_fn(move |context| {
+        let _entered = here.enter();
+        work.poll_unpin(context)
+    })
 }
 
 async fn respond(

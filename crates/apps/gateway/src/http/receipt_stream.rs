@@ -16,10 +16,8 @@ use std::{
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
-use tidewater_connector::LedgerError;
-use tidewater_ledger_client::{Error, MessageStatus};
-use tidewater_ledger_state::{LedgerEvent, Receipt};
-use tidewater_protocol::{Era, Header, Lane, LedgerId, MessageId, Sequence};
+use tidewater_ledger_client::Error;
+use tidewater_protocol::{Lane, MessageId, Sequence};
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep, timeout},
@@ -28,13 +26,9 @@ use tokio::{
 use super::{
     Gateway,
     bulkheads::{Bulkhead, Caller, Permits},
-    messages::stray_receipt,
     problem::{Problem, ProblemKind},
 };
-use crate::{
-    MessageReceipt,
-    observer::feed::{Eras, ReceiptEvent},
-};
+use crate::observer::feed::{Eras, ReceiptEvent};
 
 /// The interval at which a stream looks for a recovery.
 const ERA_POLL: Duration = Duration::from_secs(1);
@@ -108,13 +102,21 @@ impl Subscription {
             let look = || async {
                 match reader.recent(id) {
                     Some(event) => Ok(vec![event]),
-                    None => reader.gateway.look_up_events(id).await,
+                    None => reader.gateway.look_up_events(id, reader.opening_eras().await?).await,
                 }
             };
             reader.gateway.once_applied(reader.caller, id, Bulkhead::Streams, None, look).await
         });
         let found = lookup.join_next().await.and_then(Result::ok);
         Ok(found.ok_or_else(|| ProblemKind::Unavailable.because("the lookup has failed"))??)
+    }
+
+    async fn opening_eras(&self) -> Result<Eras, Error> {
+        if let Some(eras) = self.eras.get() {
+            return Ok(*eras);
+        }
+        let newest = Box::pin(self.gateway.observer.newest(self.lane.destination)).await?;
+        Ok(*self.eras.get_or_init(|| Eras::of(&newest, self.lane.source)))
     }
 
     fn recent(&self, id: MessageId) -> Option<ReceiptEvent> {
@@ -126,17 +128,9 @@ impl Subscription {
     async fn recovery(self: Arc<Self>, mut began: Option<Eras>) -> Problem {
         let (observer, Lane { source, destination }) = (&self.gateway.observer, self.lane);
         let last = observer.last_tip(destination).map(|it| Eras::of(&it, source));
-        let read_eras = async || {
-            if self.eras.get().is_none()
-                && let Ok(newest) = Box::pin(observer.newest(destination)).await
-            {
-                self.eras.set(Eras::of(&newest, source)).ok();
-            }
-        };
         if began.is_none() {
             // One stale replica must not make an old recovery look new.
-            read_eras().await;
-            began = self.eras.get().copied().or(last);
+            began = self.opening_eras().await.ok().or(last);
         }
         loop {
             let tip = Box::pin(observer.tip(destination)).await.map(|it| Eras::of(&it, source));
@@ -145,124 +139,8 @@ impl Subscription {
                     "a governance recovery may have reused this lane's numbers: ask again from the first that you are unsure of",
                 );
             }
-            read_eras().await;
+            self.opening_eras().await.ok();
             sleep(ERA_POLL).await;
         }
-    }
-}
-
-impl Gateway {
-    /// The events from the one that covers a number on. The feed keeps those that are whole.
-    async fn look_up_events(&self, id: MessageId) -> Result<Vec<ReceiptEvent>, Error> {
-        let sighting = self.observer.feed.before_lookup(id.lane.destination);
-        let mut receipts = match self.observer.client.lane_receipts(id).await? {
-            MessageStatus::Pending => return Err(Error::NotApplied(id.into())),
-            MessageStatus::Pruned => return Err(LedgerError::Pruned.into()),
-            MessageStatus::Applied(receipts) => *receipts,
-        };
-        let era = SourceEra::of(receipts.first().ok_or_else(stray_receipt)?);
-        let era = era.ok_or_else(stray_receipt)?;
-        receipts.truncate(receipts.iter().take_while(|it| SourceEra::of(it) == Some(era)).count());
-        let tip = self.observer.tip(id.lane.destination).await?;
-        let events = match era.lasts_until(&tip) {
-            true => receipts.into_iter().map(|it| self.observer.feed.keep(it, sighting)).collect(),
-            false => {
-                let shown: Option<Vec<_>> = receipts.iter().map(MessageReceipt::of).collect();
-                let mut shown = shown.ok_or_else(stray_receipt)?;
-                let end = self.first_reopened(id, shown.last().map_or(0, |it| it.end), era).await?;
-                shown.retain(|it| it.start < end);
-                shown.iter_mut().for_each(|it| it.truncate(end));
-                shown.iter().map(ReceiptEvent::of).collect::<Option<Vec<_>>>()
-            }
-        };
-        events.ok_or_else(stray_receipt)
-    }
-
-    /// Of the numbers from `id` to `end`, which were applied in the source's `era`, the first that
-    /// an adoption has reopened. `end` if there is none.
-    async fn first_reopened(
-        &self,
-        id: MessageId,
-        mut end: u64,
-        era: SourceEra,
-    ) -> Result<u64, Error> {
-        // A binary search that tries the last number first, since usually none is reopened.
-        let (mut kept, mut probe) = (id.sequence.0, end.saturating_sub(1));
-        while kept + 1 < end {
-            let probed = MessageId { sequence: Sequence(probe), ..id };
-            let is_kept = match self.observer.client.lane_receipts(probed).await? {
-                MessageStatus::Applied(found) => found.first().and_then(SourceEra::of) == Some(era),
-                MessageStatus::Pending | MessageStatus::Pruned => false,
-            };
-            *(if is_kept { &mut kept } else { &mut end }) = probe;
-            probe = kept.midpoint(end);
-        }
-        Ok(end)
-    }
-}
-
-/// The era of their source in which a receipt's messages were applied. A block may apply numbers and then
-/// reopen them by an adoption, and a certificate of rules 1 names no era, so it takes both to tell.
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct SourceEra {
-    source: LedgerId,
-    certified: Era,
-    /// The era that the destination had adopted at the end of the receipt's block.
-    adopted: Era,
-}
-
-impl SourceEra {
-    fn of(Receipt { event, signed_header, .. }: &Receipt) -> Option<Self> {
-        let LedgerEvent::Applied(applied) = event else { return None };
-        let adopted = Eras::of(&signed_header.header, applied.source).adopted;
-        Some(Self { source: applied.source, certified: applied.certified.era(), adopted })
-    }
-
-    /// Whether the destination has surely adopted no later era, up to its header `tip`.
-    fn lasts_until(self, tip: &Header) -> bool {
-        self.adopted.max(Eras::of(tip, self.source).adopted) <= self.certified
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tidewater_ledger_state::Applied;
-    use tidewater_protocol::{
-        Height, TreeHead,
-        testing::{self, Testnet},
-    };
-
-    use super::*;
-
-    const SOURCE: LedgerId = LedgerId(1);
-
-    fn header(adopted: u64) -> Header {
-        let mut header = Testnet::new(4, 2).source(LedgerId(0)).cut();
-        header.adopted[SOURCE.index()] = Era(adopted);
-        header
-    }
-
-    fn era_of_receipt(certified: u64, adopted: u64) -> SourceEra {
-        let (failures, replies, burned, salt, path) = Default::default();
-        let event = LedgerEvent::Applied(Applied {
-            source: SOURCE,
-            sequences: Sequence(0)..Sequence(10),
-            certified: Height(certified << 40),
-            head: TreeHead::empty(),
-            failures,
-            replies,
-            burned,
-        });
-        let signed_header = testing::finalize(&header(adopted));
-        SourceEra::of(&Receipt { signed_header, index: 0, salt, event, path }).unwrap()
-    }
-
-    #[test]
-    fn a_receipt_from_before_an_adoption_in_its_own_block_may_have_reopened_numbers() {
-        let (before, beside, after) =
-            (era_of_receipt(0, 0), era_of_receipt(0, 1), era_of_receipt(1, 1));
-        let lasts = |tip| [before, beside, after].map(|it| it.lasts_until(&header(tip)));
-        assert_eq!([lasts(0), lasts(1)], [[true, false, true], [false, false, true]]);
-        assert!(beside != after, "a number that was applied again would count as kept");
     }
 }

@@ -38,7 +38,7 @@ pub struct ArchivePath {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Filter {
-    /// Only the messages from or to this address on the ledger.
+    /// Only the messages of the account with this address on the ledger.
     #[param(value_type = Option<String>)]
     account: Option<AccountAddress>,
     /// Only the transfers with exactly this reference.
@@ -121,6 +121,10 @@ pub async fn statement_file(
     let (extent, pages) = archives.whole_statement(ledger, search).await?;
     if !extent.is_complete() && partial != Some(true) {
         let (kind, lack) = match extent.gaps.len() {
+            0 if extent.is_current => (
+                ProblemKind::NotFound,
+                "cannot tell whether this account has other spellings".into(),
+            ),
             0 => {
                 (ProblemKind::NotYet, format!("has read only up to {}", timestamp(extent.time_ms)))
             }

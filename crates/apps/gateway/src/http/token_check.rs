@@ -1,13 +1,12 @@
-//! Middleware that asks for a token on every route that is not public (docs/operating/privacy.md).
+//! Asks for a token on every route that is not public (docs/operating/privacy.md).
 //!
 //! A gateway reads with its operator's key, so whoever can reach it would read as much.
 
 use std::str::FromStr;
 
 use axum::{
-    extract::{Request, State},
+    extract::Request,
     http::header::{AUTHORIZATION, WWW_AUTHENTICATE},
-    middleware::Next,
     response::{AppendHeaders, IntoResponse, Response},
 };
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -62,12 +61,13 @@ fn token_of(request: &Request) -> Option<Token> {
     value.parse().ok().filter(|_| scheme.eq_ignore_ascii_case("bearer"))
 }
 
-/// Here [`Audience::Local`] means a gateway that other machines can reach.
-pub async fn check(State(audience): State<Audience>, request: Request, next: Next) -> Response {
-    match audience {
-        _ if is_public(request.uri().path()) => next.run(request).await,
-        Audience::Anybody => next.run(request).await,
-        Audience::Holders(token) if token_of(&request) == Some(token) => next.run(request).await,
+/// The answer to a caller who may not make `request`. Here [`Audience::Local`] means a gateway that
+/// other machines can reach.
+pub fn refusal(audience: Audience, request: &Request) -> Option<Response> {
+    Some(match audience {
+        _ if is_public(request.uri().path()) => return None,
+        Audience::Anybody => return None,
+        Audience::Holders(token) if token_of(request) == Some(token) => return None,
         Audience::Holders(_) => {
             let problem = ProblemKind::Unauthorized
                 .because("this is private: send the gateway's token as `Authorization: Bearer TOKEN`");
@@ -76,5 +76,5 @@ pub async fn check(State(audience): State<Audience>, request: Request, next: Nex
         Audience::Local => ProblemKind::Forbidden
             .because("this is private: start the gateway with --http-token-file, or with --http-open to show it to anybody")
             .into_response(),
-    }
+    })
 }

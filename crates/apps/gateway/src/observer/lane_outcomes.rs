@@ -83,7 +83,7 @@ impl Observer {
         // Within one era of each ledger, a header's applied head extends those before it.
         let eras = |it: &Receipt| {
             let header = &it.signed_header.header;
-            (header.era, header.adopted.get(lane.source.index()).copied())
+            (header.era, header.adopted.get(lane.source.index()).copied(), head_if_reopenable(it))
         };
         let first_eras = eras(receipts.first()?);
         let (mut outcomes, mut last) = (Vec::new(), None);
@@ -94,11 +94,11 @@ impl Observer {
             let covered = numbers.take_while(|it| applied.sequences.contains(it));
             for sequence in covered {
                 outcomes.push(applied.outcome(sequence));
-                last = Some(&receipt.signed_header.header);
+                last = Some(receipt);
             }
         }
         // A receipt names only numbers, and a forgery may have taken one.
-        self.check_same_bytes(lane, *last?.applied.get(lane.source.index())?, head).await?;
+        self.check_same_bytes(lane, applied_under(last?, lane)?, head).await?;
         messages.iter_mut().zip(&outcomes).for_each(|(message, it)| message.settle(*it));
         Some(outcomes.len())
     }
@@ -109,5 +109,37 @@ impl Observer {
         let (old, new) = if applied.size <= sent.size { (applied, sent) } else { (sent, applied) };
         let source = &self.ends(lane).ok()?.0.source;
         source.consistency(lane.destination, old, new).await.ok().map(drop)
+    }
+}
+
+/// The certified head of a receipt whose own block may have reopened its numbers by an adoption.
+fn head_if_reopenable(receipt: &Receipt) -> Option<TreeHead> {
+    let LedgerEvent::Applied(applied) = &receipt.event else { return None };
+    let adopted = *receipt.signed_header.header.adopted.get(applied.source.index())?;
+    (applied.certified.era() < adopted).then_some(applied.head)
+}
+
+/// A head of `lane` that holds the very messages of `receipt`.
+fn applied_under(receipt: &Receipt, lane: Lane) -> Option<TreeHead> {
+    let at_end_of_block = receipt.signed_header.header.applied.get(lane.source.index());
+    head_if_reopenable(receipt).or(at_end_of_block.copied())
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_protocol::Digest;
+
+    use super::*;
+    use crate::test_receipts::{ADOPTION, LANE, receipt};
+
+    #[test]
+    fn a_receipt_is_not_judged_by_the_head_that_an_adoption_in_its_own_block_left() {
+        let at_end_of_block = TreeHead { size: 1, root: Digest::of(b"true") };
+        let head = |height| {
+            let mut receipt = receipt(height, 0, 0..3);
+            receipt.signed_header.header.applied[LANE.source.index()] = at_end_of_block;
+            applied_under(&receipt, LANE).unwrap()
+        };
+        assert_eq!([ADOPTION - 1, ADOPTION].map(head), [at_end_of_block, TreeHead::empty()]);
     }
 }

@@ -55,4 +55,5 @@ do $create$ begin
         where case when (e).recipient in (select jsonb_object_keys(refusals))
                    then not ((e).kind = 'return' and refusals ->> (e).recipient = 'declined') end;
     end $$;
+    call tidewater_private.declare_exact_addresses();
 end $create$;

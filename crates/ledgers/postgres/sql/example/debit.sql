@@ -1,21 +1,36 @@
 -- The example ledger's debits: the owner's function `debit`, and its two parts. The rows are locked in one order.
 
+-- Whether `ledger_private.debit` is as it was installed. If the owner has changed it, every debit must call it.
+do $$
+declare
+    signature constant text := 'ledger_private.debit(text, text, numeric)';
+    comparison constant text := (
+        select format('(pg_get_functiondef(%L::regprocedure) = %L) is true', signature, pg_get_functiondef(oid))
+        from pg_proc where oid = to_regprocedure(signature) and md5(prosrc) = 'e4096d112829eea1bb0cf36283226403');
+begin
+    execute format('create or replace function ledger_private.may_skip_debit() returns boolean language sql stable as %L',
+                   'select ' || coalesce(comparison, 'false'));
+end $$;
+
 -- Debits one payment from an open account that has no rate limit, and returns its send's id.
 create or replace function ledger_private.debit_one(p tidewater_private.payment) returns bigint
 language plpgsql as $$
+declare
+    is_debited boolean := false;
 begin
-    if p.asset is not null then
-        insert into ledger_private.entries (at, send, debit, credit, asset, amount, step, is_summarized)
-        values (tidewater_private.debit_time(p.send), p.send, p.sender, 'clearing:' || p.destination, p.asset, trim_scale(p.amount), null, true);
+    if p.asset is null then
+        return p.send;
+    elsif ledger_private.may_skip_debit() then
         -- Usually the credits that were summed earlier cover it.
         update ledger_private.totals set debited = debited + trim_scale(p.amount)
         where account = p.sender and asset = p.asset and debited + p.amount <= credited;
-        if not found then
-            if not ledger_private.first_debit(p.sender collate "C", p.asset, trim_scale(p.amount)) then
-                perform ledger_private.debit(p.sender collate "C", p.asset, trim_scale(p.amount));
-            end if;
-        end if;
+        is_debited := found or ledger_private.first_debit(p.sender collate "C", p.asset, trim_scale(p.amount));
     end if;
+    if not is_debited then
+        perform ledger_private.debit(p.sender collate "C", p.asset, trim_scale(p.amount));
+    end if;
+    insert into ledger_private.entries (at, send, debit, credit, asset, amount, step, is_summarized)
+    values (tidewater_private.debit_time(p.send), p.send, p.sender, 'clearing:' || p.destination, p.asset, trim_scale(p.amount), null, true);
     return p.send;
 end $$;
 
@@ -33,7 +48,7 @@ declare
     refusals text[] := '{}';
 begin
     -- Many senders are debited at once, if none is closed, has a rate limit, or has enough rows for the search below.
-    if p.sender collate "C" <> (payments[cardinality(payments)]).sender then
+    if p.sender collate "C" <> (payments[cardinality(payments)]).sender and ledger_private.may_skip_debit() then
         select bool_and(count < 64 and (select not closed and bytes_per_s is null
                                         from ledger_private.accounts where address = sender) is true)
         into is_at_once from (select sender collate "C", count(*) from unnest(payments) group by 1) senders;

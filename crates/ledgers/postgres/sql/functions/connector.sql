@@ -10,8 +10,7 @@ declare
     result tidewater_private.step_result := (
         select (last.step, last.refused, last.reasons, array_agg(id), array_agg(destination), array_agg(sender),
                 array_agg(tidewater_private.to_bytes(recipient)), array_agg(coalesce(asset, '')),
-                -- `send` rounds an amount to its asset's decimals, so its digits are the minor units.
-                array_agg(coalesce(ltrim(replace(amount::text, '.', ''), '0'), '')),
+                array_agg(coalesce(amount::text, '')),
                 array_agg(tidewater_private.to_bytes(reference)),
                 array_agg(coalesce(floor(extract(epoch from expires_at) * 1000)::bigint, 0)), array_agg(key),
                 -- What else a replay needs to store the same row again (replay.sql).
@@ -159,6 +158,7 @@ declare
     shown_step constant bigint := this_step + tidewater_private.era_offset();
     is_replay constant boolean := request ? 'recorded_sends';
     skipped_ids bigint;
+    own_watermark tid;
     due tidewater_private.unposted[];
     credits tidewater_private.unposted[] := '{}';
     debits tidewater_private.unposted[] := '{}';
@@ -184,6 +184,8 @@ begin
     end if;
     -- The owner's tables can record this, so that its own views can follow the watermark too.
     perform set_config('tidewater.step', shown_step::text, true);
+    -- The views show the owner's code every earlier step, although `confirm` may still be waiting for its commit.
+    insert into tidewater_private.watermark values (shown_step - 1) returning ctid into own_watermark;
     perform tidewater_private.record_outcomes(shown_step, request);
     last.refused := '{}';
     last.reasons := '{}';
@@ -214,6 +216,7 @@ begin
     end if;
     insert into tidewater_private.last_step select (last).*;
     perform tidewater_private.restore_durability();
+    delete from tidewater_private.watermark where ctid = own_watermark;
     perform set_config(key, value, false) from jsonb_each_text(settings) where value <> current_setting(key, true);
     -- No rollback undoes this, so it follows all that may fail.
     if skipped_ids > 0 then

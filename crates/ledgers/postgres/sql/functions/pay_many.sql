@@ -52,15 +52,16 @@ end $$;
 
 -- Excludes other sets from each sender that has several assets in this one, so that its assets may be debited in any order.
 create or replace function tidewater_private.lock_senders(requests tidewater.request[], payments tidewater_private.payment[]) returns void
-language sql as $$
+language plpgsql as $$
+begin
     insert into tidewater_private.sender_locks
     select distinct hashtextextended(sender, 0)
     from (select sender collate "C" from unnest(requests) group by 1
           having min(coalesce(asset, '') collate "C") <> max(coalesce(asset, '') collate "C")) several
     where sender in (select sender collate "C" from unnest(payments)) order by 1
     -- This locks a row that exists, and writes no new version of it.
-    on conflict (hash) do update set hash = excluded.hash where false
-$$;
+    on conflict (hash) do update set hash = excluded.hash where false;
+end $$;
 
 -- Like `debit_new`, for a set in which a later row may take over the key of a row that fails. It deletes the sends
 -- that fail, and returns those that it has `added`. Such a row has its turn after its sender's earlier rows.

@@ -150,6 +150,7 @@ async fn a_change_of_the_owners_functions_holds_for_a_sessions_next_payment() {
     let first = run(&ledger.app, &pay("first", "alice", "1")).await;
     for (name, edit, error) in [
         ("tidewater_private.debit", "begin raise 'no debits';", "no debits"),
+        ("ledger_private.debit", "begin raise 'no totals';", "no totals"),
         ("ledger_private.own_account", "begin raise 'no payers';", "no payers"),
     ] {
         let source =
@@ -164,7 +165,36 @@ async fn a_change_of_the_owners_functions_holds_for_a_sessions_next_payment() {
     run(&ledger.owner, account).await;
     assert_fails(&ledger.app, &pay("new", "alice", "1"), "no names").await;
     assert_eq!(run(&ledger.app, &pay("first", "alice", "1")).await, first);
-    assert_eq!(ledger.balance("alice").await, "997.00");
+    assert_eq!(ledger.balance("alice").await, "996.00");
+}
+
+#[tokio::test]
+async fn a_check_in_the_examples_debit_holds_for_each_payment_of_a_set() {
+    let ledger = Ledger::start().await;
+    run(&ledger.app, &pay_many(["alice", "bob"].map(|it| request("first", it, "1")))).await;
+    let source = "select pg_get_functiondef('ledger_private.debit'::regproc)";
+    let check = "begin if due > 5 then raise 'too large'; end if;";
+    run(&ledger.owner, &run(&ledger.owner, source).await.replacen("begin", check, 1)).await;
+    run(&ledger.app, &pay_many([request("large", "alice", "6"), request("small", "bob", "5")]))
+        .await;
+    assert_eq!([ledger.balance("alice").await, ledger.balance("bob").await], ["999.00", "994.00"]);
+}
+
+#[tokio::test]
+async fn a_trigger_on_the_examples_entries_sees_the_total_with_its_debit() {
+    let ledger = Ledger::start().await;
+    let reserve = "
+        create function public.keep_reserve() returns trigger language plpgsql as $$ begin
+            if (select debited from ledger_private.totals where account = new.debit) > 900 then
+                raise 'below the reserve';
+            end if;
+            return new;
+        end $$;
+        create trigger reserve after insert on ledger_private.entries
+        for each row execute function public.keep_reserve()";
+    run(&ledger.owner, reserve).await;
+    run(&ledger.app, &pay("first", "alice", "900")).await;
+    assert_fails(&ledger.app, &pay("second", "alice", "1"), "below the reserve").await;
 }
 
 #[tokio::test]

@@ -304,6 +304,8 @@ async fn an_upgraded_schema_has_the_functions_views_and_columns_of_a_new_one() {
         let owner = install_released(&ledger, schema).await;
         install(&bank(&ledger, Login::Owner), InstallOptions::default()).await.unwrap();
         assert_eq!(run(&owner, definitions).await, run(&ledger.owner, definitions).await);
+        let is_exact = "select has_exact_addresses from tidewater_private.describe()";
+        assert_eq!(run(&owner, is_exact).await, "t");
     }
 }
 
@@ -655,6 +657,21 @@ async fn an_upgrade_from_21_keeps_a_debit_that_the_owner_has_changed() {
     let results =
         run(&app, &pay_many([request("a", "alice", "50"), request("b", "alice", "1")])).await;
     assert!(results.starts_with("1||P0004|too much\n") && results.ends_with("||"), "{results}");
+}
+
+#[tokio::test]
+async fn a_check_that_the_owner_gave_the_debit_of_totals_holds_after_an_upgrade_from_21() {
+    let ledger = Ledger::start().await;
+    let is_short = "select ledger_private.has_installed_debit(), ledger_private.may_skip_debit()";
+    assert_eq!(run(&ledger.owner, is_short).await, "t|t");
+
+    let owner = install_released(&ledger, VERSION_21).await;
+    let source = run(&owner, "select pg_get_functiondef('ledger_private.debit'::regproc)").await;
+    run(&owner, &source.replacen("begin", "begin assert due < 50, 'too much';", 1)).await;
+    upgrade(&ledger).await;
+    let app = bank(&ledger, Login::App).connect().await.unwrap();
+    run(&app, &pay("a", "alice", "1")).await;
+    assert_fails(&app, &pay("b", "alice", "50"), "too much").await;
 }
 
 /// A step of version 21 in `era`, which credits `alice` with a cent.

@@ -245,7 +245,7 @@ impl Client {
 
     /// What f + 1 replicas of `ledger`, which is one end of `lane`, know of its source's eras. Each has
     /// entered the newest era that this client has seen of `ledger`.
-    async fn lane_eras(&self, lane: Lane, ledger: LedgerId) -> Result<LaneEras, Error> {
+    pub async fn lane_eras(&self, lane: Lane, ledger: LedgerId) -> Result<LaneEras, Error> {
         let is_source = ledger == lane.source;
         let era_ends_of = Some(if is_source { lane.destination } else { lane.source }.0.into());
         let request_fn = |stub: Stub| async move {

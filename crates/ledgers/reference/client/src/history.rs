@@ -1,12 +1,15 @@
 //! Reads a ledger's history in bulk and from any kind of ledger, as an archive does.
 
 use std::cell::LazyCell;
+use std::mem::take;
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream::BoxStream};
+use parking_lot::Mutex;
+use tidewater_connector::pb::{BlockReply, BlockRequest};
 use tidewater_connector::replicas::{ReplicaError, Replicas, Route, Stub};
-use tidewater_connector::{Destination, GrpcLedger, Source, pb::BlockRequest};
+use tidewater_connector::{Destination, GrpcLedger, LedgerError, Source};
 use tidewater_ledger_rpc::{LedgerStub, pb};
 use tidewater_ledger_state::{Applied, BoundReceipt, EventSalt, LedgerEvent, Receipt};
 use tidewater_net::MAX_FRAME;
@@ -35,6 +38,8 @@ pub struct WholeBlock {
     /// The deliveries, unless an agent has pruned them. Their messages are verified against their
     /// certificates, whose signatures may be invalid.
     pub deliveries: Vec<Delivery>,
+    /// By the replica's word, no block that it has passed over from this height on had an event or a message.
+    pub kept_from: Height,
 }
 
 impl WholeBlock {
@@ -73,6 +78,9 @@ impl Client {
     /// Returns at least one block, and the first of `heights` that fit in a page. A reference ledger's
     /// are consecutive. Any other ledger shows only those that it has kept, of which the last may be
     /// beyond `heights`. A replica whose page `is_complete` rejects counts as one that has pruned it.
+    ///
+    /// The only replica that has the first block may lack a later one, or be too slow to finish its page
+    /// once the others have said "pruned". The page then ends with the last block that it has shown.
     pub async fn whole_blocks(
         &self,
         ledger: LedgerId,
@@ -80,11 +88,24 @@ impl Client {
         is_complete: impl Fn(&[WholeBlock]) -> bool,
     ) -> Result<Vec<WholeBlock>, Error> {
         let (replicas, heights, is_complete) = (self.ledger(ledger)?, &heights, &is_complete);
+        let unfinished = &Mutex::new(Vec::<Vec<WholeBlock>>::new());
         let request_fn = |stub| async move {
-            let page = read_page(replicas, stub, heights).await?;
+            let attempt = {
+                let mut pages = unfinished.lock();
+                pages.push(Vec::new());
+                pages.len() - 1
+            };
+            read_page(replicas, stub, heights, |it| unfinished.lock()[attempt].push(it)).await?;
+            let page = take(&mut unfinished.lock()[attempt]);
             is_complete(&page).then_some(page).ok_or(ReplicaError::Pruned)
         };
-        Ok(replicas.ask(Route::Backlog, request_fn).await?)
+        match replicas.ask(Route::Backlog, request_fn).await {
+            Err(LedgerError::Pruned) => {}
+            read => return Ok(read?),
+        }
+        let pages = take(&mut *unfinished.lock());
+        let usable = pages.into_iter().filter(|it| !it.is_empty() && is_complete(it));
+        Ok(usable.max_by_key(Vec::len).ok_or(LedgerError::Pruned)?)
     }
 
     /// Returns the header of `ledger` at exactly this height.
@@ -153,43 +174,66 @@ impl Client {
     }
 }
 
+/// Gives each block of a page to `keep`, as soon as it is verified.
 async fn read_page(
     replicas: &Replicas,
     stub: Stub,
     heights: &RangeInclusive<Height>,
-) -> Result<Vec<WholeBlock>, ReplicaError> {
+    keep: impl Fn(WholeBlock),
+) -> Result<(), ReplicaError> {
     let (began, mut next) = (Instant::now(), *heights.start());
-    let (mut replies, mut page, mut bytes) = (open(replicas, stub, next).await?, Vec::new(), 0);
+    let (mut replies, mut count, mut bytes) = (open(replicas, stub, next).await?, 0, 0);
     loop {
-        let (header, events, items) = replies.try_next().await?.ok_or(ReplicaError::NotYet)?;
+        let reply = replies.try_next().await?.ok_or(ReplicaError::NotYet)?;
+        let BlockParts { header, events, items, kept_from } = reply;
         bytes += header.len() + items.len() + events.iter().map(Bytes::len).sum::<usize>();
         let (block, deliveries) =
             verify_with_deliveries(replicas, next, (header, events, items)).await?;
         next = block.finality.header().height.next();
-        page.push(WholeBlock { block, deliveries });
-        let is_full =
-            page.len() == PAGE_BLOCKS || bytes >= PAGE_BYTES || began.elapsed() >= PAGE_TIME;
+        keep(WholeBlock { block, deliveries, kept_from: Height(kept_from) });
+        count += 1;
+        let is_full = count == PAGE_BLOCKS || bytes >= PAGE_BYTES || began.elapsed() >= PAGE_TIME;
         if is_full || next > *heights.end() {
-            return Ok(page);
+            return Ok(());
         }
     }
 }
 
-/// Streams the header, the events and the items of each block from `first` on.
+/// A block as a replica of any kind has sent it.
+struct BlockParts {
+    header: Bytes,
+    events: Vec<Bytes>,
+    items: Bytes,
+    kept_from: u64,
+}
+
+/// Streams each block from `first` on.
 async fn open(
     replicas: &Replicas,
     stub: Stub,
     Height(from_height): Height,
-) -> Result<BoxStream<'static, Result<(Bytes, Vec<Bytes>, Bytes), Status>>, Status> {
+) -> Result<BoxStream<'static, Result<BlockParts, Status>>, Status> {
     let (stub, or_lane_from) = (stub.max_decoding_message_size(MAX_FRAME), None);
     Ok(if replicas.is_reference() {
         let request =
             pb::FollowRequest { from_height, with_blocks: true, before_gap: true, or_lane_from };
         let replies = stub.ledger().follow(request).await?.into_inner();
-        replies.map_ok(|it| (it.finality, it.entries, it.block)).boxed()
+        let parts = |it: pb::FinalBlock| BlockParts {
+            header: it.finality,
+            events: it.entries,
+            items: it.block,
+            kept_from: 0,
+        };
+        replies.map_ok(parts).boxed()
     } else {
         let request = BlockRequest { from_height, with_deliveries: true, or_lane_from };
         let replies = stub.history().blocks(request).await?.into_inner();
-        replies.map_ok(|it| (it.finality, it.events, it.deliveries)).boxed()
+        let parts = |it: BlockReply| BlockParts {
+            header: it.finality,
+            events: it.events,
+            items: it.deliveries,
+            kept_from: it.kept_from.unwrap_or(u64::MAX),
+        };
+        replies.map_ok(parts).boxed()
     })
 }

@@ -13,6 +13,7 @@
 #![doc = include_str!("../examples/send_payment.rs")]
 //! ```
 
+mod account_names;
 mod adoption_receipt;
 mod blocks;
 mod client;
@@ -43,6 +44,7 @@ mod session;
 mod transaction_id;
 mod wallet;
 
+pub use account_names::Names;
 pub use blocks::FinalBlock;
 pub use client::{Accepted, Client};
 pub use differences::{Difference, Differences, Unlisted, Worth};

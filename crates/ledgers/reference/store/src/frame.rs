@@ -29,6 +29,8 @@ pub struct FrameFile {
     pub name: String,
     file: Arc<dyn File>,
     key: Hasher,
+    /// Bytes that have been read ahead, and their offset.
+    ahead: (u64, Bytes),
 }
 
 pub struct FrameHeader {
@@ -48,7 +50,7 @@ impl FrameFile {
         let mut key = Hasher::new();
         key.update(&volume.salt.to_be_bytes());
         key.update(name.as_bytes());
-        Self { volume, name: name.to_owned(), file, key }
+        Self { volume, name: name.to_owned(), file, key, ahead: Default::default() }
     }
 
     /// The header of a frame that will be written at `offset`, given the parts of its payload.
@@ -115,6 +117,12 @@ impl FrameFile {
 
     /// Reads raw bytes, without verifying a checksum.
     pub fn bytes(&self, offset: u64, length: usize) -> Result<Bytes> {
+        let (start, ahead) = &self.ahead;
+        if let Some(skipped) = offset.checked_sub(*start).and_then(|it| usize::try_from(it).ok())
+            && ahead.len().checked_sub(skipped).is_some_and(|rest| rest >= length)
+        {
+            return Ok(ahead.slice(skipped..skipped + length));
+        }
         let is_out_of_range = offset > u64::MAX / 4;
         if is_out_of_range || length > LARGE_READ && offset + length as u64 > self.size()? {
             return Err(self.damaged(offset));
@@ -122,6 +130,13 @@ impl FrameFile {
         let mut buffer = vec![0; length];
         self.file.read(offset, &mut buffer).map_err(|cause| Error::reading(&self.name, cause))?;
         Ok(buffer.into())
+    }
+
+    /// Reads bytes that no write will change, so that this handle and its clones serve the later reads
+    /// within them from memory. Those share one buffer.
+    pub fn read_ahead(&mut self, offset: u64, length: usize) -> Result<Bytes> {
+        self.ahead = (offset, self.bytes(offset, length)?);
+        Ok(self.ahead.1.clone())
     }
 
     pub fn size(&self) -> Result<u64> {

@@ -61,8 +61,7 @@ impl<'a> Follower<'a> {
         });
         store.truncate(blocks.into_iter().chain(pages))?;
         let stored = StoredHistory::new(host, parts);
-        let ledger =
-            AgentLedger::new(agent.clone(), host, &stored.outboxes, [header.clone()].into());
+        let ledger = AgentLedger::new(agent.clone(), host, &stored, [header.clone()].into());
         Ok(Self { replay, ledger, config, keep_bytes, stored, outcomes, since_snapshot: (0, 0) })
     }
 
@@ -94,6 +93,7 @@ impl<'a> Follower<'a> {
             && (self.since_snapshot.0 >= SNAPSHOT_STEPS || self.since_snapshot.1 >= SNAPSHOT_BYTES)
         {
             self.add_snapshot(&mut request);
+            self.ledger.on_release(&self.stored.retention);
         }
         if !request.records.is_empty() {
             self.ledger.on_commit(&request.records, &request.releases);

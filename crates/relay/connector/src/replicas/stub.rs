@@ -2,7 +2,7 @@
 
 use tidewater_net::Channel;
 
-use crate::pb::archive_client::ArchiveClient;
+use crate::pb::{accounts_client::AccountsClient, archive_client::ArchiveClient};
 use crate::pb::{history_client::HistoryClient, relay_client::RelayClient};
 
 /// A handle from which a client of any of the replica's gRPC services can be made.
@@ -28,6 +28,11 @@ impl Stub {
     /// Returns a client of an agent's `History` service.
     pub fn history(&self) -> HistoryClient<Channel> {
         HistoryClient::new(self.channel.clone()).max_decoding_message_size(self.max_reply_bytes)
+    }
+
+    /// Returns a client of the replica's `Accounts` service.
+    pub fn accounts(&self) -> AccountsClient<Channel> {
+        AccountsClient::new(self.channel.clone()).max_decoding_message_size(self.max_reply_bytes)
     }
 
     /// Returns a client of the replica's `Archive` service.

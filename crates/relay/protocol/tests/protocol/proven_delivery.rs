@@ -8,7 +8,6 @@ use tidewater_protocol::*;
 
 const TO: LedgerId = LedgerId(1);
 
-/// Most bodies have one of two lengths, so that some are hashed side by side and some singly.
 fn send(source: &mut TestSource, numbers: Range<u64>, filler: u8) -> Checkpoint {
     for number in numbers {
         let len = if number % 9 == 0 { number % 200 } else { 40 + number % 2 * 110 };

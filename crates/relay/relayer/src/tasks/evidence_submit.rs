@@ -9,11 +9,12 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use tidewater_connector::SubmitResult;
+use tidewater_net::running_time;
 use tidewater_protocol::{Evidence, LedgerId, Submission, VerifiedEvidence};
 use tokio::{
     sync::{Notify, mpsc},
     task::{JoinSet, spawn_blocking},
-    time::{Instant, sleep, timeout},
+    time::{sleep, timeout},
 };
 
 use super::context::Context;
@@ -127,12 +128,14 @@ pub(super) fn submit_until_recorded(
 /// Fetches a ledger's evidence periodically, and at once when that ledger has frozen a lane.
 pub(super) async fn poll_ledger_evidence(context: &Context, ledger: LedgerId, froze: &Notify) {
     loop {
-        let began = Instant::now();
-        if let Ok(pieces) = context.destination(ledger).evidence().await {
-            for evidence in pieces {
+        let reading = async {
+            for evidence in context.destination(ledger).evidence().await.ok()? {
                 context.store_evidence(evidence).await;
             }
-            sleep(began.elapsed() * PAUSE_FACTOR).await;
+            Some(())
+        };
+        if let (Some(()), took) = running_time(reading).await {
+            sleep(took * PAUSE_FACTOR).await;
         }
         timeout(TIMERS.ledger_evidence_poll, froze.notified()).await.ok();
     }

@@ -24,6 +24,8 @@ mod metrics;
 mod monitor;
 mod storage;
 mod subscriptions;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

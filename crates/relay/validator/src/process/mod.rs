@@ -13,7 +13,6 @@ mod latest_headers;
 mod memory;
 mod permits;
 mod rotation_task;
-mod running_time;
 mod service;
 mod vote_timestamps;
 mod voter;

@@ -16,7 +16,7 @@ use std::{
 use parking_lot::Mutex;
 use tidewater_connector::pb::{RotationMessage, rotation_server};
 use tidewater_net::{
-    Caller, Channel, Dialer, Network, async_trait, keyfile,
+    Caller, Channel, Dialer, Network, async_trait, keyfile, running_time,
     tonic::{self, Response, Status},
 };
 use tidewater_protocol::{
@@ -28,7 +28,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{Error, Node, running_time::timed};
+use super::{Error, Node};
 use crate::timing::TIMERS;
 use crate::{DurableRotation, ProposalInbox, Rotation, Signer};
 use tidewater_aggregator::{
@@ -224,11 +224,7 @@ impl RotationTask {
                     let (genesis, channel) = (node.genesis.clone(), peer.channel.clone());
                     let request = synced.request(peer.last.as_ref());
                     requests.spawn(async move {
-                        (
-                            to,
-                            timed(TIMERS.rotation_poll, exchange(&genesis, channel, &request))
-                                .await,
-                        )
+                        (to, running_time(exchange(&genesis, channel, &request)).await)
                     });
                 }
             }

@@ -4,6 +4,7 @@
 mod answers;
 mod chain;
 mod forks;
+mod history;
 mod lane_diff;
 mod lane_excerpts;
 mod network;

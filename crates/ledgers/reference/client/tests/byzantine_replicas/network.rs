@@ -109,6 +109,7 @@ impl TestNetwork {
                         }
                         (2.., Behaviour::Stale)
                         | (_, Behaviour::Throttler | Behaviour::HidesRows) => Behaviour::Slow,
+                        (_, Behaviour::Starved) => Behaviour::Forgetful,
                         (_, Behaviour::Early) => Behaviour::Late,
                         _ => Behaviour::Honest,
                     },

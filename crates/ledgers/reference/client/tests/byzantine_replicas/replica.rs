@@ -46,6 +46,9 @@ pub enum Behaviour {
     PrunesAt(u64, bool),
     /// Has pruned all blocks but its newest. Three replicas have, and the fourth is [`Distant`](Self::Distant).
     Forgetful,
+    /// Sends the first block of a stream at once, and is too slow for a second. The other three are
+    /// [`Forgetful`](Self::Forgetful).
+    Starved,
     /// This many replicas serve a lane's excerpts without their events. The others are [`Distant`](Self::Distant).
     HidesEvents(u16),
     /// Serves a lane's excerpts without their deliveries. The others are [`Distant`](Self::Distant).
@@ -247,6 +250,9 @@ serving! { Ledger {
             let block = with_blocks.then(|| chain.blocks.lock()[finality.header.height.0 as usize - 1].to_bytes());
             Ok(pb::FinalBlock { finality: finality.to_bytes(), entries, block: block.unwrap_or_default(), lane: None })
         });
+        if behaviour == Behaviour::Starved {
+            return self.reply(blocks.take(1).chain(stream::pending()).boxed()).await;
+        }
         self.reply(blocks.boxed()).await
     }
 

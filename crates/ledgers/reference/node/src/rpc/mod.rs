@@ -18,6 +18,7 @@ use std::sync::Arc;
 
 use tidewater_ledger_rpc::pb::{
     self,
+    accounts_server::{Accounts, AccountsServer},
     ledger_server::{Ledger, LedgerServer},
     relay_server::RelayServer,
 };
@@ -36,11 +37,12 @@ type Reply<T> = RpcResult<Response<T>>;
 #[derive(Clone)]
 pub struct Api(Arc<RpcState>);
 
-/// Returns the routes to both services of `replica`. Call it inside a tokio runtime.
+/// Returns the routes to the services of `replica`. Call it inside a tokio runtime.
 pub fn service(replica: Replica) -> Routes {
     let (api, relay) = Api::start(replica);
     let archive = ArchiveService::start(api.0.frontend.clone());
-    Routes::new(LedgerServer::new(api).max_decoding_message_size(MAX_MESSAGE))
+    Routes::new(LedgerServer::new(api.clone()).max_decoding_message_size(MAX_MESSAGE))
+        .add_service(AccountsServer::new(api))
         .add_service(archive)
         .add_service(RelayServer::new(relay).max_decoding_message_size(MAX_MESSAGE))
 }
@@ -101,5 +103,13 @@ impl Ledger for Api {
     async fn notices(&self, request: Request<pb::NoticesRequest>) -> Reply<pb::NoticesReply> {
         let (connection, request) = self.0.frontend.accept(Scope::Ledger, request)?;
         self.0.notices(&connection, request).await.map(Response::new)
+    }
+}
+
+#[async_trait]
+impl Accounts for Api {
+    async fn names(&self, request: Request<pb::NamesRequest>) -> Reply<pb::NamesReply> {
+        let (connection, request) = self.0.frontend.accept(Scope::Ledger, request)?;
+        self.0.names(&connection, request).await.map(Response::new)
     }
 }

@@ -9,7 +9,7 @@ use tidewater_server::rpc::Connection;
 
 use super::context::{RpcResult, RpcState};
 
-/// The accounts in one page of balances. Pages are short, because reading one blocks execution.
+/// The accounts in one page of balances or names. Pages are short, because reading one blocks execution.
 const ACCOUNTS_PER_PAGE: usize = 4096;
 /// A page also ends once it has this many balances, which take 1 MiB, so that it fits a reply.
 const BALANCES_PER_PAGE: usize = 1 << 16;
@@ -22,9 +22,9 @@ impl RpcState {
     ) -> RpcResult<pb::AccountReply> {
         let id = AccountId(request.account);
         let asked = self.read_sealed_state(connection, move |state| {
-            state.account(id).ok_or_else(|| state.debts(id))
+            (state.account(id).ok_or_else(|| state.debts(id)), state.lowest_unused_nonce(id))
         });
-        let (Height(height), account) = asked.await?;
+        let (Height(height), (account, lowest_unused_nonce)) = asked.await?;
         Ok(match account {
             Ok(account) => pb::AccountReply {
                 height,
@@ -33,6 +33,7 @@ impl RpcState {
                 balances: pb::pack_balances(account.balances),
                 debts: pb::pack_balances(account.debts),
                 next_nonce: account.next_nonce,
+                lowest_unused_nonce,
             },
             Err(debts) => {
                 pb::AccountReply { height, debts: pb::pack_balances(debts), ..Default::default() }
@@ -60,6 +61,19 @@ impl RpcState {
         });
         let (height, (balances, next_nonces)) = asked.await?;
         Ok(pb::BalancesReply { height: height.0, balances, next_nonces })
+    }
+
+    pub(super) async fn names(
+        self: &Arc<Self>,
+        connection: &Connection,
+        request: pb::NamesRequest,
+    ) -> RpcResult<pb::NamesReply> {
+        let asked = self.read_sealed_state(connection, move |state| {
+            let rest = state.config().names.iter().skip(request.first as usize);
+            Vec::from_iter(rest.take(ACCOUNTS_PER_PAGE).map(|(name, account)| (name, account.0)))
+        });
+        let (Height(height), names) = asked.await?;
+        Ok(pb::NamesReply { height, names: Some(names).to_bytes() })
     }
 
     pub(super) async fn contract(

@@ -26,7 +26,7 @@ fn rival(header: &Header) -> Header {
     Header { block: Digest::of(b"another branch"), ..header.clone() }
 }
 
-async fn submit_to_all(cluster: &Cluster, submission: Submission) {
+pub async fn submit_to_all(cluster: &Cluster, submission: Submission) {
     for index in 0..4 {
         cluster.replica(index).relay(submission.clone(), &mut Reputation::Good).await;
     }

@@ -36,6 +36,7 @@ struct State {
     durable_names: BTreeMap<String, Inode>,
     directory_changes: Vec<DirectoryChange>,
     operations: u64,
+    reads: u64,
     bytes_read: u64,
     fault: Option<(u64, Fault)>,
     down: bool,
@@ -57,6 +58,11 @@ impl MemoryDisk {
     /// How many operations have changed or synced the disk.
     pub fn operations(&self) -> u64 {
         self.0.lock().operations
+    }
+
+    /// How many times its files have been read.
+    pub fn reads(&self) -> u64 {
+        self.0.lock().reads
     }
 
     /// How many bytes have been read from its files.
@@ -214,6 +220,7 @@ impl File for Handle {
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.disk.0.lock().reads += 1;
         self.disk.0.lock().bytes_read += buffer.len() as u64;
         let contents = self.contents()?;
         let found = contents.bytes.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));

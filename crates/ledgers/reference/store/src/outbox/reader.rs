@@ -1,7 +1,7 @@
 //! Reads messages with a range proof, or a consistency proof, from a lane's cache, segments and
 //! archive. It holds no lock while it reads or hashes.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::Range;
@@ -20,10 +20,22 @@ use super::page::{self, Index, LEVEL, MESSAGES, Page};
 use crate::frame::{FrameFile, OVERHEAD};
 use crate::{Error, Lookup, Result};
 
+/// The most pages that are read from the disk at once.
+const PAGES_AT_ONCE: u64 = 256;
+/// The size of an entry in an `offsets` file.
+const OFFSET_BYTES: usize = size_of::<u64>();
+
+/// A segment's first page number, and its files.
+struct Segment {
+    first: u64,
+    pages: FrameFile,
+    offsets: FrameFile,
+}
+
 pub struct Reader<'a> {
     log: &'a LaneLog,
-    /// The last segment read: its first page number, and its `pages` and `offsets` files.
-    segment: RefCell<Option<(u64, FrameFile, FrameFile)>>,
+    /// The last segment read.
+    segment: RefCell<Option<Segment>>,
     rehashed: RefCell<BTreeMap<u64, Page>>,
     /// The archive chunks that have been read, by first page.
     expanded: RefCell<BTreeMap<u64, ChunkNodes>>,
@@ -85,8 +97,17 @@ impl<'a> Reader<'a> {
             return Ok(Lookup::Pruned);
         }
         let (mut parts, mut next, mut room) = (Vec::new(), start, max_bytes);
+        let mut unread_page = 0;
         while next < end {
+            if next.is_multiple_of(MESSAGES) && next / MESSAGES >= unread_page {
+                unread_page = self.read_ahead(next / MESSAGES..end / MESSAGES, room)?;
+            }
             let rest = self.batch_with(next)?.skip_to(Sequence(next));
+            if rest.end().0 <= end && rest.packed().len() <= room {
+                (next, room) = (rest.end().0, room - rest.packed().len());
+                parts.push(rest);
+                continue;
+            }
             let fitting = rest.iter().take_while(|(sequence, body)| {
                 let fits = sequence.0 < end && (4 + body.len() <= room || sequence.0 == start);
                 room = room.saturating_sub(4 + body.len());
@@ -229,22 +250,57 @@ impl<'a> Reader<'a> {
         if whole { Ok(batch) } else { Err(self.lost()) }
     }
 
-    fn page_header(&self, number: u64) -> Result<PageHeader> {
+    /// Reads the first of the `wanted` pages with one call, as far as they are in one segment, are not
+    /// cached, and fit in `room`. Returns the page after those.
+    fn read_ahead(&self, wanted: Range<u64>, room: usize) -> Result<u64> {
+        let stored_end = {
+            let tail = self.log.tail.read();
+            let next_segment = tail.segments.iter().find(|first| **first > wanted.start);
+            let cached = tail.open.number() - tail.recent.len() as u64;
+            next_segment.map_or(cached, |first| cached.min(*first))
+        };
+        // A page ends at the next one's offset, so a segment's last page is read by itself.
+        let end = wanted.end.min(stored_end.saturating_sub(1)).min(wanted.start + PAGES_AT_ONCE);
+        if end <= wanted.start {
+            return Ok(wanted.start);
+        }
+        let Segment { first, pages, offsets } = &mut *self.segment_with(wanted.start)?;
+        let entries = offsets.read_ahead(
+            (wanted.start - *first) * OFFSET_BYTES as u64,
+            (end - wanted.start + 1) as usize * OFFSET_BYTES,
+        )?;
+        let mut starts = entries.chunks(OFFSET_BYTES).map(|mut entry| entry.get_u64());
+        let start = starts.next().ok_or_else(|| self.lost())?;
+        let lengths =
+            starts.map_while(|end| end.checked_sub(start).filter(|it| *it <= room as u64));
+        let (count, length) = (1..).zip(lengths).last().unwrap_or_default();
+        pages.read_ahead(start, length as usize)?;
+        Ok(wanted.start + count)
+    }
+
+    fn segment_with(&self, page: u64) -> Result<RefMut<'_, Segment>> {
         let first = {
             let segments = &self.log.tail.read().segments;
-            let begun = segments.partition_point(|&first| first <= number);
+            let begun = segments.partition_point(|&first| first <= page);
             segments[begun.checked_sub(1).ok_or_else(|| self.lost())?]
         };
-        let mut segment = self.segment.borrow_mut();
-        let (_, file, offsets) = match &mut *segment {
-            Some(open) if open.0 == first => open,
-            other => {
-                let [file, offsets] = self.log.names(first).map(|name| self.log.volume.open(&name));
-                other.insert((first, file?, offsets?))
+        let mut last = self.segment.borrow_mut();
+        let segment = match last.take() {
+            Some(open) if open.first == first => open,
+            _ => {
+                let [pages, offsets] =
+                    self.log.names(first).map(|name| self.log.volume.open(&name));
+                Segment { first, pages: pages?, offsets: offsets? }
             }
         };
+        Ok(RefMut::map(last, |last| last.insert(segment)))
+    }
+
+    fn page_header(&self, number: u64) -> Result<PageHeader> {
+        let Segment { first, pages: file, offsets } = &*self.segment_with(number)?;
         // An offset needs no checksum: a wrong one leads to no valid frame, or to another page's.
-        let (payload, bodies) = file.payload(offsets.bytes((number - first) * 8, 8)?.get_u64())?;
+        let mut entry = offsets.bytes((number - first) * OFFSET_BYTES as u64, OFFSET_BYTES)?;
+        let (payload, bodies) = file.payload(entry.get_u64())?;
         let page_header = PageHeader::decode(file.clone(), payload, bodies)
             .map_err(|malformed| Error::corrupt(&file.name, malformed))?;
         if page_header.before.size() != number * MESSAGES {

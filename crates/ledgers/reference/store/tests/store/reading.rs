@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use tidewater_ledger_state::{Applied, Block, LedgerEvent};
-use tidewater_ledger_store::{Lookup, MemoryDisk, Store};
+use tidewater_ledger_store::{Disk, Lookup, MemoryDisk, Options, Store};
 use tidewater_protocol::{
-    Epoch, Frontier, Height, Lane, LedgerId, MAX_BODY, MessageBatchBuilder, Sequence,
+    Epoch, Frontier, Height, Lane, LedgerId, MAX_BODY, MessageBatch, MessageBatchBuilder, Sequence,
+    TreeHead,
 };
 
 use crate::chain::*;
@@ -154,4 +155,67 @@ fn a_read_among_large_messages_costs_about_as_much_as_it_returns() {
     }
     let all = store.read_messages(STUCK, Sequence(0)..Sequence(130), 130, usize::MAX).unwrap();
     assert_eq!(all.found().unwrap().messages, batch);
+}
+
+/// A store whose lane to [`STUCK`] holds 40,000 small messages, in segments of 10,000.
+fn small_messages(disk: &MemoryDisk) -> (Store, MessageBatch, TreeHead) {
+    let store = start_with(disk, Options { segment_bytes: 1 << 20, ..options() }).unwrap();
+    let (lane, mut tree) = (Lane { source: LedgerId(0), destination: STUCK }, Frontier::new());
+    let mut all = MessageBatchBuilder::new(lane, Sequence(0));
+    (0..40_000_usize).for_each(|n| _ = all.push(&vec![n as u8; n * 97 % 400]));
+    let (all, mut executed) = (all.finish(), step(1).executed.clone());
+    for height in 1..=4 {
+        let sent = all.split_at(Sequence(height * 10_000)).0.skip_to(Sequence(tree.size()));
+        sent.leaf_hashes().for_each(|leaf| tree.append(leaf));
+        let block = Block { height: Height(height), ..Block::default() };
+        let header = &mut executed.header;
+        if height > 1 {
+            header.parent = header.digest();
+        }
+        (header.block, header.height) = (block.digest(), block.height);
+        (executed.sent, header.outbound[STUCK.index()]) = (vec![sent], tree.head());
+        store.persist_block(&block).and(store.commit(&executed)).unwrap();
+    }
+    (store, all, tree.head())
+}
+
+#[test]
+fn a_read_of_small_messages_returns_all_that_fit_wherever_it_begins_and_ends() {
+    let disk = MemoryDisk::new();
+    let (store, all, head) = small_messages(&disk);
+    for start in [0, 1, 63, 64, 9_920, 9_984, 19_000, 29_000, 39_990] {
+        for count in [1, 64, 129, 20_000] {
+            for max_bytes in [0, 13_000, 100_000, usize::MAX] {
+                let range = Sequence(start)..Sequence(start + count);
+                let (wanted, mut bytes) = (all.split_at(range.end).0.skip_to(range.start), 0);
+                let fitting = wanted.iter().take_while(|(_, body)| {
+                    bytes += 4 + body.len();
+                    bytes <= max_bytes
+                });
+                let due = wanted.split_at(Sequence(start + fitting.count().max(1) as u64)).0;
+                let before = disk.bytes_read();
+                let proven = store.read_messages(STUCK, range, head.size, max_bytes).unwrap();
+                let (proven, read) = (proven.found().unwrap(), disk.bytes_read() - before);
+                assert!(proven.messages == due && proven.verify(&head).is_ok());
+                assert!(read as usize <= due.packed().len() * 11 / 10 + 100_000, "{read} bytes");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_chunk_of_small_messages_takes_few_reads_and_damage_in_it_is_found() {
+    let disk = MemoryDisk::new();
+    let (store, _, head) = small_messages(&disk);
+    let read = || store.read_messages(STUCK, Sequence(0)..Sequence(8192), head.size, usize::MAX);
+    let before = disk.reads();
+    assert_eq!(read().unwrap().found().unwrap().messages.len(), 8192);
+    assert!(disk.reads() - before < 32, "128 pages took {} reads", disk.reads() - before);
+
+    for (kind, at) in [("pages", 500_000), ("offsets", 8 * 40), ("offsets", 8 * 40 + 7)] {
+        let name = disk.list().unwrap().into_iter().find(|it| it.starts_with(kind)).unwrap();
+        disk.damage(&name, |bytes| bytes[at] ^= 1);
+        assert!(read().unwrap_err().is_corruption());
+        disk.damage(&name, |bytes| bytes[at] ^= 1);
+    }
 }
