@@ -331,7 +331,7 @@ def main(programs: Path) -> None:
         folder.chmod(0o755)  # The database's server may run as another user.
         cli = Commands(programs / "tidewater", folder)
         _, network = keep(cli.serve(f"up {NETWORK}"))
-        gateway_pid, gateway = keep(cli.serve("explorer"))
+        gateway_pid, gateway = keep(cli.serve("explorer --http-open"))
         client = keep(sdk.Client(gateway["http"], sdk.reported_genesis(gateway["http"])))
         session = keep(httpx.Client(base_url=f"{gateway['http']}/v1", timeout=60, trust_env=False))
         http, python = Http(session, Python(client, cli.account(1))), Python(client, cli.account(2))

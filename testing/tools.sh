@@ -19,6 +19,7 @@ test_tools() {
   command -v ps >/dev/null || missing+=(procps)
   for program in curl jq openssl; do command -v $program >/dev/null || missing+=("$program"); done
   PATH=$PATH:/usr/sbin:/sbin command -v ip >/dev/null || missing+=(iproute2)
+  PATH=$PATH:/usr/sbin command -v nginx >/dev/null || missing+=(nginx-light)
   python3 -c 'import ensurepip' 2>/dev/null || missing+=(python3-venv)
   command -v "${TIDEWATER_POSTGRES_BIN:+$TIDEWATER_POSTGRES_BIN/}initdb" >/dev/null ||
     compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null || missing+=(postgresql)

@@ -111,7 +111,7 @@ class Network:
     def start_gateway(self, name):
         with socket.create_server(("127.0.0.1", 0)) as probe:  # Ours may have been taken since the play began.
             port = probe.getsockname()[1]
-        self.spawn(name, self.binary, "explorer", "--http", f"127.0.0.1:{port}", "--dir", self.folder / "net")
+        self.spawn(name, self.binary, "explorer", "--http-open", "--http", f"127.0.0.1:{port}", "--dir", self.folder / "net")
         return port
 
     def actor(self, name, module, *arguments):

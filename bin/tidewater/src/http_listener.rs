@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use tidewater_gateway::Audience;
-use tidewater_net::listen;
+use tidewater_net::{Network, listen};
 use tokio::net::TcpListener;
 
 const DEFAULT_PORT: u16 = 7480;
@@ -24,7 +24,7 @@ pub struct HttpArg {
     pub names: Vec<String>,
 
     /// A file with the token that callers need for payments and balances. A gateway of a private
-    /// network that other machines can reach shows neither without this or --http-open
+    /// network shows neither without this or --http-open, even on a loopback address
     #[arg(long, value_name = "FILE")]
     http_token_file: Option<PathBuf>,
 
@@ -37,13 +37,26 @@ impl HttpArg {
     /// Returns who may use the private routes.
     pub fn audience(&self) -> Result<Audience> {
         let Some(file) = &self.http_token_file else {
-            return Ok(if self.http_open { Audience::Anybody } else { Audience::Local });
+            return Ok(if self.http_open { Audience::Anybody } else { Audience::Unstated });
         };
         let read = || {
             let text = std::fs::read_to_string(file)?;
             text.trim_start_matches('\u{feff}').trim().parse().map_err(anyhow::Error::msg)
         };
         read().map(Audience::Holders).with_context(|| format!("cannot use {}", file.display()))
+    }
+
+    /// Returns who may use the private routes of a local network's own gateway. An open one is a
+    /// demonstration, whose gateway calls with the faucet's key unless it is published.
+    pub fn local_audience(&self, network: &Network) -> Result<Audience> {
+        let is_published =
+            !self.names.is_empty() || self.http.is_some_and(|it| !it.ip().is_loopback());
+        Ok(match self.audience()? {
+            Audience::Unstated if network.file().access.is_none() && !is_published => {
+                Audience::Anybody
+            }
+            audience => audience,
+        })
     }
 
     /// Binds the socket, and returns it with its URL.

@@ -19,7 +19,7 @@ def gateway_of_london(net):
     (folder := net.root / "gateway").mkdir()
     shutil.copy(net.dir / "network.toml", folder)
     shutil.copy(net.key(0), folder / "client.key")
-    net.spawn("explorer", "--dir", folder, "--http", "127.0.0.1:0", name="gateway")
+    net.spawn("explorer", "--dir", folder, "--http", "127.0.0.1:0", "--http-open", name="gateway")
     out = net.root / "gateway.out"
     words = until("the gateway", lambda: "http://" in out.read_text() and out.read_text().split())
     return next(it for it in words if it.startswith("http://")).rstrip("/.")

@@ -14,7 +14,7 @@ with Net() as net:
     shutil.copy(net.dir / "network.toml", home)
     shutil.copy(net.governors(1)[0], home / "client.key")
     home, found = net.dir if CONTROL else home, []
-    url = net.explorer("--dir", home)
+    url = net.explorer("--dir", home, "--http-open")
 
     text = net.run("positions", "--dir", home).stdout.strip()
     if "nothing is owed" in text:

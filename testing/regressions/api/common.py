@@ -116,7 +116,7 @@ class Net:
             f'[[host]]\nname = "local"\naddress = "127.0.0.1"\nnodes = {nodes}\n'
         )
         self.run("init", "topology.toml")
-        self.up_args = ["--host", "local"]
+        self.up_args = ["--host", "local", "--http-open"]
         self.up()
 
     def explorer(self, *args, name="explorer", http="127.0.0.1:0"):

@@ -44,7 +44,7 @@ def play(net):
     is_frozen = "--frozen" in sys.argv
     net.init(relayers=1 + is_frozen)
     net.start_all()
-    net.spawn("gateway", BIN, "explorer", "--http", "127.0.0.1:7099")
+    net.spawn("gateway", BIN, "explorer", "--http", "127.0.0.1:7099", "--http-open")
 
     def pay(seconds):
         return [

@@ -107,7 +107,7 @@ def play(net):
     london = json.dumps([f"ledger/0/{it}" for it in range(4)])
     proxy = f'proxy = {{ address = "127.0.0.1:{closed.getsockname()[1]}", only = {london} }}\n'
     net.start_all()
-    net.spawn("gateway", BIN, "explorer", "--http", "127.0.0.1:7099")
+    net.spawn("gateway", BIN, "explorer", "--http", "127.0.0.1:7099", "--http-open")
 
     def call(node, *request):
         return Grpc(net.config(node)["listen"]).call(*request)

@@ -164,7 +164,8 @@ class Net:
         self.run("init", "topology.toml")
 
     def up(self, *flags):
-        self.process = self.spawn("up", "--json", "--http", "127.0.0.1:0", *flags, name="up")
+        gateway = "--http", "127.0.0.1:0", "--http-open"
+        self.process = self.spawn("up", "--json", *gateway, *flags, name="up")
         line = need(
             until(lambda: (it := (self.root / "up.out").read_text()).endswith("\n") and it),
             "up",

@@ -159,7 +159,7 @@ class Net:
         self.run("init", "topology.toml")
 
     def up(self, seconds=90):
-        self.process = self.spawn("up", "--json", "--http", "127.0.0.1:0")
+        self.process = self.spawn("up", "--json", "--http", "127.0.0.1:0", "--http-open")
         line = until(
             lambda: (it := (self.root / "up.out").read_text()).endswith("\n") and it, seconds
         )

@@ -135,7 +135,9 @@ class Net:
         return self.children[-1]
 
     def up(self, env=None):
-        self.process = self.spawn("up", "up", "--json", "--http", "127.0.0.1:0", env=env)
+        self.process = self.spawn(
+            "up", "up", "--json", "--http", "127.0.0.1:0", "--http-open", env=env
+        )
         until(lambda: (self.root / "up.out").read_text().endswith("\n"), 120) or failed(
             (self.root / "up.err").read_text()[-2000:]
         )

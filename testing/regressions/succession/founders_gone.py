@@ -65,7 +65,9 @@ def expect_strangers_to_find_lisbon(net, name, *files):
     asked = net.run("balance", "lisbon/2", "--dir", folders[0], check=False)
     expect(asked.code == 0, f"a command with {name} does not find lisbon: {asked.text}")
 
-    gateway = net.spawn("explorer", "--dir", folders[1], "--http", "127.0.0.1:0", name=name)
+    gateway = net.spawn(
+        "explorer", "--dir", folders[1], "--http", "127.0.0.1:0", "--http-open", name=name
+    )
     out = net.root / f"{name}.out"
     words = until("the gateway", lambda: "http://" in out.read_text() and out.read_text().split())
     url = next(it for it in words if it.startswith("http://")).rstrip("/.")

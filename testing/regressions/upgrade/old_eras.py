@@ -121,7 +121,8 @@ def check_stranger(net):
     net.await_ready(*(f"ledger/0/{it}" for it in range(4)))
     (home := net.root / "stranger").mkdir()
     shutil.copy(net.host / "network.toml", home)
-    net.spawn("explorer", "--json", "--dir", home, "--http", "127.0.0.1:0", name="stranger")
+    gateway = "--http", "127.0.0.1:0", "--http-open"
+    net.spawn("explorer", "--json", "--dir", home, *gateway, name="stranger")
     out = net.root / "stranger.out"
     url = json.loads(
         until("the gateway", lambda: out.read_text().endswith("\n") and out.read_text())

@@ -118,7 +118,7 @@ class Network:
             single_copy = {json.dumps(single_copy)}
             """)
         run([BIN, "init", topology, "--dir", folder])
-        return cls(folder, ["--host", "one"], "one")
+        return cls(folder, ["--host", "one", "--http-open"], "one")
 
     def start(self, stderr=None):
         out = self.dir.with_suffix(".out")

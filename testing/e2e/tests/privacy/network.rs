@@ -73,7 +73,7 @@ impl PrivateNetwork {
             copy(&format!("hosts/local/keys/{node}.identity.key"), format!("{folder}/client.key"));
         }
         workspace.run("keys export london/1 payer.key");
-        Self { up: workspace.up("--http 127.0.0.1:0"), workspace }
+        Self { up: workspace.up("--http 127.0.0.1:0 --http-open"), workspace }
     }
 
     pub fn folder(&self, caller: &str) -> NetworkDir {

@@ -90,7 +90,7 @@ pub fn try_all(network: &PrivateNetwork, payments: &Payments) {
     let body = json!({ "transaction": hex::encode(transaction.bytes()) });
 
     for caller in OUTSIDERS {
-        let (gateway, _process) = explorer(network, &format!("--dir {caller}"));
+        let (gateway, _process) = explorer(network, &format!("--dir {caller} --http-open"));
         for (route, status, text) in ask(&gateway, &routes, "", &body) {
             let about = format!("{caller} asked {route}, and got {status}: {text}");
             assert!(!has_a_secret(text.as_bytes()), "{about}");
@@ -113,8 +113,8 @@ pub fn try_all(network: &PrivateNetwork, payments: &Payments) {
         }
     }
 
-    // A gateway behind a proxy is as exposed as one that listens beyond loopback.
-    let london = "--dir london --http-name gateway.example";
+    // A proxy can publish any gateway, though it listens on loopback and has no other name.
+    let london = "--dir london";
     std::fs::write(network.workspace.path("token"), format!("{TOKEN}\n")).unwrap();
     let wrong = "Authorization: Bearer 0123456789abcdeg\r\n";
     for (flags, expected) in [("", 403), ("--http-token-file token", 401)] {

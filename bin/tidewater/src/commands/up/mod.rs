@@ -120,10 +120,14 @@ impl Up {
     async fn supervise(&mut self) -> Result<()> {
         let (listener, url) = self.args.gateway.listen().await?;
         let faucet = self.args.host.is_none().then(|| self.dir.faucet()).transpose()?;
+        let audience = match self.args.host {
+            Some(_) => self.args.gateway.audience()?,
+            None => self.args.gateway.local_audience(self.dir.network())?,
+        };
         tokio::spawn(tidewater_gateway::serve(
             listener,
             self.args.gateway.names.clone(),
-            self.args.gateway.audience()?,
+            audience,
             self.dir.network().clone(),
             self.dir.dialer().clone(),
             faucet,

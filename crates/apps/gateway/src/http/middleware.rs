@@ -18,7 +18,7 @@ use std::{
 use axum::{
     body::Body,
     extract::{ConnectInfo, Request, State},
-    http::Method,
+    http::{HeaderValue, Method, header::CACHE_CONTROL},
     middleware::Next,
     response::{IntoResponse, Response},
 };
@@ -143,11 +143,15 @@ pub struct Guards {
 }
 
 /// All the guards are one layer, since each layer clones and boxes all those inside it for every request.
-pub async fn guard(
-    State(guards): State<Arc<Guards>>,
-    request: Request,
-    next: Next,
-) -> HttpResult<Response> {
+pub async fn guard(State(guards): State<Arc<Guards>>, request: Request, next: Next) -> Response {
+    let mut response = answer(&guards, request, next).await.into_response();
+    // An answer is private or soon outdated, and some caches keep whatever does not forbid it, without
+    // regard to the token. Only the explorer's own files have another rule.
+    response.headers_mut().entry(CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
+    response
+}
+
+async fn answer(guards: &Guards, request: Request, next: Next) -> HttpResult<Response> {
     host_check::check(&guards.names, &request)?;
     if let Some(refusal) = token_check::refusal(guards.audience, &request) {
         return Ok(refusal);

@@ -34,8 +34,9 @@ impl FromStr for Token {
 /// Who may use a gateway's private routes.
 #[derive(Clone, Copy)]
 pub enum Audience {
-    /// Anybody if the network is open, or if only this machine can reach the gateway. Otherwise nobody.
-    Local,
+    /// The operator has not said. In a private network that means nobody, even on a loopback address,
+    /// since a reverse proxy's requests look like local ones.
+    Unstated,
     /// Whoever has this token.
     Holders(Token),
     /// Anybody.
@@ -61,8 +62,8 @@ fn token_of(request: &Request) -> Option<Token> {
     value.parse().ok().filter(|_| scheme.eq_ignore_ascii_case("bearer"))
 }
 
-/// The answer to a caller who may not make `request`. Here [`Audience::Local`] means a gateway that
-/// other machines can reach.
+/// The answer to a caller who may not make `request`. Here [`Audience::Unstated`] means a gateway of
+/// a private network.
 pub fn refusal(audience: Audience, request: &Request) -> Option<Response> {
     Some(match audience {
         _ if is_public(request.uri().path()) => return None,
@@ -73,7 +74,7 @@ pub fn refusal(audience: Audience, request: &Request) -> Option<Response> {
                 .because("this is private: send the gateway's token as `Authorization: Bearer TOKEN`");
             (AppendHeaders(CHALLENGES.map(|it| (WWW_AUTHENTICATE, it))), problem).into_response()
         }
-        Audience::Local => ProblemKind::Forbidden
+        Audience::Unstated => ProblemKind::Forbidden
             .because("this is private: start the gateway with --http-token-file, or with --http-open to show it to anybody")
             .into_response(),
     })
