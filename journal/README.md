@@ -240,9 +240,9 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [One feed for streams and polls](decisions/gateway-feed.md) | current |
 | [Lookups on threads of their own](decisions/lookups-on-their-own-threads.md) | current |
 | [The archive](decisions/archive.md) | current |
-| [A file of payments](decisions/files-of-payments.md) | current |
+| [A file of payments](decisions/files-of-payments.md) | not shipped |
 | [Statements and webhooks](decisions/statements.md) | current |
-| [The cut-off](decisions/cut-off.md) | current |
+| [The cut-off](decisions/cut-off.md) | not shipped |
 | [An archive and a fork of its ledger](decisions/an-archive-and-a-fork.md) | current |
 | [A replica's service](decisions/replica-api.md) | partly superseded |
 | [The transport: gRPC, with our own dialling and our own door](decisions/transport.md) | current |
@@ -316,8 +316,8 @@ Each [bug's entry](bugs/README.md) says how one bug showed, who found it, its ca
 | [One history for each ledger, from outside](reviews/one-history-from-outside.md) | current |
 | [A second reading of the round's last fixes](reviews/second-reading-of-the-last-fixes.md) | current |
 | [A reading of assets without a home, the archive and statements](reviews/review-archive-and-statements.md) | current |
-| [A reading of the close of a day](reviews/review-closing.md) | current |
-| [A reading of `send file`](reviews/review-files-of-payments.md) | current |
+| [A reading of the close of a day](reviews/review-closing.md) | not shipped |
+| [A reading of `send file`](reviews/review-files-of-payments.md) | not shipped |
 | [A reading of the fixes of wrong answers](reviews/review-fixes-of-wrong-answers.md) | current |
 | [A power cut, a failover and a replay in the recorded check](reviews/lost-data-in-the-recorded-check.md) | current |
 | [PostgreSQL: a queue with a cursor of transaction ids](decisions/postgres.md) | current |

@@ -1,6 +1,6 @@
 # A reading of the close of a day
 
-A review that had no part in writing them read `positions --day`, `verify --day`, `settle` and `return` at `36d4052c`, against [P393 to P399](../../testing/promises.md#closing-a-day). It also read `9ef89709`.
+A review that had no part in writing them read `positions --day`, `verify --day`, `settle` and `return` at `36d4052c`, against P393 to P399, which are in [their patch](../../experiments/closing-and-files.patch). It also read `9ef89709`.
 
 ## Fixed
 

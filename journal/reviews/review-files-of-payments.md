@@ -1,6 +1,6 @@
 # A reading of `send file`
 
-A review that had no part in writing the command read it against [P410 to P417](../../testing/promises.md#files-of-payments). It found three losses under the default settings, of which the guide had only warned. [The decision](../decisions/files-of-payments.md) has each fix, and the options that lost.
+A review that had no part in writing the command read it against P410 to P417, which are in [its patch](../../experiments/closing-and-files.patch). It found three losses under the default settings, of which the guide had only warned. [The decision](../decisions/files-of-payments.md) has each fix, and the options that lost.
 
 | find | now |
 | --- | --- |

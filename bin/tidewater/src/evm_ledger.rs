@@ -45,14 +45,6 @@ pub fn address_on(network: &Network, ledger: LedgerId, text: &str) -> Result<Acc
     Ok(EvmAccount { ledger, address }.in_message())
 }
 
-/// Parses `LEDGER/ADDRESS`, for a ledger of any kind.
-pub fn parse_recipient(text: &str, dir: &NetworkDir) -> Result<(LedgerId, AccountAddress)> {
-    Ok(match EvmAccount::parse(text, dir)? {
-        Some(account) => (account.ledger, account.in_message()),
-        None => dir.network().register().parse_account(text)?,
-    })
-}
-
 /// An account of an EVM ledger, written `LEDGER/0x...`, or `LEDGER/NUMBER` for one of genesis.
 #[derive(Clone, Copy)]
 pub struct EvmAccount {

@@ -4,8 +4,6 @@
 //! end-to-end tests can build the same program for themselves.
 
 mod address;
-mod agreement;
-mod closing_report;
 mod commands;
 mod committee_change;
 mod connection;
@@ -22,7 +20,6 @@ mod message_outcome;
 mod message_text;
 mod names;
 mod network_dir;
-mod once;
 mod output_file;
 mod past_committees;
 mod placement;

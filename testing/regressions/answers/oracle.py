@@ -26,8 +26,7 @@ GBP = 2  # The faucet pays EUR, so its payments change no amount that is checked
 NEVER = 999_999_999  # No message, account or nonce gets this number.
 
 # The commands that tell nothing of a payment, a lane or a ledger's state.
-NOT_READING = """up, explorer, send transfer, send notice, send call, send file, settle, return,
-deploy, undeploy, init, backup, restore, vouch, upgrade, replica, agent, validator, relayer, archive, database,
+NOT_READING = """up, explorer, send transfer, send notice, send call, deploy, undeploy, init, backup, restore, vouch, upgrade, replica, agent, validator, relayer, archive, database,
 bench, load, audit, completions, limits set, limits budget, limits queue, limits window, limits share, limits pause, limits resume, limits open, limits pay-out, limits dismiss,
 limits close, limits approve, keys new, keys show, keys open, keys export, keys host, nodes stop, nodes start,
 committee candidate, committee propose, committee approve, ledger candidate, ledger succeed, ledger check, ledger post, evidence make, evidence halt, evidence verify, recovery propose,

@@ -57,10 +57,6 @@ def check_privacy(net, paid):
     for who in (peer, third, caller(net)):
         said = net.run("statement", "london", *who, check=False).text
         expect("not allowed to read" in said, f"another's key is told: {said}")
-    day = "positions", "london", "--with", "frankfurt", "--day", "2020-01-01"
-    for who, state in (peer, "not yet"), (third, "withheld"), (caller(net), "withheld"):
-        [found] = net.json(*day, *who, check=False)["unclosed"]
-        expect(found["state"] == state, f"a day is not {state}: {found}")
 
 
 def check():

@@ -4,7 +4,6 @@ mod agent;
 mod archive;
 mod backup;
 mod balance;
-mod closing;
 mod committee;
 mod completions;
 mod connector;
@@ -13,7 +12,6 @@ mod deploy;
 mod evidence;
 mod evm;
 mod explorer;
-mod give_back;
 mod halt;
 mod harness;
 mod health;
@@ -33,8 +31,6 @@ mod relayer;
 mod replica;
 mod restore;
 mod send;
-mod send_file;
-mod settle;
 mod statement;
 mod status;
 mod undeploy;
@@ -52,7 +48,7 @@ use tidewater_cli::Output;
 pub enum Command {
     /// Run a network on this machine, or one host of a larger one
     Up(up::Args),
-    /// Send a transfer, a notice, a call or a file of payments to another ledger
+    /// Send a transfer, a notice or a call to another ledger
     Send(send::Args),
     /// Show the status of a message or a transaction, and what it is waiting for
     Status(status::Args),
@@ -72,10 +68,6 @@ pub enum Command {
     Limits(limits::Args),
     /// Show what each ledger owes each other one, by asset
     Positions(positions::Args),
-    /// Send a day's net back to its debtor, once
-    Settle(settle::Args),
-    /// Send a delivered transfer back to its payer, once
-    Return(give_back::Args),
     /// Deploy a WebAssembly contract on a ledger
     Deploy(deploy::Args),
     /// Remove a contract that you deployed, and free its quota
@@ -147,8 +139,6 @@ impl Command {
             Self::Notices(args) => notices::run(args, out),
             Self::Lanes(args) => lanes::run(args, out),
             Self::Positions(args) => positions::run(args, out),
-            Self::Settle(args) => settle::run(args, out),
-            Self::Return(args) => give_back::run(args, out),
             Self::Limits(args) => limits::run(args, out),
             Self::Deploy(args) => deploy::run(args, out),
             Self::Undeploy(args) => undeploy::run(args, out),

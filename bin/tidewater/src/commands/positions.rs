@@ -19,7 +19,6 @@ use tidewater_ledger_client::{Client, Error};
 use tidewater_ledger_state::limits::{AssetLimits, LaneSummary};
 use tidewater_protocol::{AssetId, Decimal, Header, LedgerId, Pause, Register};
 
-use super::closing;
 use crate::connection::{NETWORK_DOWN_HINT, with_client};
 use crate::network_dir::NetworkDirArg;
 use crate::table::{MAX_ROWS, Table, comma_separated};
@@ -37,9 +36,6 @@ pub struct Args {
     /// Print every pair and asset as CSV
     #[arg(long, conflicts_with = "json")]
     csv: bool,
-
-    #[command(flatten)]
-    closing: closing::Args,
 
     #[command(flatten)]
     dir_arg: NetworkDirArg,
@@ -235,9 +231,6 @@ async fn read(client: &Client, ledgers: &[LedgerId]) -> (Vec<Reading>, Vec<Ledge
 }
 
 pub fn run(args: Args, out: Output) -> Result<ExitCode> {
-    if let Some(day) = args.closing.day {
-        return closing::run((day, args.ledger), args.closing, args.csv, &args.dir_arg, out);
-    }
     with_client(&args.dir_arg, async |dir, client| {
         let register = dir.network().register();
         let only = args.ledger.map(|it| register.parse_ledger(&it)).transpose()?;

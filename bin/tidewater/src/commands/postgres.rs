@@ -140,11 +140,6 @@ impl DatabaseArgs {
 pub fn read_url_file(url_file: &Path, ca_file: Option<PathBuf>) -> Result<Database> {
     let url = std::fs::read_to_string(url_file);
     let url = url.with_context(|| format!("cannot read {}", url_file.display()))?;
-    parse_database(&url, ca_file)
-}
-
-/// The database with this connection string.
-pub fn parse_database(url: &str, ca_file: Option<PathBuf>) -> Result<Database> {
     DatabaseArgs { database: url.trim().into(), ca_file }.parse()
 }
 

@@ -17,9 +17,8 @@ use tidewater_ledger_client::Client;
 use tidewater_ledger_state::{Action, MAX_DATA, Payload, SendRequest};
 use tidewater_protocol::{Bytes, Height, LedgerId, LedgerKind, Message};
 
-use super::send_file;
 use crate::connection::{retry, seconds, with_client};
-use crate::evm_ledger::{EvmAccount, parse_recipient};
+use crate::evm_ledger::EvmAccount;
 use crate::message_outcome::MessageOutcome;
 use crate::names;
 use crate::network_dir::NetworkDirArg;
@@ -29,18 +28,10 @@ use crate::undecided::Undecided;
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
-    what: What,
+    kind: Kind,
 
     #[command(flatten)]
     dir_arg: NetworkDirArg,
-}
-
-#[derive(clap::Subcommand)]
-enum What {
-    #[command(flatten)]
-    Message(Kind),
-    /// Pay each row of a file once, and report each row's outcome
-    File(send_file::Args),
 }
 
 #[derive(clap::Subcommand)]
@@ -194,13 +185,9 @@ async fn send(
 }
 
 pub fn run(args: Args, out: Output) -> Result<ExitCode> {
-    let kind = match args.what {
-        What::Message(kind) => kind,
-        What::File(file) => return send_file::run(&file, &args.dir_arg, out),
-    };
     with_client(&args.dir_arg, async |dir, client| {
         let register = dir.network().register();
-        let (payload, SendArgs { mut sender, to, wait, expires_in }) = match kind {
+        let (payload, SendArgs { mut sender, to, wait, expires_in }) = match args.kind {
             Kind::Transfer { amount, asset, reference, send } => {
                 let (asset, amount) = register.parse_payment(&asset, &amount)?;
                 (
@@ -215,7 +202,10 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         let expires_ms = expires_in
             .map(|span| now.saturating_add(span).as_millis().try_into().unwrap_or(u64::MAX));
         let granted = if let Payload::Call { fuel, .. } = payload { fuel } else { 0 };
-        let (destination, to) = parse_recipient(&to, dir)?;
+        let (destination, to) = match EvmAccount::parse(&to, dir)? {
+            Some(account) => (account.ledger, account.in_message()),
+            None => register.parse_account(&to)?,
+        };
         let order = SendRequest { destination, to, expires_ms, payload };
         sender.from = sender.from.or_else(|| default_sender(dir, destination));
 

@@ -25,7 +25,6 @@ use tidewater_protocol::{
     SignedHeader, VerifyError, WithAdmission, check_file_rules,
 };
 
-use super::closing;
 use crate::connection::with_client;
 use crate::governance::GovernanceClient;
 use crate::message_text::describe_message;
@@ -46,10 +45,6 @@ pub struct Args {
     /// The transaction that the file must be about, as LEDGER/HASH
     #[arg(long, value_name = "ID", required_if_eq_any = [("accept", "accepted"), ("accept", "failed")])]
     transaction: Option<String>,
-
-    /// Check a day's closing figures, in a file that `tidewater positions --day` wrote
-    #[arg(long, conflicts_with_all = ["accept", "transaction"])]
-    day: bool,
 
     /// The network file to trust [default: network.toml in --dir]
     #[arg(long, value_name = "FILE")]
@@ -105,12 +100,6 @@ pub const RESTS_ON_ANCHOR: &str = "\nThis rests on the trust anchor beside the n
 pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let network = args.dir_arg.network(args.network.as_deref())?;
     let file = args.file.display();
-    if let Some(day) = closing::open(&args.file)? {
-        // A script that checks a payment must not take a day's file for its proof.
-        ensure!(args.day, "{file} is a day's file, and no proof of a message: add --day");
-        return closing::verify(day, &args.file, &network, out);
-    }
-    ensure!(!args.day, "{file} is no file that `tidewater positions --day` wrote");
     let bytes = std::fs::read(&args.file).with_context(|| format!("cannot read {file}"))?;
     check_file_rules(&bytes).with_context(|| format!("{file} needs a later release"))?;
     let bytes = Bytes::from(bytes);

@@ -11,12 +11,10 @@ use tidewater_connector::LedgerError;
 use tidewater_ledger_client::{Error as ClientError, WholeBlock};
 use tidewater_ledger_state::{Applied, LedgerEvent};
 use tidewater_protocol::{
-    BatchWithProof, Certificate, Header, Height, LedgerId, MessageBatch, RangeProof, SignedHeader,
-    TreeHead,
+    BatchWithProof, Certificate, Header, Height, LedgerId, MessageBatch, RangeProof, TreeHead,
 };
 use tokio::time::Instant;
 
-use crate::closing::CutOff;
 use crate::context::Archive;
 use crate::fork::{abandon, check_recovery, check_still_final, check_tip, has_other_parent};
 use crate::inbound::{Step, goes_back, peers, steps};
@@ -92,9 +90,7 @@ async fn read_page(archive: &Archive) -> Result<bool, Error> {
             None => blocks.truncate(blocks.len() / 2),
         }
     };
-    let cut_offs = read_cut_offs(archive, cursor.last.as_ref(), &blocks).await?;
-    let mut page = Page { blocks: Vec::new(), sent, follows_pruned, cut_offs };
-    let mut previous = last;
+    let (mut page, mut previous) = (Page { blocks: Vec::new(), sent, follows_pruned }, last);
     for block in &blocks {
         page.blocks.push(verify_inbound(archive, previous.replace(block.header()), block).await?);
     }
@@ -180,38 +176,6 @@ async fn may_follow_pruned_day(
 fn may_skip_a_day(last: Option<&Header>, next: &Header, kept_from: Height) -> bool {
     last.map_or(Height(1), |it| it.height.next()) < next.height.min(kept_from)
         && last.is_none_or(|it| Day::of(it.time_ms) != Day::of(next.time_ms))
-}
-
-/// The headers around each moment between `last` and the end of `blocks` that may be a cut-off.
-async fn read_cut_offs(
-    Archive { client, config, .. }: &Archive,
-    last: Option<&SignedHeader>,
-    blocks: &[WholeBlock],
-) -> Result<Vec<CutOff>, Error> {
-    let step_ms = u64::from(config.cut_off_step_s.get()) * 1000;
-    let (mut before, mut found) = (last, Vec::new());
-    for after in blocks.iter().map(|it| it.block.finality.proof()) {
-        let Some(mut cut_off) = CutOff::around_step(before.replace(after), after, step_ms) else {
-            continue;
-        };
-        // An agent passes over idle blocks, even the one before a send.
-        if cut_off.lacks_parent() {
-            let Header { ledger, height, .. } = after.header;
-            match client.header_at(ledger, Height(height.0.saturating_sub(1))).await {
-                Err(ClientError::Ledger(LedgerError::Pruned)) => {}
-                parent => {
-                    let parent = parent?.proof().clone();
-                    found.extend(CutOff::around_step(cut_off.before.as_ref(), &parent, step_ms));
-                    let Some(rest) = CutOff::around_step(Some(&parent), after, step_ms) else {
-                        continue;
-                    };
-                    cut_off = rest;
-                }
-            }
-        }
-        found.push(cut_off);
-    }
-    Ok(found)
 }
 
 fn steps_to(previous: Option<&Header>, block: &WholeBlock) -> Vec<Step> {

@@ -86,7 +86,7 @@ impl Archives {
         Option::from_bytes(reply.ok()?.proof).ok()?
     }
 
-    pub(crate) async fn call<T, F: Future<Output = Result<Response<T>, Status>>>(
+    async fn call<T, F: Future<Output = Result<Response<T>, Status>>>(
         &self,
         ledger: LedgerId,
         call: impl FnOnce(PaymentsClient<Channel>) -> F,
@@ -105,7 +105,7 @@ impl Archives {
         }
     }
 
-    pub(crate) fn unavailable(&self, ledger: LedgerId, why: impl std::fmt::Display) -> LedgerError {
+    fn unavailable(&self, ledger: LedgerId, why: impl std::fmt::Display) -> LedgerError {
         let name = self.network.register().ledger_name(ledger);
         LedgerError::Unavailable(format!("the archive of ledger {name}: {why}"))
     }

@@ -1,7 +1,6 @@
 //! An archive's configuration file.
 
 use std::net::SocketAddr;
-use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
@@ -29,9 +28,6 @@ pub struct Config {
     /// It stores nothing more while its disk has less room than this, since nodes may share that disk.
     #[serde(default = "Config::default_min_free_bytes")]
     pub min_free_bytes: u64,
-    /// It keeps the headers around each multiple of so many seconds. A cut-off must be one of those.
-    #[serde(default = "Config::default_cut_off_step_s")]
-    pub cut_off_step_s: NonZeroU32,
     /// A proxy for its connections to the ledgers.
     pub proxy: Option<Proxy>,
     /// The receivers of the ledger's credits.
@@ -62,10 +58,6 @@ pub struct Webhook {
 impl Config {
     fn default_min_free_bytes() -> u64 {
         2 << 30
-    }
-
-    fn default_cut_off_step_s() -> NonZeroU32 {
-        const { NonZeroU32::new(60).unwrap() }
     }
 
     /// Reads the file at `path`. Paths in the file are relative to it.

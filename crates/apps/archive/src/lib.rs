@@ -6,11 +6,10 @@
 //!
 //! - [`run`] is the process. `blocks` follows the ledger, and `outcomes` reads the other ledgers' receipts.
 //!   `webhook` posts the credits, and withdraws those that a `fork` undoes.
-//! - [`Archives`] is its client. `lookup` checks what it is told of one message, and `closing` of a day.
+//! - [`Archives`] is its client. `lookup` checks what it is told of one message.
 
 mod blocks;
 mod client;
-mod closing;
 mod committees;
 mod config;
 mod context;
@@ -26,20 +25,15 @@ mod page;
 pub mod pb;
 mod polling;
 mod proof;
-mod reference;
 mod service;
 mod statement;
 mod store;
 mod webhook;
 
 pub use client::Archives;
-pub use closing::{
-    Agreement, Closing, DAY_FILE_MAGIC, Flow, NoFigure, Question, Sum, Terms, verify_day_file,
-};
 pub use config::{Config, Webhook};
 pub use dates::{Day, timestamp};
 pub use error::Error;
 pub use node::run;
-pub use reference::{Reference, Remittance};
 pub use statement::{Bookmark, Entry, EntryOutcome, Gap, MAX_ENTRIES, Missing, Query, Statement};
 pub use webhook::JsonForms;

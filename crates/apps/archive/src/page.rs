@@ -8,7 +8,6 @@ use tidewater_protocol::{
     BatchWithProof, Era, Header, Lane, LedgerId, MessageBatch, Sequence, SignedHeader,
 };
 
-use crate::closing::CutOff;
 use crate::inbound::{Step, peers};
 use crate::store::{AppliedProof, Cursor, Store, Writer};
 use crate::{Error, Gap, Missing};
@@ -21,7 +20,6 @@ pub struct Page {
     pub sent: Vec<BatchWithProof>,
     /// Whether blocks between the cursor and the first of these are pruned.
     pub follows_pruned: bool,
-    pub cut_offs: Vec<CutOff>,
 }
 
 pub struct PageBlock {
@@ -68,7 +66,6 @@ impl Page {
             writer.end_block(&mut cursor, &block.header, first_row);
         }
         cursor.last.iter().for_each(|header| writer.add_sent(header, &self.sent));
-        self.cut_offs.iter().for_each(|it| writer.add_cut_off(it));
         let gaps = merged(gaps);
         gaps.iter().for_each(|gap| writer.add_gap(gap));
         cursor.last.iter().for_each(|it| writer.add_missed(it.header.height, &gaps));

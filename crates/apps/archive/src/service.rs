@@ -3,11 +3,10 @@
 use std::sync::Arc;
 
 use tidewater_net::{Caller, Network, ReadPolicy, Scope, async_trait};
-use tidewater_protocol::{Bytes, Decode, Encode, Lane, LedgerId, MessageId};
+use tidewater_protocol::{Bytes, Decode, Encode, Lane, MessageId};
 use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status};
 
-use crate::closing::Question;
 use crate::context::Archive;
 use crate::freshness::Freshness;
 use crate::pb::{self, payments_server::Payments};
@@ -82,19 +81,6 @@ impl Payments for Service {
         self.authorize(&request, Scope::LanesWith(peer))?;
         let proof = self.read(move |it| it.proof(id)).await?.to_bytes();
         Ok(Response::new(pb::ProveReply { proof }))
-    }
-
-    async fn day(
-        &self,
-        request: Request<pb::DayRequest>,
-    ) -> Result<Response<pb::DayReply>, Status> {
-        let (peer, question): (LedgerId, Question) = decode(&request.get_ref().question)?;
-        if peer == self.store.ledger() {
-            return Err(Status::invalid_argument("that is no lane of this archive's ledger"));
-        }
-        self.authorize(&request, Scope::LanesWith(peer))?;
-        let answer = self.read(move |it| it.day(peer, question)).await?.to_bytes();
-        Ok(Response::new(pb::DayReply { answer }))
     }
 
     async fn search(

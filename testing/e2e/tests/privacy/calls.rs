@@ -6,10 +6,8 @@ use std::{fs, time::Duration};
 
 use futures::stream;
 use prost::Message;
-use tidewater_archive::pb::{
-    DayRequest, ProveRequest, SearchRequest, payments_client::PaymentsClient,
-};
-use tidewater_archive::{Query, Question};
+use tidewater_archive::Query;
+use tidewater_archive::pb::{ProveRequest, SearchRequest, payments_client::PaymentsClient};
 use tidewater_connector::replicas::Stub;
 use tidewater_ledger_rpc::LedgerStub;
 use tidewater_ledger_rpc::pb::{self, lookup_request::Subject};
@@ -167,11 +165,9 @@ pub fn try_all(network: &PrivateNetwork, payments: &Payments) {
 }
 
 /// Asks london's archive for its payment as each caller, and returns the calls.
-async fn try_archive(network: &PrivateNetwork, payments: &Payments) -> [&'static str; 3] {
+async fn try_archive(network: &PrivateNetwork, payments: &Payments) -> [&'static str; 2] {
     let lane = Lane { source: LedgerId(0), destination: LedgerId(1) };
-    let sequence = Sequence(payments.sequences[0]);
-    let message = MessageId { lane, sequence }.to_bytes();
-    let question = (lane.destination, Question::Runs(sequence..sequence.next())).to_bytes();
+    let message = MessageId { lane, sequence: Sequence(payments.sequences[0]) }.to_bytes();
     let ask = async |caller: &str| {
         let (folder, mut all) = (network.folder(caller), Attempts::default());
         let contact = folder.network().file().archives[0].contact();
@@ -180,8 +176,6 @@ async fn try_archive(network: &PrivateNetwork, payments: &Payments) -> [&'static
         all.add("Payments/Prove", Rank::Peer, proof);
         let page = archive.search(SearchRequest { query: Query::default().to_bytes() }).await;
         all.add("Payments/Search", Rank::Own, page);
-        let day = archive.day(DayRequest { question: question.clone() }).await;
-        all.add("Payments/Day", Rank::Peer, day);
         all.0
     };
     let reveals = |it: &Attempt| it.reply.as_ref().is_ok_and(|it| has_a_secret(it));
@@ -195,7 +189,7 @@ async fn try_archive(network: &PrivateNetwork, payments: &Payments) -> [&'static
             assert_eq!((is_refused, reveals(&it)), due, "{caller}, {}: {:?}", it.call, it.reply);
         }
     }
-    ["Payments/Prove", "Payments/Search", "Payments/Day"]
+    ["Payments/Prove", "Payments/Search"]
 }
 
 fn defined_calls(path: &Path, calls: &mut BTreeSet<String>) {

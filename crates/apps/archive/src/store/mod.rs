@@ -9,7 +9,6 @@ mod accounts;
 mod bookmarks;
 #[cfg(test)]
 mod cost;
-mod days;
 mod proofs;
 mod read;
 mod search;
@@ -81,8 +80,6 @@ enum Table {
     Names = 24,
     /// The store's id, which is the time of its creation.
     Id = 17,
-    /// By the time of the later, the two headers around each moment that may be a cut-off.
-    CutOffs = 20,
     /// By the position of its first row, each inbound run's first id and its era.
     Arrivals = 30,
 }

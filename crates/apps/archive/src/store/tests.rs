@@ -53,7 +53,7 @@ impl Ledger {
         let blocks = std::mem::take(&mut self.blocks);
         let size = blocks.last().unwrap().header.header.lane_head(PEER).size;
         let sent = vec![self.source.batch(PEER, kept, size)];
-        let page = Page { blocks, sent, follows_pruned, ..Page::default() };
+        let page = Page { blocks, sent, follows_pruned };
         page.commit(store, store.reader().cursor().unwrap()).unwrap();
     }
 

@@ -14,7 +14,6 @@ use super::{
     AppliedProof, CommitteeId, Cursor, Progress, Row, Store, Table, VERSION, reference_key,
     reference_of,
 };
-use crate::closing::CutOff;
 use crate::{Error, Gap};
 
 /// One atomic change of the store.
@@ -151,10 +150,6 @@ impl Writer<'_> {
             self.put_run(Table::Failures, (lane, era), sequences.clone(), &applied.failures);
         }
         self.put_run(Table::Applied, (lane, era), sequences, proof);
-    }
-
-    pub fn add_cut_off(&mut self, cut_off: &CutOff) {
-        self.put(Table::CutOffs.key(cut_off.after.header.time_ms), cut_off);
     }
 
     pub fn add_adoption(&mut self, source: LedgerId, era: Era, first: Sequence) {

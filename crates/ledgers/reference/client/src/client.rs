@@ -127,16 +127,6 @@ impl Client {
         Ok(Session::among(slice::from_ref(self.reference(ledger)?), options))
     }
 
-    /// Starts a session with these ledgers only. It reports the receipts of messages between them.
-    pub fn session_among(
-        &self,
-        ledgers: impl IntoIterator<Item = LedgerId>,
-        options: SessionOptions,
-    ) -> Result<(Session, Receiver<Events>), Error> {
-        let replicas = ledgers.into_iter().map(|it| self.ledger(it).cloned());
-        Ok(Session::among(&replicas.collect::<Result<Vec<_>, _>>()?, options))
-    }
-
     /// Sends a transaction until it is final or found invalid. Sending the same transaction again
     /// is always safe. It gives the same answer until the record is pruned, and [`Error::TooOld`]
     /// after that.

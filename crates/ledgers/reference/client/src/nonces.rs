@@ -3,8 +3,7 @@
 use futures::future::try_join_all;
 use tidewater_connector::{LedgerError, replicas::Stub};
 use tidewater_ledger_rpc::{LedgerStub, pb};
-use tidewater_ledger_state::AccountId;
-use tidewater_protocol::{Height, LedgerId};
+use tidewater_protocol::LedgerId;
 
 use crate::{Client, Error, Wallet};
 
@@ -26,24 +25,6 @@ impl Client {
         let lead = passed.saturating_mul(losses.saturating_sub(RACES_BEFORE_SKIPPING - 1).into());
         wallet.nonce = wallet.nonce.max(fresh.nonce).saturating_add(lead);
         Ok(())
-    }
-
-    /// Returns the lowest nonce that an account can still use, as of a quorum's newest block. No
-    /// transaction with a lower one takes effect later.
-    pub async fn lowest_unused_nonce(
-        &self,
-        ledger: LedgerId,
-        account: AccountId,
-    ) -> Result<u64, Error> {
-        let request_fn = |stub: Stub| async move {
-            let request = pb::AccountRequest { account: account.0 };
-            let reply = stub.ledger().account(request).await?.into_inner();
-            Ok((Height(reply.height), reply.exists.then_some(reply.lowest_unused_nonce)))
-        };
-        let found = self.reference(ledger)?.agree(request_fn).await?;
-        let lowest = found.ok_or(Error::UnknownAccount(ledger, account))?;
-        let why = "its replicas run an earlier release, which does not show unused nonces";
-        lowest.ok_or_else(|| LedgerError::Unavailable(why.into()).into())
     }
 
     /// Returns the next nonce of each of a ledger's first `count` accounts, as f + 1 replicas have

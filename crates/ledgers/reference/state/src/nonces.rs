@@ -84,13 +84,6 @@ impl Nonces {
         end.unwrap_or(self.floor).max(valid.start)
     }
 
-    /// The lowest unused nonce from `first` on.
-    pub fn lowest_unused(&self, first: u64) -> u64 {
-        let first = first.max(self.floor);
-        let below = self.ranges.as_ref().and_then(|ranges| ranges.range(..=first).next_back());
-        below.map_or(first, |(_, it)| it.end.max(first))
-    }
-
     /// Whether every gap below `nonce` is closed.
     pub fn has_retired(&self, nonce: u64) -> bool {
         self.floor >= nonce
@@ -161,10 +154,6 @@ mod tests {
                 }
                 prop_assert!(nonces.ranges().flatten().eq(used.iter().copied()));
                 prop_assert_eq!(Some(nonces.next() - 1), used.last().copied());
-                for first in [0, 24] {
-                    let lowest = (first..64).find(|it| !used.contains(it));
-                    prop_assert_eq!(Some(nonces.lowest_unused(first)), lowest);
-                }
             }
         }
     }

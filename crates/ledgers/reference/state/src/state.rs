@@ -288,12 +288,6 @@ impl LedgerState {
         Some(Account { key, balances: balances.collect::<Option<_>>()?, debts, next_nonce })
     }
 
-    /// The lowest nonce with which a transaction of `account` can still take effect.
-    pub fn lowest_unused_nonce(&self, account: AccountId) -> Option<u64> {
-        let first = self.application.restore.as_ref().map_or(0, |it| it.nonces().start);
-        Some(self.application.accounts.nonces(account)?.lowest_unused(first))
-    }
-
     /// What `account` owes for lost payments, by asset. One that a restore has lost can owe too.
     pub fn debts(&self, account: AccountId) -> Vec<u128> {
         let (assets, restore) = (self.host.register().asset_ids(), &self.application.restore);

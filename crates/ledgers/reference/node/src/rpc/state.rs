@@ -22,9 +22,9 @@ impl RpcState {
     ) -> RpcResult<pb::AccountReply> {
         let id = AccountId(request.account);
         let asked = self.read_sealed_state(connection, move |state| {
-            (state.account(id).ok_or_else(|| state.debts(id)), state.lowest_unused_nonce(id))
+            state.account(id).ok_or_else(|| state.debts(id))
         });
-        let (Height(height), (account, lowest_unused_nonce)) = asked.await?;
+        let (Height(height), account) = asked.await?;
         Ok(match account {
             Ok(account) => pb::AccountReply {
                 height,
@@ -33,7 +33,6 @@ impl RpcState {
                 balances: pb::pack_balances(account.balances),
                 debts: pb::pack_balances(account.debts),
                 next_nonce: account.next_nonce,
-                lowest_unused_nonce,
             },
             Err(debts) => {
                 pb::AccountReply { height, debts: pb::pack_balances(debts), ..Default::default() }
