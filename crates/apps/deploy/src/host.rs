@@ -166,7 +166,8 @@ impl Host {
         if matches!(self.role(name), "sealer" | "chain") {
             args.insert(0, "evm".into());
         }
-        Launch { program: binary.into(), args, log: self.log(name) }
+        let chain_rpc = matches!(name, NodeName::Chain(_)).then(|| self.listen(name)).flatten();
+        Launch { program: binary.into(), args, log: self.log(name), chain_rpc }
     }
 
     /// Writes a node's configuration. `plan` is that of its ledger, if it has one.

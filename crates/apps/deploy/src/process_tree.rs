@@ -4,16 +4,20 @@
 //! The children are listed through `/proc`. Where that is missing only the parent is signalled, and
 //! the backends exit by themselves when they notice its death.
 
-use std::fs;
+use std::net::SocketAddr;
 use std::process::Child;
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
+use tidewater_evm::Anvil;
+use tidewater_protocol::LedgerId;
 
 /// How long a process may take to stop or to exit.
 const TIMEOUT: Duration = Duration::from_secs(3);
-/// How long anvil may take to save its chain.
+/// How long anvil may take to load its chain, and again to save it.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(300);
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// The ids of a single-threaded process's children.
@@ -53,11 +57,30 @@ pub(crate) fn shut_down(server: &Child) {
 }
 
 /// Asks anvil to save its chain and exit, and waits until it has.
-pub(crate) fn save_chain(anvil: &Child) {
-    for signal in [Signal::TERM, Signal::CONT] {
-        let _ = kill_process(Pid::from_child(anvil), signal);
+///
+/// First it must answer at `address` and stop mining. One that is still loading its chain would
+/// exit without saving it.
+pub(crate) fn save_chain(anvil: &Child, ledger: LedgerId, address: Option<SocketAddr>) {
+    let has_exited = || has_changed(anvil, WaitIdOptions::EXITED);
+    let _ = kill_process(Pid::from_child(anvil), Signal::CONT);
+    if let Some(address) = address {
+        let halt = async {
+            while !has_exited() && Anvil::stop_mining(ledger, address).await.is_err() {
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+        };
+        let halt = async { tokio::time::timeout(SAVE_TIMEOUT, halt).await };
+        if !matches!(std::thread::scope(|it| it.spawn(|| block_on(halt)).join()), Ok(Ok(Ok(())))) {
+            tracing::warn!(%ledger, "the chain did not stop mining, so it may be saved incomplete");
+        }
     }
-    wait_within(SAVE_TIMEOUT, || has_changed(anvil, WaitIdOptions::EXITED));
+    let _ = kill_process(Pid::from_child(anvil), Signal::TERM);
+    wait_within(SAVE_TIMEOUT, has_exited);
+}
+
+/// Runs `work` in a runtime of its own. Call it on a new thread, since the caller's may be in one.
+pub(crate) fn block_on<T>(work: impl Future<Output = T>) -> io::Result<T> {
+    Ok(tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work))
 }
 
 /// Whether `child` is in one of `states`. It is not reaped.

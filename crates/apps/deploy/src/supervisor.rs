@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -38,6 +39,8 @@ pub struct Launch {
     pub args: Vec<OsString>,
     /// The file to which standard output and standard error are appended.
     pub log: PathBuf,
+    /// The address of a chain that mines by itself, and so must be halted before it is saved.
+    pub chain_rpc: Option<SocketAddr>,
 }
 
 /// An unexpected exit: one that the supervisor did not cause.
@@ -74,6 +77,12 @@ struct Table {
     exits: Vec<Exit>,
     /// The backends of each paused database.
     paused: BTreeMap<NodeName, Vec<u32>>,
+}
+
+impl Table {
+    fn chain_rpc(&self, name: NodeName) -> Option<SocketAddr> {
+        self.launches.get(&name)?.chain_rpc
+    }
 }
 
 impl Supervisor {
@@ -114,10 +123,10 @@ impl Supervisor {
             .spawn()
             .at(&launch.program)?;
         let mut table = self.table.lock();
-        table.launches.insert(name, launch);
         if let Some(mut previous) = table.running.insert(name, child) {
-            kill_and_wait(name, &mut previous);
+            kill_and_wait(name, &mut previous, table.chain_rpc(name));
         }
+        table.launches.insert(name, launch);
         self.update_watchdog(&mut table);
         Ok(())
     }
@@ -132,7 +141,8 @@ impl Supervisor {
     pub fn kill(&self, name: NodeName) {
         let child = self.reaped().running.remove(&name);
         if let Some(mut child) = child {
-            kill_and_wait(name, &mut child);
+            let chain_rpc = self.table.lock().chain_rpc(name);
+            kill_and_wait(name, &mut child, chain_rpc);
             self.update_watchdog(&mut self.table.lock());
         }
     }
@@ -178,7 +188,10 @@ impl Supervisor {
                 _ => drop(child.kill()),
             }
         }
-        running.iter_mut().for_each(|(&name, child)| kill_and_wait(name, child));
+        for (&name, child) in &mut running {
+            let chain_rpc = self.table.lock().chain_rpc(name);
+            kill_and_wait(name, child, chain_rpc);
+        }
         self.update_watchdog(&mut self.table.lock());
     }
 
@@ -235,10 +248,10 @@ impl Drop for Supervisor {
     }
 }
 
-fn kill_and_wait(name: NodeName, child: &mut Child) {
+fn kill_and_wait(name: NodeName, child: &mut Child, chain_rpc: Option<SocketAddr>) {
     match name {
         NodeName::Database(_) => process_tree::kill_children(child),
-        NodeName::Chain(_) => process_tree::save_chain(child),
+        NodeName::Chain(ledger) => process_tree::save_chain(child, ledger, chain_rpc),
         _ => {}
     }
     let _ = child.kill();

@@ -7,6 +7,7 @@ use tidewater_net::NodeName;
 
 use crate::error::{At, Error, Result};
 use crate::host::Host;
+use crate::process_tree::block_on;
 use crate::supervisor::{Launch, Supervisor};
 
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -23,17 +24,12 @@ impl Host {
         let start = || {
             let args = command.get_args().map(Into::into).collect();
             let program = command.get_program().into();
-            supervisor.start(name, Launch { program, args, log: self.log(name) })
+            supervisor.start(name, Launch { program, args, log: self.log(name), chain_rpc: None })
         };
         start()?;
 
-        // The caller may be in a runtime already, so this one gets a thread of its own.
-        let run = || {
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-            runtime.map(|it| it.block_on(work))
-        };
         let ended = std::thread::scope(|scope| {
-            let worker = scope.spawn(run);
+            let worker = scope.spawn(|| block_on(work));
             // PostgreSQL's first recovery fails if a crash has lost the rollback of a new unlogged
             // table, as after a trial of the migrations. Its second succeeds.
             while matches!(name, NodeName::Database(_)) && !worker.is_finished() {

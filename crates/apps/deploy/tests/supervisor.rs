@@ -13,7 +13,7 @@ const OTHER: NodeName = NodeName::Relayer(0);
 
 fn shell(script: &str, folder: &Path) -> Launch {
     let args = vec!["-c".into(), script.into()];
-    Launch { program: "/bin/sh".into(), args, log: folder.join("log") }
+    Launch { program: "/bin/sh".into(), args, log: folder.join("log"), chain_rpc: None }
 }
 
 fn eventually(claim: impl Fn() -> bool) {

@@ -8,19 +8,27 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::{env, fs};
 
+use alloy::primitives::U64;
+use serde::de::IgnoredAny;
+use serde_json::json;
 use tidewater_protocol::LedgerId;
 
 use crate::chain_file::{ChainFile, Finality};
 use crate::error::{Error, Result};
+use crate::node::Node;
 
 /// The chain id of ledger 0, which is anvil's default.
 const FIRST_CHAIN_ID: u64 = 31_337;
 const BLOCK_GAS: u64 = 30_000_000;
+/// A queued block that has just missed the first of these comes before the second.
+const BARRIER_BLOCKS: u64 = 2;
 const SAVED_FILE: &str = "saved.json";
 const LOADED_FILE: &str = "loaded.json";
 /// Gas is free, as on most permissioned chains. No web page may call the node.
+/// By default anvil also saves each minute, and a chain that was killed would go on from there.
 const FLAGS: &str = "--hardfork prague --base-fee 0 --gas-price 0 --no-priority-fee --accounts 0 \
-                     --order fifo --prune-history 32 --no-cors --threads 4 --quiet";
+                     --order fifo --prune-history 32 --no-cors --threads 4 --quiet \
+                     --state-interval 1000000000";
 
 /// An installation of anvil.
 pub struct Anvil {
@@ -71,6 +79,24 @@ impl Anvil {
         let mut command = self.create(ledger, address, data);
         command.args(["--block-time", "1", "--load-state"]).arg(loaded);
         Ok(command)
+    }
+
+    /// Makes the chain at `address` mine no more, and returns once no block is in progress.
+    ///
+    /// anvil goes on mining while it saves, and would save a block's state without that block.
+    pub async fn stop_mining(ledger: LedgerId, address: SocketAddr) -> Result<()> {
+        let node = Node::connect(Self::chain_file(ledger, address)).await?;
+        node.request::<IgnoredAny>("evm_setIntervalMining", json!([0])).await?;
+        // Blocks are mined one at a time, so one that is asked for waits for the one in progress.
+        // A slow chain has more of them queued, which show as heights that nobody asked for.
+        let height = || node.request::<U64>("eth_blockNumber", json!([]));
+        loop {
+            let before = height().await?;
+            node.request::<IgnoredAny>("anvil_mine", json!([U64::from(BARRIER_BLOCKS)])).await?;
+            if height().await? == before + U64::from(BARRIER_BLOCKS) {
+                return Ok(());
+            }
+        }
     }
 
     /// Fails unless the chain in `data` was saved when it last stopped, and syncs it.

@@ -103,7 +103,7 @@ impl Attackers {
             self.counters_file(launched.len()).into(),
         ];
         launched.push((name, behaviour));
-        Launch { program: self.binary.clone(), args, log: self.host.log(name) }
+        Launch { program: self.binary.clone(), args, log: self.host.log(name), chain_rpc: None }
     }
 
     /// How to start the attacker of the ledger whose first replica is `name`. Its behaviours share
@@ -126,7 +126,7 @@ impl Attackers {
         let file = self.folder.join(format!("ledger-{ledger}.json"));
         fs::write(&file, serde_json::to_vec(&plan)?)?;
         let args = vec!["capture".into(), file.into()];
-        Ok(Launch { program: self.binary.clone(), args, log: self.host.log(name) })
+        Ok(Launch { program: self.binary.clone(), args, log: self.host.log(name), chain_rpc: None })
     }
 
     /// A file for the counters of hostile users, who go by the name of the first replica of the ledger that they attack.

@@ -266,6 +266,7 @@ impl Databases {
             program: command.get_program().into(),
             args: command.get_args().map(Into::into).collect(),
             log: first.log.with_extension(format!("server-{number}.log")),
+            chain_rpc: None,
         })
     }
 

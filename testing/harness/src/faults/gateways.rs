@@ -39,7 +39,7 @@ impl Gateways {
             let words =
                 ["explorer", "--json", "--http-open", "--http", &address, "--dir"].map(Into::into);
             let args = words.into_iter().chain([dir.folder().into()]).collect();
-            let launch = Launch { program: binary.into(), args, log: log.clone() };
+            let launch = Launch { program: binary.into(), args, log: log.clone(), chain_rpc: None };
             supervisor.start(NodeName::Relayer(number), launch)?;
             addresses.push(announced_address(&log)?);
         }

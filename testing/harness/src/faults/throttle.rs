@@ -56,7 +56,7 @@ pub fn with_slow_syncs(host: &Host, node: NodeName, launch: Launch) -> Result<La
         variable("TIDEWATER_SYNC_DELAY", delay_file(host, node))?,
     ];
     args.extend([launch.program.into()].into_iter().chain(launch.args));
-    Ok(Launch { program: "env".into(), args, log: launch.log })
+    Ok(Launch { program: "env".into(), args, ..launch })
 }
 
 pub fn set_sync_delay(host: &Host, node: NodeName, delay: Duration) -> Result<()> {
