@@ -17,7 +17,7 @@ export TIDEWATER_ARCHIVES=false
 # The slots that a stage's Rust tests divide by their weights, which are in .config/nextest.toml.
 # These are upper bounds: `when_room` holds tests back while the machine is busy.
 slots=$cores network_slots=$cores deadline_slots=$cores disk_slots=$((cores < 12 ? cores : 12))
-if has_many_cores; then network_slots=$((cores * 7 / 8)) deadline_slots=$((cores * 3 / 4)); fi
+if has_many_cores; then network_slots=$((cores * 9 / 8)) deadline_slots=$((cores * 3 / 4)); fi
 
 # Every test is a process of its own, in a session and a network namespace of its own.
 rust_tests() {
@@ -31,9 +31,9 @@ rust_tests() {
     cargo nextest run --profile $profile --workspace --all-features --locked "$@"
 }
 
-# when_room BUSY_PERCENT SAMPLE_S AT_LEAST FILTER: starts each test only once testing/admit.py admits it.
+# when_room BUSY_PERCENT SAMPLE_S AT_LEAST START_CORES FILTER: starts each test only once testing/admit.py admits it.
 when_room() {
-  TIDEWATER_ADMISSION="--busy-percent $1 --sample-s $2 --at-least $3" rust_tests --filterset "$4"
+  TIDEWATER_ADMISSION="--busy-percent $1 --sample-s $2 --at-least $3 --start-cores $4" rust_tests --filterset "$5"
 }
 
 build_tools
@@ -113,7 +113,7 @@ rust_networks() {
   prefer_memory
   # A disk carries fewer of them.
   if has_many_cores && [[ ${TMPDIR:-} != /dev/shm/* ]]; then network_slots=$((cores * 5 / 8)); fi
-  slots=${NETWORK_SLOTS:-$network_slots} when_room 65 0.4 $((cores / 4)) "($networks) - ($deadline) - ($drain) - ($disk)"
+  slots=${NETWORK_SLOTS:-$network_slots} when_room 65 0.4 $((cores / 4)) 4 "($networks) - ($deadline) - ($drain) - ($disk)"
 }
 # These share the machine's ports, so they run one after another.
 python_tests() {
@@ -122,10 +122,11 @@ python_tests() {
   testing/own-session crates/ledgers/sqlite-example/test.sh || code=1
   return "$code"
 }
-network_tests() { together rust_networks python_tests; }
-
-rust_disks() { slots=$disk_slots when_room 50 3 $((cores / 16)) "$disk"; }
+# At this size its plays hold nothing to a time. They run in turn, on the disk that the others leave.
 checker() { testing/own-session testing/isolate testing/checker/run "${TIDEWATER_BIN:-$target/debug/tidewater}"; }
+network_tests() { together rust_networks python_tests checker; }
+
+rust_disks() { slots=$disk_slots when_room 50 3 $((cores / 16)) 8 "$disk"; }
 gateway() {
   prefer_memory
   testing/own-session crates/apps/gateway/test.sh
@@ -136,16 +137,16 @@ rolling_upgrade() {
     testing/regressions/.venv/bin/python testing/next-release/rolling_upgrade.py "$target/ci/next/debug/tidewater-next"
   rm -rf "$target/ci/next"
 }
-disk_and_outside_tests() { together rust_disks checker gateway rolling_upgrade; }
+disk_and_outside_tests() { together rust_disks gateway rolling_upgrade; }
 
 # Nothing else runs beside these two, and their weights never add up to more cores than there are.
 deadline_tests() {
   prefer_memory
-  slots=$deadline_slots when_room 50 5 $((cores / 10)) "$deadline"
+  slots=$deadline_slots when_room 50 5 $((cores / 10)) 10 "$deadline"
 }
 drain_tests() {
   if has_many_cores; then slots=$((cores * 5 / 8)); fi
-  when_room 35 5 1 "$drain"
+  when_room 35 5 1 "$cores" "$drain"
 }
 
 need_disk

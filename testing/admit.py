@@ -1,17 +1,21 @@
 """Admission control for tests: waits until the machine has room for one more.
 
-Waiting tests queue for one lock. Its holder measures the processor's use, so that at most one test
-starts in each sample, and its load can show before the next is admitted.
+Waiting tests queue for one lock, and share the newest sample of the processor's use. A sample shows
+how many cores are free below the limit. Each test that starts takes `--start-cores` of those, since
+its load has yet to show. When none is left, or the sample is old, the lock's holder takes another.
 """
 
 import argparse
 import fcntl
+import json
 import os
 import time
 from pathlib import Path
 
 # With a test's own 900 s, this stays below the slow-timeout of .config/nextest.toml.
 LONGEST_WAIT_S = 600
+# A sample serves the tests that have waited for it, and no later one.
+LONGEST_SHARING_S = 0.4
 
 
 def ticks() -> tuple[int, int]:
@@ -28,11 +32,13 @@ def ticks() -> tuple[int, int]:
     return busy, total
 
 
-def busy_percent(sample_s: float) -> float:
+def free_cores(limit_percent: int, sample_s: float) -> float:
+    """Measures how many cores are unused below the limit. It is negative above the limit."""
     busy_before, total_before = ticks()
     time.sleep(sample_s)
     busy, total = ticks()
-    return 100 * (busy - busy_before) / max(total - total_before, 1)
+    used = (busy - busy_before) / max(total - total_before, 1)
+    return (limit_percent / 100 - used) * len(os.sched_getaffinity(0))
 
 
 def count_running(folder: Path) -> int:
@@ -49,15 +55,25 @@ def main() -> None:
     parser.add_argument("--busy-percent", type=int, required=True, help="admit below this use")
     parser.add_argument("--sample-s", type=float, required=True, help="measure for this long")
     parser.add_argument("--at-least", type=int, required=True, help="run this many at any use")
+    parser.add_argument("--start-cores", type=int, required=True, help="what a new test may use")
     options = parser.parse_args()
 
     give_up = time.monotonic() + LONGEST_WAIT_S
     options.folder.mkdir(exist_ok=True)
     with (options.folder / "lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        while count_running(options.folder) >= max(options.at_least, 1):
-            if busy_percent(options.sample_s) < options.busy_percent or time.monotonic() > give_up:
+        sample = options.folder / "sample.json"
+        free, valid_until = json.loads(sample.read_text()) if sample.exists() else (0, 0)
+        if time.monotonic() > valid_until:
+            free = 0
+        while free <= 0 and count_running(options.folder) >= max(options.at_least, 1):
+            free = free_cores(options.busy_percent, options.sample_s)
+            valid_until = time.monotonic() + min(options.sample_s, LONGEST_SHARING_S)
+            if time.monotonic() > give_up:
                 break
+        draft = sample.with_suffix(".draft")
+        draft.write_text(json.dumps([free - options.start_cores, valid_until]))
+        draft.replace(sample)
         # The caller runs the test, and lives as long as that does.
         (options.folder / f"{os.getppid()}.pid").touch()
 
