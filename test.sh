@@ -118,22 +118,22 @@ rust_networks() {
 # These share the machine's ports, so they run one after another.
 python_tests() {
   local code=0
-  testing/own-session sdk/python/test.sh || code=1
-  testing/own-session crates/ledgers/sqlite-example/test.sh || code=1
+  testing/own-session testing/no-panics sdk/python/test.sh || code=1
+  testing/own-session testing/no-panics crates/ledgers/sqlite-example/test.sh || code=1
   return "$code"
 }
 # At this size its plays hold nothing to a time. They run in turn, on the disk that the others leave.
-checker() { testing/own-session testing/isolate testing/checker/run "${TIDEWATER_BIN:-$target/debug/tidewater}"; }
+checker() { testing/own-session testing/no-panics testing/isolate testing/checker/run "${TIDEWATER_BIN:-$target/debug/tidewater}"; }
 network_tests() { together rust_networks python_tests checker; }
 
 rust_disks() { slots=$disk_slots when_room 50 3 $((cores / 16)) 8 "$disk"; }
 gateway() {
   prefer_memory
-  testing/own-session crates/apps/gateway/test.sh
+  testing/own-session testing/no-panics crates/apps/gateway/test.sh
 }
 rolling_upgrade() {
   prefer_memory
-  TIDEWATER_BIN=${TIDEWATER_BIN:-$target/debug/tidewater} testing/own-session testing/isolate \
+  TIDEWATER_BIN=${TIDEWATER_BIN:-$target/debug/tidewater} testing/own-session testing/no-panics testing/isolate \
     testing/regressions/.venv/bin/python testing/next-release/rolling_upgrade.py "$target/ci/next/debug/tidewater-next"
   rm -rf "$target/ci/next"
 }

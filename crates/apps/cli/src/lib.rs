@@ -6,6 +6,8 @@
 mod log_queue;
 mod logging;
 mod output;
+#[cfg(debug_assertions)]
+mod panic_log;
 mod process;
 
 pub use output::Output;

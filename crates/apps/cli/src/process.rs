@@ -20,6 +20,8 @@ const FALLBACK_OPEN_FILES: u64 = 10_240;
 
 /// Sets up the process, runs `command`, and prints its error if it fails.
 pub fn run_command(out: Output, command: impl FnOnce() -> Result<ExitCode>) -> ExitCode {
+    #[cfg(debug_assertions)]
+    crate::panic_log::install();
     log_to_stderr(out.json);
     raise_open_file_limit();
     // Gives the node its own share of the processor, which cut the median from final to applied
