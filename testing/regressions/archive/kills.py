@@ -1,11 +1,17 @@
 # test: heavy::killed_archives_of_every_kind_of_ledger_have_each_message_once_with_its_proof
-"""The archives that `up` runs are killed at random under load, while the committee changes."""
+"""The archives that `up` runs are killed at random under load, while the committee changes.
+
+Its argument, if it has one, is the seed of the pauses between the kills.
+"""
 
 import random
+import sys
 import time
 
 from fixture import NAMES, Network, expect, main, until, within
 from statements import accounted_for, proven, statement
+
+PAUSES = random.Random(int(sys.argv[1]) if sys.argv[1:] else 1)
 
 
 def settled_lanes(net):
@@ -24,7 +30,7 @@ def has_everything(net, ledger):
 def kill_at_random(net, rounds):
     for _ in range(rounds):
         for ledger in range(3):
-            time.sleep(random.uniform(0, 1))
+            time.sleep(PAUSES.uniform(0, 1))
             until("an archive to run", lambda it=ledger: net.pid(f"archive/{it}"))
             net.kill(f"archive/{ledger}")
 
