@@ -61,6 +61,7 @@ def check():
     exchange(net, 300)
 
     london = Disks(net.root, 0)
+    london.await_validators("monday")
     london.restore("monday")
     london.expect_refusal()
     net.stop("ledger/0/0")

@@ -55,6 +55,7 @@ def check():
     expect(reach == 1, f"london has pruned up to height {reach}, within its `keep_bytes`")
 
     frankfurt = Disks(net.root, FRANKFURT)
+    frankfurt.await_validators("monday")
     frankfurt.restore("monday")
     frankfurt.expect_refusal()
     net.stop("ledger/1/0")
