@@ -22,7 +22,8 @@ FOLDER = tempfile.TemporaryDirectory(dir=NEW.parent)
 INSTALLED = Path(FOLDER.name) / "tidewater"
 shutil.copy(OLD, INSTALLED)
 os.environ["TIDEWATER_BIN"] = str(INSTALLED)
-sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "regressions/governors"))
+SCRIPTS = Path(__file__).resolve().parents[1] / "regressions"
+sys.path[:0] = [str(SCRIPTS / "governors"), str(SCRIPTS)]
 
 import psycopg  # noqa: E402
 from load import Gateway, Load  # noqa: E402

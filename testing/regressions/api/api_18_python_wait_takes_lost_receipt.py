@@ -9,9 +9,10 @@ fork, and leaves out the lie.
 """
 
 import threading
+import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-from common import CONTROL, Net, http, json, time, until, verdict
+from common import CONTROL, Net, http, json, until, verdict
 from fixture import Disks
 from tidewater import Client, Key, VerifyError, reported_genesis
 

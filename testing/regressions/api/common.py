@@ -14,11 +14,12 @@ import socket
 import subprocess
 import sys
 import tempfile
-import time
 import traceback
 import urllib.error
 import urllib.request
 from pathlib import Path
+
+from polling import poll as until
 
 BIN = os.path.abspath(os.environ["TIDEWATER_BIN"])
 CONTROL = "--control" in sys.argv
@@ -172,13 +173,6 @@ def stop(child):
         except subprocess.TimeoutExpired:
             child.kill()
             child.wait()
-
-
-def until(holds, seconds=120):
-    end = time.time() + seconds
-    while not (found := holds()) and time.time() < end:
-        time.sleep(0.2)
-    return found
 
 
 _OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))

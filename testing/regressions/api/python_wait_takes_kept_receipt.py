@@ -5,7 +5,9 @@
 The gateway is honest. `--control` leaves out the fork.
 """
 
-from common import CONTROL, Net, time, verdict
+import time
+
+from common import CONTROL, Net, verdict
 from fixture import Disks
 from tidewater import Client, Key, VerifyError, reported_genesis
 

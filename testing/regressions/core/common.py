@@ -18,6 +18,8 @@ import tomllib
 import traceback
 from pathlib import Path
 
+from polling import poll as until
+
 BIN = os.path.abspath(os.environ["TIDEWATER_BIN"])
 HARNESS = str(Path(BIN).with_name("tidewater-harness"))
 CONTROL = "--control" in sys.argv
@@ -32,13 +34,6 @@ def need(condition, what):
     if not condition:
         raise RuntimeError(f"the set-up failed: {what}")
     return condition
-
-
-def until(holds, seconds=120, pause=0.2):
-    end = time.time() + seconds
-    while not (found := holds()) and time.time() < end:
-        time.sleep(pause)
-    return found
 
 
 def main(play):

@@ -24,6 +24,8 @@ import urllib.request
 from decimal import Decimal
 from pathlib import Path
 
+from polling import poll as until
+
 BIN = os.path.abspath(os.environ["TIDEWATER_BIN"])
 CONTROL = "--control" in sys.argv
 NAMES = ["london", "frankfurt", "new-york"]
@@ -42,13 +44,6 @@ def need(condition, what):
     if not condition:
         raise RuntimeError(f"the set-up failed: {what}")
     return condition
-
-
-def until(holds, seconds=120):
-    end = time.time() + seconds
-    while not (found := holds()) and time.time() < end:
-        time.sleep(0.3)
-    return found
 
 
 def stop(child, how=signal.SIGTERM):

@@ -22,6 +22,8 @@ import zlib
 from decimal import Decimal
 from pathlib import Path
 
+from polling import poll as until
+
 BIN = os.path.abspath(os.environ["TIDEWATER_BIN"])
 CONTROL = "--control" in sys.argv
 BEGAN = time.time()
@@ -50,13 +52,6 @@ def need(condition, what):
     if not condition:
         raise RuntimeError(f"the set-up failed: {what}")
     return condition
-
-
-def until(holds, seconds=120, pause=0.3):
-    end = time.time() + seconds
-    while not (found := holds()) and time.time() < end:
-        time.sleep(pause)
-    return found
 
 
 def stop(child):

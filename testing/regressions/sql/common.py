@@ -12,11 +12,11 @@ import socket
 import subprocess
 import sys
 import tempfile
-import time
 import traceback
 from pathlib import Path
 
 import psycopg
+from polling import poll as until
 
 
 def fail_set_up(kind, error, trace):
@@ -42,13 +42,6 @@ def need(holds, words):
 def verdict(is_right, words):
     print(f"ok (it looked for this: {words})" if is_right else f"BUG: {words}")
     sys.exit(0 if is_right else 1)
-
-
-def until(holds, seconds=120):
-    end = time.time() + seconds
-    while not (found := holds()) and time.time() < end:
-        time.sleep(0.2)
-    return found
 
 
 def stop(child):

@@ -14,6 +14,7 @@ import traceback
 from http.client import HTTPConnection, HTTPException
 from pathlib import Path
 
+from polling import poll as until
 from tidewater import Account, Client, Key, Notice, Order, reported_genesis
 from tidewater.encoding import tagged
 from tidewater.transaction import Send
@@ -37,13 +38,6 @@ def failed(why):
 def verdict(is_right, words):
     print(("ok: " if is_right else "BUG: ") + words, flush=True)
     raise SystemExit(0 if is_right else 1)
-
-
-def until(holds, seconds=120, pause=0.3):
-    end = time.time() + seconds
-    while not (found := holds()) and time.time() < end:
-        time.sleep(pause)
-    return found
 
 
 def http(address, path, post=None, timeout=45):

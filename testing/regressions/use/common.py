@@ -13,9 +13,10 @@ import socket
 import subprocess
 import sys
 import tempfile
-import time
 import traceback
 from pathlib import Path
+
+from fixture import until, within  # noqa: F401
 
 BIN = str(Path(os.environ["TIDEWATER_BIN"]).resolve())
 CONTROL = "--control" in sys.argv
@@ -45,20 +46,6 @@ def main(check):
         code = 2
     sys.stdout.flush()
     os._exit(code)
-
-
-def until(what, condition, seconds=120):
-    """Returns the first true value of `condition`. A timeout fails the set-up."""
-    if value := within(seconds, condition):
-        return value
-    raise TimeoutError(f"waited {seconds} s for {what}")
-
-
-def within(seconds, condition):
-    deadline = time.monotonic() + seconds
-    while not (value := condition()) and time.monotonic() < deadline:
-        time.sleep(0.2)
-    return value
 
 
 def spawn(command, end=signal.SIGTERM, **options):
