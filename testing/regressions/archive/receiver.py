@@ -5,9 +5,20 @@ import json
 import os
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from typing import Any
 
 from fixture import Network
+
+
+def add_webhook(net: Network, port: int) -> None:
+    """Restarts Frankfurt's archive with a webhook to this port."""
+    secret, config = net.host / "keys/hook.secret", net.config("archive/1")
+    secret.touch(0o600)
+    secret.write_text(f"whsec_{base64.b64encode(os.urandom(32)).decode()}")
+    table = "[[webhook]]\nname = 'all'\nsecret = 'keys/hook.secret'\n"
+    url = f"url = 'http://127.0.0.1:{port}'\n"
+    net.stop("archive/1")
+    config.write_text(f"{config.read_text()}{table}{url}")
+    net.start("archive/1")
 
 
 class Receiver:
@@ -19,14 +30,16 @@ class Receiver:
         self.refusals, self.is_refusing = 0, False
         # By the id of its event, the era that each recovery has begun.
         self.recoveries: dict[str, int] = {}
+        # Each event that it has taken, as it was posted.
+        self.bodies: list[bytes] = []
         self._entries: dict[str, str] = {}
         self._withdrawals: set[str] = set()
         take = self._take
 
         class Handler(BaseHTTPRequestHandler):
             def do_POST(self) -> None:
-                event = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-                self.send_response(204 if take(self.headers["webhook-id"], event) else 503)
+                body = self.rfile.read(int(self.headers["Content-Length"]))
+                self.send_response(204 if take(self.headers["webhook-id"], body) else 503)
                 self.end_headers()
 
             def log_message(self, *_: object) -> None:
@@ -34,14 +47,7 @@ class Receiver:
 
         server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
         threading.Thread(target=server.serve_forever, daemon=True).start()
-        secret, config = net.host / "keys/hook.secret", net.config("archive/1")
-        secret.touch(0o600)
-        secret.write_text(f"whsec_{base64.b64encode(os.urandom(32)).decode()}")
-        table = "[[webhook]]\nname = 'all'\nsecret = 'keys/hook.secret'\n"
-        url = f"url = 'http://127.0.0.1:{server.server_port}'\n"
-        net.stop("archive/1")
-        config.write_text(f"{config.read_text()}{table}{url}")
-        net.start("archive/1")
+        add_webhook(net, server.server_port)
 
     def booked(self) -> list[str]:
         """The references of the entries that stand, in the order of their booking."""
@@ -51,10 +57,14 @@ class Receiver:
         """The references in the events of this type, without repeats."""
         return list(dict.fromkeys(it[1] for it in self.events if it[0] == kind))
 
-    def _take(self, event_id: str, event: dict[str, Any]) -> bool:
+    def _take(self, event_id: str, body: bytes) -> bool:
         if self.is_refusing:
             self.refusals += 1
             return False
+        self.bodies.append(body)
+        event = json.loads(body)
+        if event["type"] == "credits.missed":
+            return True
         if event["type"] == "ledger.recovered":
             self.recoveries[event_id] = event["data"]["era"]
             return True

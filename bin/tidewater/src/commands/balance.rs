@@ -45,12 +45,14 @@ pub fn run(Args { account, dir_arg }: Args, out: Output) -> anyhow::Result<ExitC
             );
         }
         let found = found?;
-        if found.balances.iter().skip(register.assets().len()).any(|balance| *balance != 0) {
+        let Some((balances, owed)) =
+            register.balances(&found.balances).zip(register.balances(&found.debts))
+        else {
             note_missed_newcomer();
             anyhow::bail!(
                 "cannot tell whether the list is whole: {account} holds an asset whose admission could not be read"
             );
-        }
+        };
         let table = table(register, &account, &found.balances);
         let debts = register.asset_ids().zip(&found.debts).filter(|(_, debt)| **debt > 0);
         let debts = String::from_iter(debts.map(|(asset, debt)| {
@@ -61,9 +63,9 @@ pub fn run(Args { account, dir_arg }: Args, out: Output) -> anyhow::Result<ExitC
             Some(_) => table.to_string() + &debts,
             None => format!("{account} is a contract, and holds nothing."),
         };
-        let mut result = json!({ "account": account, "key": found.key, "balances": register.balances(&found.balances) });
+        let mut result = json!({ "account": account, "key": found.key, "balances": balances });
         if !debts.is_empty() {
-            result["debts"] = json!(register.balances(&found.debts));
+            result["debts"] = json!(owed);
         }
         out.result(&result, text)?;
         Ok(ExitCode::SUCCESS)
@@ -82,7 +84,8 @@ async fn on_chain(dir: &NetworkDir, account: EvmAccount, out: Output) -> anyhow:
 fn table(register: &Register, account: &dyn std::fmt::Display, balances: &[u128]) -> Table {
     let mut table = Table::new(["asset".into(), format!("held by {account}")]);
     for (asset, &balance) in register.asset_ids().zip(balances) {
-        table.row([register.asset_name(asset), format!("{:#}", register.decimal(asset, balance))]);
+        let Some(balance) = register.decimal(asset, balance) else { continue };
+        table.row([register.asset_name(asset), format!("{balance:#}")]);
     }
     table
 }

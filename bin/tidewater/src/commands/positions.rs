@@ -167,14 +167,14 @@ fn position(register: &Register, a: &Reading, b: &Reading, asset: AssetId) -> Op
         debtor: register.ledger_name(debtor.after.ledger),
         creditor: register.ledger_name(creditor.after.ledger),
         asset: register.asset_name(asset),
-        owed: decimal(out.confirmed.abs_diff(back.confirmed)),
-        in_flight_from_debtor: decimal(out.in_flight),
-        in_flight_from_creditor: decimal(back.in_flight),
-        in_suspense: decimal(out.limits.suspense.saturating_add(back.limits.suspense)),
+        owed: decimal(out.confirmed.abs_diff(back.confirmed))?,
+        in_flight_from_debtor: decimal(out.in_flight)?,
+        in_flight_from_creditor: decimal(back.in_flight)?,
+        in_suspense: decimal(out.limits.suspense.saturating_add(back.limits.suspense))?,
         room: decimal(
             debtor.room(creditor, asset)?.towards(creditor.room(debtor, asset)?, out.in_flight),
-        ),
-        disputed: decimal(disputed),
+        )?,
+        disputed: decimal(disputed)?,
         agreed: Some(disputed == 0 && !has_diverged(a, b) && !has_diverged(b, a)),
     })
 }
@@ -185,21 +185,21 @@ fn closed_positions(register: &Register, own: LedgerId, lane: &LaneSummary) -> V
         let owed = limits.sent().saturating_sub_unsigned(limits.received);
         let ends = if owed < 0 { [lane.source, own] } else { [own, lane.source] };
         let [debtor, creditor] = ends.map(|it| register.ledger_name(it));
-        let zero = register.decimal(asset, 0);
-        Position {
+        let zero = register.decimal(asset, 0)?;
+        Some(Position {
             debtor,
             creditor,
             asset: register.asset_name(asset),
-            owed: register.decimal(asset, owed.unsigned_abs()),
+            owed: register.decimal(asset, owed.unsigned_abs())?,
             in_flight_from_debtor: zero,
             in_flight_from_creditor: zero,
-            in_suspense: register.decimal(asset, limits.suspense),
+            in_suspense: register.decimal(asset, limits.suspense)?,
             room: zero,
             disputed: zero,
             agreed: None,
-        }
+        })
     };
-    register.asset_ids().zip(&lane.assets).map(position).collect()
+    register.asset_ids().zip(&lane.assets).filter_map(position).collect()
 }
 
 /// Reads all `ledgers` in four rounds. Returns the readings, the ledgers that gave none, and the

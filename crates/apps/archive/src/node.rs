@@ -5,7 +5,7 @@ use std::io;
 
 use futures::future::{OptionFuture, try_join, try_join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
-use tidewater_aggregator::{discover, follow_register};
+use tidewater_aggregator::{follow_register, keep_changes_in, rediscover};
 use tidewater_connector::AddressBook;
 use tidewater_ledger_client::Client;
 use tidewater_net::durable_file::{create_private_folder, make_private};
@@ -61,10 +61,12 @@ pub async fn run(config: Config, forms: JsonForms) -> Result<Infallible, Error> 
         serve_on(listener, &key, routes, access, Runtimes::current()).await
     };
     let work = async {
-        discover(&network, &dialer).await;
+        let changes = data.join("changes");
+        rediscover(&network, &dialer, Some(&changes)).await;
         let webhooks = try_join_all(webhooks.into_iter().map(Sender::run));
         tokio::select! {
             never = follow_register(&network, &dialer) => Ok(never),
+            Err(error) = keep_changes_in(&network, &dialer, &changes) => Err(Error::File(changes.clone(), error)),
             ended = try_join(archive.follow_and(serve), webhooks) => Err(Error::Diverged(ended?.0)),
         }
     };

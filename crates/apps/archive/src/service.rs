@@ -100,6 +100,7 @@ impl Payments for Service {
             page = search(query.clone()).await?;
             page.is_current |= query.period.end == u64::MAX;
         }
+        page.assets = self.network.latest_genesis().register.assets().into();
         Ok(Response::new(pb::SearchReply { statement: page.to_bytes() }))
     }
 }

@@ -1,5 +1,6 @@
 //! A search of an archive, and its result.
 
+use std::borrow::Cow;
 use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
@@ -7,7 +8,8 @@ use std::str::FromStr;
 use serde::{Deserialize, Deserializer, de};
 use tidewater_ledger_state::{Body, MessageError};
 use tidewater_protocol::{
-    AccountAddress, Bytes, Era, Height, Lane, MessageId, MessageName, Sequence, canonical,
+    AccountAddress, AssetInfo, Bytes, Era, Height, Lane, MessageId, MessageName, Register,
+    RegisterEntries, Sequence, canonical,
 };
 
 /// The most entries in one [`Statement`].
@@ -102,11 +104,24 @@ pub struct Statement {
     pub height: Height,
     /// That block's time, in Unix milliseconds.
     pub time_ms: u64,
+    /// The assets that the archive knows. While no ledger answers, its caller may know fewer.
+    pub assets: Vec<AssetInfo>,
 }
 
-canonical!(struct Statement { entries, next, has_more, is_current, is_one_spelling, gaps, height, time_ms });
+canonical!(struct Statement { entries, next, has_more, is_current, is_one_spelling, gaps, height, time_ms, assets });
 
 impl Statement {
+    /// The register by which to show the entries: `known`, with the assets that only the archive knows.
+    pub fn register<'a>(&self, known: &'a Register) -> Cow<'a, Register> {
+        match self.assets.get(known.asset_count()..) {
+            None | Some([]) => Cow::Borrowed(known),
+            Some(later) => Cow::Owned(Register::new(RegisterEntries {
+                ledgers: known.ledgers().into(),
+                assets: [known.assets(), later].concat(),
+            })),
+        }
+    }
+
     /// Whether this is the last page, and nothing of the period is missing.
     pub fn is_complete(&self) -> bool {
         !self.has_more && self.is_current && !self.is_one_spelling && self.gaps.is_empty()

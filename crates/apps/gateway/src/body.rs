@@ -33,7 +33,8 @@ pub struct MessageBody {
     pub expires_ms: Option<u64>,
     /// For a transfer or a refund, the asset's name. An unknown asset is shown as its number.
     pub asset: Option<String>,
-    /// For a transfer or a refund, the amount as a decimal string, such as `12.50`.
+    /// For a transfer or a refund, the amount as a decimal string, such as `12.50`. It is null for
+    /// an unknown asset.
     #[schema(value_type = Option<String>)]
     pub amount: Option<Decimal>,
     /// The amount and the asset as people read them.
@@ -89,7 +90,7 @@ impl MessageBody {
             to: display_address(to).to_string(),
             expires_ms,
             asset: value.map(|(asset, _)| register.asset_name(asset)),
-            amount: value.map(|(asset, amount)| register.decimal(asset, amount)),
+            amount: value.and_then(|(asset, amount)| register.decimal(asset, amount)),
             money: value.map(|(asset, amount)| register.money(asset, amount)),
             of: of.map(|sequence| MessageId { lane: lane.reverse(), sequence }),
             data: content.data().to_vec(),

@@ -84,8 +84,9 @@ pub struct StatementGap {
 impl StatementPage {
     /// Reads an archive's answer.
     pub fn of(statement: &Statement, register: &Register) -> Self {
+        let register = statement.register(register);
         Self {
-            items: statement.entries.iter().map(|it| StatementRow::of(it, register)).collect(),
+            items: statement.entries.iter().map(|it| StatementRow::of(it, &register)).collect(),
             next: statement.next.to_string(),
             more: statement.has_more,
             complete: statement.is_complete(),

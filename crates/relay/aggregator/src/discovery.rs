@@ -65,6 +65,35 @@ pub async fn load_stored_changes(network: &Network, dialer: &Dialer) {
     chain.merge(&stored_changes::extend(network, &chain.get()).await);
 }
 
+/// Like [`discover`], for a process that serves others, and so must know all that it knew before a
+/// restart. Ledgers that are down or behind would leave it with retired keys, and without later assets.
+///
+/// `own_file` has the changes that [`keep_changes_in`] has stored.
+pub async fn rediscover(network: &Network, dialer: &Dialer, own_file: Option<&Path>) -> Network {
+    if let Some(file) = own_file {
+        let chain = open_chain(network, dialer);
+        chain.merge(&stored_changes::extend_from(file.into(), &chain.get()).await);
+    }
+    discover(network, dialer).await;
+    load_stored_changes(network, dialer).await;
+    network.latest()
+}
+
+/// Stores this process's verified changes in `file` whenever they add a ledger, an asset or a revision.
+/// The file beside the network file is not enough, since that folder may be read-only.
+pub async fn keep_changes_in(
+    network: &Network,
+    dialer: &Dialer,
+    file: &Path,
+) -> io::Result<Infallible> {
+    loop {
+        let (known, file) = (network.latest(), file.to_owned());
+        let chain = open_chain(network, dialer).get();
+        spawn_blocking(move || stored_changes::write(&file, &chain)).await??;
+        known.await_growth().await;
+    }
+}
+
 /// Reads the changes of the known ledgers, and returns how many have answered.
 async fn read_ledgers(network: &Network, dialer: &Dialer, chain: &SharedChain) -> usize {
     let known = network.latest();

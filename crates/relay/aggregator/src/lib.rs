@@ -47,8 +47,8 @@ pub use committee_history::CommitteeHistory;
 pub use committee_sync::{SharedChain, read_committees};
 pub use digest_resolver::DigestResolver;
 pub use discovery::{
-    await_admission, confirm_register, discover, follow_keys, follow_register, load_stored_changes,
-    stored_admission,
+    await_admission, confirm_register, discover, follow_keys, follow_register, keep_changes_in,
+    load_stored_changes, rediscover, stored_admission,
 };
 pub use frame_limits::{FRAME_BYTES, MAX_VOTES_PER_FRAME, largest_checkpoint};
 pub use ledger_search::LedgerSearch;

@@ -5,7 +5,11 @@
 //! alike, only this file leads to the nodes of today. It is not trusted: a reader verifies each change
 //! along its own chain, so the file may be copied from anybody.
 
-use std::{collections::BTreeMap, io, path::Path};
+use std::{
+    collections::BTreeMap,
+    io,
+    path::{Path, PathBuf},
+};
 
 use tidewater_net::{Network, checksummed_file, durable_file};
 use tidewater_protocol::{Bytes, CommitteeChange, Decode, Digest, Encode, Epoch};
@@ -22,6 +26,11 @@ type Changes = BTreeMap<(Epoch, Digest), (Digest, Bytes)>;
 /// Returns `chain`, extended by the stored changes that continue it.
 pub(crate) async fn extend(network: &Network, chain: &CommitteeChain) -> CommitteeChain {
     let Some(path) = network.changes_path() else { return chain.clone() };
+    extend_from(path, chain).await
+}
+
+/// Like [`extend`], with the changes in the file at `path`.
+pub(crate) async fn extend_from(path: PathBuf, chain: &CommitteeChain) -> CommitteeChain {
     let mut longer = chain.clone();
     let work = spawn_blocking(move || {
         if let Err(error) = read_into(&path, &mut longer) {
@@ -54,7 +63,7 @@ fn read_into(path: &Path, chain: &mut CommitteeChain) -> io::Result<()> {
     Ok(())
 }
 
-fn write(path: &Path, chain: &CommitteeChain) -> io::Result<()> {
+pub(crate) fn write(path: &Path, chain: &CommitteeChain) -> io::Result<()> {
     let (mut stored, mut has_grown) = (read(path)?, false);
     for applied in chain.changes() {
         let ended = (applied.proposal.epoch, applied.proposal.current);

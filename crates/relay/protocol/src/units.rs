@@ -93,27 +93,29 @@ impl Register {
         self.asset(asset).map_or_else(|| asset.to_string(), |info| info.name.clone())
     }
 
-    /// An amount of `minor` units as a decimal number. An unknown asset has no decimals.
-    pub fn decimal(&self, asset: AssetId, minor: u128) -> Decimal {
-        let decimals = self.asset(asset).map_or(0, |info| info.decimals);
-        Decimal { is_negative: false, minor, decimals }
+    /// An amount of `minor` units as a decimal number. `None` for an unknown asset, whose minor units
+    /// a reader would take for whole ones.
+    pub fn decimal(&self, asset: AssetId, minor: u128) -> Option<Decimal> {
+        Some(Decimal { is_negative: false, minor, decimals: self.asset(asset)?.decimals })
     }
 
     /// Like [`decimal`](Self::decimal), for an amount that may be negative.
-    pub fn signed_decimal(&self, asset: AssetId, minor: i128) -> Decimal {
-        Decimal { is_negative: minor < 0, ..self.decimal(asset, minor.unsigned_abs()) }
+    pub fn signed_decimal(&self, asset: AssetId, minor: i128) -> Option<Decimal> {
+        Some(Decimal { is_negative: minor < 0, ..self.decimal(asset, minor.unsigned_abs())? })
     }
 
-    /// Balances that are indexed by asset, as decimal numbers by the asset's name.
-    pub fn balances(&self, minor: &[u128]) -> BTreeMap<String, Decimal> {
-        let pairs = (0..).map(AssetId).zip(minor);
-        pairs.map(|(asset, minor)| (self.asset_name(asset), self.decimal(asset, *minor))).collect()
+    /// Balances that are indexed by asset, as decimal numbers by the asset's name. `None` if any amount
+    /// of an unknown asset is held.
+    pub fn balances(&self, minor: &[u128]) -> Option<BTreeMap<String, Decimal>> {
+        let pairs = (0..).map(AssetId).zip(minor.iter().copied());
+        let listed = pairs.filter(|(asset, minor)| *minor > 0 || self.asset(*asset).is_some());
+        listed.map(|(it, minor)| Some((self.asset_name(it), self.decimal(it, minor)?))).collect()
     }
 
     /// An amount with its asset, such as `1,234.50 EUR`.
     pub fn money(&self, asset: AssetId, minor: u128) -> String {
-        match self.asset(asset) {
-            Some(info) => format!("{:#} {}", self.decimal(asset, minor), info.name),
+        match self.decimal(asset, minor) {
+            Some(decimal) => format!("{decimal:#} {}", self.asset_name(asset)),
             None => format!("{minor} minor units of the unknown asset {asset}"),
         }
     }
@@ -177,7 +179,8 @@ impl Register {
     pub fn parse_amount(&self, asset: AssetId, text: &str) -> Result<u128, TextError> {
         let number = text.split_once(' ').map_or(text, |(number, _)| number);
         let is_as_shown = |minor| {
-            text == format!("{:#}", self.decimal(asset, minor)) || text == self.money(asset, minor)
+            self.decimal(asset, minor).is_some_and(|it| text == format!("{it:#}"))
+                || text == self.money(asset, minor)
         };
         match self.parse_plain_amount(asset, &number.replace(',', "")) {
             Ok(minor) if is_as_shown(minor) => Ok(minor),
@@ -192,7 +195,7 @@ impl Register {
             return Err(TextError::Form(FORM));
         }
         let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
-        let decimals = self.decimal(asset, 0).decimals;
+        let decimals = self.asset(asset).map_or(0, |info| info.decimals);
         if fraction.len() > decimals.into() {
             let (found, asset) = (text.into(), self.asset_name(asset));
             return Err(TextError::Dust { found, asset, decimals });

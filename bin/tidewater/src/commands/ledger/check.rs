@@ -76,7 +76,8 @@ fn compare(
     for (asset, info) in register.asset_ids().zip(register.assets()) {
         let stated = positions.get(&info.name).map_or(0, |it| it.at_end);
         let owed = end.gain(asset).saturating_neg();
-        let [stated_text, owed_text] = [stated, owed].map(|it| register.signed_decimal(asset, it));
+        let [stated_text, owed_text] = [stated, owed]
+            .map(|it| register.signed_decimal(asset, it).expect("the register lists it"));
         ensure!(
             stated == owed,
             "ledger {peer} owes {owed_text} {} by its own position, and the file says {stated_text}",

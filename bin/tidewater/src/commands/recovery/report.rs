@@ -45,13 +45,13 @@ struct Row {
     displaced: Option<Contents>,
 }
 
-/// Totals for one asset.
+/// Totals for one asset. They are null if it is unknown, as a forged one may be.
 #[derive(Serialize)]
 struct Totals {
     /// Value that forged messages created, on the destination or through their refunds.
-    forged: Decimal,
+    forged: Option<Decimal>,
     /// Value that was debited on the source and has not been credited on the destination.
-    displaced: Decimal,
+    displaced: Option<Decimal>,
 }
 
 impl Report {
@@ -111,7 +111,9 @@ impl fmt::Display for Report {
         }
         let mut table = Table::new(["asset", "forged", "displaced"]);
         for (asset, Totals { forged, displaced }) in worth {
-            table.row([asset.clone(), format!("{forged:#}"), format!("{displaced:#}")]);
+            let shown =
+                |sum: &Option<Decimal>| sum.map_or("unknown asset".into(), |it| format!("{it:#}"));
+            table.row([asset.clone(), shown(forged), shown(displaced)]);
         }
         if !worth.is_empty() {
             write!(f, "\n{table}")?;

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use tidewater_ledger_state::Body;
-use tidewater_net::{Gauge, Labelled};
+use tidewater_net::{Gauge, Labelled, Network};
 use tidewater_protocol::{Digest, Encode, Era, Height, LedgerId, Register};
 use tokio::time::sleep;
 
@@ -74,7 +74,7 @@ impl<'a> Sender<'a> {
 
     /// Posts events. It ends only once the receiver has taken the last withdrawal after a fork.
     pub async fn run(self) -> Result<(), Error> {
-        let (Archive { store, network, .. }, name) = (self.archive, self.config.name.clone());
+        let (Archive { store, .. }, name) = (self.archive, self.config.name.clone());
         let saved = store.blocking(move |it| it.reader().webhook_progress(&name)).await?;
         let mut cursor = self.archive.cursor.subscribe();
         let mut progress = match saved {
@@ -118,7 +118,7 @@ impl<'a> Sender<'a> {
                 if cursor.borrow().abandoned != abandoned {
                     continue 'pages;
                 }
-                let mut data = (self.forms.entry)(entry, network.latest().register());
+                let mut data = (self.forms.entry)(entry, self.await_asset(entry).await.register());
                 let id = self.id_of(&(entry.id, &entry.body));
                 match abandoned {
                     Some(Abandoned { first_row, time_ms, .. }) if first_row <= entry.position => {
@@ -185,6 +185,22 @@ impl<'a> Sender<'a> {
             .wait_for(|it| it.abandoned.is_some() || self.archive.store.knows_addresses())
             .await;
         self.failures.set(0);
+    }
+
+    /// Returns the network once it has the asset of the credit `entry`. A receiver books an event once, so
+    /// a later one could not correct its amount.
+    async fn await_asset(&self, entry: &Entry) -> Network {
+        let value = Body::parse(&entry.body).and_then(|it| it.content.value());
+        let mut network = self.archive.network.latest();
+        while value.is_some_and(|(asset, _)| network.register().asset(asset).is_none()) {
+            tracing::warn!(
+                name = self.config.name,
+                "a webhook waits until a ledger shows an asset's admission"
+            );
+            self.failures.set(1);
+            network = network.await_growth().await;
+        }
+        network
     }
 
     /// An event's id. It depends only on its `subject`, so a credit has the same id in an archive that

@@ -43,11 +43,13 @@ pub async fn account(
 ) -> HttpResult<Json<Account>> {
     let (ledger, account) = path.on(&gateway.observer.network)?;
     let found = gateway.observer.client.account(ledger, account).await?;
+    let balances = gateway.observer.network.latest().register().balances(&found.balances);
+    let unknown = "this account holds an asset whose admission the gateway has not read yet";
     Ok(Json(Account {
         ledger: ledger.0,
         account: account.0,
         key: found.key.map(|key| key.to_string()),
-        balances: gateway.observer.network.register().balances(&found.balances),
+        balances: balances.ok_or_else(|| ProblemKind::Unavailable.because(unknown))?,
         next_nonce: found.next_nonce,
     }))
 }

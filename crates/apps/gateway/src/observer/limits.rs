@@ -131,12 +131,14 @@ impl LaneLimits {
             let in_flight = limits.sent().max(0).unsigned_abs().saturating_sub(received);
             Some(own.towards(*rooms.get(asset.index())?, in_flight))
         };
-        let asset = |(it, asset): (&limits::AssetLimits, _)| AssetLimits {
-            asset: register.asset_name(asset),
-            position: register.signed_decimal(asset, it.position),
-            cap: register.decimal(asset, it.cap),
-            suspense: register.decimal(asset, it.suspense),
-            reverse_room: room(asset, it).map(|room| register.decimal(asset, room)),
+        let asset = |(it, asset): (&limits::AssetLimits, _)| {
+            Some(AssetLimits {
+                asset: register.asset_name(asset),
+                position: register.signed_decimal(asset, it.position)?,
+                cap: register.decimal(asset, it.cap)?,
+                suspense: register.decimal(asset, it.suspense)?,
+                reverse_room: room(asset, it).and_then(|room| register.decimal(asset, room)),
+            })
         };
         Self {
             source: lane.source.0,
@@ -148,7 +150,7 @@ impl LaneLimits {
             window_always_binds: lane.always_binds,
             reverse_queued_bytes: lane.reverse_queue.queued_bytes,
             reverse_share_bytes: lane.reverse_queue.share_bytes,
-            assets: lane.assets.iter().zip(register.asset_ids()).map(asset).collect(),
+            assets: lane.assets.iter().zip(register.asset_ids()).filter_map(asset).collect(),
         }
     }
 }

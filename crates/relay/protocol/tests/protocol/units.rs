@@ -56,7 +56,16 @@ fn an_amount_is_shown_with_all_its_decimals() {
             "7 minor units of the unknown asset 9"
         ]
     );
-    assert_eq!(format!("{:#}", register.signed_decimal(EUR, -12_345_600)), "-123,456.00");
+    assert_eq!(format!("{:#}", register.signed_decimal(EUR, -12_345_600).unwrap()), "-123,456.00");
+}
+
+#[test]
+fn an_amount_of_an_unknown_asset_is_no_decimal() {
+    let assets = AssetInfo::defaults(1)[..1].to_vec();
+    let register = Register::new(RegisterEntries { assets, ledgers: Vec::new() });
+    assert!(register.decimal(JPY, 1250).is_none() && register.signed_decimal(JPY, -1).is_none());
+    assert!(register.balances(&[5, 1250]).is_none());
+    assert_eq!(register.balances(&[5, 0]).unwrap().len(), 1);
 }
 
 #[test]
@@ -101,7 +110,7 @@ proptest! {
     ) {
         let register = Register::new(RegisterEntries { assets: AssetInfo::defaults(1), ledgers: Vec::new() });
         for asset in [EUR, JPY] {
-            let (minor, decimal) = (minor >> shift, register.decimal(asset, minor >> shift));
+            let (minor, decimal) = (minor >> shift, register.decimal(asset, minor >> shift).unwrap());
             for text in [format!("{decimal}"), format!("{decimal:#}"), register.money(asset, minor)] {
                 prop_assert_eq!(register.parse_amount(asset, &text), Ok(minor));
             }
