@@ -10,9 +10,13 @@ use crate::{Contents, MessageBody};
 
 /// The forms in which webhooks carry rows and gaps.
 pub const JSON_FORMS: JsonForms = JsonForms {
-    entry: |entry, register| json!(StatementRow::of(entry, register)),
+    entry: |entry, register| json!(PostedRow::of(entry, register)),
     gap: |gap| json!(StatementGap::of(gap)),
 };
+
+/// The most bytes of a reference that an event carries. Its payer chooses its length, and an event that a
+/// receiver refuses for its size would hold up all later ones.
+const POSTED_DATA_BYTES: usize = 4096;
 
 /// The first line of a statement in CSV.
 pub const CSV_HEADER: &str =
@@ -58,6 +62,26 @@ pub struct StatementRow {
     pub outcome: &'static str,
     /// Why it was refused.
     pub reason: Option<String>,
+}
+
+/// A row in a webhook's event, whose `data` may be only the start of the reference.
+#[derive(Serialize)]
+struct PostedRow {
+    #[serde(flatten)]
+    row: StatementRow,
+    /// The length of the whole reference.
+    data_bytes: usize,
+}
+
+impl PostedRow {
+    fn of(entry: &Entry, register: &Register) -> Self {
+        let (mut row, mut data_bytes) = (StatementRow::of(entry, register), 0);
+        if let Some(MessageBody { data, .. }) = &mut row.contents.body {
+            data_bytes = data.len();
+            data.truncate(POSTED_DATA_BYTES);
+        }
+        Self { row, data_bytes }
+    }
 }
 
 /// Consecutive messages of which an archive lacks something.

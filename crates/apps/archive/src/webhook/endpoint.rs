@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use hmac::{Hmac, Mac};
-use reqwest::header::CONTENT_TYPE;
+use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
 use reqwest::{Client, Url, redirect};
 use sha2::Sha256;
 
@@ -25,6 +25,13 @@ pub struct Endpoint {
     key: Hmac<Sha256>,
 }
 
+/// An attempt that has failed.
+pub struct Failure {
+    pub why: String,
+    /// The pause for which the receiver has asked, or zero.
+    pub retry_after: Duration,
+}
+
 impl Endpoint {
     /// Errors leave the address out, since it may hold a password.
     pub fn new(Webhook { url, secret, .. }: &Webhook) -> Result<Self, String> {
@@ -37,12 +44,13 @@ impl Endpoint {
         let tls = tls.map_err(|it| it.to_string())?.with_no_client_auth();
         // Only the configuration names an address to call: no redirect and no variable can.
         let http = Client::builder().redirect(redirect::Policy::none()).no_proxy().timeout(TIMEOUT);
+        let http = http.user_agent(concat!("tidewater/", env!("CARGO_PKG_VERSION")));
         let http = http.tls_backend_preconfigured(tls).build().map_err(|it| it.to_string())?;
         Ok(Self { http, url, key })
     }
 
     /// Makes one attempt, which succeeds if the receiver answers with a status of 2xx.
-    pub async fn post(&self, id: &str, body: &str) -> Result<(), String> {
+    pub async fn post(&self, id: &str, body: &str) -> Result<(), Failure> {
         let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         let request = self
             .http
@@ -55,14 +63,19 @@ impl Endpoint {
         let mut response = request.send().await.map_err(|error| {
             let error = error.without_url();
             let cause = std::iter::successors(error.source(), |it| (*it).source()).last();
-            cause.map_or_else(|| error.to_string(), ToString::to_string)
+            let why = cause.map_or_else(|| error.to_string(), ToString::to_string);
+            Failure { why, retry_after: Duration::ZERO }
         })?;
         // A short answer is read to its end, so that the connection serves the next event too.
         if response.content_length().is_some_and(|it| it <= 4096) {
             while let Ok(Some(_)) = response.chunk().await {}
         }
         let status = response.status();
-        status.is_success().then_some(()).ok_or_else(|| format!("it answered {status}"))
+        let seconds =
+            response.headers().get(RETRY_AFTER).and_then(|it| it.to_str().ok()?.parse().ok());
+        let retry_after = Duration::from_secs(seconds.unwrap_or(0));
+        let failure = || Failure { why: format!("it answered {status}"), retry_after };
+        status.is_success().then_some(()).ok_or_else(failure)
     }
 }
 

@@ -19,7 +19,7 @@ use tidewater_net::{Gauge, Labelled, Network};
 use tidewater_protocol::{Digest, Encode, Era, Height, LedgerId, Register};
 use tokio::time::sleep;
 
-use self::endpoint::Endpoint;
+use self::endpoint::{Endpoint, Failure};
 use crate::config::Webhook;
 use crate::context::Archive;
 use crate::store::{Abandoned, Progress};
@@ -28,8 +28,12 @@ use crate::{Bookmark, Entry, EntryOutcome, Error, Gap, Query, timestamp};
 /// The pause after a failed attempt begins at the first of these, and doubles up to the second.
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+/// The longest pause that a receiver gets by asking for it.
+const LONGEST_WAIT: Duration = Duration::from_secs(3600);
 /// How many rows are read at once.
 const PAGE_ENTRIES: u32 = 256;
+/// The most gaps in one event, which keeps it under 16 KiB.
+const EVENT_GAPS: usize = 64;
 
 /// The JSON forms of what a statement lists. They are the gateway's, so that one parser reads both.
 #[derive(Clone, Copy)]
@@ -108,9 +112,11 @@ impl<'a> Sender<'a> {
                 continue;
             }
             for (height, gaps) in missed {
-                let time_ms = gaps.iter().map(|it| it.period.end - 1).max().unwrap_or_default();
-                let data = json!({ "gaps": Vec::from_iter(gaps.iter().map(self.forms.gap)) });
-                self.deliver("credits.missed", self.id_of(&gaps), time_ms, data).await;
+                for gaps in gaps.chunks(EVENT_GAPS) {
+                    let time_ms = gaps.iter().map(|it| it.period.end - 1).max().unwrap_or_default();
+                    let data = json!({ "gaps": Vec::from_iter(gaps.iter().map(self.forms.gap)) });
+                    self.deliver("credits.missed", self.id_of(&gaps.to_vec()), time_ms, data).await;
+                }
                 progress.height = height.next();
                 self.save(progress).await?;
             }
@@ -215,11 +221,11 @@ impl<'a> Sender<'a> {
         let body =
             json!({ "type": kind, "timestamp": timestamp(time_ms), "data": data }).to_string();
         let mut pause = FIRST_PAUSE;
-        while let Err(why) = self.endpoint.post(&id, &body).await {
+        while let Err(Failure { why, retry_after }) = self.endpoint.post(&id, &body).await {
             let name = &self.config.name;
             tracing::warn!(name, id, why, "a webhook's receiver has not taken an event");
             self.failures.inc();
-            sleep(pause).await;
+            sleep(retry_after.clamp(pause, LONGEST_WAIT)).await;
             pause = LONGEST_PAUSE.min(2 * pause);
         }
         self.failures.set(0);
