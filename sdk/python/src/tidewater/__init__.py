@@ -3,7 +3,16 @@
 from .client import Client, Outcome, reported_genesis
 from .delivery import Message, MessageId, MessageProof
 from .encoding import decode, encode
-from .errors import Displaced, Invalid, NonceTaken, NotSent, TooOldToSettle, Undecided, Unreplaced
+from .errors import (
+    Displaced,
+    Invalid,
+    NonceTaken,
+    NotSent,
+    RestsOnRetiredKey,
+    TooOldToSettle,
+    Undecided,
+    Unreplaced,
+)
 from .evidence import Evidence, OfflineEvidence, VerifiedEvidence, read_evidence_file
 from .gateway import NotYet, Problem, TooOld
 from .genesis import Genesis
@@ -44,6 +53,7 @@ __all__ = [
     "OutcomeProof",
     "Problem",
     "Receipt",
+    "RestsOnRetiredKey",
     "VerifyError",
     "Statement",
     "StatementGap",

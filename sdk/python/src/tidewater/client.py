@@ -11,7 +11,7 @@ import os
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass, replace
 from datetime import date
 from decimal import Decimal
@@ -26,14 +26,23 @@ from .committee_change import follow_changes, read_changes
 from .delivery import Message, MessageId
 from .descent import Descent
 from .encoding import U64_MAX, decode, encode
-from .errors import Displaced, Invalid, NonceTaken, NotSent, TooOldToSettle, Undecided, Unreplaced
+from .errors import (
+    Displaced,
+    Invalid,
+    NonceTaken,
+    NotSent,
+    RestsOnRetiredKey,
+    TooOldToSettle,
+    Undecided,
+    Unreplaced,
+)
 from .evidence import VerifiedEvidence, read_evidence_file
 from .fate import AtSource, fate
 from .gateway import PAUSE_S, Gateway, Problem, TooOld, hexadecimal
 from .genesis import Genesis
 from .header import Header, Header2, SignedHeader
 from .keys import Key
-from .outcome import BatchWithProof, BoundReceipt, OutcomeProof, Settled, read_proof_file
+from .outcome import BatchWithProof, BoundReceipt, Certified, OutcomeProof, Settled, read_proof_file
 from .receipt import REASONS, Accepted, Applied, Executed, Receipt, ReceiptFile, Verdict
 from .statement import Statement, read_statement
 from .status import Status
@@ -165,6 +174,17 @@ class Client:
                 raise
         self.discover()
         return verify(self.genesis)
+
+    def _signed_by(self, ledger: int, verify: Callable[[Genesis], T]) -> T:
+        """As `_under_current_keys`, but tells retired keys of `ledger` from false ones."""
+        try:
+            return self._under_current_keys(verify)
+        except VerifyError as error:
+            for earlier in self.genesis.before_each_revision(ledger):
+                with suppress(VerifyError):
+                    verify(earlier)
+                    raise RestsOnRetiredKey(ledger) from error
+            raise
 
     def sign(
         self,
@@ -371,6 +391,16 @@ class Client:
         self, subject: Message | MessageId, *, must_be_current: bool = False, **query: str
     ) -> tuple[Message, Outcome]:
         """A receipt that an adoption has replaced is still true of its own bytes."""
+        try:
+            return self._read_applied(subject, must_be_current, query)
+        except RestsOnRetiredKey:
+            # Once the replicas have their new keys, they sign anew whatever they have not pruned.
+            self._newest(self._name(subject).destination)
+            return self._read_applied(subject, must_be_current, query)
+
+    def _read_applied(
+        self, subject: Message | MessageId, must_be_current: bool, query: dict[str, str]
+    ) -> tuple[Message, Outcome]:
         name, since_ms = self._name(subject), _now_ms() - ERA_TTL_MS
         # At least one poll must end within the patience, so that its "not yet" is heard.
         wait_ms = min(10_000, int(self._patience_s * 1000 / 3))
@@ -378,7 +408,7 @@ class Client:
         outcome = next(self._outcomes(answer, name, since_ms))
         batch_with_proof = decode(BatchWithProof, hexadecimal(answer, "excerpt"))
         receipt = decode(Receipt, hexadecimal(answer, "receipt"))
-        self._under_current_keys(BoundReceipt(batch_with_proof, receipt).verify)
+        self._signed_by(name.destination, BoundReceipt(batch_with_proof, receipt).verify)
         applied = batch_with_proof.message()
         require(applied.has_name(name), "WrongMessage", applied.id)
         # A receipt from before the adoption of the id's era is of a message that a restore lost.
@@ -402,20 +432,29 @@ class Client:
         header = self._newest(destination)[0]
         # With these a new connection, too, hears of a recovery since this call.
         adopted = header.row(source).adopted if source < header.lane_counts[0] else 0
+        stuck_since = None
         while True:
             query = {"from": start, "era": header.era, "adopted": adopted}
-            for answer in self._gateway.events(path, **query):
-                first = MessageId(source, destination, start)
-                for outcome in self._outcomes(answer, first, since_ms, (header.era, adopted)):
-                    start += 1
-                    yield outcome
-                    # The rest of this receipt is of messages that a restore has lost.
-                    if start == answer.get("end"):
-                        break
+            try:
+                for answer in self._gateway.events(path, **query):
+                    first = MessageId(source, destination, start)
+                    for outcome in self._outcomes(answer, first, since_ms, (header.era, adopted)):
+                        start, stuck_since = start + 1, None
+                        yield outcome
+                        # The rest of this receipt is of messages that a restore has lost.
+                        if start == answer.get("end"):
+                            break
+            except RestsOnRetiredKey:
+                # The event was written before a change of keys. A new stream has it signed anew.
+                stuck_since = stuck_since or time.monotonic()
+                if time.monotonic() - stuck_since > self._patience_s:
+                    raise
+                time.sleep(PAUSE_S)
 
     def proof(self, message: Message | MessageId | str) -> OutcomeProof:
         """Verified, with the outcome so far.
 
+        An archive's proof has the keys of its time: `verify(client.genesis)` tells of old ones.
         Between ledgers of genesis, its `encode` is the file for `tidewater verify`.
         """
         since_ms = _now_ms() - ERA_TTL_MS
@@ -442,7 +481,13 @@ class Client:
 
     def read(self, message: Message | MessageId | str) -> Body:
         """What the message says, from its proof."""
-        return decode(Body, self._proof(message).shown.message().body)
+        proof = self._proof(message)
+        # The validators have certified the bytes, whichever keys signed the receipt.
+        if isinstance(proof.shown, Settled):
+            proof = replace(proof, shown=Certified(proof.shown.certified))
+        if self.genesis.has_revisions and proof.verify(self.genesis).rests_on_retired_key:
+            raise RestsOnRetiredKey(proof.lane[0])
+        return decode(Body, proof.shown.message().body)
 
     def convictions(self) -> Iterator[VerifiedEvidence]:
         """The recorded evidence. Ends in `TimeoutError` if a ledger's cannot be read in full.
@@ -638,12 +683,22 @@ class Client:
 
     def _newest(self, ledger: int, **query: str) -> tuple[Header, dict[str, Any]]:
         """A verified header, which the gateway says is the newest, and its whole answer."""
-        answer = self._gateway.ask(f"/v1/ledgers/{ledger}/header", **query)
-        return self._verified_header(ledger, answer, "header"), answer
+        deadline = time.monotonic() + self._patience_s
+        while True:
+            answer = self._gateway.ask(f"/v1/ledgers/{ledger}/header", **query)
+            try:
+                return self._verified_header(ledger, answer, "header"), answer
+            except RestsOnRetiredKey as error:
+                # The committee endorses new keys a moment before their ledger signs with them.
+                if time.monotonic() > deadline:
+                    raise TimeoutError(
+                        f"ledger {ledger} shows no block under its new keys"
+                    ) from error
+            time.sleep(PAUSE_S)
 
     def _verified_header(self, ledger: int, answer: dict[str, Any], field: str) -> Header:
         signed = decode(SignedHeader, hexadecimal(answer, field))
-        self._under_current_keys(signed.verify)
+        self._signed_by(ledger, signed.verify)
         require(signed.header.ledger == ledger, "WrongLedger", signed.header.ledger)
         self._note(signed.header)
         return signed.header
@@ -661,7 +716,7 @@ class Client:
         """
         receipt = decode(Receipt, hexadecimal(answer, "receipt"))
         entry, header = (
-            self._under_current_keys(lambda it: receipt.verify(it, first.destination)),
+            self._signed_by(first.destination, lambda it: receipt.verify(it, first.destination)),
             receipt.signed_header.header,
         )
         if not isinstance(entry, Applied):

@@ -25,6 +25,20 @@ class TooOldToSettle(Undecided, TooOld):
     kind = "pruned"
 
 
+class RestsOnRetiredKey(TooOld):
+    """The gateway has only an answer that was signed with keys which its ledger has since replaced.
+
+    An archive keeps such signatures, but a thief of those keys could make them too.
+    """
+
+    def __init__(self, ledger: int) -> None:
+        detail = (
+            f"only an answer under retired keys of ledger {ledger} is left: "
+            "`proof` gives it, for you to judge"
+        )
+        super().__init__({"type": "/problems/pruned", "detail": detail})
+
+
 class Invalid(PicklableError):
     """The gateway says that no block will take `transaction`, so submitting it again is useless.
 

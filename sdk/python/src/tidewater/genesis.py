@@ -138,6 +138,15 @@ class Genesis:
         self.with_first_keys().at(committee).revised(revisions)
         return last.ledger
 
+    @property
+    def has_revisions(self) -> bool:
+        return bool(self._ring)
+
+    def before_each_revision(self, ledger: int) -> list["Genesis"]:
+        """A copy with each of the ledger's retired sets of keys."""
+        retired = [it.number - 1 for it in self._ring if it.ledger == ledger]
+        return [self.at_revision(ledger, number) for number in retired]
+
     def with_first_keys(self) -> "Genesis":
         """A copy without revisions, for a file that proves the keys that signed it."""
         return self._with_ring(())

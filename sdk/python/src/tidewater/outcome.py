@@ -4,7 +4,7 @@ A receipt names messages by number only. Its entry holds the lane head under whi
 applied, and an inclusion proof under that head binds it to the bytes.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Annotated, ClassVar, Literal
 
 from .body import (
@@ -83,6 +83,9 @@ class Verified:
     message: Message
     outcome: Proven
     reason: str | None = None
+    rests_on_retired_key: bool = False
+    """Whether your genesis knows that a key which signed it was replaced. A thief of that key could
+    have made the proof."""
 
 
 @dataclass(frozen=True)
@@ -286,7 +289,14 @@ class OutcomeProof(FileContent):
         return self.chain.admit(genesis, *self.lane) if self.chain else genesis
 
     def verify(self, genesis: Genesis) -> Verified:
-        return self.shown.verify(self.admitted(genesis))
+        """Rule 11.4: a proof stays valid when its keys are retired, and the result says so."""
+        try:
+            return self.shown.verify(self.admitted(genesis))
+        except VerifyError:
+            if not genesis.has_revisions:
+                raise
+        verified = self.shown.verify(self.admitted(genesis.with_first_keys()))
+        return replace(verified, rests_on_retired_key=True)
 
     def source_era(self) -> int:
         """The era of the source in which the proof shows its message."""
