@@ -204,7 +204,7 @@ async def stream(source, dest, start=None, count=None):
                 if r.status != 200: why = await r.json(content_type=None)
                 else:
                     async for line in r.content:
-                        if line.startswith(b"data:"):
+                        if line.startswith(b"data:") and not line.startswith(b'data: {"from":'):
                             if "end" not in (answer := orjson.loads(line[5:])):
                                 why = answer
                                 break

@@ -187,11 +187,11 @@ class Gateway:
                 event = b""
                 for line in _lines(response):
                     field, _, value = line.partition(b":")
-                    if field == b"event":
+                    if field == b"event" or not line:
                         event = value.strip()
                     elif field == b"data" and event == b"problem":
                         raise _error(_object(value))
-                    elif field == b"data":
+                    elif field == b"data" and event != b"cursor":
                         yield _object(value)
         except Passing as passing:
             pause_s = min(passing.pause_s, self._patience_s)

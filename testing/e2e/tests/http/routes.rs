@@ -115,7 +115,12 @@ fn a_stream_tells_its_cursor_before_its_first_receipt_and_forbids_buffering() {
     let gateway = Gateway::of(&up);
     let stream = gateway.get("/v1/lanes/0/1/receipts");
     assert!(stream.head.contains("x-accel-buffering: no"), "{}", stream.head);
-    assert_eq!(Vec::from_iter(stream.lines().take(2)), ["id: 0", ""]);
+    assert_eq!(
+        Vec::from_iter(stream.lines().take(4)),
+        ["event: cursor", "id: 0", r#"data: {"from":0}"#, ""]
+    );
+    let chosen = gateway.get("/v1/lanes/0/1/receipts?from=0");
+    assert_eq!(Vec::from_iter(chosen.lines().take(2)), ["id: 0", ""]);
     workspace.send("notice --from 0/1 --to 1/2 --text missed");
     let resumed = gateway.send("GET /v1/lanes/0/1/receipts", "Last-Event-ID: 0\r\n", "");
     assert_eq!(resumed.events().next().unwrap()["start"], 0);

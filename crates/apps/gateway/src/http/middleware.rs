@@ -35,6 +35,7 @@ use super::{
     denials::{self, RegisterCheck},
     host_check,
     problem::{HttpResult, ProblemKind},
+    receipt_stream,
     token_check::{self, Audience},
 };
 
@@ -144,7 +145,11 @@ pub struct Guards {
 
 /// All the guards are one layer, since each layer clones and boxes all those inside it for every request.
 pub async fn guard(State(guards): State<Arc<Guards>>, request: Request, next: Next) -> Response {
+    let is_event_source = receipt_stream::is_from_event_source(&request);
     let mut response = answer(&guards, request, next).await.into_response();
+    if is_event_source {
+        response = receipt_stream::for_event_source(response);
+    }
     // An answer is private or soon outdated, and some caches keep whatever does not forbid it, without
     // regard to the token. Only the explorer's own files have another rule.
     response.headers_mut().entry(CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));

@@ -14,6 +14,15 @@ use std::{
     time::Duration,
 };
 
+use axum::{
+    body::Body,
+    extract::Request,
+    http::{
+        StatusCode,
+        header::{ACCEPT, RETRY_AFTER},
+    },
+    response::{IntoResponse, Response},
+};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use tidewater_ledger_client::Error;
@@ -34,6 +43,38 @@ use crate::observer::feed::{Eras, ReceiptEvent};
 const ERA_POLL: Duration = Duration::from_secs(1);
 /// After so long without an event a stream sends a comment, so that no proxy closes it.
 const KEEP_ALIVE: Duration = Duration::from_secs(15);
+
+/// The headers of a stream. Without the last, nginx holds it back until its buffer is full.
+pub const HEADERS: [(&str, &str); 2] =
+    [("content-type", "text/event-stream"), ("x-accel-buffering", "no")];
+
+/// Whether `request` asks for a stream as an `EventSource` does.
+pub fn is_from_event_source(request: &Request) -> bool {
+    request.uri().path().ends_with("/receipts")
+        && request.headers().get(ACCEPT).is_some_and(|it| it == "text/event-stream")
+}
+
+/// An `EventSource` gives up at any status but 200. So a failure that will pass becomes a stream of one
+/// `problem` event, after which it connects again.
+pub fn for_event_source(response: Response) -> Response {
+    if response.status() != StatusCode::SERVICE_UNAVAILABLE {
+        return response;
+    }
+    let seconds = response.headers().get(RETRY_AFTER).and_then(|it| it.to_str().ok());
+    let start = format!("retry: {}000\nevent: problem\ndata: ", seconds.unwrap_or("1"));
+    let text = |text: Bytes| stream::iter([Ok(text)]);
+    let event = text(start.into()).chain(response.into_body().into_data_stream());
+    (HEADERS, Body::from_stream(event.chain(text("\n\n".into())))).into_response()
+}
+
+/// The event that tells a reader where its stream begins. Some readers take no id from an event without
+/// data, so it has data if the reader would otherwise reconnect to a later start.
+pub fn cursor_event(first: u64, was_chosen_by_reader: bool) -> Bytes {
+    match was_chosen_by_reader {
+        true => format!("id: {first}\n\n").into(),
+        false => format!("event: cursor\nid: {first}\ndata: {{\"from\":{first}}}\n\n").into(),
+    }
+}
 
 /// What a reader shares with its tasks.
 pub struct Subscription {
@@ -82,9 +123,7 @@ impl Subscription {
             let comment = |_| Some(vec![Bytes::from_static(b":\n\n")]);
             Some((timeout(KEEP_ALIVE, pages.next()).await.unwrap_or_else(comment)?, pages))
         });
-        // An event without data reaches no handler, but sets the id with which a reader reconnects.
-        let cursor = stream::iter([Bytes::from(format!("id: {first}\n\n"))]);
-        cursor.chain(kept_alive.flat_map(stream::iter)).map(Ok)
+        kept_alive.flat_map(stream::iter).map(Ok)
     }
 
     /// Waits for the event that covers number `next`. Some of those after it may follow.
