@@ -39,6 +39,7 @@ pub enum ProblemKind {
     Recovered,
     Pruned,
     Invalid,
+    TooLong,
     Unavailable,
 }
 
@@ -58,6 +59,7 @@ impl ProblemKind {
             Self::Recovered => (409, "/problems/recovered", "Recovered"),
             Self::Pruned => (410, "/problems/pruned", "Too old to know"),
             Self::Invalid => (422, "/problems/invalid", "Invalid transaction"),
+            Self::TooLong => (422, "/problems/too-long", "Too long for HTTP/1.0"),
             Self::Unavailable => (503, "/problems/unavailable", "Unavailable"),
         };
         Problem {

@@ -1,11 +1,11 @@
 //! Routes for a ledger's statement, which its archive gives.
 
-use std::io;
-
 use axum::{
     Extension, Json,
-    body::Body,
-    http::header::{CONTENT_DISPOSITION, CONTENT_TYPE},
+    http::{
+        Version,
+        header::{CONTENT_DISPOSITION, CONTENT_TYPE},
+    },
     response::IntoResponse,
 };
 use futures::{StreamExt, stream};
@@ -18,6 +18,7 @@ use utoipa::IntoParams;
 use super::{
     Gateway, Shared,
     bulkheads::{Bulkhead, Caller},
+    download,
     extractors::{Path, Query},
     paging::Paging,
     problem::{HttpResult, ProblemKind},
@@ -114,6 +115,7 @@ pub async fn statement_file(
     Path(path): Path<ArchivePath>,
     Query(filter): Query<Filter>,
     Query(Partial { partial }): Query<Partial>,
+    version: Version,
 ) -> HttpResult<impl IntoResponse> {
     let (ledger, search) = gateway.search(&path, filter)?;
     let permit = gateway.bulkheads.take(Bulkhead::Statements(ledger), caller, 1)?;
@@ -134,13 +136,8 @@ pub async fn statement_file(
     }
     let register = gateway.observer.network.register().clone();
     let file = format!("attachment; filename=\"{}.csv\"", register.ledger_name(ledger));
-    // An error breaks the connection, so a file that was cut short is never taken for a whole one.
-    let lines = pages.map(move |page| {
-        let _held = &permit;
-        Ok::<_, io::Error>(
-            StatementPage::of(&page.map_err(io::Error::other)?, &register).csv(&register),
-        )
-    });
-    let body = Body::from_stream(stream::iter([Ok(CSV_HEADER.into())]).chain(lines));
+    let lines = pages.map(move |page| Ok(StatementPage::of(&page?, &register).csv(&register)));
+    let lines = stream::iter([Ok(CSV_HEADER.into())]).chain(lines);
+    let body = download::body(lines, version, permit).await?;
     Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8".into()), (CONTENT_DISPOSITION, file)], body))
 }
