@@ -3,7 +3,7 @@
 use std::fmt;
 
 use anyhow::{Context, Result, ensure};
-use tidewater_gateway::explain_unknown_name;
+use tidewater_gateway::{explain_unknown_name, read_account};
 use tidewater_ledger_client::Error;
 use tidewater_ledger_state::AccountId;
 use tidewater_net::Network;
@@ -19,7 +19,7 @@ pub struct Address {
 
 impl Address {
     pub fn parse(text: &str, network: &Network) -> Result<Self> {
-        let (ledger, address) = network.register().parse_account(text)?;
+        let (ledger, address) = read_account(network, text)?;
         ensure!(
             network.register().is_reference(ledger),
             Error::NotReference(ledger).explain(network.register())

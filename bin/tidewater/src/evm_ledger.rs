@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use tidewater_deploy::NetworkDir;
 use tidewater_evm::{Address, Node, verify_checksum};
+use tidewater_gateway::read_account;
 use tidewater_ledger_state::AccountId;
 use tidewater_net::Network;
 use tidewater_protocol::{AccountAddress, LedgerId, LedgerKind};
@@ -43,6 +44,14 @@ pub fn address_on(network: &Network, ledger: LedgerId, text: &str) -> Result<Acc
         "the bytes of {address} look like a text, such as an IBAN, so nobody may have its key: name another account"
     );
     Ok(EvmAccount { ledger, address }.in_message())
+}
+
+/// Parses an account to ask about, as the gateway does. A chain's genesis account may also have its number.
+pub fn parse_holder(text: &str, dir: &NetworkDir) -> Result<(LedgerId, AccountAddress)> {
+    Ok(match EvmAccount::parse(text.trim(), dir)? {
+        Some(account) => (account.ledger, account.in_message()),
+        None => read_account(dir.network(), text)?,
+    })
 }
 
 /// An account of an EVM ledger, written `LEDGER/0x...`, or `LEDGER/NUMBER` for one of genesis.

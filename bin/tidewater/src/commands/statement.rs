@@ -13,6 +13,7 @@ use tidewater_gateway::{CSV_HEADER, Contents, StatementGap, StatementPage, State
 use tidewater_protocol::{LedgerId, Register};
 
 use crate::connection::with_client;
+use crate::evm_ledger::parse_holder;
 use crate::message_text::describe_message;
 use crate::names;
 use crate::network_dir::NetworkDirArg;
@@ -59,7 +60,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     with_client(&args.dir_arg, async |dir, client| {
         let register = dir.network().register();
         let (ledger, account) = match args.of.contains('/') {
-            true => register.parse_account(&args.of).map(|(ledger, it)| (ledger, Some(it)))?,
+            true => parse_holder(&args.of, dir).map(|(ledger, it)| (ledger, Some(it)))?,
             false => (register.parse_ledger(&args.of)?, None),
         };
         let period =

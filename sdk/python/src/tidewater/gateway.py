@@ -21,6 +21,8 @@ from .verify_error import VerifyError, require
 
 LONGEST_ANSWER = 64 << 20
 PAUSE_S = 0.25
+TOO_LARGE = 413, 414, 431
+"""The statuses that refuse a request for its size, which asking again cannot cure."""
 SILENCE_S = 40.0
 """Longer than a gateway holds any request."""
 
@@ -98,6 +100,11 @@ def _expect_success(response: httpx.Response, deadline: float) -> None:
         answer = _object(text)
     if str(answer.get("type")).startswith("/problems/"):
         raise _error(answer, _pause_s(response))
+    if response.status_code in TOO_LARGE:
+        detail = (
+            f"the request is too large for the gateway or its proxy (HTTP {response.status_code})"
+        )
+        raise Problem({"type": "/problems/too-large", "detail": detail})
     raise Passing(f"HTTP {response.status_code} from a proxy: {text[:200]!r}", _pause_s(response))
 
 

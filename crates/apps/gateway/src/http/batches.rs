@@ -20,6 +20,7 @@ const FIELD_BYTES: usize = 400;
 
 /// Transactions to be sent, of any ledgers.
 #[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct Batch {
     /// Each `Transaction`, in hex.
     #[schema(max_items = 1024)]

@@ -13,7 +13,7 @@ use tidewater_protocol::{Lane, LedgerId, MessageName, TextError};
 use utoipa::IntoParams;
 
 use super::problem::{HttpResult, Problem, ProblemKind};
-use crate::account_names::explain_unknown_name;
+use crate::account_names::{explain_unknown_name, read_account_on};
 
 pub struct Path<T>(pub T);
 pub struct Query<T>(pub T);
@@ -65,7 +65,9 @@ pub fn find_account(
             ProblemKind::NotFound.because(Error::NotReference(id).explain(network.register()))
         );
     }
-    let number = address.parse().ok().and_then(|address| network.account_number(id, &address));
+    let address =
+        read_account_on(network, id, address).map_err(|why| ProblemKind::NotFound.because(why))?;
+    let number = network.account_number(id, &address);
     let unknown = || explain_unknown_name(network, id, address, ledger);
     Ok((id, AccountId(number.ok_or_else(|| ProblemKind::NotFound.because(unknown()))?)))
 }

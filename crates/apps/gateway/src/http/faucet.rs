@@ -175,6 +175,7 @@ impl NameOrNumber {
     "source": "london", "from": "0", "destination": "frankfurt", "to": "DE89370400440532013000",
     "asset": "EUR", "amount": "12.50", "reference": "INV-7"
 }))]
+#[serde(deny_unknown_fields)]
 pub struct Transfer {
     source: NameOrNumber,
     from: NameOrNumber,
@@ -220,6 +221,7 @@ pub async fn transfer(
 
 /// A request to open an account.
 #[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct OpenAccount {
     ledger: NameOrNumber,
     /// An Ed25519 public key.

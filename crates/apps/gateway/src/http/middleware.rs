@@ -34,6 +34,7 @@ use super::{
     bulkheads::{BYTES_PER_PERMIT, Bulkhead, Bulkheads, Caller},
     denials::{self, RegisterCheck},
     host_check,
+    parameters::Parameters,
     problem::{HttpResult, ProblemKind},
     receipt_stream,
     token_check::{self, Audience},
@@ -139,6 +140,7 @@ impl Connections {
 pub struct Guards {
     pub names: host_check::Names,
     pub audience: Audience,
+    pub parameters: Parameters,
     pub register_check: RegisterCheck,
     pub connections: Arc<Connections>,
 }
@@ -161,6 +163,7 @@ async fn answer(guards: &Guards, request: Request, next: Next) -> HttpResult<Res
     if let Some(refusal) = token_check::refusal(guards.audience, &request) {
         return Ok(refusal);
     }
+    guards.parameters.check(request.uri())?;
     let response = admit(&guards.connections, request, next).map(IntoResponse::into_response);
     denials::confirm(&guards.register_check, response).await
 }

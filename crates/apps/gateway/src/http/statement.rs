@@ -12,7 +12,7 @@ use futures::{StreamExt, stream};
 use serde::Deserialize;
 use tidewater_archive::{Archives, Day, Query as Search, timestamp};
 use tidewater_connector::LedgerError;
-use tidewater_protocol::{AccountAddress, LedgerId};
+use tidewater_protocol::LedgerId;
 use utoipa::IntoParams;
 
 use super::{
@@ -23,7 +23,7 @@ use super::{
     paging::Paging,
     problem::{HttpResult, ProblemKind},
 };
-use crate::{CSV_HEADER, StatementPage};
+use crate::{CSV_HEADER, StatementPage, account_names::read_account_on};
 
 /// How many rows of a CSV file are read at once.
 const CSV_PAGE: u32 = 1000;
@@ -39,9 +39,9 @@ pub struct ArchivePath {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Filter {
-    /// Only the messages of the account with this address on the ledger.
-    #[param(value_type = Option<String>)]
-    account: Option<AccountAddress>,
+    /// Only the messages of this account: its address on the ledger, or `LEDGER/ADDRESS`.
+    #[param(min_length = 1)]
+    account: Option<String>,
     /// Only the transfers with exactly this reference.
     #[param(min_length = 1)]
     reference: Option<String>,
@@ -61,6 +61,8 @@ impl Gateway {
             return Err(ProblemKind::NotFound.because(detail));
         }
         let Filter { account, reference, from, to } = filter;
+        let account = account.map(|it| read_account_on(&self.observer.network, ledger, &it));
+        let account = account.transpose().map_err(|why| ProblemKind::Malformed.because(why))?;
         if reference.as_deref() == Some("") {
             return Err(ProblemKind::Malformed.because("`reference` is empty"));
         }
