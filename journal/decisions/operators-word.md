@@ -44,7 +44,7 @@ A whole network that was stopped and moved is another case. Each replica's log e
 so every ledger must also answer. An archive that is unpacked after the original has run on has the same bytes as that move, and no program can tell them apart. It is a rollback of every copy and every witness.
 The runbook for backups leaves out the marks and the vote keys, so it cannot lead there.
 
-We considered asking for a word after every move, which would put that case on the operator too. A moved network's validators have copied logs, so it could then never start.
+We considered asking for a word after every move, which would put that case on the operator too. A moved network's validators have copied logs, so it could then never start. That is what happened to agents, which [now have a proof of a move too](moving-an-agent.md).
 
 ## A ledger that has forked
 

@@ -116,6 +116,8 @@ fn restores_of_both_kinds_of_ledger_create_no_money_lose_none_and_change_no_answ
         "blocks from a mirror",
         "refusals to start",
         "starts with an operator's word",
+        "moves",
+        "moves after a power cut",
         "losses with a damaged journal",
         "losses with a journal that was rolled back",
         "losses with files from a backup",

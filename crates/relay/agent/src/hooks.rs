@@ -9,6 +9,7 @@ use tidewater_host::{BlockEvents, Host, HostConfig, UncachedVerifier};
 use tidewater_protocol::{
     Digest, Era, Height, LedgerId, MessageBatch, Sequence, SigningKey, Submission,
 };
+use tidewater_server::copy_check::Ground;
 
 pub use crate::effects::{NoEvent, check_limit_order};
 use crate::journal::Entry;
@@ -74,8 +75,8 @@ pub struct OwnFiles {
 }
 
 impl OwnFiles {
-    /// Whether a store that has passed the restore check is whole.
-    pub fn show_whole(self, lacks_journal_step: bool, permits_word: bool) -> bool {
+    /// The ground on which the store counts as whole.
+    pub fn ground(self, lacks_journal_step: bool) -> Ground {
         let Self { last_signed, is_copy, mark, journal_step, store_step, has_word } = self;
         let reading = last_signed.map(|it| Reading {
             is_copy,
@@ -86,7 +87,7 @@ impl OwnFiles {
         });
         let doubt =
             proof::doubt(reading, journal_step, Store { step: store_step, ..Store::default() });
-        Proof::of(doubt, || has_word).shows_whole(lacks_journal_step, permits_word)
+        Proof::of(doubt, || has_word).ground(lacks_journal_step)
     }
 }
 

@@ -198,6 +198,13 @@ impl<H: Signed> LastSigned<H> {
         self.write(header, Basis::Synced)
     }
 
+    /// Waits until the mark is durable. It must be before the journal takes another step, or a power cut
+    /// could leave files that cannot be moved.
+    pub fn settle_mark(&mut self) -> Result<(), AgentError> {
+        let settled = self.slots.as_mut().map_or(Ok(()), |it| it.mark.settle());
+        settled.map_err(AgentError::file(&mark_file(&self.path)))
+    }
+
     /// Records a header. With [`Basis::Journal`], the journal must have synced its step.
     pub fn write(&mut self, header: &H, basis: Basis) -> Result<(), AgentError> {
         let (bytes, newest) = (header.proof().to_bytes(), header.header().position());
@@ -209,11 +216,15 @@ impl<H: Signed> LastSigned<H> {
         match &mut self.slots {
             // The journal names no era, so the file always has the newest.
             Some(slots) if is_same_era && slots.can_take(&bytes, basis) => {
-                slots.write(&bytes, position)
+                slots.write(&bytes, position).map_err(AgentError::file(&self.path))
             }
-            slots => Slots::create(&self.path, &bytes, basis, position).map(|it| *slots = Some(it)),
+            slots => {
+                let created = Slots::create(&self.path, &bytes, basis, position);
+                *slots = Some(created.map_err(AgentError::file(&self.path))?);
+                // A step has recorded the word, or needed none. It must not wait for the next doubt.
+                if matches!(basis, Basis::Journal(_)) { self.remove_word() } else { Ok(()) }
+            }
         }
-        .map_err(AgentError::file(&self.path))
     }
 }
 
@@ -233,7 +244,10 @@ impl Slots {
             slot.repeat(SLOTS)
         })?;
         let file = File::options().write(true).open(path)?;
-        let mark = HighWaterMark::create(&mark_file(path), position)?;
+        let mut mark = HighWaterMark::create(&mark_file(path), position)?;
+        if matches!(basis, Basis::Journal(_)) {
+            mark = mark.durable()?;
+        }
         Ok(Self { file, slot_bytes, next: 0, basis, sealed_at: Instant::now(), mark })
     }
 

@@ -1,19 +1,21 @@
 //! Whether an agent knows the newest header that its ledger has signed. No I/O.
 //!
-//! If it does, a store that has that header is whole. If it does not, only its operator's word can
-//! stand in, and only beside a quorum of validators that have their own logs.
+//! If it does, a store that has that header is whole. If it does not, it needs its operator's word, and
+//! [`Findings::is_current`](tidewater_server::copy_check::Findings::is_current) says when that counts.
 
 use std::fmt;
 
+use tidewater_net::durable_file::HighWaterMark;
 use tidewater_protocol::{Digest, Era, Height};
+use tidewater_server::copy_check::Ground;
 
 /// What shows that no header was signed after those that the agent knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Proof {
     /// The agent's own files are current, or the ledger is new.
     OwnFiles,
-    /// The operator has said that the store is current.
-    Word,
+    /// The files leave this doubt, and the operator has said that the store is current.
+    Word(Doubt),
     /// Nothing, for this reason.
     None(Doubt),
 }
@@ -23,20 +25,25 @@ impl Proof {
     pub fn of(doubt: Option<Doubt>, has_word: impl FnOnce() -> bool) -> Self {
         match doubt {
             None => Self::OwnFiles,
-            Some(_) if has_word() => Self::Word,
+            Some(doubt) if has_word() => Self::Word(doubt),
             Some(doubt) => Self::None(doubt),
         }
     }
 
-    /// Whether a store that has passed the restore check is whole. `permits_word` says whether a quorum
-    /// of validators with their own logs know no later header.
-    pub fn shows_whole(self, lacks_journal_step: bool, permits_word: bool) -> bool {
+    /// What the operator's word would make of it.
+    pub fn with_word(self) -> Self {
+        if let Self::None(doubt) = self { Self::Word(doubt) } else { self }
+    }
+
+    /// The ground on which a store counts as whole.
+    pub fn ground(self, lacks_journal_step: bool) -> Ground {
         match self {
             // No word overrides a later header.
-            _ if lacks_journal_step => false,
-            Self::OwnFiles => true,
-            Self::Word => permits_word,
-            Self::None(_) => false,
+            _ if lacks_journal_step => Ground::None,
+            Self::OwnFiles => Ground::OwnFiles,
+            Self::Word(Doubt::Moved) => Ground::ConfirmedMove,
+            Self::Word(_) => Ground::Word,
+            Self::None(_) => Ground::None,
         }
     }
 }
@@ -48,6 +55,9 @@ pub enum Doubt {
     Missing,
     /// The file is a copy, or has been rolled back.
     Copy,
+    /// The files are a whole copy of those of the agent that made the store's last step. They have moved,
+    /// unless the original has run on.
+    Moved,
     /// The journal is missing, damaged or rolled back.
     JournalIsBehind,
     /// Another agent has been active since, and the store may have lost its last headers in a restart.
@@ -61,6 +71,7 @@ impl fmt::Display for Doubt {
         formatter.write_str(match self {
             Self::Missing => "is missing",
             Self::Copy => "is a copy",
+            Self::Moved => "is a copy, whose original may have been used since",
             Self::JournalIsBehind => "is ahead of the journal",
             Self::StoreHasRestarted => {
                 "may lack another agent's last headers, and the store has restarted"
@@ -138,18 +149,22 @@ pub fn doubt(reading: Option<Reading>, journal_step: Option<u64>, store: Store) 
         return Some(Doubt::Missing);
     };
     let in_journal = (newest.0, Height(journal_step.unwrap_or(0)));
+    let end = newest.max(in_journal).1.0;
+    // An agent commits only one step beyond those that it has recorded, so any further one is another's.
+    let was_last = !matches!(basis, Basis::Followed(_)) && store.step.saturating_sub(1) <= end;
+    let ends_at_mark = mark.0 <= newest.0 && HighWaterMark::is_end_of(mark.1.0.into(), end.into());
     match basis {
+        // The mark is kept for the journal, so that must be the file which ends there.
+        Basis::Journal(_) if is_copy && in_journal < newest => return Some(Doubt::Copy),
+        _ if is_copy && was_last && ends_at_mark => return Some(Doubt::Moved),
         _ if is_copy => return Some(Doubt::Copy),
         // The file and the mark were written after the journal's sync, so it cannot be behind them.
         Basis::Journal(_) if in_journal < newest.max(mark) => return Some(Doubt::JournalIsBehind),
         Basis::Synced | Basis::Followed(_) if newest < mark => return Some(Doubt::Copy),
         _ => {}
     }
-    // An agent commits only one step beyond those that it has recorded, so any further one is another's.
-    let was_last = !matches!(basis, Basis::Followed(_))
-        && store.step.saturating_sub(1) <= newest.max(in_journal).1.0;
-    // Otherwise the store must have kept what the other has signed. A restore starts a server, so one
-    // that has run since before the file's header is no restored backup.
+    // After another agent, the store must have kept what that one has signed. A restore starts a server, so
+    // one that has run since before the file's header is no restored backup.
     let has_kept_running = store.run.is_some_and(|it| it == basis.run() && it != Run::UNKNOWN)
         || store.standby_since_ms.is_some_and(|it| it <= time_ms);
     match store.run {
@@ -185,6 +200,29 @@ mod tests {
         }
         let with_the_file = doubt(reading(JOURNAL, 5, 9), Some(5), restarted);
         assert_eq!(with_the_file, Some(Doubt::JournalIsBehind));
+    }
+
+    #[test]
+    fn a_copy_has_moved_only_if_its_journal_ends_at_its_mark_and_no_other_agent_came_after_it() {
+        let of_copy = |basis, newest, mark, journal, step| {
+            let copy = reading(basis, newest, mark).map(|it| Reading { is_copy: true, ..it });
+            doubt(copy, Some(journal), store(step, "second", None)).unwrap()
+        };
+        // A power cut may undo the writes of the file, and the last one of the mark.
+        for (newest, mark, step) in [(9, 9, 9), (5, 9, 10), (5, 8, 9)] {
+            assert_eq!(of_copy(JOURNAL, newest, mark, 9, step), Doubt::Moved);
+        }
+        let refused = [
+            ("an old mark", of_copy(JOURNAL, 9, 7, 9, 9)),
+            ("no mark", of_copy(JOURNAL, 1, 0, 1, 1)),
+            ("an old journal", of_copy(JOURNAL, 9, 9, 8, 9)),
+            ("a later mark", of_copy(JOURNAL, 9, 10, 9, 9)),
+            ("a later agent", of_copy(JOURNAL, 9, 9, 9, 11)),
+            ("a standby's files", of_copy(Basis::Followed(Run::UNKNOWN), 9, 9, 9, 9)),
+        ];
+        for (case, doubt) in refused {
+            assert_eq!(doubt, Doubt::Copy, "{case}");
+        }
     }
 
     #[test]

@@ -17,7 +17,9 @@ use tidewater_net::async_trait;
 use tidewater_net::tonic::{Request, Response, Status};
 use tidewater_protocol::{Digest, Height, SignedHeader, VerifiedHeader};
 use tidewater_server::restore_check::{Finality, HeaderId, Polls, Report, RestoreCheck};
-use tidewater_server::{FinalChain, LiveState, NeededSizes, PollListener, report_loss, testify};
+use tidewater_server::{
+    FinalChain, LiveState, NeededSizes, PollListener, copy_check, report_loss, testify,
+};
 use tokio::sync::watch;
 
 use crate::journal::Tip;
@@ -166,7 +168,8 @@ impl PollListener for RestoreGate {
         let (era, height) = self.ledger.with_host(|host| host.header().position());
         let is_lacked = |it: &Finality| it.id().era == era && !has(it.id());
         let own_lacked = self.own.last_signed.clone().map(Finality::Header).filter(is_lacked);
-        let check = match polls.check(era, has) {
+        let mut found = copy_check::Findings::new(&polls, era, has);
+        found.check = match found.check {
             // A sealer that is behind has lost nothing: its chain will bring the block.
             RestoreCheck::Lacks(it) if self.ledger.agent.is_sealer() && it.id().height > height => {
                 RestoreCheck::Undecided
@@ -178,14 +181,14 @@ impl PollListener for RestoreGate {
         let in_journal =
             self.own.journal.map(|it| HeaderId { era, height: Height(it.step), digest: it.digest });
         let lacked = in_journal.filter(|it| !has(*it)).map(|it| it.height);
-        let word_is_barred = !polls.permit_word(era, has);
-        let is_whole = self.own.proof.shows_whole(lacked.is_some(), !word_is_barred);
-        let has_passed = is_whole && matches!(check, RestoreCheck::Current);
+        let has_passed = found.is_current(self.own.proof.ground(lacked.is_some()));
+        let word_is_barred = !found.is_current(self.own.proof.with_word().ground(false));
+        let copy_check::Findings { check, may_testify, .. } = found;
         let lost = match &check {
             RestoreCheck::Lacks(lost) => Some(lost.id().height).max(lacked),
             _ => lacked,
         };
-        let may_testify = polls.may_testify(era, has) && lost.is_none();
+        let may_testify = may_testify && lost.is_none();
         if has_failed.get() || !self.is_starting() {
             return;
         }

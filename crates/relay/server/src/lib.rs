@@ -20,6 +20,7 @@ mod certificate_cache;
 mod close_pages;
 mod conflict_detector;
 mod contacts;
+pub mod copy_check;
 mod departed;
 mod evidence_task;
 mod fork;

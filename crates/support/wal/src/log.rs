@@ -178,6 +178,7 @@ impl<S: WalStorage> Wal<S> {
     }
 
     fn write(&mut self, frame: &[u8]) -> io::Result<()> {
+        self.high_water_mark.settle()?;
         self.storage.write(self.format.block_len + self.live.end, frame)?;
         self.storage.sync()?;
         self.live.end += frame.len();
@@ -187,19 +188,24 @@ impl<S: WalStorage> Wal<S> {
 
     /// Whether the high-water mark at `path` shows that the log was opened without its newest records.
     pub fn was_rolled_back(&self, path: &Path) -> bool {
-        u128::from(self.opened_at) < HighWaterMark::read(path)
+        !self.high_water_mark.is_kept() && u128::from(self.opened_at) < HighWaterMark::read(path)
     }
 
     /// Whether there is a high-water mark at `path`, at which the log ended when it was opened.
     pub fn ends_at_mark(&self, path: &Path) -> bool {
-        let mark = HighWaterMark::read(path);
-        // A kill may fall between a record and its mark.
-        mark > 0 && (mark..=mark + 1).contains(&self.opened_at.into())
+        HighWaterMark::is_end_of(HighWaterMark::read(path), self.opened_at.into())
     }
 
     /// Keeps a high-water mark at `path` from now on. It must lie outside the log's folder.
     pub fn keep_high_water_mark(&mut self, path: &Path) -> io::Result<()> {
         HighWaterMark::create(path, self.next_number.into()).map(|it| self.high_water_mark = it)
+    }
+
+    /// Like [`Self::keep_high_water_mark`], for a log that must [end at its mark](Self::ends_at_mark) after
+    /// a power cut too. Each record then costs a second sync, which only the next record waits for.
+    pub fn keep_durable_mark(&mut self, path: &Path) -> io::Result<()> {
+        self.high_water_mark = HighWaterMark::create(path, self.next_number.into())?.durable()?;
+        Ok(())
     }
 
     /// How many sectors were found zeroed or overwritten. They may have held the newest records.

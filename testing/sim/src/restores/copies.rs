@@ -5,12 +5,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tidewater_protocol::{Height, LedgerId};
 
 use super::history::Block;
 use super::ledger::Store;
-use super::network::Network;
+use super::network::{LEDGERS, Network};
+use super::owner;
 
 /// The files on the disk of an agent, or beside a replica's key.
 #[derive(Clone, Default)]
@@ -21,7 +22,7 @@ pub struct Disk {
     /// Whether `last_signed` was put back from a backup, which its seal shows.
     pub is_copy: bool,
     pub mark: Height,
-    /// Whether the whole disk was rolled back, which nothing on it shows.
+    /// Whether the whole disk was rolled back, with its mark. Nothing on it shows that.
     pub is_rolled_back: bool,
 }
 
@@ -93,6 +94,36 @@ pub fn crash(net: &mut Network, id: LedgerId) -> Result<()> {
     Ok(())
 }
 
+/// Moves the stopped network with every file, perhaps after a power cut. No ledger has lost anything, so each
+/// must go on, although the validators now count as having lost their logs.
+pub fn move_network(net: &mut Network) -> Result<()> {
+    if net.has_forked || LEDGERS.iter().any(|it| !net[*it].is_up) {
+        return Ok(());
+    }
+    let is_cut = net.rng.percent(50);
+    for id in LEDGERS {
+        crash(net, id)?;
+        let (behind, has_lost_mark) = (net.rng.within(0..5) as usize, net.rng.percent(50));
+        let disk = &mut net[id].copies.disk;
+        disk.is_copy = true;
+        if is_cut {
+            // `last_signed` is not synced, and the mark's sync ends before the next step.
+            disk.last_signed = disk.journal.values().rev().take(behind + 1).next_back().cloned();
+            disk.mark.0 -= u64::from(has_lost_mark && disk.mark.0 > 1);
+        }
+    }
+    net.validators.copy_logs();
+    net.note(if is_cut { "moves after a power cut" } else { "moves" }, ());
+    for id in LEDGERS {
+        owner::start(net, id, true)?;
+        ensure!(!net[id].is_up, "ledger {id} takes a copy of its files for the last one, unasked");
+        owner::vouch(net, id);
+        owner::start(net, id, true)?;
+        ensure!(net[id].is_up, "a move has ended ledger {id}");
+    }
+    Ok(())
+}
+
 /// Replaces the store with a backup, and often harms the other copies too.
 pub fn lose(net: &mut Network, id: LedgerId) -> Result<()> {
     crash(net, id)?;
@@ -116,7 +147,11 @@ pub fn lose(net: &mut Network, id: LedgerId) -> Result<()> {
             "losses with a journal that was rolled back"
         }
         8 => {
-            disk = Disk { is_copy: true, ..old };
+            // The backup has no mark, or an older one, or the disk still has its own. One with its own mark
+            // has the bytes of a move, so it is a rollback.
+            let older = Height(old.mark.0.saturating_sub(2));
+            let mark = net.rng.one_of([Height(0), older, disk.mark, old.mark]);
+            disk = Disk { is_copy: true, is_rolled_back: mark == old.mark, mark, ..old };
             "losses with files from a backup"
         }
         9 => {

@@ -72,7 +72,7 @@ fn act_at_random(net: &mut Network, payments: &mut Payments) -> Result<()> {
             break;
         }
         let lane @ Lane { source, .. } = net.any_lane();
-        match net.rng.within(0..232) {
+        match net.rng.within(0..233) {
             0..30 => payments.pay(net, lane)?,
             30..35 => payments.call(net, lane)?,
             35..38 => payments.open_account(net, source)?,
@@ -91,6 +91,7 @@ fn act_at_random(net: &mut Network, payments: &mut Payments) -> Result<()> {
             167..169 => copies::prune_journal(net, source),
             169..173 => copies::crash(net, source)?,
             173 => net.validators.lose_logs(&net.rng),
+            232 => copies::move_network(net)?,
             _ if !net.rng.percent(diligence) => {}
             174..190 => owner::start(net, source, false)?,
             190..204 => owner::replay(net, source, net.rng.one_of([1, 3, 20, u64::MAX]))?,

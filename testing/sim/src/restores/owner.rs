@@ -6,7 +6,8 @@ use tidewater_agent::{AgentError, ReplayError};
 use tidewater_connector::api::ConnectorError;
 use tidewater_connector::pb::Memory;
 use tidewater_protocol::{Height, LedgerId};
-use tidewater_server::restore_check::{Finality, Polls, Report, RestoreCheck, Testimony};
+use tidewater_server::copy_check::{Findings, Ground};
+use tidewater_server::restore_check::{Finality, Polls, Report, Testimony};
 
 use super::network::{LEDGERS, Network};
 
@@ -94,8 +95,8 @@ pub fn start(net: &mut Network, id: LedgerId, all_answer: bool) -> Result<()> {
     };
     let lacks_tip = tip.is_some_and(|it| !has((&it.1.header.checkpoint()).into()));
     let era = ledger.host().header().era;
-    let is_current = matches!(polls.check(era, has), RestoreCheck::Current);
-    if !is_current || !files.show_whole(lacks_tip, polls.permit_word(era, has)) {
+    let ground = files.ground(lacks_tip);
+    if !Findings::new(&polls, era, has).is_current(ground) {
         net.note("refusals to start", id);
         return Ok(());
     }
@@ -103,7 +104,7 @@ pub fn start(net: &mut Network, id: LedgerId, all_answer: bool) -> Result<()> {
     let vanished = history.missing_from(&ledger.chain);
     if let Some(first) = vanished.first().map(|it| it.header.height) {
         ensure!(
-            files.has_word || disk.is_rolled_back,
+            files.has_word || disk.is_rolled_back && !disk.is_copy,
             "ledger {id} goes on without its block {first}, with no word and no rollback"
         );
         ensure!(
@@ -121,8 +122,10 @@ pub fn start(net: &mut Network, id: LedgerId, all_answer: bool) -> Result<()> {
         net.has_forked = true;
         return Ok(());
     }
-    if files.has_word {
-        net.note("starts with an operator's word", id);
+    match ground {
+        Ground::Word => net.note("starts with an operator's word", id),
+        Ground::ConfirmedMove => net.note("starts after a move", id),
+        Ground::OwnFiles | Ground::None => {}
     }
     net[id].is_up = true;
     net[id].sign()?;

@@ -50,6 +50,11 @@ impl Validators {
         }
     }
 
+    /// Moves the honest validators. A copied log has its votes, and counts as lost.
+    pub fn copy_logs(&mut self) {
+        self.0.iter_mut().flatten().for_each(|it| it.is_lost = true);
+    }
+
     /// Whether an honest validator has lost its log since it last voted on `ledger`.
     pub fn have_forgotten(&self, ledger: LedgerId) -> bool {
         self.0[ledger.index()].iter().any(|it| it.is_lost)

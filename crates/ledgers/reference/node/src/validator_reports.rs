@@ -6,6 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidewater_ledger_store::Lookup;
 use tidewater_protocol::{Height, SignedHeader};
+use tidewater_server::copy_check::Findings;
 use tidewater_server::restore_check::{HeaderId, Polls, RestoreCheck};
 use tidewater_server::{NeededSizes, PollListener};
 
@@ -14,13 +15,20 @@ use crate::replica::Replica;
 /// The result of the restore check, which the rejoin protocol reads.
 #[derive(Clone, Debug, Default)]
 pub struct RestoreFindings {
-    pub check: RestoreCheck,
-    /// See [`Polls::may_testify`].
-    pub may_testify: bool,
-    /// See [`Polls::permit_word`].
-    pub is_word_permitted: bool,
+    pub found: Findings,
     /// Whether the replica has no validators, as in some tests, and so assumes that no block is lost.
     pub is_waived: bool,
+}
+
+impl RestoreFindings {
+    /// The findings of a replica without validators.
+    pub fn waived() -> Self {
+        let check = RestoreCheck::Current;
+        Self {
+            found: Findings { check, may_testify: true, ..Findings::default() },
+            is_waived: true,
+        }
+    }
 }
 
 pub struct ReportListener {
@@ -48,8 +56,7 @@ impl PollListener for ReportListener {
     }
 
     fn on_committee_changed(&self) {
-        let mut findings = self.findings.lock();
-        (findings.check, findings.may_testify, findings.is_word_permitted) = Default::default();
+        self.findings.lock().found = Findings::default();
     }
 
     fn on_needed_sizes(&self, sizes: NeededSizes) {
@@ -77,11 +84,7 @@ impl PollListener for ReportListener {
     fn on_reports(&self, polls: &Polls) {
         let Self { replica, findings, .. } = self;
         let era = replica.ledger.state.read().header().era;
-        let has = |id| self.has_header(id);
-        let (is_word_permitted, may_testify) =
-            (polls.permit_word(era, has), polls.may_testify(era, has));
-        let check = polls.check(era, has);
-        *findings.lock() =
-            RestoreFindings { check, may_testify, is_word_permitted, is_waived: false };
+        let found = Findings::new(polls, era, |id| self.has_header(id));
+        *findings.lock() = RestoreFindings { found, is_waived: false };
     }
 }

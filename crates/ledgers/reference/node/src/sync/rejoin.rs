@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 use parking_lot::Mutex;
 use tidewater_ledger_state::LedgerState;
 use tidewater_protocol::Height;
+use tidewater_server::copy_check::Ground;
 use tidewater_server::restore_check::{Finality, RestoreCheck};
 
 use super::refusal::{log_refusal, refusal};
@@ -168,16 +169,16 @@ impl Rejoin {
     }
 
     fn observe_validators(&self, observed: &mut Observations) -> RestoreCheck {
-        let validator_reports::RestoreFindings { check, may_testify, is_word_permitted, is_waived } =
+        let validator_reports::RestoreFindings { found, is_waived } =
             self.validators.lock().clone();
-        self.progress.set_may_testify(may_testify && observed.has_whole_history());
-        observed.is_word_permitted = is_word_permitted;
-        let is_vouched_for = is_word_permitted && observed.relies_on_word();
-        observed.is_current = matches!(check, RestoreCheck::Current)
-            && (is_waived || observed.is_history_proven() || is_vouched_for);
+        self.progress.set_may_testify(found.may_testify && observed.has_whole_history());
+        observed.is_word_permitted = found.permits_word;
+        observed.is_current =
+            found.is_current(if is_waived { Ground::OwnFiles } else { observed.ground() });
         // A certificate may be forged, so unlike a signed header it does not outweigh running peers.
-        observed.lacks_final_header = matches!(check, RestoreCheck::Lacks(Finality::Header(_)));
-        check
+        observed.lacks_final_header =
+            matches!(found.check, RestoreCheck::Lacks(Finality::Header(_)));
+        found.check
     }
 
     /// Asks for the operator while the doubtful views do not end, as when an intact peer has died

@@ -26,6 +26,7 @@
 use std::time::Duration;
 
 use tidewater_protocol::{Era, Height};
+use tidewater_server::copy_check::Ground;
 
 use crate::consensus::simplex::{IntactPeers, UNSYNCED_VIEWS};
 use crate::timing::TIMERS;
@@ -176,6 +177,17 @@ impl Observations {
     /// Whether the history is not proven, but would be if the stores that operators vouch for were current.
     pub fn relies_on_word(&self) -> bool {
         !self.is_history_proven() && self.current_stores + self.vouched_stores > self.outside_quorum
+    }
+
+    /// The replicas' own reason to believe that the ledger has lost no block.
+    pub fn ground(&self) -> Ground {
+        if self.is_history_proven() {
+            Ground::OwnFiles
+        } else if self.relies_on_word() {
+            Ground::Word
+        } else {
+            Ground::None
+        }
     }
 
     /// Whether this replica has yet to get back a block that it voted to finalize.

@@ -25,14 +25,20 @@ impl ConsensusWal {
             self.set_complete_after(None)?;
         }
         seal::note_folders(marker, &[folder.into()])?;
-        self.log.lock().keep_high_water_mark(&mark)?;
+        self.log.lock().keep_durable_mark(&mark)?;
         self.renew_seal(folder)
     }
 
     /// Whether the log in `folder` is a copy that ends exactly where the replica's last run
     /// did. The high-water mark beside `marker` shows that: it moves with the keys, and is in no backup.
+    ///
+    /// A log that ends at its mark raises it from here on, so that a start which fails leaves it there.
     pub(crate) fn has_moved(&self, folder: &Path, marker: &Path) -> io::Result<bool> {
-        let is_newest = self.log.lock().ends_at_mark(&seal::high_water_mark(marker));
+        let mark = seal::high_water_mark(marker);
+        let is_newest = self.log.lock().ends_at_mark(&mark);
+        if is_newest {
+            self.log.lock().keep_durable_mark(&mark)?;
+        }
         Ok(is_newest && seal::is_copied_log(folder, self.stamp())?)
     }
 
