@@ -92,7 +92,10 @@ impl LastSigned {
         run: Option<Run>,
         genesis: &Genesis,
     ) -> Result<bool, AgentError> {
-        let known = self.read(genesis, shown.header().ledger)?;
+        // An earlier release left an empty file on a standby. It is replaced in one step, since an agent
+        // takes the removal of a damaged file for its operator's word.
+        let is_empty = fs::metadata(&self.path).is_ok_and(|it| it.len() == 0);
+        let known = if is_empty { None } else { self.read(genesis, shown.header().ledger)? };
         let is_new = known.is_none_or(|it| it.header().position() < shown.header().position());
         if is_new {
             let last = self.reading.map_or(Run::UNKNOWN, |it| it.basis.run());
@@ -183,14 +186,6 @@ impl<H: Signed> LastSigned<H> {
     pub fn ask_for_word(&self, doubt: Doubt) -> AgentError {
         let (path, word) = (self.path.clone(), self.word_file());
         AgentError::LastSignedMissing { path, state: doubt.to_string(), word }
-    }
-
-    /// Removes the empty file that an earlier release left on a standby. Call it only while another
-    /// agent is active, whose headers are newer than any that this file could have held.
-    pub fn remove_if_empty(&self) {
-        if fs::metadata(&self.path).is_ok_and(|it| it.len() == 0) {
-            _ = fs::remove_file(&self.path);
-        }
     }
 
     /// Durably records a header before anybody sees its signature, or any record that builds on it.

@@ -85,7 +85,10 @@ async fn run_sessions(process: &mut Process<'_>) -> Result<Infallible, AgentErro
         _ = tokio::task::spawn_blocking(move || drop(threads)).await;
         process.agent.records.connector.release();
         was_fenced = match &error {
-            AgentError::Connector(ConnectorError::Fenced(_)) => true,
+            // Whoever holds this journal's lock, such as a replay, keeps the agent out for as long as it needs.
+            AgentError::Connector(ConnectorError::Fenced(_)) => {
+                !matches!(process.journal.read_tip(), Err(AgentError::JournalInUse(_)))
+            }
             AgentError::Connector(ConnectorError::Unavailable(_) | ConnectorError::Held { .. })
             | AgentError::System(_)
             | AgentError::JournalInUse(_)
@@ -192,13 +195,6 @@ impl<'a> Process<'a> {
             .inspect_err(|error| tracing::debug!(%error, "cannot take the listener's lock"));
         let (agent, lease) = (self.agent.clone(), new_lease());
         let Agent { host_config, records, certificates, .. } = &*agent;
-        // Nor must one whose file is damaged, or whose owner is replaying its journal.
-        let in_journal = self.journal.read_tip()?;
-        let is_missing = self.last_signed.read(&host_config.genesis, host_config.ledger)?.is_none();
-        if is_missing && self.had_damaged_file {
-            // The operator was told to remove it only if the store is current.
-            self.last_signed.give_word()?;
-        }
         // Nor must another network's. `Open` deals with a store that does not answer.
         if !self.is_own_store
             && let Ok(Err(error @ AgentError::BadRecord { .. })) =
@@ -206,7 +202,16 @@ impl<'a> Process<'a> {
         {
             return Err(error);
         }
+        // Nor must one whose file is damaged, or whose owner is replaying its journal.
+        let lease_lock = self.journal.lock_lease()?;
+        let in_journal = self.journal.read_tip()?;
+        let is_missing = self.last_signed.read(&host_config.genesis, host_config.ledger)?.is_none();
+        if is_missing && self.had_damaged_file {
+            // The operator was told to remove it only if the store is current. No agent ever removes it.
+            self.last_signed.give_word()?;
+        }
         let last = with_timeout(records.connector.open(self.node.open_request(lease))).await?;
+        drop(lease_lock);
         let loaded = State::load(host_config.clone(), records, last, &mut &*certificates).await;
         // The records seem broken if another agent has taken the lease and changed them meanwhile.
         let poll = records.connector.poll(PollRequest { lease, is_restoring: false });

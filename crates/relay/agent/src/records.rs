@@ -26,7 +26,7 @@ const TAG_BYTES: usize = 32;
 /// The bytes that one `Load` asks for.
 const LOAD_BYTES: u32 = 4 << 20;
 /// How long any call to the connector may take.
-const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// The reads for listed callers that the store makes at once. A step's own read waits behind them.
 const CONCURRENT_READS: usize = 2;
 /// What a caller is charged for one read, and for each byte of it. These are estimates of the work of

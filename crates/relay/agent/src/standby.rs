@@ -69,7 +69,6 @@ impl Standby<'_> {
                     }
                     deadline = Instant::now() + RETRY + takeover;
                     if reply.get_ref().voting {
-                        self.last_signed.remove_if_empty();
                         _ = timeout_at(deadline, self.follow(&*active, store.run, followed)).await;
                     }
                     (is_other_known, *self.lost_races) = (true, 0);

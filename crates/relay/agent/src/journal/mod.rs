@@ -21,7 +21,7 @@ pub use catalog::Catalog;
 pub use from_store::copy_from_store;
 pub use segment::Entry;
 pub use summary::JournalSummary;
-pub use writer::{Journal, Tip, Writer, lock};
+pub use writer::{Journal, Tip, Writer, lock, lock_lease};
 
 use crate::config::last_signed_file;
 use crate::{AgentError, Config};

@@ -59,7 +59,17 @@ pub fn lock(folder: &Path) -> Result<File, AgentError> {
     if !folder.exists() {
         durable_file::create_private_folder(folder).map_err(AgentError::file(folder))?;
     }
-    let file = File::create(folder.join("lock")).map_err(AgentError::file(folder))?;
+    try_lock(folder, "lock")
+}
+
+/// Takes the lock under which an agent looks at the journal's [`lock`] and then takes the store's lease. A
+/// replay waits for it once, so that no agent which looked earlier takes the lease from it.
+pub fn lock_lease(folder: &Path) -> Result<File, AgentError> {
+    try_lock(folder, "lease-lock")
+}
+
+fn try_lock(folder: &Path, name: &str) -> Result<File, AgentError> {
+    let file = File::create(folder.join(name)).map_err(AgentError::file(folder))?;
     match file.try_lock() {
         Ok(()) => Ok(file),
         Err(TryLockError::WouldBlock) => Err(AgentError::JournalInUse(folder.into())),
@@ -78,6 +88,11 @@ impl Journal {
     /// agent that refuses its store must leave its files as they were.
     pub fn read_tip(&mut self) -> Result<Option<Tip>, AgentError> {
         if self.folder.exists() { Ok(self.lock()?.tip()) } else { Ok(None) }
+    }
+
+    /// See [`lock_lease`]. Like [`Self::read_tip`], it creates no folder.
+    pub fn lock_lease(&self) -> Result<Option<File>, AgentError> {
+        self.folder.exists().then(|| lock_lease(&self.folder)).transpose()
     }
 
     /// Takes the lock, and finds the journal's end.

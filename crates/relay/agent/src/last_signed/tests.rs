@@ -140,3 +140,13 @@ fn a_power_cut_that_tears_every_unsynced_write_leaves_a_header_and_needs_no_word
     assert_eq!(proof(height), Proof::OwnFiles);
     assert_eq!(proof(height - 1), Proof::None(Doubt::JournalIsBehind));
 }
+
+#[test]
+fn a_standby_replaces_an_empty_file_by_a_followed_header_and_never_removes_it() {
+    let (keys, folder) = (Testnet::new(4, 2), tempfile::tempdir().unwrap());
+    let (signed, own) = (sign(&keys, &folder.path().join("a"), 1), folder.path().join("b"));
+    fs::write(&own, []).unwrap();
+    let mut standby = LastSigned::new(own);
+    assert!(standby.follow(&signed[0].0, Run::of("first"), &keys.genesis).unwrap());
+    assert_eq!(standby.read(&keys.genesis, LEDGER).unwrap(), Some(signed[0].0.clone()));
+}

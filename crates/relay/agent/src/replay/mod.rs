@@ -11,8 +11,10 @@ mod cursor;
 pub(crate) mod rules;
 
 use std::collections::HashSet;
+use std::fs::File;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use prost::Message;
 use tidewater_connector::api::{
@@ -20,6 +22,7 @@ use tidewater_connector::api::{
     StepResult, StoreStatus,
 };
 use tidewater_protocol::Digest;
+use tokio::time::{Instant, sleep};
 
 use self::cursor::Cursor;
 pub(crate) use self::rules::missing_steps;
@@ -28,7 +31,7 @@ use crate::journal::{self, Catalog, Entry};
 use crate::last_signed::LastSigned;
 use crate::ledger::Agent;
 use crate::node::{Node, new_lease};
-use crate::records::with_timeout;
+use crate::records::{CALL_TIMEOUT, with_timeout};
 use crate::sequencer::describe;
 use crate::state::State;
 use crate::{AgentError, Config, ReplayError};
@@ -98,15 +101,28 @@ async fn named_status(connector: &dyn Connector, named: &str) -> Result<StoreSta
 
 /// Takes the journal's lock, without which the agent takes no lease. An agent that has refused the
 /// store holds it only for moments.
-async fn lock_out_the_agent(config: &Config) -> Result<std::fs::File, AgentError> {
-    for _ in 0..30 {
-        match journal::lock(&journal::folder(config)) {
-            Err(AgentError::JournalInUse(_)) => {}
-            locked => return locked,
+async fn lock_out_the_agent(config: &Config) -> Result<File, AgentError> {
+    let folder = journal::folder(config);
+    let locked = await_lock(|| journal::lock(&folder), Duration::from_secs(3)).await?;
+    let locked = locked.ok_or(ReplayError::AgentIsActive)?;
+    // An agent that is taking the lease just now gets its answer first, or gives up.
+    let has_lease = await_lock(|| journal::lock_lease(&folder), 2 * CALL_TIMEOUT).await?;
+    has_lease.map(|_| locked).ok_or(AgentError::JournalInUse(folder))
+}
+
+/// Returns a lock, unless another process holds it for all of this time.
+async fn await_lock(
+    lock: impl Fn() -> Result<File, AgentError>,
+    patience: Duration,
+) -> Result<Option<File>, AgentError> {
+    let deadline = Instant::now() + patience;
+    while Instant::now() < deadline {
+        match lock() {
+            Err(AgentError::JournalInUse(_)) => sleep(Duration::from_millis(100)).await,
+            locked => return locked.map(Some),
         }
-        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
     }
-    Err(ReplayError::AgentIsActive.into())
+    Ok(None)
 }
 
 async fn replay_locked(
