@@ -4,7 +4,7 @@
 #   arguments: running
 # test: an_agent_whose_standby_has_signed_since_takes_no_word_after_a_move
 #   arguments: standby
-"""Copies that are no move. The validators' logs are copies too, so nobody could refute a false word.
+"""Copies that are no move. The validators' logs are copies too, so they could refute no word.
 
 old-mark: the network is copied while it is stopped, but the agent's mark is from an earlier time.
 running: the agent's mark is copied some steps after its journal, as `cp` does to a running network.

@@ -3,7 +3,7 @@
 # test: a_network_can_be_moved_after_a_power_cut
 #   arguments: --cut
 #   bug: a-move-after-a-power-cut-ended-a-ledger
-"""A stopped network is moved with every file, as damage.md allows, and both kinds of ledger pay again.
+"""A stopped network is moved with every file, and both kinds of ledger pay again.
 
 With --cut it is stopped by the model of a power cut, which undoes all that was not synced.
 """
@@ -40,7 +40,7 @@ def check():
     net.pay("london/1", "frankfurt/2", 5, "--wait")
     pay_from_database(net, "before")
     if disk:
-        # The file is replaced, and thereby synced, every five seconds. The cut comes some steps after that.
+        # A new mark is synced every five seconds. The cut comes some steps after that.
         mark = net.host / "ledger-1-0.last-signed.mark"
         inode = mark.stat().st_ino
         until("a new mark", lambda: mark.stat().st_ino != inode)

@@ -1,6 +1,6 @@
 # test: an_agent_that_starts_together_with_a_replay_takes_no_lease
 #   bug: an-agent-interrupted-a-replay
-"""A starting agent is held up in its first read of the store. Meanwhile the script takes the journal's
+"""A starting agent is held up in its first read of the store. The script then takes the journal's
 lock, as a replay does. The agent must leave the lease alone until that lock is free."""
 
 import fcntl
@@ -33,7 +33,9 @@ def check():
     with open(net.host / "ledger-0-0.last-signed.journal/lock") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         holder.stdin.close()
-        until("the agent to meet the lock", lambda: "is using the journal" in net.log(AGENT)[logged:])
+        until(
+            "the agent to meet the lock", lambda: "is using the journal" in net.log(AGENT)[logged:]
+        )
         expect(lease() == before, "the agent has taken the lease from a replay")
     net.await_ready(AGENT)
 
