@@ -160,8 +160,9 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
                     confine_apps,
                     is_checked: checked,
                 };
-                let Installation { previous_version: found, role_prefix, role_without_stats } =
-                    tidewater_postgres::install(&database, options).await?;
+                let Installation {
+                    previous_version: found, role_prefix, role_without_stats, ..
+                } = tidewater_postgres::install(&database, options).await?;
                 if let Some(role) = role_without_stats {
                     tracing::warn!(
                         "a standby counts as the second copy only after an administrator has run: \

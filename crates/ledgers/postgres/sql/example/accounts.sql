@@ -14,20 +14,6 @@ language sql set search_path = pg_catalog, pg_temp as $$
     update ledger_private.accounts set login = assign.login, bytes_per_s = assign.bytes_per_s where address = any (addresses collate "C");
 $$;
 
--- Returns an account, or null if there is none. It fails if the account is another login's.
-create or replace function ledger_private.own_account(payer text) returns ledger_private.accounts
-language plpgsql as $$
-declare
-    account ledger_private.accounts;
-begin
-    select * into account from ledger_private.accounts where address = payer;
-    if account.login <> session_user::text then
-        raise insufficient_privilege using
-            message = format('permission denied: the account %L is not assigned to %s', payer, session_user);
-    end if;
-    return account;
-end $$;
-
 -- Charges a send to an account's rate limit, with the generic cell rate algorithm. Its clock is the
 -- transaction's start, so an open transaction cannot save up sends. A send that a replay debits again is free.
 create or replace function ledger_private.limit_rate(payer text, cost interval) returns void

@@ -13,14 +13,16 @@ begin
 end $$;
 
 -- Debits one payment from an open account that has no rate limit, and returns its send's id.
+do $create$ begin if ledger_private.may_replace(
+    'ledger_private.debit_one(tidewater_private.payment)', 22, '{67fb09ec1d1bdece66afb4fb6af000ab}') then
 create or replace function ledger_private.debit_one(p tidewater_private.payment) returns bigint
 language plpgsql as $$
 declare
-    is_debited boolean := false;
+    is_debited boolean := p.asset is null;
 begin
-    if p.asset is null then
-        return p.send;
-    elsif ledger_private.may_skip_debit() then
+    if p.index is null then
+        return p.send;  -- It is a repeat.
+    elsif not is_debited and ledger_private.may_skip_debit() then
         -- Usually the credits that were summed earlier cover it.
         update ledger_private.totals set debited = debited + trim_scale(p.amount)
         where account = p.sender and asset = p.asset and debited + p.amount <= credited;
@@ -29,12 +31,19 @@ begin
     if not is_debited then
         perform ledger_private.debit(p.sender collate "C", p.asset, trim_scale(p.amount));
     end if;
-    insert into ledger_private.entries (at, send, debit, credit, asset, amount, step, is_summarized)
-    values (tidewater_private.debit_time(p.send), p.send, p.sender, 'clearing:' || p.destination, p.asset, trim_scale(p.amount), null, true);
+    if (ledger_private.hold_account(p.sender collate "C")).closed is not false then
+        perform ledger_private.refuse_account(p.sender);
+    elsif p.asset is not null then
+        insert into ledger_private.entries (at, send, debit, credit, asset, amount, step, is_summarized)
+        values (tidewater_private.debit_time(p.send), p.send, p.sender, 'clearing:' || p.destination, p.asset, trim_scale(p.amount), null, true);
+    end if;
     return p.send;
 end $$;
+end if; end $create$;
 
 -- Checks the account of each of any payments, and debits it.
+do $create$ begin if ledger_private.may_replace(
+    'ledger_private.debit_set(tidewater_private.payment[])', 22, '{dbc45077cb2fe389116a89e8cd90ec61}') then
 create or replace function ledger_private.debit_set(payments tidewater_private.payment[])
 returns table (index integer, account text, refusal text)
 language plpgsql as $$
@@ -77,7 +86,7 @@ begin
             order by sender, asset
         loop
             if due.closed is not false then
-                raise invalid_parameter_value using message = format('there is no open account %L', due.sender);
+                perform ledger_private.refuse_account(due.sender);
             elsif due.bytes_per_s is not null then
                 -- A charge passes whatever its size, so one payment is charged after the others.
                 perform ledger_private.limit_rate(due.sender, bytes * interval '1 s' / due.bytes_per_s)
@@ -104,11 +113,15 @@ begin
             end if;
         end loop;
     end if;
+    -- An account may have been closed while this call waited for its totals.
+    perform ledger_private.refuse_account(sender) from (select distinct sender collate "C" from unnest(payments) order by 1 offset 0) senders
+    where (ledger_private.hold_account(sender)).closed is not false;
     insert into ledger_private.entries (at, send, debit, credit, asset, amount, step, is_summarized)
     select tidewater_private.debit_time(send), send, sender, 'clearing:' || destination, asset, trim_scale(amount), null, true
     from unnest(payments) given where asset is not null and refusals[given.index] is null;
     return query select given.index, sender, refusals[given.index] from unnest(payments) given;
 end $$;
+end if; end $create$;
 
 -- The owner's function. An upgrade keeps one that the owner has changed. The hashes are of its bodies in versions 20 and 21.
 do $create$ begin
@@ -117,6 +130,9 @@ do $create$ begin
                  and md5(prosrc) <> '55e285862925d81e1df5275cbdd801c6'
                  and (md5(prosrc) <> 'e26b78b915611643bca3087a086c2fd8' or prosecdef or proconfig is not null
                       or pg_get_userbyid(proowner) <> current_user)) then
+        if to_regprocedure('ledger_private.has_installed_debit()') is null then
+            create function ledger_private.has_installed_debit() returns boolean language sql stable return false;
+        end if;
         return;
     end if;
     create or replace function tidewater_private.debit(payments tidewater_private.payment[])

@@ -93,10 +93,3 @@ alter table tidewater_private.received_batches add times timestamptz[];
 alter table tidewater_private.assets alter home drop not null;
 
 alter type tidewater_private.step_result add attribute keys text[], add attribute extras text[];
-
--- A step and `confirm` may insert the same number at once, and neither waits for the other.
-alter table tidewater_private.watermark drop constraint watermark_pkey, replica identity full;
-create index on tidewater_private.watermark (step);
-
--- The next step deletes this row, and compressing it would take 4% of a step.
-alter table tidewater_private.last_step alter taken set storage external;

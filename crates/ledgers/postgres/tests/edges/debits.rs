@@ -218,7 +218,8 @@ async fn keys_and_views_compare_addresses_as_the_owners_books_do() {
     };
     // This stands for a send of an earlier version, which kept its caller's spelling.
     run(&ledger.owner, &debit("sender")).await;
-    let earlier = run(&ledger.app, &pay("earlier", "ALICE", "1")).await;
+    let earlier =
+        run(&ledger.owner, &pay("earlier", "ALICE", "1").replace("ledger.", "tidewater.")).await;
 
     run(&ledger.owner, &debit("iban")).await;
     let account = "create or replace function tidewater_private.account(address text) returns text

@@ -111,12 +111,15 @@ async fn row_locks_open_transactions_and_pg_dump_hold_up_no_step() {
     run(&holder, "listen tidewater").await;
     let reads = "select from tidewater.sends, tidewater.received, ledger.balances";
     run(&holder, &format!("begin; {}; {reads}", pay("open", "bob", "1"))).await;
-    run(&ledger.owner, "begin; select from ledger_private.accounts for update").await;
-
     run(&ledger.app, &pay("passes", "alice", "1")).await;
+    // The open payment has locked `bob`, and this locks every other account.
+    run(&ledger.owner, "begin; select from ledger_private.accounts for update skip locked").await;
+
     ledger.agent.open().await.unwrap();
-    assert_eq!(ledger.agent.step(applying([transfer(0, "bob", 100)])).await.refusals, []);
+    let credits = applying([transfer(0, "bob", 100), transfer(1, "alice", 100)]);
+    assert_eq!(ledger.agent.step(credits).await.refusals, []);
     assert_eq!(references(&ledger.agent.step(taking(9)).await.sends), ["passes"]);
+    assert_eq!(ledger.balance("alice").await, "1000.00");
     assert_eq!(ledger.balance("bob").await, "1001.00");
 }
 

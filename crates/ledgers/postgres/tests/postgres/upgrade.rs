@@ -1,4 +1,4 @@
-//! Upgrading a database that has schema version 6, 19, 20 or 21, and installing again.
+//! Upgrading a database that has schema version 6, 19, 20, 21 or 22, and installing again.
 
 use tidewater_connector::api::{CommitRequest, ConnectorError};
 use tidewater_postgres::{
@@ -170,9 +170,63 @@ const REVISION_1: &str = concat!(
     include_str!("../released/version_21/revision_1/quotas.sql"),
     include_str!("../released/version_21/revision_1/durability.sql"),
     include_str!("../released/version_21/revision_1/connector.sql"),
-    include_str!("../../sql/example/senders.sql"),
+    include_str!("../released/version_21/revision_1/example_senders.sql"),
     include_str!("../../sql/example/021_revision_1.sql"),
     "update tidewater_private.migrations set revision = 1",
+);
+
+/// What version 22 installed under the prefix `bank`.
+const VERSION_22: &str = concat!(
+    "set tidewater.role_prefix = 'bank'; set tidewater.existing_objects = '{}';",
+    "set tidewater.earlier_functions = '[]'; set search_path = pg_catalog;",
+    include_str!("../../sql/bootstrap.sql"),
+    include_str!("../../sql/functions/text.sql"),
+    include_str!("../../sql/functions/statistics.sql"),
+    include_str!("../../sql/migrations/006_tables.sql"),
+    include_str!("../../sql/migrations/019_tables.sql"),
+    include_str!("../../sql/migrations/020_tables.sql"),
+    include_str!("../../sql/migrations/021_tables.sql"),
+    include_str!("../../sql/migrations/021_revision_1.sql"),
+    include_str!("../../sql/migrations/022_tables.sql"),
+    include_str!("../../sql/functions/times.sql"),
+    include_str!("../released/version_22/keys.sql"),
+    include_str!("../../sql/functions/views.sql"),
+    include_str!("../released/version_22/send_gate.sql"),
+    include_str!("../../sql/functions/requests.sql"),
+    include_str!("../released/version_22/debit.sql"),
+    include_str!("../released/version_22/pay.sql"),
+    include_str!("../released/version_22/pay_many.sql"),
+    include_str!("../../sql/functions/flush.sql"),
+    include_str!("../../sql/functions/listeners.sql"),
+    include_str!("../../sql/functions/sequencer.sql"),
+    include_str!("../../sql/functions/outcomes.sql"),
+    include_str!("../../sql/functions/apply.sql"),
+    include_str!("../../sql/functions/unposted.sql"),
+    include_str!("../../sql/functions/effects.sql"),
+    include_str!("../../sql/functions/quotas.sql"),
+    include_str!("../released/version_22/durability.sql"),
+    include_str!("../released/version_22/connector.sql"),
+    include_str!("../released/version_22/replay.sql"),
+    include_str!("../../sql/functions/prune.sql"),
+    include_str!("../../sql/migrations/022_restores.sql"),
+    include_str!("../../sql/example/006_tables.sql"),
+    include_str!("../../sql/example/019_tables.sql"),
+    include_str!("../../sql/example/020_tables.sql"),
+    include_str!("../../sql/example/021_tables.sql"),
+    include_str!("../released/version_22/example_accounts.sql"),
+    include_str!("../released/version_22/example_credits.sql"),
+    include_str!("../../sql/example/views.sql"),
+    include_str!("../released/version_22/example_pay.sql"),
+    include_str!("../released/version_22/example_debit.sql"),
+    include_str!("../released/version_21/revision_1/example_senders.sql"),
+    include_str!("../released/version_22/roles.sql"),
+    r#"
+    insert into tidewater_private.migrations values (22);
+    grant bank_agent to ledger_agent; grant bank_app to ledger_app;
+    select ledger.deposit('{alice}', 'EUR', 100), ledger.assign('{alice}', 'ledger_app', null);
+    select tidewater_private.open(7, 'london');
+    select tidewater_private.commit(7, 1, '{"releases": {}, "ledgers": [{"name": "paris", "max_data": 99}],
+        "assets": [{"name": "EUR", "decimals": 2, "home": "paris"}], "effects": []}', '{0}', '{0}', '{x}')"#,
 );
 
 /// Upgrades the database `bank`, and makes the step after which it takes sends.
@@ -294,15 +348,17 @@ async fn an_upgrade_from_19_keeps_keys_and_balances_and_stops_each_old_wrapper()
 async fn an_upgraded_schema_has_the_functions_views_and_columns_of_a_new_one() {
     let definitions = "set search_path = pg_catalog;
         select pg_get_functiondef(oid) from pg_proc where pronamespace::regnamespace::text ~ '^tidewater(_private)?$'
-                                                       or proname = 'limit_rate'
+            or proname ~ '^(limit_rate|own_account|own_sender|hold_account|debit_one|debit_set|this_table|pay|pay_many)$'
+        union all select indexdef from pg_indexes where schemaname = 'tidewater_private'
         union all select definition from pg_views where schemaname ~ '^(tidewater|ledger)'
         union all select concat_ws(' ', table_schema, table_name, column_name, udt_name)
                   from information_schema.columns where table_schema ~ '^(tidewater|ledger)' order by 1";
     let revised = [VERSION_21, REVISION_1].join(";");
-    for schema in [VERSION_6, VERSION_19, VERSION_20, VERSION_21, &revised] {
+    for schema in [VERSION_6, VERSION_19, VERSION_20, VERSION_21, &revised, VERSION_22] {
         let ledger = Ledger::start().await;
         let owner = install_released(&ledger, schema).await;
-        install(&bank(&ledger, Login::Owner), InstallOptions::default()).await.unwrap();
+        let found = install(&bank(&ledger, Login::Owner), InstallOptions::default()).await.unwrap();
+        assert_eq!(found.kept_functions, [""; 0]);
         assert_eq!(run(&owner, definitions).await, run(&ledger.owner, definitions).await);
         let is_exact = "select has_exact_addresses from tidewater_private.describe()";
         assert_eq!(run(&owner, is_exact).await, "t");
@@ -739,4 +795,29 @@ async fn a_templates_copy_from_before_the_upgrade_takes_no_send() {
     install(&bank(&ledger, Login::Owner), InstallOptions::default()).await.unwrap();
     let app = bank(&ledger, Login::App).connect().await.unwrap();
     assert!(try_run(&app, &pay("rent", "alice", "5")).await.is_err(), "a copy took a send");
+}
+
+#[tokio::test]
+async fn an_upgrade_from_22_keeps_keys_and_waiting_sends_and_names_the_functions_that_it_cannot_mend()
+ {
+    let ledger = Ledger::start().await;
+    let owner = install_released(&ledger, VERSION_22).await;
+    let source = run(&owner, "select pg_get_functiondef('ledger.pay'::regproc)").await;
+    run(&owner, &source.replacen("begin", "begin assert amount < 50, 'too much';", 1)).await;
+    run(&owner, "drop function ledger.pay_many").await;
+    let app = bank(&ledger, Login::App).connect().await.unwrap();
+    let id = run(&app, &pay("before", "alice", "5")).await;
+
+    let found = install(&bank(&ledger, Login::Owner), InstallOptions::default()).await.unwrap();
+    assert_eq!((found.previous_version, found.kept_functions), (22, vec!["ledger.pay".into()]));
+    assert_fails(&owner, "select tidewater_private.poll(7)", "another agent").await;
+    let mut agent = upgrade(&ledger).await;
+    assert_eq!(run(&app, &pay("before", "alice", "5")).await, id);
+    assert_fails(&app, &pay("large", "alice", "50"), "too much").await;
+    assert_fails(&app, "select ledger.pay_many('{}')", "does not exist").await;
+    run(&app, &pay("after", "alice", "5")).await;
+    let sends = agent.take(9).await;
+    assert_eq!(references(&sends), ["before", "after"]);
+    assert_eq!(sends[0].amount, "500");
+    assert_eq!(run(&app, "select balance from ledger.balances").await, "90");
 }
