@@ -4,6 +4,14 @@
 -- The planner settings and the LATERAL subqueries force lookups by key. Otherwise a plan that was cached
 -- while a table was small would scan all of it in every step.
 
+-- How a recipient or a reference was written: false for text, true for plain hexadecimal, and otherwise the value
+-- itself. A long one does not fit in `extra`, so a replay writes its bytes in plain hexadecimal.
+create or replace function tidewater_private.spelling(value text) returns json
+language sql stable
+return case when not starts_with(value, E'\\x') then json 'false'
+            when octet_length(value) > 130 or value = tidewater_private.to_hex_text(value) then json 'true'
+            else to_json(value) end;
+
 create or replace function tidewater_private.result(last tidewater_private.last_step) returns tidewater_private.step_result
 language plpgsql set enable_seqscan = off set plan_cache_mode = force_generic_plan set timezone = 'UTC' as $$
 declare
@@ -14,8 +22,8 @@ declare
                 array_agg(tidewater_private.to_bytes(reference)),
                 array_agg(coalesce(floor(extract(epoch from expires_at) * 1000)::bigint, 0)), array_agg(key),
                 -- What else a replay needs to store the same row again (replay.sql).
-                array_agg(json_build_array(login, sent_at, expires_at, starts_with(recipient, E'\\x'),
-                                           starts_with(reference, E'\\x'))::text))::tidewater_private.step_result
+                array_agg(json_build_array(login, sent_at, expires_at, tidewater_private.spelling(recipient),
+                                           tidewater_private.spelling(reference))::text))::tidewater_private.step_result
         from (select s.* from unnest(last.taken) with ordinality t (id, place),
                    lateral (select * from tidewater_private.sends where id = t.id limit 1) s
               order by place) sends);

@@ -14,6 +14,11 @@ language sql stable
 return tidewater_private.hash(destination, recipient, asset, trim_scale(amount)::text, reference,
                               extract(epoch from expires_at)::text);
 
+-- The one spelling of a recipient or a reference that depends only on its bytes.
+create or replace function tidewater_private.to_hex_text(value text) returns text
+language sql stable
+return E'\\x' || encode(tidewater_private.to_bytes(value), 'hex');
+
 create or replace function tidewater_private.key_entry(pruned tidewater_private.pruned_keys) returns bytea
 language sql immutable
 return substr(pruned.key_hash, 1, 12) || substr(pruned.contents_hash, 1, 4) || int8send(pruned.send);
@@ -92,6 +97,7 @@ begin
 end $$;
 
 -- The id of the send that has used a request's key, or null. It fails if that send had other contents.
+-- Recipients and references are compared by their bytes.
 create or replace function tidewater_private.earlier_send(r tidewater.request) returns bigint
 language plpgsql as $$
 declare
@@ -100,8 +106,9 @@ declare
     earlier bigint;
     is_same boolean;
 begin
-    select id, (destination, recipient, asset, amount, reference, expires_at) is not distinct from
-               (r.destination, r.recipient, r.asset, r.amount, r.reference, r.expires_at)
+    select id, (destination, tidewater_private.to_bytes(recipient), asset, amount, tidewater_private.to_bytes(reference), expires_at)
+               is not distinct from (r.destination, tidewater_private.to_bytes(r.recipient), r.asset, r.amount,
+                                     tidewater_private.to_bytes(r.reference), r.expires_at)
     into earlier, is_same from tidewater_private.sends where sender = r.sender and key = r.key;
     if not found then
         hashed_key := tidewater_private.hash(r.sender, r.key);
@@ -110,10 +117,14 @@ begin
             (select substr(entries, nullif(position(substr(hashed_key, 1, 12) in entries), 0), 24)
              from tidewater_private.key_page(hashed_key)));
         earlier := ('x' || encode(substr(entry, 17), 'hex'))::bit(64)::bigint;
-        is_same := substr(entry, 13, 4) = substr(
-            tidewater_private.contents_hash(r.destination, r.recipient, r.asset, r.amount, r.reference, r.expires_at), 1, 4);
+        -- Before version 23, `prune` hashed each field as it was stored: as the sender wrote it, or as a replay did.
+        is_same := substr(entry, 13, 4) in (
+            select substr(tidewater_private.contents_hash(r.destination, recipient, r.asset, r.amount, reference, r.expires_at), 1, 4)
+            from unnest(array[r.recipient, tidewater_private.to_hex_text(r.recipient)]) recipient,
+                 unnest(array[r.reference, tidewater_private.to_hex_text(r.reference)]) reference
+            where entry is not null);
     end if;
-    if not is_same then
+    if earlier is not null and not is_same then
         raise unique_violation using
             message = format('%L has already used the idempotency key %L for a different send', r.sender, r.key);
     end if;

@@ -36,7 +36,8 @@ begin
     with pruned as (delete from tidewater_private.sends where id = any (ids) returning *)
     insert into tidewater_private.pruned_keys
     select tidewater_private.hash(sender, key),
-           tidewater_private.contents_hash(destination, recipient, asset, amount, reference, expires_at), id, sent_at
+           tidewater_private.contents_hash(destination, tidewater_private.to_hex_text(recipient), asset, amount,
+                                           tidewater_private.to_hex_text(reference), expires_at), id, sent_at
     from pruned;
     if found then
         perform tidewater_private.note_pruned_keys();

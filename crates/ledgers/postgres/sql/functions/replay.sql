@@ -4,15 +4,21 @@
 -- owner's function now refuses. This file puts back the sends that the step took. SQLSTATE TW006 is a
 -- conflict with a waiting send, which the owner can cancel.
 
+-- A recipient or a reference as its sender wrote it. `spelling` is what the function of that name returned.
+create or replace function tidewater_private.respell(value text, spelling jsonb) returns text
+language sql stable
+return case when spelling = 'true' then tidewater_private.to_hex_text(value)
+            when jsonb_typeof(spelling) = 'string' then spelling #>> '{}' else value end;
+
 -- The step's sends, as rows of `sends`. `extra` is what `result` wrote.
 create or replace function tidewater_private.recorded_sends(request jsonb)
 returns table (place bigint, id bigint, sent_at timestamptz, expires_at timestamptz, key text, sender text, destination text,
                recipient text, asset text, amount numeric, reference text, login text)
 language sql stable as $$
     select place, id, coalesce((extra ->> 1)::timestamptz, now()), (extra ->> 2)::timestamptz, key, sender, destination,
-           case when extra -> 3 = 'true' then E'\\x' || encode(tidewater_private.to_bytes(recipient), 'hex') else recipient end,
+           tidewater_private.respell(recipient, extra -> 3),
            nullif(asset, ''), nullif(amount, '')::numeric,
-           case when extra -> 4 = 'true' then E'\\x' || encode(tidewater_private.to_bytes(reference), 'hex') else reference end,
+           tidewater_private.respell(reference, extra -> 4),
            extra ->> 0
     from rows from (jsonb_to_recordset(request -> 'recorded_sends') as (
              id bigint, key text, sender text, destination text, recipient text, asset text, amount text, reference text, extra jsonb))

@@ -207,7 +207,7 @@ const VERSION_22: &str = concat!(
     include_str!("../released/version_22/durability.sql"),
     include_str!("../released/version_22/connector.sql"),
     include_str!("../released/version_22/replay.sql"),
-    include_str!("../../sql/functions/prune.sql"),
+    include_str!("../released/version_22/prune.sql"),
     include_str!("../../sql/migrations/022_restores.sql"),
     include_str!("../../sql/example/006_tables.sql"),
     include_str!("../../sql/example/019_tables.sql"),
