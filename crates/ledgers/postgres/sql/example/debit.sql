@@ -1,5 +1,16 @@
 -- The example ledger's debits: the owner's function `debit`, and its two parts. The rows are locked in one order.
 
+-- The copy of the table of entries whose transaction ids count. Servers from one image share all but the lease's `copy`.
+-- That is set before the gate opens, and no plan outlasts its table, so a plan may keep the result.
+do $create$ begin if ledger_private.may_replace(
+    'ledger_private.this_table()', 21, '{46457d2c286e8c18438d881833ce35e5}') then
+create or replace function ledger_private.this_table() returns text
+language plpgsql immutable as $$
+begin
+    return concat_ws('/', (select copy from tidewater_private.lease), 'ledger_private.entries'::regclass::oid);
+end $$;
+end if; end $create$;
+
 -- Whether `ledger_private.debit` is as it was installed. If the owner has changed it, every debit must call it.
 do $$
 declare

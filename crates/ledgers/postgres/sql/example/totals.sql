@@ -1,12 +1,5 @@
 -- The example ledger's totals of debits.
 
--- The server and the table of entries. No session outlasts either, so a plan may keep the result.
-create or replace function ledger_private.this_table() returns text
-language plpgsql immutable as $$
-begin
-    return (select system_identifier from pg_control_system()) || '/' || 'ledger_private.entries'::regclass::oid;
-end $$;
-
 create or replace function ledger_private.too_little(payer text, currency text, balance numeric, due numeric) returns text
 language sql stable
 return format('%L has %s %s, and cannot pay %s', payer, balance, currency, due);

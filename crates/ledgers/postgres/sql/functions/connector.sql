@@ -88,7 +88,9 @@ begin
         update tidewater_private.lease set lease = 0, written_by = null;
         return null;
     end if;
-    update tidewater_private.lease set lease = new_lease, ledger = name, written_by = server || '/' || pg_current_xact_id()::xid;
+    update tidewater_private.lease
+    set lease = new_lease, ledger = name, written_by = server || '/' || pg_current_xact_id()::xid,
+        copy = case when is_copy then gen_random_uuid() else copy end;
     perform set_config('tidewater.column_types', tidewater_private.column_types(), false);
     perform tidewater_private.restore_durability();
     return (select tidewater_private.result(s) from tidewater_private.last_step s);
@@ -165,7 +167,7 @@ declare
     received record;
     shown_step constant bigint := this_step + tidewater_private.era_offset();
     is_replay constant boolean := request ? 'recorded_sends';
-    skipped_ids bigint;
+    last_old_id bigint;
     own_watermark tid;
     due tidewater_private.unposted[];
     credits tidewater_private.unposted[] := '{}';
@@ -174,7 +176,8 @@ declare
     settings constant jsonb := (
         select jsonb_object_agg(name, current_setting(name, true))
         from unnest('{search_path, default_transaction_isolation, lock_timeout, statement_timeout,
-                      idle_session_timeout, transaction_timeout}'::text[]) name);
+                      idle_session_timeout, transaction_timeout, tcp_keepalives_idle, tcp_keepalives_interval,
+                      tcp_keepalives_count, tcp_user_timeout}'::text[]) name);
 begin
     perform tidewater_private.require_durability();
     if request @> '{"needs_second_copy": true}' then
@@ -184,7 +187,7 @@ begin
     last := tidewater_private.begin_step(held_lease, this_step, request, logs, positions, blobs);
     last.step := this_step;
     if not is_replay then
-        skipped_ids := tidewater_private.set_gate(this_step);
+        last_old_id := tidewater_private.set_gate(this_step);
     end if;
     if shown_step <> this_step then
         effects := array(select (shown_step, index, kind, source, sequence, sender, recipient, asset, amount,
@@ -227,8 +230,8 @@ begin
     delete from tidewater_private.watermark where ctid = own_watermark;
     perform set_config(key, value, false) from jsonb_each_text(settings) where value <> current_setting(key, true);
     -- No rollback undoes this, so it follows all that may fail.
-    if skipped_ids > 0 then
-        perform setval('tidewater_private.sends_id_seq', nextval('tidewater_private.sends_id_seq') + skipped_ids);
+    if last_old_id is not null then
+        perform setval('tidewater_private.sends_id_seq', last_old_id);
     end if;
     return tidewater_private.result(last);
 end $$;

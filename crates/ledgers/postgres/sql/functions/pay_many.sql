@@ -161,8 +161,9 @@ begin
             from unnest(requests));
     end if;
 
-    ids := array(select nextval('tidewater_private.sends_id_seq') from generate_series(1, cardinality(requests)));
-    was_open := (select xmin = tidewater_private.open_gate_version() or tidewater_private.recheck_gate() from tidewater_private.send_gate) is true;
+    -- An id from before the gate opened may be a lost send's.
+    was_open := (select tidewater_private.admits_send(xmin) from tidewater_private.send_gate) is true;
+    ids := array(select nextval('tidewater_private.sends_id_seq') from generate_series(1, cardinality(requests)) where was_open);
     begin
         payments := case when was_open then tidewater_private.store_sends(requests, ids) else '{}' end;
     exception when data_exception then

@@ -29,11 +29,15 @@ language sql stable as $$
     select concat_ws('/', tidewater_private.this_run(), relation, writer)
 $$;
 
--- Whether the agent has made a step in this run, and since the last replayed one.
+-- Whether the agent has made a step in this run, and since the last replayed one. The server keeps its start time
+-- when it recovers from the crash of one process, which can lose waiting sends too.
 create or replace function tidewater_private.is_checked(gate tidewater_private.send_gate, writer xid) returns boolean
 language plpgsql stable as $$
 begin
-    return gate.written_as is not distinct from tidewater_private.written_as('tidewater_private.send_gate'::regclass, writer);
+    if gate.written_as is distinct from tidewater_private.written_as('tidewater_private.send_gate'::regclass, writer) then
+        return false;
+    end if;
+    return exists (select from tidewater_private.uncrashed);
 end $$;
 
 -- What the views add to the agent's number of a step, which `last_step` has. It is 0 unless the ledger has
@@ -44,21 +48,32 @@ begin
     return (select step_offset from tidewater_private.send_gate);
 end $$;
 
--- Records that a step is being made in this run. It returns how many send ids to skip: a database that lacks no step
--- may still lack waiting sends, whose ids must not be used again. A replay skips more, since the lost copy skipped
--- some at each of its own restarts.
+-- Records that a step is being made in this run. If that opens the gate, it returns the id above which new sends
+-- are numbered, since even a database that lacks no step may lack waiting sends, whose ids must not be used again.
+--
+-- No copy of the database can tell what a lost one gave out. So ids begin at the time in microseconds, which they
+-- never catch up with. Only if the clock has gone back is there a guess, which is larger after a replay, since the
+-- lost copy may have guessed at each of its own restarts.
 create or replace function tidewater_private.set_gate(this_step bigint) returns bigint
 language plpgsql as $$
 declare
     gate record;
+    known bigint;
+    now_us bigint;
 begin
     select g.written_as, tidewater_private.is_checked(g, g.xmin) into gate from tidewater_private.send_gate g;
     if gate.is_checked then
-        return 0;
+        return null;
     end if;
     update tidewater_private.send_gate g set written_as = tidewater_private.written_as(g.tableoid, pg_current_xact_id()::xid);
-    -- The first step of a new database skips none.
-    return case when this_step = 1 then 0 when gate.written_as = 'replayed' then 1e10 else 1e8 end;
+    insert into tidewater_private.uncrashed select where not exists (select from tidewater_private.uncrashed);
+    if this_step = 1 then
+        return null;
+    end if;
+    -- A copy of the rows need not have brought the sequence along.
+    known := greatest(nextval('tidewater_private.sends_id_seq'), (select max(id) from tidewater_private.sends));
+    now_us := extract(epoch from greatest(tidewater_private.step_time(), clock_timestamp())) * 1e6;
+    return case when now_us > known then now_us when gate.written_as = 'replayed' then known + 1e10 else known + 1e8 end;
 end $$;
 
 -- Shuts the gate for a replayed step, until the agent has made a step of its own and the owner has opened it.
@@ -171,3 +186,9 @@ begin
     end if;
     return true;
 end $$;
+
+-- Whether a new send may be given an id and be stored. `version` is that of the gate's row, as the send's statement sees it.
+create or replace function tidewater_private.admits_send(version xid) returns boolean
+language sql as $$
+    select version = tidewater_private.open_gate_version() or tidewater_private.recheck_gate()
+$$;

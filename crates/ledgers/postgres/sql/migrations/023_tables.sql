@@ -12,3 +12,9 @@ create index on tidewater_private.watermark (step);
 
 -- The next step deletes this row, and compressing it would take 4% of a step.
 alter table tidewater_private.last_step alter taken set storage external;
+
+-- It has a row once the gate has opened. PostgreSQL empties it in each recovery from a crash (send_gate.sql).
+create unlogged table tidewater_private.uncrashed ();
+
+-- `open` draws this anew in each logical copy, whose transaction ids have nothing to do with its original's.
+alter table tidewater_private.lease add copy uuid;

@@ -1,5 +1,7 @@
 //! The second copy that an agent requires, and the sends that a restored copy refuses.
 
+use std::time::SystemTime;
+
 use tidewater_connector::api::{Connector, ConnectorError, PollRequest};
 use tidewater_postgres::{InstallOptions, Login, PostgresConnector, install};
 
@@ -34,10 +36,11 @@ async fn after_a_restart_only_repeats_pass_until_the_agents_next_step_and_no_id_
             run(&ledger.app, &pay_many([request(key, "alice", "1")])).await.contains("|55000|")
         );
         assert_eq!(run(&ledger.app, &pay("first", "alice", "1")).await, first);
+        let now_us = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64;
         assert_eq!(ledger.agent.take(9).await.len(), 1);
         // The server may have been rolled back, and have lost waiting sends.
         let id = run(&ledger.app, &pay(key, "alice", "1")).await.parse().unwrap();
-        assert!(id > std::mem::replace(&mut last, id) + 100_000_000);
+        assert!(id > now_us && now_us > std::mem::replace(&mut last, id));
     }
     assert_eq!(ledger.balance("alice").await, "997.00");
 }
