@@ -40,7 +40,7 @@ impl Connection {
     pub async fn new(database: &Database) -> Result<Self, Error> {
         let (client, driver) = database.connect_abortable().await?;
         let driver = Task(driver);
-        client.batch_execute(SETTINGS).await?;
+        client.batch_execute(&format!("{SETTINGS}; {}", database.keepalive_settings())).await?;
         let started = client.query_one("select pg_postmaster_start_time()", &[]).await?;
         Ok(Self { client, server: ServerId(started.try_get(0)?), driver })
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use percent_encoding::percent_decode_str;
 use tokio_postgres::Config;
 
-use crate::error::Error;
+use crate::{error::Error, host_list::HostList};
 
 /// The default time after which a host that acknowledges no packet counts as lost.
 pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -32,20 +32,25 @@ pub(crate) fn parse(text: &str) -> Result<(Config, TlsOptions), Error> {
         format!("keepalives_idle={}", SILENCE_TIMEOUT.as_secs() / 2),
         format!("keepalives_interval={}", SILENCE_TIMEOUT.as_secs() / 4),
     ];
-    let mut tls = TlsOptions::default();
-    let mut add = |written: &str, name: &str, value: &str| {
-        translate(written, name, value, &mut tls).map(|option| kept.extend(option))
+    let (mut tls, mut hosts) = (TlsOptions::default(), HostList::default());
+    let mut add = |written: &str, name: &str, value: &str| match hosts.take(name, value) {
+        true => Ok(()),
+        false => translate(written, name, value, &mut tls).map(|option| kept.extend(option)),
     };
-    let translated = if is_url {
+    let (translated, authority) = if is_url {
         // A password may have a `?`, and a value in the query an `@`.
         let authority = text.split_inclusive('/').take(3).collect::<String>();
-        let host = authority.find('@').unwrap_or(0);
+        let scheme = text.find('/').unwrap_or(0) + "//".len();
+        let host = authority.find('@').map_or(scheme, |it| it + 1);
         let end = text[host..].find('?').map_or(text.len(), |it| host + it);
         for option in text.get(end + 1..).unwrap_or("").split_terminator('&') {
             let (name, value) = option.split_once('=').unwrap_or((option, ""));
             add(option, name, &percent_decode_str(value).decode_utf8_lossy())?;
         }
-        format!("{}?{}", &text[..end], kept.join("&"))
+        let path = text[host..end].find('/').map_or(end, |it| host + it);
+        // Without the empty login, an `@` among the hosts would end one.
+        let authority = format!("postgresql://@{}", &text[host..path]);
+        (format!("{}{}?{}", &text[..host], &text[path..end], kept.join("&")), authority)
     } else {
         let mut rest = text;
         while let Some((name, value, after)) = next_option(rest) {
@@ -53,11 +58,16 @@ pub(crate) fn parse(text: &str) -> Result<(Config, TlsOptions), Error> {
             rest = after;
         }
         // The library reports whatever is malformed.
-        format!("{} {rest}", kept.join(" "))
+        (format!("{} {rest}", kept.join(" ")), String::new())
     };
-    let config = translated.parse().map_err(|error: tokio_postgres::Error| {
+    let build = || {
+        let mut config = translated.parse::<Config>()?;
+        hosts.add_to(&mut config, &authority.parse()?)?;
+        Ok(config)
+    };
+    let config = build().map_err(|error: Error| {
         let remedy = "correct or remove it (docs/building/postgres.md lists the options)";
-        Error::Misconfigured(format!("{}: {remedy}", redact(&Error::from(error).to_string())))
+        Error::Misconfigured(format!("{}: {remedy}", redact(&error.to_string())))
     })?;
     Ok((config, tls))
 }
@@ -152,7 +162,7 @@ fn translate(
 
 #[cfg(test)]
 mod tests {
-    use tokio_postgres::config::SslMode;
+    use tokio_postgres::config::{Host, SslMode};
 
     use super::*;
 
@@ -178,6 +188,27 @@ mod tests {
                 tls,
                 TlsOptions { root_certificates, certificate, key, accepts_any_name: true }
             );
+        }
+    }
+
+    #[test]
+    fn a_later_list_of_hosts_or_ports_replaces_an_earlier_one() {
+        for (text, hosts, ports) in [
+            ("host=a port=1 dbname=bank host=b port=2", "b", &[2][..]),
+            ("host=a,b port=1,2 dbname=bank port=3", "a,b", &[3]),
+            ("postgresql://relay@a:1/bank?host=b&port=2", "b", &[2]),
+            ("postgresql://a/bank?port=2", "a", &[2]),
+            ("postgresql://a:1?host=b&dbname=bank", "b", &[1]),
+            ("postgresql:///bank?host=a,b&port=1,", "a,b", &[1, 5432]),
+            ("postgresql://relay:x@a:1,[::1]/bank", "a,::1", &[1, 5432]),
+        ] {
+            let config = parse(text).unwrap().0;
+            let hosts = Vec::from_iter(hosts.split(',').map(|it| Host::Tcp(it.into())));
+            assert_eq!((config.get_hosts(), config.get_ports()), (&hosts[..], ports), "{text}");
+            assert_eq!(config.get_dbname(), Some("bank"));
+        }
+        for text in ["host=a,b,c port=1,2", "host=a,b hostaddr=127.0.0.1", "host=a port=x"] {
+            assert!(parse(text).is_err(), "{text}");
         }
     }
 

@@ -8,18 +8,22 @@ use tokio_postgres::{
     config::{Host, SslMode, TargetSessionAttrs},
 };
 
-use crate::{connection_string, error::Error, tls::Tls};
+use crate::{connection_string, error::Error, host_list::add_host, tls::Tls};
 
 /// The default limit on reaching one host, after which the next host is tried.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The limit on a whole attempt to connect, which also covers a server that accepts and then hangs.
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(30);
+/// The default of that limit for each of several hosts.
+const LISTED_LOGIN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The address and credentials of a database. It displays without the password.
 #[derive(Clone)]
 pub struct Database {
     config: Config,
     tls: Tls,
+    /// The limit on a whole attempt to connect to one host.
+    login_timeout: Duration,
 }
 
 impl Database {
@@ -36,6 +40,10 @@ impl Database {
             config.ssl_mode(SslMode::Require);
         }
         config.target_session_attrs(TargetSessionAttrs::ReadWrite);
+        let login_timeout = match config.get_hosts().len().max(config.get_hostaddrs().len()) {
+            ..=1 => LOGIN_TIMEOUT,
+            _ => config.get_connect_timeout().copied().unwrap_or(LISTED_LOGIN_TIMEOUT),
+        };
         if config.get_connect_timeout().is_none() {
             config.connect_timeout(CONNECT_TIMEOUT);
         }
@@ -50,7 +58,7 @@ impl Database {
         }
         let tls =
             if config.get_ssl_mode() == SslMode::Disable { Tls::unused() } else { Tls::new(tls)? };
-        Ok(Self { config, tls })
+        Ok(Self { config, tls, login_timeout })
     }
 
     /// Requires TLS, and trusts only the certificate authorities in a PEM file.
@@ -84,13 +92,10 @@ impl Database {
         all.get_keepalives_retries().map(|it| shared.keepalives_retries(it));
         let at_host = |index: usize| {
             let mut config = shared.clone();
-            all.get_hosts().get(index).map(|host| match host {
-                Host::Tcp(name) => config.host(name),
-                Host::Unix(path) => config.host_path(path),
-            });
+            all.get_hosts().get(index).inspect(|host| add_host(&mut config, host));
             all.get_hostaddrs().get(index).map(|it| config.hostaddr(*it));
             all.get_ports().get(index).or(all.get_ports().first()).map(|it| config.port(*it));
-            Self { config, tls: self.tls.clone() }
+            Self { config, tls: self.tls.clone(), login_timeout: self.login_timeout }
         };
         (0..count).map(at_host).collect()
     }
@@ -107,6 +112,23 @@ impl Database {
         format!("{host}:{port}/{}", config.get_dbname().or(config.get_user()).unwrap_or_default())
     }
 
+    /// The statements with which a server gives up on a silent client as soon as that gives up on the server.
+    /// Otherwise a partition leaves its session, with its locks and its place, for over two hours.
+    pub(crate) fn keepalive_settings(&self) -> String {
+        let config = &self.config;
+        if !config.get_keepalives() {
+            return String::new();
+        }
+        format!(
+            "set tcp_keepalives_idle = {}; set tcp_keepalives_interval = {};
+             set tcp_keepalives_count = {}; set tcp_user_timeout = {}",
+            config.get_keepalives_idle().as_secs(),
+            config.get_keepalives_interval().unwrap_or_default().as_secs(),
+            config.get_keepalives_retries().unwrap_or_default(),
+            config.get_tcp_user_timeout().map_or(0, |it| it.as_millis().min(i32::MAX as u128)),
+        )
+    }
+
     /// Opens a connection, which a background task drives until the client is dropped.
     pub async fn connect(&self) -> Result<Client, Error> {
         Ok(self.connect_abortable().await?.0)
@@ -114,8 +136,20 @@ impl Database {
 
     /// Also returns a handle that closes the connection even while a statement is running.
     pub(crate) async fn connect_abortable(&self) -> Result<(Client, AbortHandle), Error> {
+        let mut failures = Vec::new();
+        for host in self.hosts() {
+            match host.log_in().await {
+                Ok(connected) => return Ok(connected),
+                Err(error) => failures.push(error),
+            }
+        }
+        Err(Error::of_all_hosts(&failures))
+    }
+
+    /// Connects to a database that has one host.
+    async fn log_in(&self) -> Result<(Client, AbortHandle), Error> {
         let (client, mut connection) =
-            timeout(LOGIN_TIMEOUT, self.config.connect(self.tls.connector()?))
+            timeout(self.login_timeout, self.config.connect(self.tls.connector()?))
                 .await
                 .map_err(|_| Error::Unavailable("the server does not answer".into()))
                 .and_then(|connected| Ok(connected?))

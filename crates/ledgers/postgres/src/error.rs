@@ -47,10 +47,11 @@ pub enum Error {
 }
 
 impl Error {
-    /// One error for the `failures` of all the hosts of a connection string.
+    /// One error for the `failures` of all the hosts of a connection string. A passing failure of
+    /// any makes it a passing one, since that host may be the primary.
     pub(crate) fn of_all_hosts(failures: &[Self]) -> Self {
         let message = Vec::from_iter(failures.iter().map(Self::to_string)).join("; ");
-        match failures.iter().any(|it| matches!(it, Self::Misconfigured(_))) {
+        match failures.iter().all(|it| matches!(it, Self::Misconfigured(_))) {
             true => Self::Misconfigured(message),
             false => Self::Unavailable(message),
         }

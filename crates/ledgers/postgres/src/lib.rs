@@ -12,6 +12,7 @@ mod encoding;
 mod ended;
 mod error;
 mod holds;
+mod host_list;
 mod local_server;
 mod opening_balances;
 mod raises;
