@@ -4,6 +4,7 @@
 ledger's application. Both keep everything in one database, in the folder TIDEWATER_DATA.
 """
 
+import hashlib
 import os
 import re
 import secrets
@@ -16,6 +17,7 @@ from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from functools import partial
+from pathlib import Path
 
 import grpc
 
@@ -63,6 +65,40 @@ def transaction(write=True):
         yield db
 
 
+def marks() -> Path:
+    """The folder of the gate's marks. It is in memory, so that no backup and no snapshot of a disk has it."""
+    name = hashlib.sha256(os.fsencode(os.path.realpath(os.environ["TIDEWATER_DATA"]))).hexdigest()
+    return Path("/dev/shm", f"tidewater-{name[:32]}")
+
+
+def is_checked(db: sqlite3.Connection) -> bool:
+    """Whether the agent has checked the database, and no older copy has replaced it since."""
+    mark = db.execute("SELECT checked_run FROM gate").fetchone()[0]
+    return bool(mark) and (marks() / mark).exists()
+
+
+def commit_with_mark(db: sqlite3.Connection) -> None:
+    """Commits with a new mark, a random name in both the database and `marks`. Every earlier copy loses its own."""
+    new = secrets.token_hex()
+    marks().mkdir(0o700, exist_ok=True)
+    others = list(marks().iterdir())
+    (marks() / new).touch()
+    db.execute("UPDATE gate SET checked_run = ?", [new])
+    db.commit()
+    for mark in others:  # The old one stays until now, in case the commit fails.
+        mark.unlink(missing_ok=True)
+
+
+def begin_run(db: sqlite3.Connection) -> None:
+    """Shuts the gate of a database that may be an old copy."""
+    db.execute("UPDATE gate SET run = ?, checked_run = NULL", [secrets.token_hex()])
+
+
+def notice_restore(db: sqlite3.Connection) -> None:
+    if db.execute("SELECT checked_run FROM gate").fetchone()[0] and not is_checked(db):
+        begin_run(db)
+
+
 def has_account(db, account):
     return db.execute("SELECT 1 FROM accounts WHERE name = ?", [account]).fetchone() is not None
 
@@ -104,17 +140,19 @@ def send(sender, destination, recipient, asset, amount, data="", key=""):
         sys.exit("A transfer needs an asset, and an amount in minor units.")
     sender = sender.encode()
     with transaction() as db:
-        if db.execute("SELECT 1 FROM gate WHERE run IS NOT checked_run OR replayed_from > 0").fetchone():
-            sys.exit("The ledger takes no send until its agent has checked it, and its gate is open after a replay.")
         new = pb.Outgoing(destination=destination, sender=sender, recipient=address(recipient), asset=asset)
         new.amount, new.data, new.key = amount, data.encode(), key.encode()
         if row := db.execute(SELECT_SENDS + " WHERE keys.sender = ? AND key = ?", [sender, new.key]).fetchone():
             new.id = row[0]
             is_repeat = contents(new) == contents(outgoing(row))
             return new.id if is_repeat else sys.exit(f"The key belongs to send {new.id}, which differs.")
+        if not is_checked(db) or db.execute("SELECT replayed_from FROM gate").fetchone()[0]:
+            sys.exit("The ledger takes no send until its agent has checked it, and its gate is open after a replay.")
         if not has_account(db, sender) or get_balance(db, sender, asset) < int(amount or 0):
             sys.exit("The sender has no account, or too small a balance.")
-        return insert_send(db, new, "waiting")
+        send_id = insert_send(db, new, "waiting")
+        commit_with_mark(db)
+        return send_id
 
 
 def insert_send(db: sqlite3.Connection, new: pb.Outgoing, state: str) -> int | None:
@@ -259,7 +297,7 @@ def put_back(db: sqlite3.Connection, request: pb.CommitRequest, context: grpc.Se
 
 def check_run(db: sqlite3.Connection, run: str, context: grpc.ServicerContext) -> None:
     if db.execute("SELECT run FROM gate").fetchone()[0] != run:
-        context.abort(grpc.StatusCode.ABORTED, "the connector has restarted")
+        context.abort(grpc.StatusCode.ABORTED, "the connector has restarted, or its database was restored")
 
 
 class Connector(connector_pb2_grpc.ConnectorServicer):
@@ -269,11 +307,12 @@ class Connector(connector_pb2_grpc.ConnectorServicer):
         if request.version != 1:
             context.abort(grpc.StatusCode.FAILED_PRECONDITION, "this connector supports only version 1")
         with transaction() as db:
+            notice_restore(db)
             db.execute("UPDATE agent SET lease = ?", [request.lease])
             return last_result(db)
 
     def Commit(self, request, context):
-        with transaction() as db:  # The `return` below commits before gRPC sends the reply.
+        with transaction() as db:
             begin_step(db, request, context)
             result = pb.StepResult(step=request.step)
             unposted = db.execute("DELETE FROM unposted RETURNING effect").fetchall()
@@ -287,10 +326,10 @@ class Connector(connector_pb2_grpc.ConnectorServicer):
                     db.execute("UPDATE sends SET state = 'taken' WHERE id = ?", [row[0]])
                     result.sends.append(outgoing(row))
             # The agent commits only once it has checked the store. One that lacks no step may still lack waiting sends.
-            is_new_run = db.execute("UPDATE gate SET checked_run = run WHERE checked_run IS NOT run").rowcount
-            if is_new_run and request.step > 1:
+            if not is_checked(db) and request.step > 1:
                 skip_ids(db)
             db.execute("UPDATE agent SET last_result = ?", [result.SerializeToString()])
+            commit_with_mark(db)
             return result
 
     def Replay(self, request: pb.CommitRequest, context: grpc.ServicerContext) -> pb.ReplayReply:
@@ -307,7 +346,8 @@ class Connector(connector_pb2_grpc.ConnectorServicer):
             return reply
 
     def Describe(self, request: pb.DescribeRequest, context: grpc.ServicerContext) -> pb.StoreStatus:
-        with transaction(write=False) as db:
+        with transaction() as db:
+            notice_restore(db)
             query = "SELECT run, replayed_from, (SELECT count(*) FROM unposted) FROM gate"
             run, first, unposted = db.execute(query).fetchone()
         server = f"{socket.gethostname()}:{os.path.abspath(os.environ['TIDEWATER_DATA'])}"
@@ -343,7 +383,7 @@ def serve():
     connector_pb2_grpc.add_ConnectorServicer_to_server(Connector(), server)
     with connect() as db:  # While one connection stays open, SQLite keeps its write-ahead log between calls.
         db.executescript(SCHEMA)
-        db.execute("UPDATE gate SET run = ?", [secrets.token_hex()])  # The file may now be an old copy.
+        begin_run(db)
         server.add_insecure_port("unix:" + os.environ["TIDEWATER_SOCKET"])  # gRPC replaces an old socket file.
         server.start()
         server.wait_for_termination()
