@@ -66,6 +66,8 @@ pub fn add_to(condition: pb::ConditionReply, agent: &Agent) -> pb::ConditionRepl
         journal_has_gap: gauges.journal_gaps.get() > 0,
         unposted: gauges.unposted.get() as u64,
         gate_is_shut: gauges.gate_shut.get() > 0,
+        backlog_ms: gauges.backlog_ms.get() as u64,
+        backlog_destination: gauges.backlog_destination.get() as u32,
         ..condition
     }
 }

@@ -17,6 +17,7 @@ mod accounts;
 mod adopted_records;
 mod alerts;
 mod asset_names;
+mod backlogs;
 mod config;
 mod cursor_index;
 mod effects;

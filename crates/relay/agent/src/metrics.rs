@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tidewater_connector::api::CommitRequest;
 use tidewater_host::{Event, Host};
 use tidewater_net::{Counter, Gauge, Labelled, Metrics};
-use tidewater_protocol::VerifyError;
+use tidewater_protocol::{LedgerId, VerifyError};
 use tidewater_server::inbound_lanes;
 
 use crate::effects::NoEvent;
@@ -45,6 +45,8 @@ pub struct AlertGauges {
     pub journal_full_in_s: Gauge,
     pub unposted: Gauge,
     pub gate_shut: Gauge,
+    pub backlog_ms: Gauge,
+    pub backlog_destination: Gauge,
 }
 
 impl AlertGauges {
@@ -63,6 +65,11 @@ impl AlertGauges {
             journal_full_in_s,
             unposted: gauge("agent_unposted", "Signed debits and credits that the books lack"),
             gate_shut: gauge("agent_gate_shut", "Whether sends wait for the owner after a replay"),
+            backlog_ms: gauge(
+                "agent_backlog_milliseconds",
+                "The longest that sends have queued for a lane",
+            ),
+            backlog_destination: gauge("agent_backlog_destination", "That lane's destination"),
         }
     }
 }
@@ -114,6 +121,9 @@ impl AgentMetrics {
 
     /// Returns whether the agent was active before.
     pub fn set_active(&self, is_active: bool) -> bool {
+        if !is_active {
+            self.on_backlog(None);
+        }
         self.registry.set_ready(is_active);
         self.active.set(is_active.into()) != 0
     }
@@ -124,6 +134,12 @@ impl AgentMetrics {
 
     pub fn on_invalid_submission(&self, error: &VerifyError) {
         count(&self.invalid, variant(error));
+    }
+
+    pub fn on_backlog(&self, longest: Option<(LedgerId, Duration)>) {
+        let (destination, duration) = longest.unwrap_or((LedgerId(0), Duration::ZERO));
+        self.alerts.backlog_destination.set(destination.0.into());
+        self.alerts.backlog_ms.set(duration.as_millis() as i64);
     }
 
     pub fn on_request(&self, request: &CommitRequest) {

@@ -294,6 +294,7 @@ impl<'a> Process<'a> {
                 step_size,
                 slow_lanes: &mut self.slow_lanes,
                 busy_lanes: Default::default(),
+                backlogs: Default::default(),
                 held,
                 turns,
             }

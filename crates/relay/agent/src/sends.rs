@@ -16,15 +16,15 @@ use crate::asset_names::AssetNames;
 use crate::effects::NoEvent;
 
 /// The most bytes of a send's data, and of each of its other fields (connector.proto, `Outgoing`).
-const MAX_DATA: usize = 1 << 20;
+pub const MAX_DATA: usize = 1 << 20;
 pub const MAX_FIELD: usize = 255;
 /// The most bytes of each field that only a replay needs.
 const MAX_KEY: usize = 1024;
 /// The whole ledger is one sponsor. Its connector decides the order among its own users.
 const SPONSOR: AccountId = AccountId(0);
 
-/// The waiting sends that a step asks for. A destination may have `max_sends`, and `max_bytes` for each of its
-/// entries.
+/// The waiting sends that a step asks for. A destination may have `max_sends` and `max_bytes` for each of its
+/// entries, which are its shares.
 #[derive(Clone, Debug, Default)]
 pub struct Takes {
     pub destinations: Vec<String>,
@@ -39,16 +39,46 @@ impl Takes {
         let (mut takes, mut places) = (Vec::new(), HashMap::new());
         for name in &self.destinations {
             let place = *places.entry(name).or_insert_with(|| {
-                takes.push(Take {
-                    destination: name.clone(),
-                    max_sends: self.max_sends,
-                    max_bytes: 0,
-                });
+                takes.push(Take { destination: name.clone(), max_sends: 0, max_bytes: 0 });
                 takes.len() - 1
             });
+            takes[place].max_sends += self.max_sends;
             takes[place].max_bytes += self.max_bytes;
         }
         takes
+    }
+
+    /// The most sends that one lane may have, or one share's if none is asked.
+    pub fn most_sends(&self) -> u32 {
+        self.to_request().iter().map(|it| it.max_sends).max().unwrap_or(self.max_sends)
+    }
+
+    /// What each destination that was asked has among `sends`.
+    pub fn usage(&self, sends: &[Outgoing]) -> Vec<Used> {
+        let mut totals = HashMap::<&str, (usize, usize)>::new();
+        for send in sends {
+            let (count, bytes) = totals.entry(&send.destination).or_default();
+            (*count, *bytes) = (*count + 1, *bytes + send.data.len());
+        }
+        let used = |asked: Take| {
+            let (sends, bytes) = totals.get(&*asked.destination).copied().unwrap_or_default();
+            Used { asked, sends, bytes }
+        };
+        self.to_request().into_iter().map(used).collect()
+    }
+}
+
+/// What a step has taken for one destination.
+pub struct Used {
+    pub asked: Take,
+    pub sends: usize,
+    pub bytes: usize,
+}
+
+impl Used {
+    /// Whether the store may have more.
+    pub fn is_full(&self) -> bool {
+        self.sends >= self.asked.max_sends as usize || self.bytes >= self.asked.max_bytes as usize
     }
 }
 
@@ -83,6 +113,17 @@ impl SendQueues {
     /// The number of sends that wait here for `destination`.
     pub fn waiting(&self, destination: LedgerId) -> usize {
         self.0.get(destination.index()).map_or(0, |queue| queue.sends.len())
+    }
+
+    /// The bytes of data in all the sends that wait here.
+    pub fn bytes(&self) -> usize {
+        let data = |it: &Queued| match &it.request.payload {
+            Payload::Notice { text: data } | Payload::Transfer { reference: data, .. } => {
+                data.len()
+            }
+            _ => 0,
+        };
+        self.0.iter().flat_map(|queue| &queue.sends).map(data).sum()
     }
 
     /// Whether no send waits here.

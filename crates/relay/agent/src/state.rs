@@ -123,7 +123,7 @@ impl StepInput {
     /// The most returns that the step reports. It is as many as it can take, so none pile up.
     fn max_returns(&self) -> usize {
         match self.seed {
-            Some(_) => self.takes.max_sends as usize * self.takes.to_request().len().max(1),
+            Some(_) => self.takes.max_sends as usize * self.takes.destinations.len().max(1),
             None => usize::MAX,
         }
     }
@@ -449,7 +449,7 @@ impl State {
             self.outcomes.report(&passed_over, register, outboxes, records, request).await?;
         }
         self.outcomes.report(&plan.settled, register, outboxes, records, request).await?;
-        let max_sends = SETTLED_PER_SEND * u64::from(input.takes.max_sends);
+        let max_sends = SETTLED_PER_SEND * u64::from(input.takes.most_sends());
         self.unreported.limit(&mut request.settled, max_sends.min(MAX_SETTLED));
         Ok(plan.messages)
     }

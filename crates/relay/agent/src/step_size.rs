@@ -49,6 +49,13 @@ impl StepSize {
         self.limit = before;
     }
 
+    /// A lane has filled its share, if only with bytes. The limit on messages also limits its spare shares.
+    pub fn on_full_share(&mut self, took: Duration) {
+        if took < QUICK {
+            self.limit = self.limit.saturating_mul(2);
+        }
+    }
+
     pub fn on_success(&mut self, share: usize, was_full: bool, took: Duration) {
         if !was_full || took >= SHORT {
             self.factor = (self.factor / 2).max(1);
@@ -57,8 +64,8 @@ impl StepSize {
         }
         if took >= SLOW {
             self.limit = (share / 2).max(1);
-        } else if was_full && took < QUICK {
-            self.limit = self.limit.saturating_mul(2);
+        } else if was_full {
+            self.on_full_share(took);
         }
     }
 }

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use tidewater_connector::pb;
 
+use super::verdict::LATE_MS;
+
 /// A journal is reported this long before it fills its disk.
 const DISK_WARNING: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 
@@ -18,6 +20,8 @@ pub struct AgentAlerts {
     pub unposted: u64,
     /// Whether the store takes no send until its owner opens the gate.
     pub gate_is_shut: bool,
+    /// The destination whose sends have been queueing longest, and for how many milliseconds, if that is late.
+    pub backlog: Option<(u16, u64)>,
 }
 
 impl AgentAlerts {
@@ -30,6 +34,8 @@ impl AgentAlerts {
                 .then(|| Duration::from_secs(reply.journal_reach_s)),
             unposted: reply.unposted,
             gate_is_shut: reply.gate_is_shut,
+            backlog: (u16::try_from(reply.backlog_destination).ok())
+                .zip(Some(reply.backlog_ms).filter(|it| *it > LATE_MS)),
         }
     }
 

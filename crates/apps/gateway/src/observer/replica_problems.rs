@@ -151,6 +151,8 @@ impl ReplicaDiagnostics {
             journal_has_gap: _,
             unposted: _,
             gate_is_shut: _,
+            backlog_ms: _,
+            backlog_destination: _,
             lost,
             awaits_validators,
             awaits_operator,

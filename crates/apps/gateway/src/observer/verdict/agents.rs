@@ -1,7 +1,19 @@
 //! Findings that rest on the word of a ledger's agent.
 
-use super::Names;
+use super::{Names, line};
 use crate::{Health, ReplicaCondition};
+
+/// The lanes that are late before their sends have become messages. Each agent reports its latest.
+pub fn backlogs(health: &Health, names: Names) -> Option<String> {
+    let late = health.conditions.iter().filter(|it| names.has_agent(it.ledger)).filter_map(|it| {
+        let (destination, ms) = it.agent_alerts.backlog?;
+        Some(format!("{} ({} s)", names.lane(it.ledger, destination), ms / 1000))
+    });
+    line(
+        "Late lanes, whose sends queue in their ledger for a budget, a window or a slow store",
+        late,
+    )
+}
 
 /// What the owners of ledgers with an agent must act on.
 pub fn alerts(health: &Health, names: Names) -> Vec<String> {

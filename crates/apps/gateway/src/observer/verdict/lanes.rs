@@ -2,11 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use super::{Names, line};
+use super::{LATE_MS, Names, line};
 use crate::{Health, LaneHealth, abridged};
-
-/// A lane is late if its oldest message has waited longer than the 10 s of promise 4.
-const LATE_MS: u64 = 10_000;
 
 /// A line for each thing that stops or delays a lane.
 pub fn stops(

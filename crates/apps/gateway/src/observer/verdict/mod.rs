@@ -13,6 +13,9 @@ use utoipa::ToSchema;
 
 use crate::{Health, abridged};
 
+/// A lane is late if its oldest message has waited longer than the 10 s of promise 4.
+pub(super) const LATE_MS: u64 = 10_000;
+
 /// What a reading of the network's health means.
 #[derive(Clone, Debug, Default, Serialize, ToSchema)]
 pub struct Verdict {
@@ -60,6 +63,7 @@ impl Verdict {
             Severity::Warning.of(ledgers::recoveries(health, names)),
             Severity::Failure.of(lanes::stops(health, names)),
             Severity::Failure.of(ledgers::overloads(health, names)),
+            Severity::Failure.of(agents::backlogs(health, names)),
             Severity::Warning.of(agents::alerts(health, names)),
             Severity::Warning.of(replicas::conditions(health, names)),
             Severity::Warning.of(ledgers::absent_nodes(health, names)),
