@@ -51,6 +51,8 @@ def check():
     expect(messages(net, "--after", cursor) == wanted, "the copy does not go on exactly")
 
     put_back()
+    # The other end's archive would supply the credit.
+    net.stop("archive/1")
     prune(net)
     net.start("archive/0")
     expect(messages(net) == wanted, "the credit was not pruned, or the debit was")

@@ -9,22 +9,22 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from fixture import Network
 
 
-def add_webhook(net: Network, port: int) -> None:
-    """Restarts Frankfurt's archive with a webhook to this port."""
-    secret, config = net.host / "keys/hook.secret", net.config("archive/1")
+def add_webhook(net: Network, port: int, archive: str = "archive/1") -> None:
+    """Restarts an archive with a webhook to this port."""
+    secret, config = net.host / "keys/hook.secret", net.config(archive)
     secret.touch(0o600)
     secret.write_text(f"whsec_{base64.b64encode(os.urandom(32)).decode()}")
     table = "[[webhook]]\nname = 'all'\nsecret = 'keys/hook.secret'\n"
     url = f"url = 'http://127.0.0.1:{port}'\n"
-    net.stop("archive/1")
+    net.stop(archive)
     config.write_text(f"{config.read_text()}{table}{url}")
-    net.start("archive/1")
+    net.start(archive)
 
 
 class Receiver:
-    """Gets the credits of Frankfurt's archive, which it restarts."""
+    """Gets the credits of an archive, which it restarts."""
 
-    def __init__(self, net: Network) -> None:
+    def __init__(self, net: Network, archive: str = "archive/1") -> None:
         # The type, reference, id and time of each event that it has taken, with repeats.
         self.events: list[tuple[str, str, str, str]] = []
         self.refusals, self.is_refusing = 0, False
@@ -47,7 +47,7 @@ class Receiver:
 
         server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
         threading.Thread(target=server.serve_forever, daemon=True).start()
-        add_webhook(net, server.server_port)
+        add_webhook(net, server.server_port, archive)
 
     def booked(self) -> list[str]:
         """The references of the entries that stand, in the order of their booking."""

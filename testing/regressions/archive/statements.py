@@ -43,3 +43,9 @@ def caller(net, key=None):
     if key:
         shutil.copy(key, home / "client.key")
     return "--dir", home
+
+
+def references(found):
+    """The references of a statement's transfers."""
+    bodies = [it["body"] for it in found["items"]]
+    return [bytes.fromhex(it["data"]).decode() for it in bodies if it["kind"] == "transfer"]

@@ -44,7 +44,7 @@ pub struct Args {
     // Proves an outcome without asking the destination. The gain was not measured. It is off
     // because that rests on the payer's own ledger, and the command falls back to it anyway. Turn
     // it on to get that proof while the destination still answers. See journal/decisions/outcomes.md.
-    /// Prove the outcome from the source alone, and fail if the source cannot tell yet
+    /// Prove the outcome from the source or its archive alone, and fail if the source cannot tell yet
     #[arg(long, conflicts_with = "aggregate")]
     from_source: bool,
 
@@ -95,16 +95,16 @@ async fn for_message(
         .out
         .clone()
         .unwrap_or_else(|| format!("{}.proof", args.target).replace('/', "-").into());
-    let read = async || {
-        if args.aggregate {
-            Observer::new(&dir.network().latest(), dir.dialer()).prove_with_aggregate(message).await
-        } else {
-            Ok(OutcomeProof::FromSource(client.source_receipt(message).await?.0))
-        }
+    let aggregate = async || {
+        Observer::new(&dir.network().latest(), dir.dialer()).prove_with_aggregate(message).await
     };
-    let proof = match args.aggregate || args.from_source {
-        true => client.proof_file(read).await,
-        false => Archives::new(dir.network(), dir.dialer(), client).prove(message).await,
+    let archives = Archives::new(dir.network(), dir.dialer(), client);
+    let proof = if args.aggregate {
+        client.proof_file(aggregate).await
+    } else if args.from_source {
+        archives.prove_from_source(message).await
+    } else {
+        archives.prove(message).await
     };
     let proof = proof.map_err(|error| match error {
         Error::Ledger(LedgerError::NotYet) if args.from_source => {

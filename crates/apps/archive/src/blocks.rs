@@ -20,13 +20,13 @@ use crate::fork::{abandon, check_recovery, check_still_final, check_tip, has_oth
 use crate::inbound::{Step, goes_back, peers, steps};
 use crate::page::{Page, PageBlock, sent_between};
 use crate::polling::{first_that_holds, repeat};
-use crate::store::{AppliedProof, Cursor};
+use crate::store::{AppliedProof, Cursor, Store};
 use crate::{Day, Error};
 
 /// A lane's messages in one page, beyond which the page is halved. One block may have more.
 const LANE_BYTES: usize = 32 << 20;
 /// The most bytes in one read of a lane. A proof of one message reads its whole run again.
-const RUN_BYTES: usize = 4 << 20;
+pub const RUN_BYTES: usize = 4 << 20;
 /// How many lanes are read at once.
 const CONCURRENT_LANES: usize = 8;
 
@@ -100,10 +100,14 @@ async fn read_page(archive: &Archive) -> Result<bool, Error> {
     }
     read_names(archive).await?;
     let has_more = previous.is_some_and(|it| it.height < tip.height);
-    let cursor = Cursor { uncompared, ..cursor };
-    let (cursor, gaps) = store.blocking(move |store| page.commit(store, cursor)).await?;
-    archive.gaps.inc_by(gaps as i64);
-    archive.cursor.send_replace(cursor);
+    let commit = move |store: &Store, cursor: &mut Cursor| {
+        let (next, gaps) = page.commit(store, Cursor { uncompared, ..cursor.clone() })?;
+        *cursor = next;
+        Ok(gaps)
+    };
+    if archive.change(commit).await? > 0 {
+        archive.new_gap.notify_one();
+    }
     Ok(has_more)
 }
 
@@ -270,13 +274,16 @@ async fn carried(
     block: &WholeBlock,
     event: &Applied,
 ) -> Result<(MessageBatch, Certificate, RangeProof), Error> {
-    let mut best = None;
+    let (mut best, mut is_chained) = (None, false);
     for delivery in block.carriers(event) {
         match archive.committees.is_valid(&delivery.certificate).await? {
-            Some(true) => best = Some(delivery),
+            Some(true) => (best, is_chained) = (Some(delivery), true),
             Some(false) => {}
             None => best = best.or(Some(delivery)),
         }
+    }
+    if let Some(delivery) = best.filter(|_| !is_chained) {
+        archive.committees.find_later(&delivery.certificate).await?;
     }
     let found = best.and_then(|delivery| {
         let BatchWithProof { messages, proof } = match delivery.range() == event.sequences {

@@ -1,20 +1,23 @@
 //! [`Archives`]: the client of the archives that a network file lists.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{self, BoxStream, StreamExt};
 use tidewater_connector::LedgerError;
 use tidewater_ledger_client::Client;
+use tidewater_ledger_state::SourceReceipt;
 use tidewater_net::{Channel, Dialer, MAX_FRAME, Network};
-use tidewater_protocol::{Decode, Encode, LedgerId, MessageName};
+use tidewater_protocol::{Decode, Encode, Lane, LedgerId, MessageName, Sequence};
 use tokio::time::timeout;
 use tonic::{Code, Response, Status};
 
 use crate::pb::{self, payments_client::PaymentsClient};
 use crate::proof::ArchivedProof;
-use crate::{Bookmark, Query, Statement};
+use crate::store::AppliedRun;
+use crate::{Bookmark, Condition, Query, Statement};
 
 /// How long an archive may take to answer.
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -80,10 +83,36 @@ impl Archives {
     }
 
     /// What the archive of `ledger` has of a message. One that is silent, or refuses this key, has nothing.
-    pub(crate) async fn ask(&self, ledger: LedgerId, name: MessageName) -> Option<ArchivedProof> {
+    pub(crate) async fn ask(
+        &self,
+        ledger: LedgerId,
+        name: MessageName,
+    ) -> Option<(ArchivedProof, Option<SourceReceipt>)> {
         let request = pb::ProveRequest { message: name.id.to_bytes() };
-        let reply = self.call(ledger, |mut it| async move { it.prove(request).await }).await;
-        Option::from_bytes(reply.ok()?.proof).ok()?
+        let reply =
+            self.call(ledger, |mut it| async move { it.prove(request).await }).await.ok()?;
+        let proof = Option::from_bytes(reply.proof).ok()??;
+        Some((proof, SourceReceipt::from_bytes(reply.source_receipt).ok()))
+    }
+
+    /// The first applied runs among `wanted` that the archive of `ledger` has, unverified.
+    pub(crate) async fn runs(
+        &self,
+        ledger: LedgerId,
+        lane: Lane,
+        wanted: Range<Sequence>,
+    ) -> Result<Vec<AppliedRun>, LedgerError> {
+        let request = pb::RunsRequest { messages: (lane, wanted).to_bytes() };
+        let reply = self.call(ledger, |mut it| async move { it.runs(request).await }).await?;
+        Vec::from_bytes(reply.runs).map_err(|it| self.unavailable(ledger, it))
+    }
+
+    /// What the archive of `ledger` says of itself.
+    pub async fn condition(&self, ledger: LedgerId) -> Result<Condition, LedgerError> {
+        let ask =
+            |mut it: PaymentsClient<_>| async move { it.condition(pb::ConditionRequest {}).await };
+        Condition::from_bytes(self.call(ledger, ask).await?.condition)
+            .map_err(|it| self.unavailable(ledger, it))
     }
 
     async fn call<T, F: Future<Output = Result<Response<T>, Status>>>(

@@ -12,8 +12,9 @@ use tidewater_protocol::{Certificate, Chain, Checkpoint, EpochState};
 use crate::Error;
 use crate::store::{CommitteeId, Store};
 
-/// How long after a failed search for a committee's chain the next one begins.
-const SEARCH_INTERVAL: Duration = Duration::from_secs(30);
+/// How long after a failed search for a committee's chain the next one begins. Just after a change, a
+/// search fails only because it has not reached this process or a replica yet.
+const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The committees whose certificates this process has met.
 pub struct Committees {
@@ -47,6 +48,26 @@ impl Committees {
             }
         };
         Ok(state.ok().map(|it| it.verify_certificate(certificate).is_ok()))
+    }
+
+    /// Has [`find_missing`](Self::find_missing) look for the committee of a `certificate` that is stored
+    /// without its chain. On a quiet lane no later certificate would.
+    pub async fn find_later(&self, certificate: &Certificate) -> Result<(), Error> {
+        let certificate = certificate.clone();
+        let write = move |store: &Store| {
+            let mut writer = store.writer();
+            writer.add_unchained(&certificate);
+            writer.commit()
+        };
+        self.store.blocking(write).await
+    }
+
+    /// Looks for the chains that stored certificates still lack.
+    pub async fn find_missing(&self) -> Result<(), Error> {
+        for certificate in self.store.blocking(|it| it.reader().unchained()).await? {
+            self.is_valid(&certificate).await?;
+        }
+        Ok(())
     }
 
     /// Looks in the store, then asks the checkpoint's source, and then this ledger, which has followed it.

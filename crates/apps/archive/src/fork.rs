@@ -12,7 +12,7 @@ use crate::Error;
 use crate::context::Archive;
 use crate::inbound::goes_back;
 use crate::polling::first_that_holds;
-use crate::store::{Abandoned, Store};
+use crate::store::{Abandoned, Cursor, Store};
 
 /// Fails if the ledger's `tip` is no higher than the archive's `last` block, and is another.
 pub fn check_tip(last: &Header, tip: &Header) -> Result<(), Error> {
@@ -65,14 +65,16 @@ pub fn check_recovery<'a>(
 
 /// Records for good that the ledger has abandoned the archive's block at `height`, and tells the webhooks.
 pub async fn abandon(archive: &Archive, height: Height) -> Result<(), Error> {
-    let mut cursor = archive.cursor.borrow().clone();
-    let first_row =
-        first_that_holds(0, cursor.rows, async |it| is_undone(archive, it).await).await?;
+    let rows = archive.cursor.borrow().rows;
+    let first_row = first_that_holds(0, rows, async |it| is_undone(archive, it).await).await?;
     let time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    cursor.abandoned = Some(Abandoned { height, first_row, time_ms });
-    let write = |store: &Store| store.set_cursor(&cursor).map(|()| cursor);
-    archive.cursor.send_replace(archive.store.blocking(write).await?);
-    Ok(())
+    let write = move |store: &Store, cursor: &mut Cursor| {
+        // Rows that were recovered meanwhile are from pruned blocks, which count as kept.
+        let first_row = if first_row == rows { cursor.rows } else { first_row };
+        cursor.abandoned = Some(Abandoned { height, first_row, time_ms });
+        store.set_cursor(cursor)
+    };
+    archive.change(write).await
 }
 
 /// Whether the last inbound row up to `position` is from a block that the ledger's branch lacks. A block

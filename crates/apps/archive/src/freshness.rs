@@ -14,17 +14,29 @@ use crate::{Bookmark, Error};
 const PATIENCE: Duration = Duration::from_secs(3);
 
 /// How recent the archive's rows are.
-#[derive(Default)]
 pub struct Freshness {
     /// The newest moment at which the ledger had no block that the archive lacks now.
     complete_at: watch::Sender<Option<Instant>>,
+    started: Instant,
     /// Tells the service that the first attempt to read the ledger has ended.
     pub first_attempt: Notify,
     /// Ends the pause between two readings.
     pub wake: Notify,
 }
 
+impl Default for Freshness {
+    fn default() -> Self {
+        let (complete_at, first_attempt, wake) = Default::default();
+        Self { complete_at, started: Instant::now(), first_attempt, wake }
+    }
+}
+
 impl Freshness {
+    /// How long ago the archive last had every block, or else was started.
+    pub fn lag(&self) -> Duration {
+        self.complete_at.borrow().unwrap_or(self.started).elapsed()
+    }
+
     /// Records that the archive has every block that was final at `moment`.
     pub fn reach(&self, moment: Instant) {
         self.complete_at.send_replace(Some(moment));

@@ -8,7 +8,7 @@ use std::ops::Range;
 use tidewater_ledger_state::{Applied, LedgerEvent};
 use tidewater_protocol::{Era, Header, LedgerId, Sequence};
 
-/// One thing that the archive records about an inbound lane.
+/// One thing that the archive records about a lane, apart from what its ledger sends.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Step {
     /// The block's event with this `index` applied messages under this `era` of their source.
@@ -17,6 +17,8 @@ pub enum Step {
     Adopted { source: LedgerId, era: Era, first: Sequence },
     /// These messages were applied, and cannot be read.
     Gap { source: LedgerId, era: Era, sequences: Range<Sequence> },
+    /// The transfers among these messages of the closed lane to `peer` became claims.
+    Listed { peer: LedgerId, sequences: Range<Sequence> },
 }
 
 /// The era of `source` that the ledger of `header` has adopted.
@@ -64,6 +66,10 @@ pub fn steps(
                 steps.extend(gap(source, *cursor, first));
                 steps.push(Step::Adopted { source, era, first });
                 *cursor = (era, first);
+                continue;
+            }
+            LedgerEvent::Listed { peer, sequences } if !sequences.is_empty() => {
+                steps.push(Step::Listed { peer: *peer, sequences: sequences.clone() });
                 continue;
             }
             _ => continue,

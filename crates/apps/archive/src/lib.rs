@@ -2,15 +2,18 @@
 //! (docs/operating/archive.md).
 //!
 //! The archive is a client of its ledger, so no payment waits for it. It verifies what it stores, and
-//! commits its cursor with its rows. Whatever was pruned before it could be read is recorded as a [`Gap`].
+//! commits its cursor with its rows. Whatever was pruned before it could be read is recorded as a [`Gap`],
+//! which `backfill` fills from the other copies.
 //!
 //! - [`run`] is the process. `blocks` follows the ledger, and `outcomes` reads the other ledgers' receipts.
 //!   `webhook` posts the credits, and withdraws those that a `fork` undoes.
 //! - [`Archives`] is its client. `lookup` checks what it is told of one message.
 
+mod backfill;
 mod blocks;
 mod client;
 mod committees;
+mod condition;
 mod config;
 mod context;
 mod dates;
@@ -31,6 +34,7 @@ mod store;
 mod webhook;
 
 pub use client::Archives;
+pub use condition::Condition;
 pub use config::{Config, Webhook};
 pub use dates::{Day, timestamp};
 pub use error::Error;

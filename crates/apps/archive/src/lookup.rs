@@ -38,6 +38,19 @@ impl Archives {
         }
     }
 
+    /// Returns the file that shows the outcome of message `name` from its source alone: that ledger's own
+    /// receipt, or else what its archive has.
+    pub async fn prove_from_source(&self, name: MessageName) -> Result<OutcomeFile, Error> {
+        let read = async || Ok(OutcomeProof::FromSource(self.client.source_receipt(name).await?.0));
+        match self.client.proof_file(read).await {
+            Err(error @ Error::Ledger(LedgerError::Pruned | LedgerError::Unavailable(_))) => {
+                let found = Box::pin(self.find_in(&[name.id.lane.source], name)).await;
+                found.filter(|it| strength(&it.proof) > 0).ok_or(error)
+            }
+            live => live,
+        }
+    }
+
     /// Returns the verified receipt of message `name`, if an archive has it.
     pub async fn receipt(&self, name: MessageName) -> Option<BoundReceipt> {
         match Box::pin(self.find(name)).await?.proof {
@@ -50,8 +63,12 @@ impl Archives {
 
     /// The strongest verified proof in the archives of the message's two ledgers.
     async fn find(&self, name: MessageName) -> Option<OutcomeFile> {
+        self.find_in(&[name.id.lane.source, name.id.lane.destination], name).await
+    }
+
+    async fn find_in(&self, ledgers: &[LedgerId], name: MessageName) -> Option<OutcomeFile> {
         let id @ MessageId { lane, .. } = name.id;
-        let found = join_all([lane.source, lane.destination].map(|it| self.ask(it, name))).await;
+        let found = join_all(ledgers.iter().map(|it| self.ask(*it, name))).await;
         let mut found = Vec::from_iter(found.into_iter().flatten());
         if found.is_empty() {
             return None;
@@ -63,17 +80,17 @@ impl Archives {
         }
         // A recovery that an archive has not followed may have given the number to another message, or
         // have abandoned the block of its receipt.
-        found.retain(|it| it.source_era >= source_era);
-        for it in found.iter_mut().filter(|it| it.destination_era < destination_era) {
-            it.outcome = None;
+        found.retain(|(it, _)| it.source_era >= source_era);
+        for (it, receipt) in found.iter_mut().filter(|it| it.0.destination_era < destination_era) {
+            (it.outcome, *receipt) = (None, None);
         }
         // The destination may have applied a forgery under this number, so the source's bytes decide.
         let sent = match sent {
             Ok(sent) => Some(sent),
             Err(Error::Ledger(LedgerError::NotYet)) => return None,
-            Err(_) => found.iter().find_map(|it| {
+            Err(_) => found.iter().find_map(|(it, _)| {
                 let sent =
-                    ArchivedProof { outcome: None, ..it.clone() }.into_file(&self.network)?;
+                    ArchivedProof { outcome: None, ..it.clone() }.into_file(None, &self.network)?;
                 Some(sent.shown.message)
             }),
         };
@@ -81,7 +98,8 @@ impl Archives {
             Some(sent) => shown == sent,
             None => is_unfrozen,
         };
-        let verified = found.into_iter().filter_map(|it| it.into_file(&self.network));
+        let verified =
+            found.into_iter().filter_map(|(it, receipt)| it.into_file(receipt, &self.network));
         let VerifiedFile { file, .. } = verified
             .filter(|it| it.shown.message.id == id && is_the_message(&it.shown.message))
             .max_by_key(|it| strength(&it.file.proof))?;
@@ -99,7 +117,7 @@ impl Archives {
     }
 
     /// Whether the destination says that `lane` is not frozen. A silent one may have applied a forgery.
-    async fn is_unfrozen(&self, lane: Lane) -> bool {
+    pub(crate) async fn is_unfrozen(&self, lane: Lane) -> bool {
         let lanes = timeout(LEDGER_TIMEOUT, self.client.inbound(lane.destination)).await;
         lanes.into_iter().flatten().flatten().any(|it| it.source == lane.source && !it.frozen)
     }

@@ -15,12 +15,13 @@ use tokio::sync::watch;
 use tonic::service::Routes;
 
 use crate::committees::Committees;
+use crate::condition::Monitor;
 use crate::context::Archive;
 use crate::pb::payments_server::PaymentsServer;
 use crate::service::Service;
 use crate::store::Store;
 use crate::webhook::Sender;
-use crate::{Config, Error, JsonForms, blocks, outcomes};
+use crate::{Archives, Config, Error, JsonForms, backfill, blocks, outcomes};
 
 /// Runs an archive until it fails.
 pub async fn run(config: Config, forms: JsonForms) -> Result<Infallible, Error> {
@@ -33,19 +34,21 @@ pub async fn run(config: Config, forms: JsonForms) -> Result<Infallible, Error> 
     let dialer = Dialer::new(&key).through(config.proxy.clone()).with_addresses_of(&network);
     let dialer = AddressBook::of_client(&network, dialer, data.join("addresses")).dialer();
     let (client, metrics) = (Client::new(&network, &dialer), Metrics::new());
-    let gaps =
-        metrics.gauge("archive_gaps", "Runs of messages of which something was pruned unread");
-    gaps.set(store.reader().gaps().count() as i64);
+    let monitor = Monitor::new(&metrics);
+    monitor.gaps.set(store.reader().gaps().count() as i64);
     let archive = Archive {
         config: config.clone(),
         committees: Committees::new(&network, &client, &store),
         cursor: watch::Sender::new(store.reader().cursor()?),
         network: network.clone(),
+        archives: Archives::new(&network, &dialer, &client),
         client,
         store,
         freshness: Default::default(),
         metrics,
-        gaps,
+        monitor: monitor.into(),
+        new_gap: Default::default(),
+        changing: Default::default(),
     };
     let webhooks = Sender::all(&archive, forms)?;
 
@@ -91,6 +94,7 @@ impl Archive {
             None => tokio::select! {
                 ended = serve => ended.map_err(Error::Serve),
                 ended = blocks::follow(self) => ended,
+                ended = backfill::follow(self) => ended,
                 Some(ended) = outcomes.next() => ended,
             },
         };

@@ -15,6 +15,7 @@ use tidewater_ledger_state::{BoundReceipt, LedgerEvent, Receipt};
 use tidewater_protocol::{Certificate, Era, Lane, LedgerId, MessageId, RangeProof, Sequence};
 use tokio::sync::Notify;
 
+use crate::backfill::{read_settled, unless_refused};
 use crate::context::Archive;
 use crate::inbound::adopted_era;
 use crate::polling::{first_that_holds, repeat};
@@ -36,6 +37,7 @@ struct Run {
 pub async fn follow(archive: &Archive, peer: LedgerId) -> Result<Infallible, Error> {
     _ = archive.cursor.subscribe().wait_for(|it| sent_to(it, peer) > Sequence(0)).await;
     let report = |problem: Option<String>| {
+        archive.monitor.set_unread(peer, problem.is_some());
         problem
             .iter()
             .for_each(|why| tracing::warn!(%peer, why, "cannot read this ledger's receipts"));
@@ -61,11 +63,18 @@ async fn read_receipts(archive: &Archive, lane: Lane) -> Result<bool, Error> {
         return drop_abandoned(archive, lane, next, era).await.map(|()| true);
     }
     let stored = store.blocking(move |it| first_stored(it, lane, next..sent)).await?;
-    if stored.is_empty() {
-        return store.blocking(move |it| skip(it, lane, sent, None)).await.map(|()| true);
+    if stored.start > next {
+        let end = stored.start.min(sent);
+        return archive.change(move |it, _| skip(it, lane, end, None)).await.map(|()| true);
     }
     let receipts_from = |it| client.lane_receipts(MessageId { lane, sequence: it });
-    let receipts = match receipts_from(stored.start).await? {
+    let status = receipts_from(stored.start).await;
+    if status.is_err() {
+        // The destination may never answer again, and this ledger may have learnt the outcomes.
+        let settled = store.blocking(move |it| it.reader().settled_end(lane)).await?;
+        unless_refused(read_settled(archive, lane, stored.start.max(settled)..stored.end).await)?;
+    }
+    let receipts = match status? {
         MessageStatus::Applied(receipts) => *receipts,
         MessageStatus::Pending => return Ok(false),
         MessageStatus::Pruned => {
@@ -136,12 +145,12 @@ async fn drop_abandoned(
         })
     };
     let first = Sequence(first_that_holds(0, next.0, is_abandoned).await?);
-    let rewind = move |store: &Store| {
+    let rewind = move |store: &Store, _: &mut Cursor| {
         let mut writer = store.writer();
         writer.rewind_outcomes(lane, first, era)?;
         writer.commit()
     };
-    store.blocking(rewind).await
+    archive.change(rewind).await
 }
 
 /// The first of the `sequences` that are stored, up to the next gap.
@@ -228,7 +237,7 @@ async fn skip_pruned(
     if sequences.is_empty() {
         return Ok(false);
     }
-    let write = move |store: &Store| {
+    let write = move |store: &Store, _: &mut Cursor| {
         let (reader, end) = (store.reader(), sequences.end);
         let sent_ms = |sequence| reader.sent_ms(MessageId { lane, sequence });
         let from_ms = sent_ms(sequences.start)?.unwrap_or(0);
@@ -241,15 +250,15 @@ async fn skip_pruned(
             Some(Gap { missing: Missing::Outcomes, lane, era: Era(0), sequences, period }),
         )
     };
-    archive.store.blocking(write).await?;
-    archive.gaps.inc();
+    archive.change(write).await?;
+    archive.new_gap.notify_one();
     Ok(true)
 }
 
 /// Moves the cursor to `next`, past messages that are in `gap` or in an earlier one.
 fn skip(store: &Store, lane: Lane, next: Sequence, gap: Option<Gap>) -> Result<(), Error> {
     let mut writer = store.writer();
-    gap.iter().for_each(|gap| writer.add_gap(gap));
+    gap.map_or(Ok(()), |gap| writer.add_unsettled(&store.reader(), gap))?;
     writer.set_outcome_cursor(lane.destination, next);
     writer.commit()
 }

@@ -84,6 +84,7 @@ impl PageBlock {
         for step in self.steps.iter().cloned() {
             match step {
                 Step::Adopted { source, era, first } => writer.add_adoption(source, era, first),
+                Step::Listed { peer, sequences } => writer.add_listed(peer, sequences),
                 Step::Gap { source, era, sequences } => {
                     add_gap(Missing::Messages, (Lane { source, destination }, era), sequences)
                 }

@@ -1,7 +1,7 @@
 //! The parts from which an archive's client makes a proof file.
 
 use tidewater_aggregator::anchored_genesis;
-use tidewater_ledger_state::{BoundReceipt, OutcomeProof, VerifiedOutcome};
+use tidewater_ledger_state::{BoundReceipt, OutcomeProof, SourceReceipt, VerifiedOutcome};
 use tidewater_net::Network;
 use tidewater_protocol::{
     BatchWithProof, Certificate, Chain, Delivery, Era, MessageProof, SignedHeader, WithAdmission,
@@ -44,7 +44,11 @@ pub struct VerifiedFile {
 impl ArchivedProof {
     /// The valid file that shows the most. A file has one set of keys for each ledger, so a refund that
     /// was signed after a revision may have to be left out.
-    pub fn into_file(self, network: &Network) -> Option<VerifiedFile> {
+    pub fn into_file(
+        self,
+        from_source: Option<SourceReceipt>,
+        network: &Network,
+    ) -> Option<VerifiedFile> {
         let mut proofs = Vec::new();
         if let Some(ArchivedOutcome { bound, certificate, chain, refund }) = self.outcome {
             let delivery = Delivery { certificate, batch: bound.batch };
@@ -54,6 +58,7 @@ impl ArchivedProof {
                 OutcomeProof::Settled { certified, receipt, refund }
             }));
         }
+        proofs.extend(from_source.map(OutcomeProof::FromSource));
         let sent = |(signed_header, batch)| OutcomeProof::Sent { signed_header, batch };
         proofs.into_iter().chain(self.sent.map(sent)).find_map(|it| verified_file(it, network))
     }
@@ -82,6 +87,9 @@ fn signed_headers(proof: &OutcomeProof) -> Vec<&SignedHeader> {
             let recovery = certified.chain.recovery.iter().map(|it| &it.signed_header);
             receipts.map(|it| &it.signed_header).chain(recovery).collect()
         }
-        OutcomeProof::Certified(_) | OutcomeProof::FromSource(_) => Vec::new(),
+        OutcomeProof::FromSource(SourceReceipt { chain, signed_header, .. }) => {
+            chain.recovery.iter().map(|it| &it.signed_header).chain([signed_header]).collect()
+        }
+        OutcomeProof::Certified(_) => Vec::new(),
     }
 }

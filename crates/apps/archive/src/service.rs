@@ -7,6 +7,7 @@ use tidewater_protocol::{Bytes, Decode, Encode, Lane, MessageId};
 use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status};
 
+use crate::condition::Monitor;
 use crate::context::Archive;
 use crate::freshness::Freshness;
 use crate::pb::{self, payments_server::Payments};
@@ -21,17 +22,19 @@ pub struct Service {
     policy: ReadPolicy,
     store: Store,
     freshness: Arc<Freshness>,
+    monitor: Arc<Monitor>,
     readers: Arc<Semaphore>,
 }
 
 impl Service {
-    pub fn new(Archive { network, store, freshness, .. }: &Archive) -> Self {
+    pub fn new(Archive { network, store, freshness, monitor, .. }: &Archive) -> Self {
         let (policy, readers) = (network.read_policy(), Semaphore::new(READERS).into());
         Self {
             network: network.clone(),
             policy,
             store: store.clone(),
             freshness: freshness.clone(),
+            monitor: monitor.clone(),
             readers,
         }
     }
@@ -41,6 +44,18 @@ impl Service {
         let (genesis, ledger) = (self.network.latest_genesis(), self.store.ledger());
         let refusal = || Status::permission_denied(scope.refusal(&genesis.register, ledger, key));
         self.policy.rights(&genesis, ledger, key).allow(scope).then_some(()).ok_or_else(refusal)
+    }
+
+    fn authorize_lane<T>(
+        &self,
+        request: &Request<T>,
+        Lane { source, destination }: Lane,
+    ) -> Result<(), Status> {
+        let own = self.store.ledger();
+        if (source == own) == (destination == own) {
+            return Err(Status::invalid_argument("that is no lane of this archive's ledger"));
+        }
+        self.authorize(request, Scope::LanesWith(if source == own { destination } else { source }))
     }
 
     async fn read<T: Send + 'static>(
@@ -73,14 +88,29 @@ impl Payments for Service {
         request: Request<pb::ProveRequest>,
     ) -> Result<Response<pb::ProveReply>, Status> {
         let id: MessageId = decode(&request.get_ref().message)?;
-        let (Lane { source, destination }, own) = (id.lane, self.store.ledger());
-        if (source == own) == (destination == own) {
-            return Err(Status::invalid_argument("that is no lane of this archive's ledger"));
-        }
-        let peer = if source == own { destination } else { source };
-        self.authorize(&request, Scope::LanesWith(peer))?;
-        let proof = self.read(move |it| it.proof(id)).await?.to_bytes();
-        Ok(Response::new(pb::ProveReply { proof }))
+        self.authorize_lane(&request, id.lane)?;
+        let (proof, receipt) =
+            self.read(move |it| Ok((it.proof(id)?, it.source_receipt(id)?))).await?;
+        let source_receipt = receipt.map(|it| it.to_bytes()).unwrap_or_default();
+        Ok(Response::new(pb::ProveReply { proof: proof.to_bytes(), source_receipt }))
+    }
+
+    async fn runs(
+        &self,
+        request: Request<pb::RunsRequest>,
+    ) -> Result<Response<pb::RunsReply>, Status> {
+        let (lane, wanted) = decode(&request.get_ref().messages)?;
+        self.authorize_lane(&request, lane)?;
+        let runs = self.read(move |it| it.applied_runs(lane, wanted)).await?.to_bytes();
+        Ok(Response::new(pb::RunsReply { runs }))
+    }
+
+    async fn condition(
+        &self,
+        _: Request<pb::ConditionRequest>,
+    ) -> Result<Response<pb::ConditionReply>, Status> {
+        let condition = self.monitor.condition(self.freshness.lag()).to_bytes();
+        Ok(Response::new(pb::ConditionReply { condition }))
     }
 
     async fn search(

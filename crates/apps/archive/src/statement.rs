@@ -86,7 +86,7 @@ impl Default for Query {
 /// One page of the result of a [`Query`]. It is the archive's own word, and has no proof.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Statement {
-    /// The messages, in the order of the ledger's blocks.
+    /// The messages, in the order of the ledger's blocks. A recovered one is where it was stored.
     pub entries: Vec<Entry>,
     /// Where to go on, now or later.
     pub next: Bookmark,
@@ -169,7 +169,7 @@ pub enum EntryOutcome {
     Refunded(MessageError),
     /// Its value, or that of its refund, went to a suspense account.
     Suspended,
-    /// Its receipt was pruned before the archive could read it.
+    /// Its receipt is in a gap, or its lane was closed before one came.
     Unknown,
 }
 

@@ -7,7 +7,9 @@ use std::{fs, time::Duration};
 use futures::stream;
 use prost::Message;
 use tidewater_archive::Query;
-use tidewater_archive::pb::{ProveRequest, SearchRequest, payments_client::PaymentsClient};
+use tidewater_archive::pb::{
+    ConditionRequest, ProveRequest, RunsRequest, SearchRequest, payments_client::PaymentsClient,
+};
 use tidewater_connector::replicas::Stub;
 use tidewater_ledger_rpc::LedgerStub;
 use tidewater_ledger_rpc::pb::{self, lookup_request::Subject};
@@ -165,9 +167,11 @@ pub fn try_all(network: &PrivateNetwork, payments: &Payments) {
 }
 
 /// Asks london's archive for its payment as each caller, and returns the calls.
-async fn try_archive(network: &PrivateNetwork, payments: &Payments) -> [&'static str; 2] {
+async fn try_archive(network: &PrivateNetwork, payments: &Payments) -> [&'static str; 4] {
     let lane = Lane { source: LedgerId(0), destination: LedgerId(1) };
-    let message = MessageId { lane, sequence: Sequence(payments.sequences[0]) }.to_bytes();
+    let sequence = Sequence(payments.sequences[0]);
+    let message = MessageId { lane, sequence }.to_bytes();
+    let messages = (lane, sequence..sequence.next()).to_bytes();
     let ask = async |caller: &str| {
         let (folder, mut all) = (network.folder(caller), Attempts::default());
         let contact = folder.network().file().archives[0].contact();
@@ -176,6 +180,10 @@ async fn try_archive(network: &PrivateNetwork, payments: &Payments) -> [&'static
         all.add("Payments/Prove", Rank::Peer, proof);
         let page = archive.search(SearchRequest { query: Query::default().to_bytes() }).await;
         all.add("Payments/Search", Rank::Own, page);
+        let runs = archive.runs(RunsRequest { messages: messages.clone() }).await;
+        all.add("Payments/Runs", Rank::Peer, runs);
+        let condition = archive.condition(ConditionRequest {}).await.unwrap().into_inner();
+        assert!(!has_a_secret(&condition.condition), "{caller}, Payments/Condition");
         all.0
     };
     let reveals = |it: &Attempt| it.reply.as_ref().is_ok_and(|it| has_a_secret(it));
@@ -189,7 +197,7 @@ async fn try_archive(network: &PrivateNetwork, payments: &Payments) -> [&'static
             assert_eq!((is_refused, reveals(&it)), due, "{caller}, {}: {:?}", it.call, it.reply);
         }
     }
-    ["Payments/Prove", "Payments/Search"]
+    ["Payments/Prove", "Payments/Search", "Payments/Runs", "Payments/Condition"]
 }
 
 fn defined_calls(path: &Path, calls: &mut BTreeSet<String>) {

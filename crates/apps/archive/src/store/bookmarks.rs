@@ -2,7 +2,7 @@
 //!
 //! A copy of a store reads again what the original had read since. What the ledger has pruned meanwhile
 //! is lost, or has a later time, and either moves the later rows. So a position means the same only if
-//! the same row, with the same time, is before it.
+//! the same row, with the same time, is before it, and the same rows were recovered before it.
 
 use tidewater_protocol::{Digest, Encode};
 
@@ -14,8 +14,9 @@ impl Reader<'_> {
     pub(super) fn bookmark(&self, position: u64) -> Result<Bookmark, Error> {
         let rows = self.cursor()?.rows;
         let previous = position.checked_sub(1).filter(|it| *it < rows);
+        let late = self.late_digest(position)?;
         let row = previous.map(|it| self.row(it)).transpose()?.map_or(0, |row| {
-            let [a, b, c, d, e, f, g, h, ..] = Digest::of(&row.to_bytes()).0;
+            let [a, b, c, d, e, f, g, h, ..] = Digest::of(&(row, late).to_bytes()).0;
             u64::from_be_bytes([a, b, c, d, e, f, g, h])
         });
         Ok(Bookmark { store: self.id()?, position, row })

@@ -6,12 +6,15 @@
 //! branch that another ledger has abandoned are ever deleted.
 
 mod accounts;
+mod backfilled;
 mod bookmarks;
 #[cfg(test)]
 mod cost;
+mod gaps;
 mod proofs;
 mod read;
 mod search;
+mod settled;
 #[cfg(test)]
 mod tests;
 mod write;
@@ -28,7 +31,9 @@ use tidewater_protocol::{
 };
 
 use self::accounts::Numbers;
+pub use self::backfilled::AppliedRun;
 pub use self::read::Reader;
+pub use self::settled::SettledProof;
 pub use self::write::Writer;
 use crate::Error;
 
@@ -82,6 +87,18 @@ enum Table {
     Id = 17,
     /// By the position of its first row, each inbound run's first id and its era.
     Arrivals = 30,
+    /// By their first position, the rows that were recovered in one commit.
+    LateRows = 32,
+    /// Runs of recovered outbound messages, with their proof under some head of their lane.
+    Frontiers = 33,
+    /// Runs of outbound messages, with the event in which this ledger learnt their outcomes.
+    Settled = 34,
+    /// The same runs, with their [`SettledProof`].
+    SettledProofs = 35,
+    /// Runs of outbound messages whose transfers became claims when their lane was closed.
+    Listed = 36,
+    /// By [`CommitteeId`], a stored certificate whose committee's chain no ledger showed at the time.
+    Unchained = 37,
 }
 
 impl Table {

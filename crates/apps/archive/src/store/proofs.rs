@@ -27,8 +27,10 @@ impl Reader<'_> {
 
     /// The frontier of an outbound lane before its stored message `id`.
     pub fn frontier_before(&self, id: MessageId) -> Result<Frontier, Error> {
-        let (run, (_, proof)): (_, (Height, RangeProof)) =
-            self.run(Table::Sent, id, Era(0))?.ok_or(INCOMPLETE)?;
+        let (run, proof) = match self.run::<(Height, RangeProof)>(Table::Sent, id, Era(0))? {
+            Some((run, (_, proof))) => (run, proof),
+            None => self.run(Table::Frontiers, id, Era(0))?.ok_or(INCOMPLETE)?,
+        };
         let mut frontier = proof.frontier(run.start.0).ok_or(INCOMPLETE)?;
         let earlier = self.messages((id.lane, Era(0)), run.start..id.sequence)?;
         earlier.leaf_hashes().for_each(|leaf| frontier.append(leaf));

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use fjall::{Guard, Readable, Snapshot};
 use tidewater_protocol::{
-    Bytes, Chain, Decode, DecodeError, Digest, Era, Header, Height, Lane, LedgerId, MessageBatch,
-    MessageBatchBuilder, MessageId, Sequence,
+    Bytes, Certificate, Chain, Decode, DecodeError, Digest, Era, Header, Height, Lane, LedgerId,
+    MessageBatch, MessageBatchBuilder, MessageId, Sequence,
 };
 
 use super::{AppliedProof, CommitteeId, Cursor, Progress, Row, Store, Table};
@@ -47,8 +47,23 @@ impl Reader<'_> {
         self.snapshot.prefix(&self.store.records, prefix).map(value_of)
     }
 
+    /// The last record among `keys`.
+    pub(super) fn last_record<T: Decode>(&self, keys: Range<Vec<u8>>) -> Result<Option<T>, Error> {
+        self.snapshot.range(&self.store.records, keys).next_back().map(value_of).transpose()
+    }
+
     /// The run of `table` that holds message `id` in `era`, with its value.
     pub(super) fn run<T: Decode>(
+        &self,
+        table: Table,
+        id: MessageId,
+        era: Era,
+    ) -> Result<Option<(Range<Sequence>, T)>, Error> {
+        Ok(self.next_run(table, id, era)?.filter(|(run, _)| run.start <= id.sequence))
+    }
+
+    /// Like [`run`](Self::run), or else the first later run.
+    pub(super) fn next_run<T: Decode>(
         &self,
         table: Table,
         MessageId { lane, sequence }: MessageId,
@@ -62,7 +77,7 @@ impl Reader<'_> {
         let (key, value) = found.into_inner()?;
         let (_, _, _, end): (u8, Lane, Era, Sequence) = decode(&key)?;
         let (start, value): (Sequence, T) = decode(&value)?;
-        Ok((start <= sequence).then_some((start..end, value)))
+        Ok(Some((start..end, value)))
     }
 
     pub(super) fn row(&self, position: u64) -> Result<Row, Error> {
@@ -109,9 +124,15 @@ impl Reader<'_> {
         self.record(Table::Chains.key(committee.0))
     }
 
-    /// Every gap, in the order of their lanes and numbers.
-    pub fn gaps(&self) -> impl Iterator<Item = Result<Gap, Error>> + use<> {
-        self.records(Table::Gaps.prefix())
+    /// A certificate of each committee that lacked its chain when it was met.
+    pub fn unchained(&self) -> Result<Vec<Certificate>, Error> {
+        self.records(Table::Unchained.prefix()).collect()
+    }
+
+    /// The time of the row at `position`, if there is one.
+    pub fn time_at(&self, position: u64) -> Result<Option<u64>, Error> {
+        let row = (position < self.cursor()?.rows).then(|| self.row(position)).transpose()?;
+        Ok(row.map(|it| it.time_ms))
     }
 
     /// The gaps in inbound lanes that were found at `height` or later, each list with its height.

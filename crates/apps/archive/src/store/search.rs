@@ -1,7 +1,7 @@
 //! Searches the rows by account, reference and period, and finds each one's outcome.
 
 use fjall::Readable;
-use tidewater_ledger_state::{Body, Content, MessageError, MessageFailure};
+use tidewater_ledger_state::{Body, Content, MessageError, MessageFailure, Settled};
 use tidewater_protocol::{Era, MessageId};
 
 use super::read::{INCOMPLETE, value_of};
@@ -34,11 +34,10 @@ impl Reader<'_> {
             is_one_spelling: query.account.is_some() && !self.store.knows_addresses(),
             ..Statement::default()
         };
-        let first = self.position_at(period.start)?.unwrap_or(cursor.rows).max(next.position);
-        let end = self.position_at(period.end)?.unwrap_or(cursor.rows).max(first);
+        let ranges = self.positions_in(period, next.position)?;
         let (limit, mut bytes) = (query.limit.clamp(1, MAX_ENTRIES) as usize, 0);
-        page.next.position = end;
-        for position in self.candidates(query, first, end) {
+        page.next.position = ranges.last().map_or(next.position, |it| it.end);
+        for position in ranges.iter().flat_map(|it| self.candidates(query, it.start, it.end)) {
             let position = position?;
             if page.entries.len() == limit || bytes >= PAGE_BYTES {
                 (page.next.position, page.has_more) = (position, true);
@@ -46,7 +45,7 @@ impl Reader<'_> {
             }
             let row = self.row(position)?;
             bytes += row.body.len();
-            if self.matches(&row, query) {
+            if period.contains(&row.time_ms) && self.matches(&row, query) {
                 let (outcome, Row { time_ms, id, body, .. }) = (self.outcome_of(&row)?, row);
                 let source_era = match id.lane.source == self.store.ledger {
                     true => last.header.era,
@@ -59,8 +58,8 @@ impl Reader<'_> {
         Ok(page)
     }
 
-    /// The position of the first row that is not before `time_ms`.
-    fn position_at(&self, time_ms: u64) -> Result<Option<u64>, Error> {
+    /// The position of the first row that is not before `time_ms`, apart from recovered ones.
+    pub(super) fn position_at(&self, time_ms: u64) -> Result<Option<u64>, Error> {
         let keys = Table::Times.key(time_ms)..=Table::Times.key((u64::MAX, u64::MAX));
         self.snapshot.range(&self.store.records, keys).next().map(value_of).transpose()
     }
@@ -103,9 +102,28 @@ impl Reader<'_> {
         if let Some(outcome) = self.refusal_of(row.id, &row.body)? {
             return Ok(outcome);
         }
-        Ok(match self.run::<Vec<MessageFailure>>(Table::Failures, row.id, Era(0))? {
-            Some((_, failures)) => of_failure(failures.iter().find(|it| it.sequence == sequence)),
-            None if sequence < self.outcome_cursor(lane.destination)? => EntryOutcome::Unknown,
+        let told = match self.run::<Vec<MessageFailure>>(Table::Failures, row.id, Era(0))? {
+            Some((_, failures)) => {
+                Some(of_failure(failures.iter().find(|it| it.sequence == sequence)))
+            }
+            None => (self.run::<Settled>(Table::Settled, row.id, Era(0))?)
+                .and_then(|(_, it)| it.outcome(sequence))
+                .map(|it| it.map_or_else(EntryOutcome::Refused, |()| EntryOutcome::Delivered)),
+        };
+        // A claim for a transfer that was delivered is to be dismissed, so that outcome comes first.
+        if told == Some(EntryOutcome::Delivered) {
+            return Ok(EntryOutcome::Delivered);
+        }
+        let is_listed = self.run::<bool>(Table::Listed, row.id, Era(0))?.is_some();
+        let content = Body::parse(&row.body).map(|it| it.content);
+        Ok(match told {
+            _ if is_listed && matches!(content, Some(Content::Transfer { amount: 1.., .. })) => {
+                EntryOutcome::Suspended
+            }
+            Some(outcome) => outcome,
+            None if is_listed || sequence < self.outcome_cursor(lane.destination)? => {
+                EntryOutcome::Unknown
+            }
             None => EntryOutcome::Pending,
         })
     }

@@ -6,8 +6,8 @@ use std::time::SystemTime;
 use fjall::{OwnedWriteBatch, PersistMode};
 use tidewater_ledger_state::{Body, Content, LedgerEvent, MessageFailure};
 use tidewater_protocol::{
-    BatchWithProof, Chain, Digest, Encode, Era, Height, Lane, LedgerId, MessageBatch, MessageId,
-    NetworkId, Sequence, SignedHeader,
+    BatchWithProof, Certificate, Chain, Digest, Encode, Era, Height, Lane, LedgerId, MessageBatch,
+    MessageId, NetworkId, Sequence, SignedHeader,
 };
 
 use super::{
@@ -46,7 +46,15 @@ impl Writer<'_> {
         self.batch.insert(&self.store.records, key, &value.to_bytes()[..]);
     }
 
-    fn put_run(
+    pub(super) fn remove(&mut self, key: Vec<u8>) {
+        self.batch.remove(&self.store.records, key);
+    }
+
+    pub(super) fn ledger(&self) -> LedgerId {
+        self.store.ledger
+    }
+
+    pub(super) fn put_run(
         &mut self,
         table: Table,
         (lane, era): (Lane, Era),
@@ -87,8 +95,23 @@ impl Writer<'_> {
         cursor.last = Some(header.clone());
     }
 
-    /// Appends `messages` as rows, and indexes them. `failure` says why this ledger refused one.
+    /// Appends the `messages` of the newest block. `failure` says why this ledger refused one.
     pub fn add_rows(
+        &mut self,
+        cursor: &mut Cursor,
+        (messages, era): (&MessageBatch, Era),
+        time_ms: u64,
+        failure: impl Fn(Sequence) -> Option<MessageFailure>,
+    ) {
+        if messages.lane().destination == self.store.ledger {
+            let first = MessageId { lane: messages.lane(), sequence: messages.first() };
+            self.put(Table::Arrivals.key(cursor.rows), (first, era));
+        }
+        self.append_rows(cursor, (messages, era), time_ms, failure);
+    }
+
+    /// Appends `messages` as rows, and indexes them.
+    pub(super) fn append_rows(
         &mut self,
         cursor: &mut Cursor,
         (messages, era): (&MessageBatch, Era),
@@ -97,10 +120,6 @@ impl Writer<'_> {
     ) {
         let (store, lane) = (self.store, messages.lane());
         self.put_run(Table::Positions, (lane, era), messages.range(), cursor.rows);
-        if lane.destination == store.ledger {
-            let first = MessageId { lane, sequence: messages.first() };
-            self.put(Table::Arrivals.key(cursor.rows), (first, era));
-        }
         for (sequence, bytes) in messages.iter() {
             let (id, position) = (MessageId { lane, sequence }, cursor.rows.to_be_bytes());
             let body = messages.packed().slice_ref(bytes);
@@ -156,10 +175,9 @@ impl Writer<'_> {
         self.put(Table::Adoptions.key((source, era)), (era, first));
     }
 
-    pub fn add_gap(&mut self, gap: &Gap) {
-        let Gap { missing, lane, sequences, .. } = gap;
-        tracing::warn!(?missing, %lane, ?sequences, "this was pruned before the archive could read it");
-        self.put(Table::Gaps.key((lane, gap.era, sequences.start, missing)), gap);
+    /// Records that the lane to `peer` is closed, and that these messages' transfers became claims.
+    pub fn add_listed(&mut self, peer: LedgerId, sequences: Range<Sequence>) {
+        self.put_run(Table::Listed, (self.store.lane_to(peer), Era(0)), sequences, true);
     }
 
     /// Keeps for the webhooks those of a page's `gaps` that may hide credits.
@@ -175,17 +193,22 @@ impl Writer<'_> {
         self.put(Table::Chains.key(committee.0), chain);
     }
 
+    pub fn add_unchained(&mut self, certificate: &Certificate) {
+        self.put(Table::Unchained.key(CommitteeId::of(&certificate.checkpoint).0), certificate);
+    }
+
     /// Drops the receipts of the outbound `lane` from the run that begins with `first` on, which the
     /// destination's history in `era` does not have. They are then read again.
     pub fn rewind_outcomes(&mut self, lane: Lane, first: Sequence, era: Era) -> Result<(), Error> {
         let records = &self.store.records;
-        for table in [Table::Applied, Table::Failures] {
+        for table in [Table::Applied, Table::Failures, Table::Settled, Table::SettledProofs] {
             let [from, to] =
                 [first.next(), Sequence(u64::MAX)].map(|it| table.key((lane, Era(0), it)));
             for found in records.range(from..=to) {
                 self.batch.remove(records, found.key()?);
             }
         }
+        self.close_outcomes(&self.store.reader(), lane, &(first..Sequence(u64::MAX)))?;
         self.put(Table::OutcomeEras.key(lane.destination), era);
         self.set_outcome_cursor(lane.destination, first);
         Ok(())

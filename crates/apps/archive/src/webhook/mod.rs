@@ -71,6 +71,7 @@ impl<'a> Sender<'a> {
                 (Endpoint::new(config).map_err(unusable)?, vec![("name", config.name.clone())]);
             let [failures, position] =
                 [&failures, &positions].map(|it| it.get_or_create(&label).clone());
+            archive.monitor.add_webhook(&failures);
             Ok(Self { archive, config, endpoint, forms, failures, position })
         };
         webhooks.iter().enumerate().map(sender).collect()
@@ -103,9 +104,14 @@ impl<'a> Sender<'a> {
             let query = Query { account, start, limit: PAGE_ENTRIES, ..Query::default() };
             let read = store.blocking(move |store| {
                 let reader = store.reader();
-                Ok((reader.missed_from(progress.height)?, reader.search(&query)?))
+                let forked_ms = abandoned.map(|it| reader.time_at(it.first_row)).transpose()?;
+                Ok((
+                    reader.missed_from(progress.height)?,
+                    reader.search(&query)?,
+                    forked_ms.flatten(),
+                ))
             });
-            let (missed, page) = read.await?;
+            let (missed, page, forked_ms) = read.await?;
             // Withdrawals cannot wait, and the archive that follows a fork has every credit again.
             if page.is_one_spelling && !self.config.one_spelling && abandoned.is_none() {
                 self.await_addresses().await;
@@ -127,7 +133,10 @@ impl<'a> Sender<'a> {
                 let mut data = (self.forms.entry)(entry, self.await_asset(entry).await.register());
                 let id = self.id_of(&(entry.id, &entry.body));
                 match abandoned {
-                    Some(Abandoned { first_row, time_ms, .. }) if first_row <= entry.position => {
+                    // A recovered row has a later position than its block's.
+                    Some(Abandoned { first_row, time_ms, .. })
+                        if first_row <= entry.position && forked_ms <= Some(entry.time_ms) =>
+                    {
                         // A later archive may post this credit again, and withdraw it again.
                         let own_id = self.id_of(&(entry.id, &entry.body, time_ms));
                         data["credit_id"] = id.into();
