@@ -128,6 +128,40 @@ groups:
         annotations:
           summary: "The clock of {{ $labels.instance }} is {{ $value }} ms ahead of the validators'."
 
+      - alert: ArchiveDown
+        expr: tidewater_archive_live == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The archive of ledger {{ $labels.ledger }} does not answer, and misses what is pruned meanwhile.
+
+      - alert: ArchiveBehind
+        expr: tidewater_archive_lag_seconds > 30 and on (instance, ledger) tidewater_ledger_live == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The archive of ledger {{ $labels.ledger }} is behind, and may miss what is pruned. Its log says why.
+
+      - alert: ArchiveDiskShort
+        expr: tidewater_archive_disk_short == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} stores nothing, since its disk has less than `min_free_bytes`."
+
+      - alert: ArchiveHasGaps
+        expr: tidewater_archive_gaps > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} lacks records that no other copy has supplied. A statement lists them."
+
+      - alert: WebhookFailing
+        expr: tidewater_archive_webhook_failures > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The webhook {{ $labels.name }} of {{ $labels.instance }} posts no credits. Its log says why."
+
       - alert: NodeDown
         expr: up{job=~"tidewater.*"} == 0
         for: 5m

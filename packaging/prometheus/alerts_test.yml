@@ -41,3 +41,26 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing", severity="page"})
         eval_time: 4m
         exp_samples: [{labels: '{alertname="RefundsSuspended"}', value: 1}]
+
+  - name: each problem of an archive raises an alert, but none is blamed for its ledger's outage
+    interval: 1m
+    input_series:
+      - {series: tidewater_quorum_margin, values: 13x6}
+      - {series: 'tidewater_archive_live{ledger="0"}', values: 0x6}
+      - {series: 'tidewater_archive_lag_seconds{ledger="1"}', values: 60x6}
+      - {series: 'tidewater_archive_lag_seconds{ledger="2"}', values: 60x6}
+      - {series: 'tidewater_ledger_live{ledger="1"}', values: 1x6}
+      - {series: 'tidewater_ledger_live{ledger="2"}', values: 0x6}
+      - {series: tidewater_archive_disk_short, values: 1x6}
+      - {series: tidewater_archive_gaps, values: 2x6}
+      - {series: 'tidewater_archive_webhook_failures{name="core"}', values: 1+1x6}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="ArchiveDown"}', value: 1}
+          - {labels: '{alertname="ArchiveBehind"}', value: 1}
+          - {labels: '{alertname="ArchiveDiskShort"}', value: 1}
+          - {labels: '{alertname="ArchiveHasGaps"}', value: 1}
+          - {labels: '{alertname="WebhookFailing"}', value: 1}
+          - {labels: '{alertname="LedgerDown"}', value: 1}

@@ -85,6 +85,12 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
             out.result(&page, format!("{text}\n{}", notes(&page, ledger)))?;
             page
         };
+        if !page.current
+            && !page.more
+            && archives.condition(ledger).await.is_ok_and(|it| it.is_disk_short)
+        {
+            eprintln!("The archive stores nothing, since its disk has less than `min_free_bytes`.");
+        }
         let lacks_nothing =
             page.complete || page.more && page.gaps.is_empty() && !page.one_spelling;
         Ok(if lacks_nothing { ExitCode::SUCCESS } else { ExitCode::from(INCOMPLETE) })

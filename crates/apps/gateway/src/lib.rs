@@ -22,6 +22,7 @@ pub use http::{Audience, Token, serve};
 use lists::abridged;
 pub use lists::comma_separated;
 pub use observer::Observer;
+pub use observer::archives::ArchiveHealth;
 pub use observer::diagnosis::{Cause, Waiting};
 pub use observer::drain::Pace;
 pub use observer::evidence::RecordedEvidence;

@@ -41,6 +41,16 @@ fn measure(health: &Health) -> Metrics {
         live.get_or_create(&vec![("ledger", ledger.ledger.to_string())]).set(ledger.live.into());
     }
 
+    let live = count("archive_live", "Whether the ledger's archive answers");
+    for archive in &health.archives {
+        live.get_or_create(&vec![("ledger", archive.ledger.to_string())]).set(archive.live.into());
+    }
+    let lag = seconds("archive_lag_seconds", "How long ago it last had all of its ledger's blocks");
+    for archive in health.archives.iter().filter(|it| it.live) {
+        let labels = vec![("ledger", archive.ledger.to_string())];
+        lag.get_or_create(&labels).set(archive.lag_ms as f64 / 1000.0);
+    }
+
     let margin = count("source_margin", "How many more validators a ledger's lanes can lose");
     for (source, spare) in health.ledgers.iter().zip(&health.source_margins).filter(|it| !it.0.gone)
     {

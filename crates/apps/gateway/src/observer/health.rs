@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::future::{join_all, join3};
+use futures::future::{join_all, join3, join4};
 use serde::Serialize;
 use tidewater_aggregator::CommitteeHistory;
 use tidewater_net::ValidatorEntry;
@@ -60,6 +60,8 @@ pub struct Health {
     pub conditions: Vec<ReplicaCondition>,
     /// The reference ledgers whose copies are all on one machine.
     pub on_one_host: Vec<crate::OneHostLedger>,
+    /// The archives that the network file lists.
+    pub archives: Vec<crate::ArchiveHealth>,
 }
 
 /// A committee that must still sign a handover. Until it has, the lanes from that ledger wait.
@@ -145,9 +147,13 @@ impl Observer {
     }
 
     async fn read_health(&self) -> Arc<Health> {
-        let (snapshots, pending_recoveries, (conditions, on_one_host)) =
-            join3(self.snapshots(), self.pending_recoveries(), self.conditions.read_with_hosts())
-                .await;
+        let (snapshots, pending_recoveries, (conditions, on_one_host), archives) = join4(
+            self.snapshots(),
+            self.pending_recoveries(),
+            self.conditions.read_with_hosts(),
+            self.archive_health(),
+        )
+        .await;
         let time_ms = self.network_time_ms();
         // A ledger that does not answer says nothing about the committee, unless none answers.
         let is_any_heard = snapshots.iter().any(Option::is_some);
@@ -219,6 +225,7 @@ impl Observer {
             validators,
             conditions,
             on_one_host,
+            archives,
         };
         for lane in &mut health.lanes {
             // Without a quorum, the newest messages of a backlog will not be delivered.

@@ -4,6 +4,7 @@
 
 pub mod agent_alerts;
 mod aggregate_proof;
+pub mod archives;
 pub mod cache;
 mod clock;
 mod closure;

@@ -2,6 +2,7 @@
 //! this one, so none of them can look healthier than another. No I/O.
 
 mod agents;
+mod archives;
 mod committee;
 mod lanes;
 mod ledgers;
@@ -67,6 +68,7 @@ impl Verdict {
             Severity::Warning.of(agents::alerts(health, names)),
             Severity::Warning.of(replicas::conditions(health, names)),
             Severity::Warning.of(ledgers::absent_nodes(health, names)),
+            Severity::Warning.of(archives::problems(health, names)),
             Severity::Warning.of(ledgers::undeclared_on_one_host(health, names)),
             Severity::Note.of(ledgers::on_one_host(health, names, true)),
         ]

@@ -64,3 +64,14 @@ fn a_ledger_that_shows_its_blocks_to_one_validator_is_blamed_and_not_the_committ
     assert!(findings[0].text.starts_with("4 of 4 validators are voting"), "{findings:?}");
     assert!(findings[1].text.ends_with("cannot be reached: 0.") && !healthy, "{findings:?}");
 }
+
+#[test]
+fn an_archive_is_behind_only_while_its_ledger_answers() {
+    let archive = crate::ArchiveHealth { live: true, lag_ms: 30_000, ..Default::default() };
+    let mut health = Health { archives: vec![archive], ..healthy() };
+    let register = Register::new(Default::default());
+    let problems = |health: &Health| archives::problems(health, Names(&register));
+    assert!(matches!(&problems(&health)[..], [only] if only.contains("are behind")));
+    health.ledgers[0].live = false;
+    assert!(problems(&health).is_empty());
+}
