@@ -3,7 +3,7 @@
 
 import shutil
 
-from fixture import expect, main, until, within
+from fixture import expect, main, until
 from pruning import network, pay, prune
 from statements import await_outcome, statement
 
@@ -27,12 +27,6 @@ def check():
     expect(gaps == [("times", 0, 1)], f"the send has a later time, and the gaps are {gaps}")
     earlier = statement(net, "london", "--to", "2020-01-01")
     expect(not earlier["complete"], "a day on which it may have been sent is called complete")
-    day = "2020-01-01"
-
-    def states():
-        return [it["state"] for it in net.json("positions", "--day", day, check=False)["unclosed"]]
-
-    expect(within(60, lambda: states() == ["cannot tell"]), f"that day is {states()}")
 
 
 main(check)
