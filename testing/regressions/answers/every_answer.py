@@ -16,9 +16,16 @@
 #   arguments: join
 # test: every_answer::is_true_across_a_revision_of_keys
 #   arguments: revised
+# test: every_answer::is_true_without_archives_while_the_source_is_down
+#   arguments: source-down --no-archives
+# test: every_answer::is_true_without_archives_while_the_destination_is_down
+#   arguments: destination-down --no-archives
+# test: every_answer::is_true_without_archives_after_pruning
+#   arguments: pruned --no-archives
 """Every HTTP route and every reading command gives a true answer or cannot tell, and none goes back on an earlier one.
 
 The argument names a case. A network that has its quorums must also tell: see oracle.py.
+Each ledger has an archive, on which answers fall back. The cases in which they must do so also run without.
 """
 
 import itertools
@@ -34,6 +41,8 @@ from oracle import NAMES, Oracle, failed, until, verdict
 
 from lib import Net, Order, Send, Transfer, common, http, monitor, tagged
 from tidewater.encoding import encode
+
+HAS_ARCHIVES = "--no-archives" not in sys.argv
 
 
 class SlowLink(common.Cut):
@@ -52,7 +61,7 @@ class SlowLink(common.Cut):
 
 
 def start(topology=""):
-    net.start_from(f"accounts = 80\n{topology}")
+    net.start_from(f"accounts = 80\n{topology}", archives=HAS_ARCHIVES)
 
 
 def restart_with(change):
@@ -160,9 +169,17 @@ def pruned():
     oracle = paid()
     oracle.ask("before", must_tell=True)
     oracle.may_be_pruned = True
-    restart_with(lambda: [it.write_text(it.read_text() + "keep_bytes = 0\nretention_s = 1\n") for it in net.host.glob("ledger-*.toml")])
     last = oracle.payments[-1]
-    fill(lambda: all(net.get(it)[0] == 410 for it in (f"/v1/transactions/{last['transaction']}", f"/v1/messages/{last['message']}/receipt?any_bytes=true")))
+    receipt = f"/v1/messages/{last['message']}/receipt?any_bytes=true"
+    applied_at = net.get(receipt)[1]["height"]
+    restart_with(lambda: [it.write_text(it.read_text() + "keep_bytes = 0\nretention_s = 1\n") for it in net.host.glob("ledger-*.toml")])
+
+    def has_destination_pruned():
+        if not HAS_ARCHIVES:
+            return net.get(receipt)[0] == 410
+        return any(it["ledger"] == 1 and it["height"] > applied_at for it in net.json("health", check=False).get("reach", []))
+
+    fill(lambda: net.get(f"/v1/transactions/{last['transaction']}")[0] == 410 and has_destination_pruned())
     oracle.ask("after pruning")
     oracle.pay("applied")
     oracle.ask("after pruning and another payment")

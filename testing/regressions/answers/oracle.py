@@ -35,7 +35,7 @@ recovery show, recovery order, recovery adopt, recovery trust, postgres install,
 postgres replay, postgres open-gate, postgres journal, agent replay, agent open-gate, agent journal,
 evm deploy, evm show, evm actions, evm approve, evm upgrade, evm key, evm sealer, evm courier, evm chain,
 connector check"""
-# The commands and routes that read only an archive, which these networks lack. The scripts in ../archive check them.
+# The commands and routes that read only an archive. The scripts in ../archive check them.
 OF_ARCHIVES = {"statement", "get /v1/ledgers/{ledger}/statement", "get /v1/ledgers/{ledger}/statement.csv"}
 
 DENIAL = re.compile(r"there is no |is not final yet|has not been applied|has recorded no|no evidence")
