@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use tidewater_ledger_node::hooks::message::{Frame, PeerRequest, PeerResponse};
 use tidewater_ledger_state::{LedgerState, UncachedVerifier};
+use tidewater_ledger_store::state_sync::Request;
 use tidewater_ledger_store::{MemoryDisk, Store};
 use tidewater_protocol::testing::replica_key;
 use tidewater_protocol::{Digest, Header, Height};
@@ -159,6 +160,53 @@ fn the_proofs_that_an_earlier_release_skipped_are_made_again() {
         }
         cluster.pay(ABSENTEE, 30_000).await.unwrap_or_else(|state| panic!("{state}"));
         cluster.load(5000, 0).await;
+        assert_backup_has_receipts(cluster, newest);
+    });
+}
+
+/// The peers answer the absentee as if they lacked the proofs of the `gap`: they serve none of its
+/// blocks by height. They say where it ends only if they `name_its_end`.
+fn hide_proofs(cluster: &Cluster, gap: Range<u64>, name_its_end: bool) {
+    cluster.tamper(move |from, _, frame| {
+        let (ABSENTEE, Frame::Request(id, PeerRequest::StateSync(request))) = (from, &frame) else {
+            return Some(frame);
+        };
+        let request = match request.clone() {
+            Request::Blocks { heights } if heights.start.0 < gap.start => {
+                Request::Blocks { heights: heights.start..heights.end.min(Height(gap.start)) }
+            }
+            Request::Blocks { heights } if heights.start.0 < gap.end => {
+                Request::Blocks { heights: Height(u64::MAX - 1)..Height(u64::MAX) }
+            }
+            Request::NextSealed { .. } if !name_its_end => return None,
+            Request::NextSealed { .. } => {
+                Request::Blocks { heights: Height(gap.end)..Height(gap.end + 1) }
+            }
+            other => other,
+        };
+        Some(Frame::Request(*id, PeerRequest::StateSync(request)))
+    });
+}
+
+/// Until the absentee learns where the gap ends it is stuck, so nothing else can be what helps it.
+#[test]
+fn a_replica_catches_up_across_blocks_whose_proofs_every_peer_has_lost() {
+    run_test(async |cluster| {
+        cluster.begin().await;
+        cluster.kill(ABSENTEE).await;
+        let first = cluster.replica(0).store().committed().0 + 10;
+        while cluster.replica(0).store().committed().0 < first + 200 {
+            cluster.load(500, 0).await;
+        }
+        let (gap, newest) = (first..first + 90, cluster.tip(0).unwrap().height);
+        hide_proofs(cluster, gap.clone(), false);
+        cluster.start(ABSENTEE).await;
+        cluster.sleep(30_000).await;
+        let committed = cluster.replica(ABSENTEE).store().committed();
+        assert_eq!(committed.next().0, gap.start, "{}", cluster.describe());
+
+        hide_proofs(cluster, gap, true);
+        cluster.pay(ABSENTEE, 30_000).await.unwrap_or_else(|state| panic!("{state}"));
         assert_backup_has_receipts(cluster, newest);
     });
 }
