@@ -4,14 +4,17 @@ usage: browse.py TIDEWATER URL [FOLDER FOR SCREENSHOTS]
 The network in $TIDEWATER_DIR must be a local one with 4 validators, whose third ledger is PostgreSQL.
 """
 
+import contextlib
 import csv
 import json
 import os
 import re
 import shutil
+import signal
 import subprocess
 import sys
 import time
+from http.client import HTTPConnection
 from pathlib import Path
 
 from playwright.sync_api import expect, sync_playwright
@@ -125,16 +128,35 @@ def a_stuck_message_says_why_and_moves_on_by_itself(page):
     sees(page, "its value is back on ledger london", "refunded")
 
 
+def stall_london():
+    """Stops two of its replicas, and leaves the newest block with both others.
+
+    One stop of both could cut that block short. The gateway may have seen it, and then gets no nonce from the others.
+    """
+    nodes = json.loads(subprocess.check_output([binary, "nodes", "--json"]))["nodes"]
+    _, second, third, fourth = (next(it for it in nodes if it["name"] == f"ledger/0/{index}") for index in range(4))
+
+    def height(node):
+        with contextlib.closing(HTTPConnection(node["metrics"])) as connection:
+            connection.request("GET", "/metrics")
+            return re.search(rb"\ntidewater_ledger_height (\d+)", connection.getresponse().read())[1]
+
+    tidewater("nodes", "stop", "ledger/0/0")
+    os.kill(fourth["pid"], signal.SIGSTOP)
+    try:
+        deadline, before = time.monotonic() + 180, None
+        while len(heights := {height(second), height(third)}) > 1 or heights != before:
+            assert time.monotonic() < deadline, f"two replicas stay at the heights {heights}"
+            before = heights
+            time.sleep(0.2)
+        tidewater("nodes", "stop", "ledger/0/1")
+    finally:
+        os.kill(fourth["pid"], signal.SIGCONT)
+
+
 def a_transaction_that_no_block_holds_says_why(page):
-    # If the stop cuts a block short, the two that remain may not agree on a nonce. Then there is no transaction.
-    for _ in range(10):
-        tidewater("nodes", "stop", "ledger/0/0..1")
-        send(page)
-        sees(page, "cannot tell")
-        if "the faucet has signed nothing" not in page.locator("main").inner_text():
-            break
-        tidewater("nodes", "start", "ledger/0/0..1")
-        tidewater("send", "notice", "--to", "frankfurt/9", "--text", "again", "--wait", "--timeout", "180")
+    stall_london()
+    send(page)
     sees(page, "cannot tell whether transaction")
     search(page, re.search("0/[0-9a-f]{64}", page.locator("main").inner_text())[0])
     sees(page, "ledger london has made no block", "submitted")
