@@ -22,7 +22,7 @@ A peer's receipt names its messages by number. Reading them again under the rece
 - **One proof for each run**, which is cut to one message on request. A proof for each message would take about 4 kB.
 - **No admission and no key proofs.** The client adds those for the revision that signed each header. It trusts the archive only for having read a retired key's signature while that key was current.
 
-An earlier comparison of stores wrote 200 bytes and three indexes for each message, with a sync for 10,000, for 20 s on two cores: fjall took 11 µs for each, RocksDB 15, redb 19 and SQLite 20, against 1.5 for an unmerged log.
+[The store](archive-store.md) has since got a log of its own. An earlier comparison of stores wrote 200 bytes and three indexes for each message, with a sync for 10,000, for 20 s on two cores: fjall took 11 µs for each, RocksDB 15, redb 19 and SQLite 20, against 1.5 for an unmerged log.
 
 ## What it costs
 

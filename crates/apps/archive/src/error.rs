@@ -7,6 +7,8 @@ use tidewater_connector::LedgerError;
 use tidewater_net::{NetworkError, keyfile};
 use tidewater_protocol::{DecodeError, Height};
 
+use crate::StoreError;
+
 /// An archive's error. It tries again after [`Self::Ledger`] and [`Self::DiskFull`], and stops after any other.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -35,13 +37,10 @@ pub enum Error {
     Serve(io::Error),
     /// The store could not be opened, read or written.
     #[error("the archive's store has failed: {0}")]
-    Store(#[from] fjall::Error),
+    Store(#[from] StoreError),
     /// The store holds what this program cannot have written.
     #[error("the archive's store is damaged: {0}")]
     Damaged(#[from] DecodeError),
-    /// The store is in a later release's format.
-    #[error("the archive's store has version {0}, which needs a later release")]
-    UnknownVersion(u32),
     /// The store is another archive's.
     #[error("this folder holds the archive of another network or ledger: give `data` another")]
     Foreign,

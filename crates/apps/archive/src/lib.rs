@@ -40,4 +40,5 @@ pub use dates::{Day, timestamp};
 pub use error::Error;
 pub use node::run;
 pub use statement::{Bookmark, Entry, EntryOutcome, Gap, MAX_ENTRIES, Missing, Query, Statement};
+pub use store::StoreError;
 pub use webhook::JsonForms;

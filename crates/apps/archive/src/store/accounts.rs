@@ -1,21 +1,42 @@
 //! Which addresses stand for one account, in the word of the ledger.
 //!
-//! The index has a named account under its number, so the names must be stored before the first row.
+//! The index has each row under its address as that is spelled, so a search reads those of all.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_ledger_client::Names;
 
 use super::{Store, Table};
 use crate::Error;
 
-/// By name, the digits of its account's number.
-pub(super) type Numbers = BTreeMap<Vec<u8>, Vec<u8>>;
+/// The named accounts. An account's number stands as its digits.
+#[derive(Default)]
+pub(super) struct Addresses {
+    number_by_name: BTreeMap<Vec<u8>, Vec<u8>>,
+    names_by_number: BTreeMap<Vec<u8>, Vec<Vec<u8>>>,
+}
+
+impl Addresses {
+    fn of(names: Names) -> Self {
+        let mut all = Self::default();
+        for (name, number) in names {
+            let number = number.to_string().into_bytes();
+            all.names_by_number.entry(number.clone()).or_default().push(name.to_vec());
+            all.number_by_name.insert(name.to_vec(), number);
+        }
+        all
+    }
+
+    /// The number that `address` names, or else that address.
+    fn number<'a>(&'a self, address: &'a [u8]) -> &'a [u8] {
+        self.number_by_name.get(address).map_or(address, Vec::as_slice)
+    }
+}
 
 impl Store {
     /// Whether the ledger has said that its accounts have no other addresses than the store knows.
     pub fn knows_addresses(&self) -> bool {
-        self.numbers.read().is_some()
+        self.addresses.read().is_some()
     }
 
     /// Stores what [`Client::account_names`](tidewater_ledger_client::Client::account_names) has returned.
@@ -28,18 +49,21 @@ impl Store {
 
     pub(super) fn load_names(&self) -> Result<(), Error> {
         let names: Option<Names> = self.reader().record(Table::Names.prefix())?.flatten();
-        let numbers = |names: Names| {
-            names.into_iter().map(|(name, it)| (name.to_vec(), it.to_string().into())).collect()
-        };
-        *self.numbers.write() = names.map(numbers);
+        *self.addresses.write() = names.map(Addresses::of);
         Ok(())
     }
 
-    /// The start of an account's keys in its index. All of an account's known addresses give the same.
-    pub(super) fn account_key(&self, address: &[u8]) -> Vec<u8> {
-        let numbers = self.numbers.read();
-        let number = numbers.as_ref().and_then(|it| it.get(address));
-        let address = number.map_or(address, Vec::as_slice);
-        [&[address.len() as u8], address].concat()
+    /// All known addresses of the account that has `address`.
+    pub(super) fn addresses_of(&self, address: &[u8]) -> BTreeSet<Vec<u8>> {
+        let Some(known) = &*self.addresses.read() else { return [address.into()].into() };
+        let number = known.number(address);
+        let names = known.names_by_number.get(number).into_iter().flatten().cloned();
+        names.chain([number.into()]).collect()
+    }
+
+    /// Whether two addresses are known to stand for the same account.
+    pub(super) fn is_one_account(&self, one: &[u8], other: &[u8]) -> bool {
+        let known = self.addresses.read();
+        known.as_ref().map_or(one == other, |it| it.number(one) == it.number(other))
     }
 }

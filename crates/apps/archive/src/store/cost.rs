@@ -1,7 +1,8 @@
-//! Measures the store alone. It writes about 4 GB to the temporary folder:
+//! Measures the store alone. It writes about 5 GB to the temporary folder:
 //!
 //!     ./test.sh --lib --run-ignored only --no-capture a_search_among_twenty_million
 
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use tidewater_ledger_state::AssetId;
@@ -58,10 +59,19 @@ fn time(store: &Store, query: impl Fn(u64) -> Query) -> [Duration; 2] {
 #[ignore = "it takes minutes"]
 fn a_search_among_twenty_million_messages_takes_under_50_ms() {
     let (folder, keys, began) = (tempfile::tempdir().unwrap(), Testnet::new(4, 2), Instant::now());
-    let store = Store::open(folder.path(), keys.genesis.network, LedgerId(0));
-    let store = store.unwrap();
+    let open = || Store::open(folder.path(), keys.genesis.network, LedgerId(0)).unwrap();
+    let store = open();
     fill(&store, &keys);
-    println!("{:?} to write {} bytes", began.elapsed(), store.database.disk_space().unwrap());
+    println!("{:?} to write", began.elapsed());
+    Command::new("du")
+        .args(["--max-depth=2", "--block-size=1M"])
+        .arg(folder.path())
+        .status()
+        .unwrap();
+    drop(store);
+    let began = Instant::now();
+    let store = open();
+    println!("{:?} to open again", began.elapsed());
     let all = Query::default;
     let times = [
         time(&store, |it| Query { reference: Some(reference(it).into()), ..all() }),

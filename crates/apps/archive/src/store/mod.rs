@@ -1,4 +1,4 @@
-//! The archive's store, on the LSM tree of `fjall`.
+//! The archive's store: its tables, which the [`engine`] keeps.
 //!
 //! Each message is a [`Row`] under its position, which counts the messages in the order of the ledger's
 //! blocks. So a period is a range of positions, and one position pages through any index. Proofs are kept
@@ -10,6 +10,8 @@ mod backfilled;
 mod bookmarks;
 #[cfg(test)]
 mod cost;
+mod engine;
+mod first_format;
 mod gaps;
 mod proofs;
 mod read;
@@ -22,7 +24,6 @@ mod write;
 use std::path::Path;
 use std::sync::Arc;
 
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions};
 use parking_lot::RwLock;
 use tidewater_ledger_state::{Body, Content, MessageFailure, Receipt};
 use tidewater_protocol::{
@@ -30,25 +31,19 @@ use tidewater_protocol::{
     RangeProof, SignedHeader, canonical,
 };
 
-use self::accounts::Numbers;
+use self::accounts::Addresses;
 pub use self::backfilled::AppliedRun;
+pub use self::engine::StoreError;
+use self::engine::{Engine, Folder};
 pub use self::read::Reader;
 pub use self::settled::SettledProof;
 pub use self::write::Writer;
 use crate::Error;
 
-/// The version of the store's format.
-const VERSION: u32 = 1;
-const CACHE_BYTES: u64 = 64 << 20;
-/// The journal is read again at each start.
-const JOURNAL_BYTES: u64 = 128 << 20;
-
-/// The tables in the keyspace `records`, by the first byte of their keys. A *run* is keyed by its lane,
+/// The tables in [`Space::Records`](engine::Space::Records), by the first byte of their keys. A *run* is keyed by its lane,
 /// its era and its end, and its value begins with its start. An outbound lane has only era 0.
 #[derive(Clone, Copy)]
 enum Table {
-    /// The [`VERSION`].
-    Version = 0,
     /// The network and the ledger.
     Owner = 1,
     /// The [`Cursor`].
@@ -87,6 +82,8 @@ enum Table {
     Id = 17,
     /// By the position of its first row, each inbound run's first id and its era.
     Arrivals = 30,
+    /// How many rows the store had when it was converted from the [first format](first_format).
+    ConvertedRows = 31,
     /// By their first position, the rows that were recovered in one commit.
     LateRows = 32,
     /// Runs of recovered outbound messages, with their proof under some head of their lane.
@@ -197,46 +194,28 @@ impl CommitteeId {
 pub struct Store {
     ledger: LedgerId,
     /// What [`Table::Names`] holds.
-    numbers: Arc<RwLock<Option<Numbers>>>,
-    database: Database,
-    /// The rows, by position.
-    rows: Keyspace,
-    /// The indexes, whose keys are an [account](Self::account_key) or a [reference](reference_key), and a position.
-    accounts: Keyspace,
-    references: Keyspace,
-    /// The [`Table`]s.
-    records: Keyspace,
+    addresses: Arc<RwLock<Option<Addresses>>>,
+    engine: Arc<Engine>,
 }
 
 impl Store {
-    /// Opens or creates the store of `ledger`.
-    pub fn open(folder: &Path, network: NetworkId, ledger: LedgerId) -> Result<Self, Error> {
-        let builder = Database::builder(folder).cache_size(CACHE_BYTES);
-        let database = builder.max_journaling_size(JOURNAL_BYTES).worker_threads(2).open()?;
-        let plain = |name| database.keyspace(name, KeyspaceCreateOptions::default);
-        // Proofs are large, and would otherwise be copied by each compaction.
-        let separated = || {
-            KeyspaceCreateOptions::default()
-                .with_kv_separation(Some(KvSeparationOptions::default()))
-        };
-        let store = Self {
-            ledger,
-            numbers: Arc::default(),
-            rows: plain("rows")?,
-            accounts: plain("accounts")?,
-            references: plain("references")?,
-            records: database.keyspace("records", separated)?,
-            database,
-        };
-        let reader = store.reader();
-        match reader.record(Table::Version.prefix())? {
+    /// Opens or creates the store of `ledger` in the folder `data`. It converts or repairs one that needs it.
+    pub fn open(data: &Path, network: NetworkId, ledger: LedgerId) -> Result<Self, Error> {
+        let folder = Folder::lock(data)?;
+        first_format::convert(&folder, network, ledger)?;
+        let store = Self { ledger, addresses: Arc::default(), engine: folder.open()?.into() };
+        match store.reader().record::<(NetworkId, LedgerId)>(Table::Owner.prefix())? {
             None => store.writer().initialize(network)?,
-            Some(VERSION) if reader.record(Table::Owner.prefix())? == Some((network, ledger)) => {}
-            Some(VERSION) => return Err(Error::Foreign),
-            Some(found) => return Err(Error::UnknownVersion(found)),
+            Some(owner) if owner == (network, ledger) => {}
+            Some(_) => return Err(Error::Foreign),
         }
         store.load_names()?;
         Ok(store)
+    }
+
+    /// Waits until the store has failed, or has found damage that its next opening repairs.
+    pub async fn failure(&self) -> Error {
+        self.engine.failure().await.into()
     }
 
     /// The ledger whose archive this is.
@@ -258,11 +237,16 @@ impl Store {
         let done = tokio::task::spawn_blocking(move || work(&store)).await;
         done.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
     }
+}
 
-    /// The address on this ledger that a message of `lane` is from or to.
-    fn own_address<'a>(&self, lane: Lane, body: &Body<'a>) -> &'a [u8] {
-        if lane.source == self.ledger { body.from } else { body.to }
-    }
+/// The address on `ledger` that a message of `lane` is from or to.
+fn own_address<'a>(ledger: LedgerId, lane: Lane, body: &Body<'a>) -> &'a [u8] {
+    if lane.source == ledger { body.from } else { body.to }
+}
+
+/// The start of an address's keys in its index.
+fn address_key(address: &[u8]) -> Vec<u8> {
+    [&[address.len() as u8], address].concat()
 }
 
 /// The start of a reference's keys in its index. A search compares the references themselves.

@@ -2,12 +2,12 @@
 
 use std::ops::Range;
 
-use fjall::{Guard, Readable, Snapshot};
 use tidewater_protocol::{
     Bytes, Certificate, Chain, Decode, DecodeError, Digest, Era, Header, Height, Lane, LedgerId,
     MessageBatch, MessageBatchBuilder, MessageId, Sequence,
 };
 
+use super::engine::{Pair, Snapshot, Space, StoreError};
 use super::{AppliedProof, CommitteeId, Cursor, Progress, Row, Store, Table};
 use crate::{Error, Gap};
 
@@ -17,26 +17,26 @@ pub(super) const INCOMPLETE: DecodeError = DecodeError::Invalid("reference to a 
 /// A snapshot of the store.
 pub struct Reader<'a> {
     pub(super) store: &'a Store,
-    pub(super) snapshot: Snapshot,
+    pub(super) snapshot: Snapshot<'a>,
 }
 
 impl Store {
     pub fn reader(&self) -> Reader<'_> {
-        Reader { store: self, snapshot: self.database.snapshot() }
+        Reader { store: self, snapshot: self.engine.snapshot() }
     }
 }
 
-fn decode<T: Decode>(bytes: &[u8]) -> Result<T, Error> {
+pub(super) fn decode<T: Decode>(bytes: &[u8]) -> Result<T, Error> {
     Ok(T::from_bytes(Bytes::copy_from_slice(bytes))?)
 }
 
-pub(super) fn value_of<T: Decode>(found: Guard) -> Result<T, Error> {
-    decode(&found.value()?)
+pub(super) fn value_of<T: Decode>(found: Result<Pair, StoreError>) -> Result<T, Error> {
+    decode(&found?.1)
 }
 
 impl Reader<'_> {
     pub(super) fn record<T: Decode>(&self, key: Vec<u8>) -> Result<Option<T>, Error> {
-        self.snapshot.get(&self.store.records, key)?.map(|it| decode(&it)).transpose()
+        self.snapshot.get(Space::Records, key)?.map(|it| decode(&it)).transpose()
     }
 
     /// The records whose keys begin with `prefix`, in their order.
@@ -44,12 +44,12 @@ impl Reader<'_> {
         &self,
         prefix: Vec<u8>,
     ) -> impl DoubleEndedIterator<Item = Result<T, Error>> + use<T> {
-        self.snapshot.prefix(&self.store.records, prefix).map(value_of)
+        self.snapshot.prefix(Space::Records, prefix).map(value_of)
     }
 
     /// The last record among `keys`.
     pub(super) fn last_record<T: Decode>(&self, keys: Range<Vec<u8>>) -> Result<Option<T>, Error> {
-        self.snapshot.range(&self.store.records, keys).next_back().map(value_of).transpose()
+        self.snapshot.range(Space::Records, keys).next_back().map(value_of).transpose()
     }
 
     /// The run of `table` that holds message `id` in `era`, with its value.
@@ -71,17 +71,17 @@ impl Reader<'_> {
     ) -> Result<Option<(Range<Sequence>, T)>, Error> {
         let [first, last] =
             [sequence.next(), Sequence(u64::MAX)].map(|it| table.key((lane, era, it)));
-        let Some(found) = self.snapshot.range(&self.store.records, first..=last).next() else {
+        let Some(found) = self.snapshot.range(Space::Records, first..=last).next() else {
             return Ok(None);
         };
-        let (key, value) = found.into_inner()?;
+        let (key, value) = found?;
         let (_, _, _, end): (u8, Lane, Era, Sequence) = decode(&key)?;
         let (start, value): (Sequence, T) = decode(&value)?;
         Ok(Some((start..end, value)))
     }
 
     pub(super) fn row(&self, position: u64) -> Result<Row, Error> {
-        decode(&self.snapshot.get(&self.store.rows, position.to_be_bytes())?.ok_or(INCOMPLETE)?)
+        decode(&self.snapshot.get(Space::Rows, position.to_be_bytes())?.ok_or(INCOMPLETE)?)
     }
 
     /// The id that this store's bookmarks have.
@@ -112,7 +112,7 @@ impl Reader<'_> {
     /// The header of the block that applied the last inbound row up to `position`.
     pub fn applying_header(&self, position: u64) -> Result<Option<Header>, Error> {
         let keys = Table::Arrivals.prefix()..=Table::Arrivals.key(position);
-        let Some(found) = self.snapshot.range(&self.store.records, keys).next_back() else {
+        let Some(found) = self.snapshot.range(Space::Records, keys).next_back() else {
             return Ok(None);
         };
         let (id, era) = value_of(found)?;
@@ -138,7 +138,7 @@ impl Reader<'_> {
     /// The gaps in inbound lanes that were found at `height` or later, each list with its height.
     pub fn missed_from(&self, height: Height) -> Result<Vec<(Height, Vec<Gap>)>, Error> {
         let keys = Table::Missed.key(height)..=Table::Missed.key(u64::MAX);
-        self.snapshot.range(&self.store.records, keys).map(value_of).collect()
+        self.snapshot.range(Space::Records, keys).map(value_of).collect()
     }
 
     pub fn webhook_progress(&self, name: &str) -> Result<Option<Progress>, Error> {
@@ -164,7 +164,7 @@ impl Reader<'_> {
             let end = run.end.min(sequences.end);
             let [from, to] =
                 [id.sequence, end].map(|it| (first + it.0 - run.start.0).to_be_bytes());
-            for row in self.snapshot.range(&self.store.rows, from..to) {
+            for row in self.snapshot.range(Space::Rows, from..to) {
                 batch.push(&value_of::<Row>(row)?.body);
             }
             (batch.end() == end).then_some(()).ok_or(INCOMPLETE)?;

@@ -1,11 +1,12 @@
 //! Searches the rows by account, reference and period, and finds each one's outcome.
 
-use fjall::Readable;
+use itertools::Itertools;
 use tidewater_ledger_state::{Body, Content, MessageError, MessageFailure, Settled};
 use tidewater_protocol::{Era, MessageId};
 
+use super::engine::Space;
 use super::read::{INCOMPLETE, value_of};
-use super::{Reader, Row, Table, reference_key, reference_of};
+use super::{Reader, Row, Table, address_key, own_address, reference_key, reference_of};
 use crate::inbound::adopted_era;
 use crate::{Entry, EntryOutcome, Error, Gap, MAX_ENTRIES, Query, Statement};
 
@@ -61,28 +62,36 @@ impl Reader<'_> {
     /// The position of the first row that is not before `time_ms`, apart from recovered ones.
     pub(super) fn position_at(&self, time_ms: u64) -> Result<Option<u64>, Error> {
         let keys = Table::Times.key(time_ms)..=Table::Times.key((u64::MAX, u64::MAX));
-        self.snapshot.range(&self.store.records, keys).next().map(value_of).transpose()
+        self.snapshot.range(Space::Records, keys).next().map(value_of).transpose()
     }
 
     /// The positions from `first` to before `end` that the narrowest index has for `query`.
     fn candidates(&self, query: &Query, first: u64, end: u64) -> Positions<'_> {
-        let (index, prefix) = match (&query.reference, &query.account) {
-            (Some(reference), _) => (&self.store.references, reference_key(reference)),
-            (None, Some(account)) => (&self.store.accounts, self.store.account_key(account)),
+        let (index, prefixes) = match (&query.reference, &query.account) {
+            (Some(reference), _) => (Space::References, vec![reference_key(reference)]),
+            (None, Some(account)) => {
+                let addresses = self.store.addresses_of(account);
+                (Space::Accounts, Vec::from_iter(addresses.iter().map(|it| address_key(it))))
+            }
             (None, None) => return Box::new((first..end).map(Ok)),
         };
-        let [from, to] = [first, end].map(|it| [&prefix[..], &it.to_be_bytes()].concat());
-        Box::new(
-            self.snapshot
-                .range(index, from..to)
-                .map(|found| Ok(u64::from_be_bytes(*found.key()?.last_chunk().ok_or(INCOMPLETE)?))),
-        )
+        let positions = |prefix: Vec<u8>| {
+            let [from, to] = [first, end].map(|it| [&prefix[..], &it.to_be_bytes()].concat());
+            let pairs = self.snapshot.range(index, from..to);
+            pairs.map(|found| Ok(u64::from_be_bytes(*found?.0.last_chunk().ok_or(INCOMPLETE)?)))
+        };
+        // An error has no position, and so comes first.
+        let merged = prefixes.into_iter().map(positions);
+        Box::new(merged.kmerge_by(|a: &Result<u64, Error>, b| a.as_ref().ok() < b.as_ref().ok()))
     }
 
     fn matches(&self, row: &Row, query: &Query) -> bool {
         let (store, body) = (self.store, Body::parse(&row.body));
-        let account = || Some(store.account_key(store.own_address(row.id.lane, &body?)));
-        query.account.as_ref().is_none_or(|it| account() == Some(store.account_key(it)))
+        let address = body.as_ref().map(|it| own_address(store.ledger, row.id.lane, it));
+        query
+            .account
+            .as_ref()
+            .is_none_or(|it| address.is_some_and(|own| store.is_one_account(own, it)))
             && query
                 .reference
                 .as_deref()

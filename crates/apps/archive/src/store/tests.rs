@@ -126,7 +126,9 @@ fn a_copy_goes_on_from_a_bookmark_only_if_it_has_read_the_same_row_before_it() {
     for (first, pruned_blocks, goes_on) in [(0, 0, true), (1, 0, false), (0, 1, false)] {
         let mut ledger = Ledger::new();
         let copy = ledger.open();
-        copy.records.insert(Table::Id.prefix(), bookmark.store.to_be_bytes()).unwrap();
+        let mut writer = copy.writer();
+        writer.put(Table::Id.prefix(), bookmark.store);
+        writer.commit().unwrap();
         assert_eq!(copy.reader().has_place(bookmark).unwrap(), None);
         blocks(&mut ledger);
         ledger.blocks.drain(..pruned_blocks);
@@ -170,11 +172,9 @@ fn pruned_messages_and_pruned_times_are_gaps_in_the_periods_that_they_may_concer
 }
 
 #[test]
-fn another_ledgers_store_and_a_later_releases_are_refused() {
+fn another_ledgers_store_is_refused() {
     let ledger = Ledger::new();
     let open = |id| Store::open(ledger.folder.path(), ledger.keys.genesis.network, id);
     drop(ledger.open());
     assert!(matches!(open(PEER), Err(Error::Foreign)));
-    ledger.open().records.insert(Table::Version.prefix(), 2u32.to_be_bytes()).unwrap();
-    assert!(matches!(open(OWN), Err(Error::UnknownVersion(2))));
 }

@@ -3,28 +3,28 @@
 use std::ops::Range;
 use std::time::SystemTime;
 
-use fjall::{OwnedWriteBatch, PersistMode};
 use tidewater_ledger_state::{Body, Content, LedgerEvent, MessageFailure};
 use tidewater_protocol::{
     BatchWithProof, Certificate, Chain, Digest, Encode, Era, Height, Lane, LedgerId, MessageBatch,
     MessageId, NetworkId, Sequence, SignedHeader,
 };
 
+use super::engine::{Batch, Space};
 use super::{
-    AppliedProof, CommitteeId, Cursor, Progress, Row, Store, Table, VERSION, reference_key,
-    reference_of,
+    AppliedProof, CommitteeId, Cursor, Progress, Row, Store, Table, address_key, own_address,
+    reference_key, reference_of,
 };
 use crate::{Error, Gap};
 
 /// One atomic change of the store.
 pub struct Writer<'a> {
     store: &'a Store,
-    batch: OwnedWriteBatch,
+    batch: Batch,
 }
 
 impl Store {
     pub fn writer(&self) -> Writer<'_> {
-        Writer { store: self, batch: self.database.batch() }
+        Writer { store: self, batch: Batch::default() }
     }
 
     pub fn set_cursor(&self, cursor: &Cursor) -> Result<(), Error> {
@@ -37,17 +37,41 @@ impl Store {
     pub fn set_webhook_progress(&self, name: &str, progress: Progress) -> Result<(), Error> {
         let mut writer = self.writer();
         writer.put(Table::Webhooks.key(Digest::of(name.as_bytes())), progress);
-        Ok(writer.batch.durability(Some(PersistMode::Buffer)).commit()?)
+        Ok(self.engine.commit_unsynced(&writer.batch)?)
+    }
+}
+
+impl Row {
+    /// Adds this row of the archive of `ledger` to `batch`, with its entries in the indexes.
+    pub(super) fn add_to(&self, batch: &mut Batch, ledger: LedgerId, position: u64) {
+        let (lane, position) = (self.id.lane, position.to_be_bytes());
+        batch.insert(Space::Rows, position, self.to_bytes());
+        let Some(body) = Body::parse(&self.body) else { return };
+        let keys = [
+            (Space::Accounts, Some(address_key(own_address(ledger, lane, &body)))),
+            (Space::References, reference_of(&body).map(reference_key)),
+        ];
+        for (index, key) in keys {
+            let Some(mut key) = key else { continue };
+            key.extend(position);
+            batch.insert(index, key, b"");
+        }
+        if let Content::Refusal { of, .. } = body.content
+            && lane.destination == ledger
+        {
+            let refused = MessageId { lane: lane.reverse(), sequence: of };
+            batch.insert(Space::Records, Table::Refusals.key((refused, position)), position);
+        }
     }
 }
 
 impl Writer<'_> {
     pub(super) fn put(&mut self, key: Vec<u8>, value: impl Encode) {
-        self.batch.insert(&self.store.records, key, &value.to_bytes()[..]);
+        self.batch.insert(Space::Records, key, value.to_bytes());
     }
 
     pub(super) fn remove(&mut self, key: Vec<u8>) {
-        self.batch.remove(&self.store.records, key);
+        self.batch.remove(Space::Records, key);
     }
 
     pub(super) fn ledger(&self) -> LedgerId {
@@ -66,11 +90,10 @@ impl Writer<'_> {
 
     /// Syncs the change before any reader sees it, so that no position is ever given to two messages.
     pub fn commit(self) -> Result<(), Error> {
-        Ok(self.batch.durability(Some(PersistMode::SyncData)).commit()?)
+        Ok(self.store.engine.commit(&self.batch)?)
     }
 
     pub(super) fn initialize(mut self, network: NetworkId) -> Result<(), Error> {
-        self.put(Table::Version.prefix(), VERSION);
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         self.put(Table::Id.prefix(), now.as_millis() as u64);
         self.put(Table::Owner.prefix(), (network, self.store.ledger));
@@ -80,10 +103,9 @@ impl Writer<'_> {
     /// Commits with the `cursor` that the change leads to.
     pub fn commit_with(mut self, cursor: &Cursor) -> Result<(), Error> {
         // A ledger without traffic costs no sync: empty blocks that are forgotten are read again.
-        let durability =
-            if self.batch.is_empty() { PersistMode::Buffer } else { PersistMode::SyncData };
+        let is_idle = self.batch.is_empty();
         self.put(Table::Cursor.prefix(), cursor);
-        Ok(self.batch.durability(Some(durability)).commit()?)
+        if is_idle { Ok(self.store.engine.commit_unsynced(&self.batch)?) } else { self.commit() }
     }
 
     /// Moves `cursor` past the block with `header`, whose rows began at `first_row`.
@@ -121,27 +143,10 @@ impl Writer<'_> {
         let (store, lane) = (self.store, messages.lane());
         self.put_run(Table::Positions, (lane, era), messages.range(), cursor.rows);
         for (sequence, bytes) in messages.iter() {
-            let (id, position) = (MessageId { lane, sequence }, cursor.rows.to_be_bytes());
-            let body = messages.packed().slice_ref(bytes);
+            let (id, body) = (MessageId { lane, sequence }, messages.packed().slice_ref(bytes));
             let row = Row { time_ms, id, failure: failure(sequence), body };
-            self.batch.insert(&store.rows, position, &row.to_bytes()[..]);
+            row.add_to(&mut self.batch, store.ledger, cursor.rows);
             cursor.rows += 1;
-            let Some(body) = Body::parse(bytes) else { continue };
-            let keys = [
-                (&store.accounts, Some(store.account_key(store.own_address(lane, &body)))),
-                (&store.references, reference_of(&body).map(reference_key)),
-            ];
-            for (index, key) in keys {
-                let Some(mut key) = key else { continue };
-                key.extend(position);
-                self.batch.insert(index, key, b"");
-            }
-            if let Content::Refusal { of, .. } = body.content
-                && lane.destination == store.ledger
-            {
-                let refused = MessageId { lane: lane.reverse(), sequence: of };
-                self.put(Table::Refusals.key((refused, position)), position);
-            }
         }
     }
 
@@ -200,12 +205,12 @@ impl Writer<'_> {
     /// Drops the receipts of the outbound `lane` from the run that begins with `first` on, which the
     /// destination's history in `era` does not have. They are then read again.
     pub fn rewind_outcomes(&mut self, lane: Lane, first: Sequence, era: Era) -> Result<(), Error> {
-        let records = &self.store.records;
+        let snapshot = self.store.engine.snapshot();
         for table in [Table::Applied, Table::Failures, Table::Settled, Table::SettledProofs] {
             let [from, to] =
                 [first.next(), Sequence(u64::MAX)].map(|it| table.key((lane, Era(0), it)));
-            for found in records.range(from..=to) {
-                self.batch.remove(records, found.key()?);
+            for found in snapshot.range(Space::Records, from..=to) {
+                self.batch.remove(Space::Records, found?.0);
             }
         }
         self.close_outcomes(&self.store.reader(), lane, &(first..Sequence(u64::MAX)))?;

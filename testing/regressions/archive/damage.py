@@ -1,0 +1,81 @@
+# test: an_archive_repairs_itself_after_any_one_of_its_files_is_damaged_or_lost
+#   bug: archive-damage-hid-payments
+"""Each file in turn has a zeroed block or is lost, and then the statements must be what they were.
+
+The archive stores nothing new meanwhile, so the ledger cannot make up for a loss. A large notice
+has closed a segment of the log, so that the index has tables.
+"""
+
+import shutil
+
+from fixture import Network, expect, folder, main, need, say, until, within
+from statements import statement
+from tidewater import Notice
+
+NODE = "archive/0"
+
+
+def answers(net):
+    """Each is a full page, for which the archive does not wait to catch up."""
+    questions = [("london", 4), ("london/1", 2), ("london", 2, "--reference", "INV-7")]
+    pages = [net.json("statement", of, "--limit", *rest, check=False) for of, *rest in questions]
+    return [it.get("items") for it in pages]
+
+
+def fill(net):
+    """The first payment ends in the index's tables, and the others in the log's open segment."""
+
+    def pay():
+        net.pay("london/1", "frankfurt/2", 1, "--reference", "INV-7")
+
+    pay()
+    net.client().send(net.account(0, 3), "frankfurt", 3, Notice(bytes(70_000)))
+    until("a flush", lambda: (net.data(NODE) / "store/index/rows/tables/0").exists())
+    for _ in range(3):
+        pay()
+    outcomes = lambda: [it["outcome"] for it in statement(net, "london")["items"]]  # noqa: E731
+    until("each outcome", lambda: outcomes() == ["delivered"] * 5)
+
+
+def zero_a_block(file):
+    size = file.stat().st_size
+    with file.open("r+b") as it:
+        it.seek(size // 8192 * 4096)
+        it.write(bytes(min(size, 4096)))
+
+
+def check():
+    net = Network.local("reference,reference", "--archives=true", replicas=1)
+    fill(net)
+    wanted, store, twin = answers(net), net.data(NODE) / "store", folder() / "twin"
+    need([len(it) for it in wanted] == [4, 2, 2], f"the archive has {wanted}")
+    net.stop(NODE)
+    config = net.config(NODE)
+    config.write_text(f"min_free_bytes = {2**62}\n{config.read_text()}")
+    shutil.copytree(store, twin)
+    names = sorted(it.relative_to(twin) for it in twin.rglob("*") if it.is_file())
+    for number, name in enumerate(names):
+        shutil.rmtree(store)
+        shutil.copytree(twin, store)
+        (store / name).unlink() if number % 3 == 2 else zero_a_block(store / name)
+        net.start(NODE)
+        found = within(120, lambda: all(it := answers(net)) and it)
+        expect(found == wanted, f"after harm to {name} it has {found}: {net.log(NODE)[-2000:]}")
+        net.stop(NODE)
+    say(len(names), "files were harmed")
+
+    # Nobody reads the log, so only the scrub can find this in time.
+    shutil.rmtree(store)
+    shutil.copytree(twin, store)
+    zero_a_block(store / "log/0000000001")
+    start = len(net.log(NODE))
+    net.start(NODE)
+    is_repaired = lambda: "written again" in net.log(NODE)[start:] and answers(net) == wanted  # noqa: E731
+    expect(within(120, is_repaired), "the log's damage is not repaired")
+    net.stop(NODE)
+    shutil.rmtree(store / "index")
+    net.start(NODE)
+    expect(within(120, lambda: answers(net) == wanted), "the repaired log is not whole")
+
+
+main(check)
