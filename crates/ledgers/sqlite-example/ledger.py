@@ -350,9 +350,17 @@ class Connector(connector_pb2_grpc.ConnectorServicer):
             notice_restore(db)
             query = "SELECT run, replayed_from, (SELECT count(*) FROM unposted) FROM gate"
             run, first, unposted = db.execute(query).fetchone()
+            effects = [pb.Effect.FromString(it) for (it,) in db.execute("SELECT effect FROM unposted LIMIT 50000")]
+        credits = [it for it in effects if it.kind in (pb.EFFECT_KIND_TRANSFER, pb.EFFECT_KIND_REFUND)]
         server = f"{socket.gethostname()}:{os.path.abspath(os.environ['TIDEWATER_DATA'])}"
         return pb.StoreStatus(
-            server=server, run=run, can_replay=True, replayed_from=first, unposted=unposted, has_exact_addresses=True
+            server=server,
+            run=run,
+            can_replay=True,
+            replayed_from=first,
+            unposted=unposted,
+            has_exact_addresses=True,
+            unposted_credits=[pb.UnpostedCredit(source=it.source, sequence=it.sequence) for it in credits],
         )
 
     def OpenGate(self, request: pb.OpenGateRequest, context: grpc.ServicerContext) -> pb.OpenGateReply:

@@ -8,7 +8,7 @@ use std::convert::Infallible;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_connector::LedgerError;
-use tidewater_ledger_client::{Error as ClientError, WholeBlock};
+use tidewater_ledger_client::{Books, Error as ClientError, WholeBlock};
 use tidewater_ledger_state::{Applied, LedgerEvent};
 use tidewater_protocol::{
     BatchWithProof, Certificate, Header, Height, LedgerId, MessageBatch, RangeProof, TreeHead,
@@ -69,7 +69,7 @@ async fn read_page(archive: &Archive) -> Result<bool, Error> {
     let (first, tip) = (last.map_or(Height(1), |it| it.height.next()), tip.header());
     last.map_or(Ok(()), |it| check_tip(it, tip))?;
     if tip.height < first {
-        read_names(archive).await?;
+        read_books(archive).await?;
         return Ok(false);
     }
     let (mut blocks, follows_pruned) = read_blocks(archive, last, first, tip.height).await?;
@@ -98,7 +98,7 @@ async fn read_page(archive: &Archive) -> Result<bool, Error> {
     if ring != network.latest_genesis().ring {
         return Ok(true);
     }
-    read_names(archive).await?;
+    read_books(archive).await?;
     let has_more = previous.is_some_and(|it| it.height < tip.height);
     let commit = move |store: &Store, cursor: &mut Cursor| {
         let (next, gaps) = page.commit(store, Cursor { uncompared, ..cursor.clone() })?;
@@ -111,16 +111,22 @@ async fn read_page(archive: &Archive) -> Result<bool, Error> {
     Ok(has_more)
 }
 
-/// Learns which addresses stand for one account. A database's owner can change that at any time, so it
-/// is asked after the blocks were read, and before their rows can be seen.
-async fn read_names(archive: &Archive) -> Result<(), Error> {
+/// Learns which addresses stand for one account, and which credits are unposted. In a database both can
+/// change at any time, so it is asked after the blocks were read, and before their rows can be seen.
+async fn read_books(archive: &Archive) -> Result<(), Error> {
     let Archive { network, client, store, cursor, .. } = archive;
     if store.knows_addresses() && network.latest().register().is_reference(store.ledger()) {
         return Ok(());
     }
-    let names = client.account_names(store.ledger()).await?;
-    if names.is_some() != store.knows_addresses() {
-        store.blocking(move |it| it.set_names(names)).await?;
+    let Books { names, unposted } = client.books(store.ledger()).await?;
+    let write = move |store: &Store| {
+        let has_other_names = names.is_some() != store.knows_addresses();
+        if has_other_names {
+            store.set_names(names)?;
+        }
+        Ok(store.set_unposted(unposted)? || has_other_names)
+    };
+    if store.blocking(write).await? {
         // A webhook may be waiting for this.
         cursor.send_modify(|_| ());
     }

@@ -171,10 +171,13 @@ pub enum EntryOutcome {
     Suspended,
     /// Its receipt is in a gap, or its lane was closed before one came.
     Unknown,
+    /// This ledger has signed that it was delivered, and its books do not have the credit yet.
+    Unposted,
 }
 
 canonical!(enum EntryOutcome {
     0 => Pending, 1 => Delivered, 2 => Refused(reason), 3 => Refunded(reason), 4 => Suspended, 5 => Unknown,
+    6 => Unposted,
 });
 
 /// Consecutive messages of which something was pruned before the archive could read it.

@@ -58,7 +58,7 @@ pub struct StatementRow {
     /// Its id and body.
     #[serde(flatten)]
     pub contents: Contents,
-    /// `pending`, `delivered`, `refused`, `refunded`, `suspended` or `unknown`.
+    /// `pending`, `delivered`, `unposted`, `refused`, `refunded`, `suspended` or `unknown`.
     pub outcome: &'static str,
     /// Why it was refused.
     pub reason: Option<String>,
@@ -142,6 +142,7 @@ impl StatementRow {
             EntryOutcome::Refunded(reason) => ("refunded", Some(reason.to_string())),
             EntryOutcome::Suspended => ("suspended", None),
             EntryOutcome::Unknown => ("unknown", None),
+            EntryOutcome::Unposted => ("unposted", None),
         };
         let contents =
             Contents { message: entry.name(), ..Contents::of(entry.id, &entry.body, register) };

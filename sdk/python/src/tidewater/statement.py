@@ -17,7 +17,9 @@ class StatementRow:
     message: str
     """Its id, which `Client.proof` takes."""
     time_ms: int
-    outcome: Literal["pending", "delivered", "refused", "refunded", "suspended", "unknown"]
+    outcome: Literal[
+        "pending", "delivered", "unposted", "refused", "refunded", "suspended", "unknown"
+    ]
     reason: str | None
     kind: str | None
     sender: str

@@ -39,7 +39,7 @@ impl Store {
         self.addresses.read().is_some()
     }
 
-    /// Stores what [`Client::account_names`](tidewater_ledger_client::Client::account_names) has returned.
+    /// Stores the names in the ledger's [`Books`](tidewater_ledger_client::Books).
     pub fn set_names(&self, names: Option<Names>) -> Result<(), Error> {
         let mut writer = self.writer();
         writer.put(Table::Names.prefix(), names);

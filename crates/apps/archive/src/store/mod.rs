@@ -19,6 +19,7 @@ mod search;
 mod settled;
 #[cfg(test)]
 mod tests;
+mod unposted;
 mod write;
 
 use std::path::Path;
@@ -96,6 +97,10 @@ enum Table {
     Listed = 36,
     /// By [`CommitteeId`], a stored certificate whose committee's chain no ledger showed at the time.
     Unchained = 37,
+    /// The ids of the credits that the ledger's books lack.
+    Unposted = 38,
+    /// By a webhook's name and a position, an unposted credit that its cursor has passed.
+    Deferred = 39,
 }
 
 impl Table {

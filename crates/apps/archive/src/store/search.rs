@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 use tidewater_ledger_state::{Body, Content, MessageError, MessageFailure, Settled};
-use tidewater_protocol::{Era, MessageId};
+use tidewater_protocol::{Era, Header, MessageId};
 
 use super::engine::Space;
 use super::read::{INCOMPLETE, value_of};
@@ -35,7 +35,7 @@ impl Reader<'_> {
             is_one_spelling: query.account.is_some() && !self.store.knows_addresses(),
             ..Statement::default()
         };
-        let ranges = self.positions_in(period, next.position)?;
+        let (ranges, unposted) = (self.positions_in(period, next.position)?, self.unposted()?);
         let (limit, mut bytes) = (query.limit.clamp(1, MAX_ENTRIES) as usize, 0);
         page.next.position = ranges.last().map_or(next.position, |it| it.end);
         for position in ranges.iter().flat_map(|it| self.candidates(query, it.start, it.end)) {
@@ -47,16 +47,33 @@ impl Reader<'_> {
             let row = self.row(position)?;
             bytes += row.body.len();
             if period.contains(&row.time_ms) && self.matches(&row, query) {
-                let (outcome, Row { time_ms, id, body, .. }) = (self.outcome_of(&row)?, row);
-                let source_era = match id.lane.source == self.store.ledger {
-                    true => last.header.era,
-                    false => adopted_era(&last.header, id.lane.source),
-                };
-                page.entries.push(Entry { position, time_ms, id, source_era, body, outcome });
+                page.entries.push(self.entry(position, row, &last.header, &unposted)?);
             }
         }
         page.next = self.bookmark(page.next.position)?;
         Ok(page)
+    }
+
+    /// The `row` at `position` with its outcome, as of the `last` block.
+    pub(super) fn entry(
+        &self,
+        position: u64,
+        row: Row,
+        last: &Header,
+        unposted: &[MessageId],
+    ) -> Result<Entry, Error> {
+        let outcome = match self.outcome_of(&row)? {
+            EntryOutcome::Delivered if unposted.binary_search(&row.id).is_ok() => {
+                EntryOutcome::Unposted
+            }
+            outcome => outcome,
+        };
+        let Row { time_ms, id, body, .. } = row;
+        let source_era = match id.lane.source == self.store.ledger {
+            true => last.era,
+            false => adopted_era(last, id.lane.source),
+        };
+        Ok(Entry { position, time_ms, id, source_era, body, outcome })
     }
 
     /// The position of the first row that is not before `time_ms`, apart from recovered ones.

@@ -5,6 +5,8 @@
 //! losing it only repeats events. No event is ever given up, so a receiver that fails holds up its own
 //! webhook, and nothing else.
 //!
+//! A credit that the ledger's books lack is deferred, so it holds up no other.
+//!
 //! After a fork the cursor goes back to the first abandoned row. Every credit from there on is withdrawn,
 //! since one may have been posted although the cursor had not passed it. A store that was lost can withdraw
 //! nothing, so the receiver is also told of each recovery.
@@ -99,6 +101,7 @@ impl<'a> Sender<'a> {
             }
             if abandoned.is_none() {
                 told_era = self.tell_of_recovery(told_era).await;
+                self.post_deferred().await?;
             }
             let (account, start) = (self.config.account, Bookmark::at(progress.position));
             let query = Query { account, start, limit: PAGE_ENTRIES, ..Query::default() };
@@ -142,6 +145,10 @@ impl<'a> Sender<'a> {
                         data["credit_id"] = id.into();
                         self.deliver("credit.withdrawn", own_id, time_ms, data).await;
                     }
+                    _ if entry.outcome == EntryOutcome::Unposted => {
+                        let (name, entry) = (self.config.name.clone(), entry.clone());
+                        store.blocking(move |it| it.defer(&name, &entry)).await?
+                    }
                     _ => self.deliver("credit", id, entry.time_ms, data).await,
                 }
                 progress.position = entry.position + 1;
@@ -157,6 +164,20 @@ impl<'a> Sender<'a> {
                 (false, Some(_)) => return Ok(()),
                 (false, None) => _ = cursor.changed().await,
             }
+        }
+    }
+
+    /// Posts the credits that were unposted when the cursor passed them, and are in the books now.
+    async fn post_deferred(&self) -> Result<(), Error> {
+        let store = &self.archive.store;
+        loop {
+            let name = self.config.name.clone();
+            let read = store.blocking(move |it| it.reader().posted_deferral(&name));
+            let Some(entry) = read.await? else { return Ok(()) };
+            let data = (self.forms.entry)(&entry, self.await_asset(&entry).await.register());
+            self.deliver("credit", self.id_of(&(entry.id, &entry.body)), entry.time_ms, data).await;
+            let name = self.config.name.clone();
+            store.blocking(move |it| it.end_deferral(&name, &entry)).await?;
         }
     }
 
@@ -247,9 +268,9 @@ impl<'a> Sender<'a> {
     }
 }
 
-/// Whether `entry` is a transfer or a refund that `ledger` has credited.
+/// Whether `entry` is a transfer or a refund that `ledger` has signed for.
 fn is_credit(entry: &Entry, ledger: LedgerId) -> bool {
     entry.id.lane.destination == ledger
-        && entry.outcome == EntryOutcome::Delivered
+        && matches!(entry.outcome, EntryOutcome::Delivered | EntryOutcome::Unposted)
         && Body::parse(&entry.body).is_some_and(|it| it.content.value().is_some())
 }

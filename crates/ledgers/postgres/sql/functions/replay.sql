@@ -183,12 +183,16 @@ end $$;
 -- A promoted server keeps the last position that it has received, until it restarts. A dump may have been restored into
 -- it since, so the gate must also show that only the server's start has changed since the last step.
 create or replace function tidewater_private.describe(out run text, out replayed_from bigint, out unposted bigint,
-                                                      out promoted_uptime_ms bigint, out has_exact_addresses boolean)
+                                                      out promoted_uptime_ms bigint, out has_exact_addresses boolean,
+                                                      out credit_sources text[], out credit_sequences bigint[])
 language sql stable security definer set search_path = pg_catalog, pg_temp set jit = off as $$
     select tidewater_private.this_run(), g.replayed_from, (select count(*) from (select from tidewater_private.unposted limit 1000000) u),
            case when pg_last_wal_receive_lsn() is not null and not pg_is_in_recovery()
                      and substring(g.written_as from '/.*') = substring(tidewater_private.written_as(g.tableoid, g.xmin) from '/.*')
                 then greatest(extract(epoch from now() - pg_postmaster_start_time()) * 1000, 0)::bigint else 0 end,
-           tidewater_private.has_exact_addresses()
-    from tidewater_private.send_gate g
+           tidewater_private.has_exact_addresses(), credits.sources, credits.sequences
+    from tidewater_private.send_gate g,
+         (select coalesce(array_agg(ledger), '{}') as sources, coalesce(array_agg(sequence), '{}') as sequences
+          from (select ledger, sequence from tidewater_private.unposted
+                where step > 0 and kind in ('transfer', 'refund') order by step, index limit 50000) oldest) credits
 $$;

@@ -44,7 +44,7 @@ mod session;
 mod transaction_id;
 mod wallet;
 
-pub use account_names::Names;
+pub use account_names::{Books, Names};
 pub use blocks::FinalBlock;
 pub use client::{Accepted, Client};
 pub use differences::{Difference, Differences, Unlisted, Worth};

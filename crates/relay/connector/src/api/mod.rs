@@ -16,7 +16,7 @@ pub use generated::{
     AssetInfo, CommitRequest, DescribeRequest, Effect, EffectKind, EffectRefusal, LedgerInfo,
     LoadReply, LoadRequest, LogPrefix, LogRange, Numbered, OpenGateReply, OpenGateRequest,
     OpenRequest, Outgoing, PollReply, PollRequest, Record, RefusalReason, Refused, ReplayReply,
-    Returned, Settled, StepResult, StoreStatus, Take,
+    Returned, Settled, StepResult, StoreStatus, Take, UnpostedCredit,
 };
 pub use tonic::async_trait;
 

@@ -72,7 +72,7 @@ impl RpcState {
             Vec::from_iter(rest.take(ACCOUNTS_PER_PAGE).map(|(name, account)| (name, account.0)))
         });
         let (Height(height), names) = asked.await?;
-        Ok(pb::NamesReply { height, names: Some(names).to_bytes() })
+        Ok(pb::NamesReply { height, names: Some(names).to_bytes(), unposted: Default::default() })
     }
 
     pub(super) async fn contract(
