@@ -15,7 +15,7 @@ Both are now read from [the archive](archive.md). The options below were weighed
 
 A cursor names its store, because an archive that begins anew counts its positions otherwise.
 
-After a recovery of its source, a row's id has a digest. The archive cannot tell a fork from another recovery without asking both ledgers, and a digest is right in both cases.
+After a recovery of its source, a row's id has a digest. The archive cannot tell a fork from another recovery without asking both ledgers, and a digest is right in both cases. That [changed the ids of earlier rows](../bugs/a-recovery-renamed-earlier-rows.md), so the digest is now in a field of its own.
 
 ## A payer's text in a spreadsheet
 

@@ -80,8 +80,9 @@ async fn read_page(archive: &Archive) -> Result<bool, Error> {
     }
     check_recovery(uncompared, last, blocks.iter().map(WholeBlock::header).chain([tip]))?;
     // Pruning can overtake a read, and only the start of a page is checked for it. So each day begins one.
-    let day = |it: &WholeBlock| Day::of(it.header().time_ms);
-    blocks.truncate(blocks.partition_point(|it| day(it) == day(&blocks[0])));
+    // So does each era, since a sent message's id has that of its page.
+    let span = |it: &WholeBlock| (Day::of(it.header().time_ms), it.header().era);
+    blocks.truncate(blocks.partition_point(|it| span(it) == span(&blocks[0])));
     let sent = loop {
         let end = blocks.last().ok_or(LedgerError::NotYet)?;
         let most_bytes = if blocks.len() == 1 { usize::MAX } else { LANE_BYTES };

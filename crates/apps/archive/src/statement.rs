@@ -137,7 +137,7 @@ pub struct Entry {
     pub time_ms: u64,
     /// Its id.
     pub id: MessageId,
-    /// The newest era of its source that the archive has seen.
+    /// The era of its source in which the ledger sent it, or which the ledger had adopted when it applied it.
     pub source_era: Era,
     /// Its bytes.
     pub body: Bytes,
@@ -148,11 +148,15 @@ pub struct Entry {
 canonical!(struct Entry { position, time_ms, id, source_era, body, outcome });
 
 impl Entry {
-    /// An id that names no other message. A recovery of the source may have used the number twice, so
-    /// after one the id has a digest.
+    /// The id that its sender or its recipient was given (ledger.md, "Ids"). It never changes, since
+    /// readers recognize a row by it.
     pub fn name(&self) -> MessageName {
-        let name = self.id.in_era(Body::era(&self.body));
-        if self.source_era > name.era { name.with_digest_of(&self.body) } else { name }
+        self.id.in_era(Body::era(&self.body).max(self.source_era))
+    }
+
+    /// An id that names only these bytes, even after a fork of the source.
+    pub fn exact_name(&self) -> MessageName {
+        self.id.in_era(Body::era(&self.body)).with_digest_of(&self.body)
     }
 }
 

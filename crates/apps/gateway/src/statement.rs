@@ -3,7 +3,7 @@
 use serde::Serialize;
 use serde_json::json;
 use tidewater_archive::{Entry, EntryOutcome, Gap, JsonForms, Missing, Statement, timestamp};
-use tidewater_protocol::Register;
+use tidewater_protocol::{MessageName, Register};
 use utoipa::ToSchema;
 
 use crate::{Contents, MessageBody};
@@ -58,6 +58,9 @@ pub struct StatementRow {
     /// Its id and body.
     #[serde(flatten)]
     pub contents: Contents,
+    /// Its id with a digest, which `status` and `proof` need if a fork has made `message` ambiguous.
+    #[schema(value_type = String)]
+    pub exact_message: MessageName,
     /// `pending`, `delivered`, `unposted`, `refused`, `refunded`, `suspended` or `unknown`.
     pub outcome: &'static str,
     /// Why it was refused.
@@ -146,7 +149,8 @@ impl StatementRow {
         };
         let contents =
             Contents { message: entry.name(), ..Contents::of(entry.id, &entry.body, register) };
-        Self { position: entry.position, time_ms: entry.time_ms, contents, outcome, reason }
+        let (&Entry { position, time_ms, .. }, exact_message) = (entry, entry.exact_name());
+        Self { position, time_ms, contents, exact_message, outcome, reason }
     }
 
     fn cells(&self, register: &Register) -> impl Iterator<Item = String> {

@@ -2,11 +2,13 @@
 
 use itertools::Itertools;
 use tidewater_ledger_state::{Body, Content, MessageError, MessageFailure, Settled};
-use tidewater_protocol::{Era, Header, MessageId};
+use tidewater_protocol::{Era, Header, Height, MessageId, RangeProof, Sequence, SignedHeader};
 
 use super::engine::Space;
 use super::read::{INCOMPLETE, value_of};
-use super::{Reader, Row, Table, address_key, own_address, reference_key, reference_of};
+use super::{
+    AppliedProof, Reader, Row, Table, address_key, own_address, reference_key, reference_of,
+};
 use crate::inbound::adopted_era;
 use crate::{Entry, EntryOutcome, Error, Gap, MAX_ENTRIES, Query, Statement};
 
@@ -70,10 +72,37 @@ impl Reader<'_> {
         };
         let Row { time_ms, id, body, .. } = row;
         let source_era = match id.lane.source == self.store.ledger {
-            true => last.era,
-            false => adopted_era(last, id.lane.source),
+            true if last.era == Era(0) => last.era,
+            true => self.sending_era(id)?,
+            false => self.applying_era(position, id, adopted_era(last, id.lane.source))?,
         };
         Ok(Entry { position, time_ms, id, source_era, body, outcome })
+    }
+
+    /// The era of the page that sent message `id`, or else of the certificate with which it was recovered.
+    fn sending_era(&self, id: MessageId) -> Result<Era, Error> {
+        if let Some((_, (height, _))) = self.run::<(Height, RangeProof)>(Table::Sent, id, Era(0))? {
+            let signed: SignedHeader =
+                self.record(Table::Headers.key(height))?.ok_or(INCOMPLETE)?;
+            return Ok(signed.header.era);
+        }
+        let applied = self.run::<AppliedProof>(Table::Applied, id, Era(0))?;
+        Ok(applied.map_or(Era(0), |(_, it)| it.certificate.checkpoint.era))
+    }
+
+    /// The era, up to the `newest`, under which the inbound message `id` at `position` was applied.
+    fn applying_era(&self, position: u64, id: MessageId, newest: Era) -> Result<Era, Error> {
+        if newest == Era(0) {
+            return Ok(newest);
+        }
+        for adoption in self.records(Table::Adoptions.key(id.lane.source)).rev() {
+            let (era, _): (Era, Sequence) = adoption?;
+            let run = self.run::<u64>(Table::Positions, id, era)?;
+            if run.is_some_and(|(run, first)| first + (id.sequence.0 - run.start.0) == position) {
+                return Ok(era);
+            }
+        }
+        Ok(Era(0))
     }
 
     /// The position of the first row that is not before `time_ms`, apart from recovered ones.
