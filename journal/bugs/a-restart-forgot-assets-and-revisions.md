@@ -12,6 +12,6 @@
 
 Failing a statement that has an unknown asset was rejected: a hostile ledger can name an asset that will never exist, and the refused row would end all statements of its day.
 
-**Cost.** A start verifies each stored change once. A page of a statement has about 12 more bytes for each asset, and its format changed, so commands and gateways get statements only from an archive of their own release.
+**Cost.** A start verifies each stored change once. A page of a statement has about 12 more bytes for each asset.
 
 **Tests.** `testing/regressions/archive/restart.py`, and `an_amount_of_an_unknown_asset_is_no_decimal`.

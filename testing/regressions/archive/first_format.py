@@ -38,6 +38,8 @@ def check():
         found = until("a statement", lambda it=subject: statement(net, it)["items"])
         found = [{key: it[key] for key in rows[0]} for it in found]
         expect(found == rows, f"{subject} had {rows}, and has {found}")
+    later = statement(net, "frankfurt", "--after", saved["cursor"])["items"]
+    expect(later == statement(net, "frankfurt")["items"][3:], f"a saved cursor leads to {later}")
     receiver = Receiver(net)
     net.pay("london/1", "frankfurt/2", 9, "--reference", "new", "--wait")
     due = ["paid-3", "paid-4", "paid-5", "", "new"]

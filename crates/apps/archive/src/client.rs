@@ -77,9 +77,9 @@ impl Archives {
     /// Returns one page of a statement from the archive of `ledger`. Fails as pruned if the query's
     /// bookmark is no place in that archive's rows.
     pub async fn search(&self, ledger: LedgerId, query: &Query) -> Result<Statement, LedgerError> {
-        let request = pb::SearchRequest { query: query.to_bytes() };
+        let request = pb::SearchRequest::from(query);
         let reply = self.call(ledger, |mut it| async move { it.search(request).await }).await?;
-        Statement::from_bytes(reply.statement).map_err(|it| self.misunderstood(ledger, it))
+        Statement::try_from(reply).map_err(|it| self.unavailable(ledger, it))
     }
 
     /// What the archive of `ledger` has of a message. One that is silent, or refuses this key, has nothing.
@@ -129,16 +129,9 @@ impl Archives {
                 Err(LedgerError::Refused(it.message().into()))
             }
             Ok(Err(it)) if it.code() == Code::FailedPrecondition => Err(LedgerError::Pruned),
-            Ok(Err(it)) if matches!(it.code(), Code::InvalidArgument | Code::Unimplemented) => {
-                Err(self.misunderstood(ledger, it.message()))
-            }
             Ok(Err(it)) => Err(self.unavailable(ledger, it.message())),
             Err(_) => Err(self.unavailable(ledger, "it does not answer")),
         }
-    }
-
-    fn misunderstood(&self, ledger: LedgerId, why: impl std::fmt::Display) -> LedgerError {
-        self.unavailable(ledger, format!("it may run another release than this program: {why}"))
     }
 
     fn unavailable(&self, ledger: LedgerId, why: impl std::fmt::Display) -> LedgerError {

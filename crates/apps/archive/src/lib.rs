@@ -32,6 +32,7 @@ mod service;
 mod statement;
 mod store;
 mod webhook;
+mod wire;
 
 pub use client::Archives;
 pub use condition::Condition;

@@ -32,7 +32,7 @@ pub struct PageBlock {
 impl Page {
     /// Commits the page together with the cursor after it. Returns that cursor, and the number of new gaps.
     pub fn commit(&self, store: &Store, mut cursor: Cursor) -> Result<(Cursor, usize), Error> {
-        let (mut writer, mut gaps) = (store.writer(), Vec::new());
+        let (mut writer, mut gaps, earlier_rows) = (store.writer(), Vec::new(), cursor.rows);
         let mut unwritten = Vec::from_iter(self.sent.iter().map(|it| it.messages.clone()));
         for (index, block) in self.blocks.iter().enumerate() {
             let previous = cursor.last.as_ref().map(|it| it.header.clone());
@@ -67,6 +67,9 @@ impl Page {
         }
         cursor.last.iter().for_each(|header| writer.add_sent(header, &self.sent));
         let gaps = merged(gaps);
+        if !gaps.is_empty() {
+            writer.note_gap_at(&store.reader(), earlier_rows)?;
+        }
         gaps.iter().for_each(|gap| writer.add_gap(gap));
         cursor.last.iter().for_each(|it| writer.add_missed(it.header.height, &gaps));
         writer.commit_with(&cursor).map(|()| (cursor, gaps.len()))

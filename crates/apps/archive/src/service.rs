@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_net::{Caller, Network, ReadPolicy, Scope, async_trait};
-use tidewater_protocol::{Bytes, Decode, Encode, Lane, MessageId};
+use tidewater_protocol::{Bytes, Decode, DecodeError, Encode, Lane, MessageId};
 use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status};
 
@@ -78,7 +78,11 @@ fn internal(error: Error) -> Status {
 }
 
 fn decode<T: Decode>(bytes: &Bytes) -> Result<T, Status> {
-    T::from_bytes(bytes.clone()).map_err(|error| Status::invalid_argument(error.to_string()))
+    T::from_bytes(bytes.clone()).map_err(malformed)
+}
+
+fn malformed(error: DecodeError) -> Status {
+    Status::invalid_argument(error.to_string())
 }
 
 #[async_trait]
@@ -118,7 +122,7 @@ impl Payments for Service {
         request: Request<pb::SearchRequest>,
     ) -> Result<Response<pb::SearchReply>, Status> {
         self.authorize(&request, Scope::Ledger)?;
-        let query: Query = decode(&request.get_ref().query)?;
+        let query = Query::try_from(request.get_ref()).map_err(malformed)?;
         match self.freshness.has_place(&self.store, query.start).await.map_err(internal)? {
             Some(true) => {}
             Some(false) => return Err(Status::failed_precondition(Archives::STALE_BOOKMARK)),
@@ -131,6 +135,6 @@ impl Payments for Service {
             page.is_current |= query.period.end == u64::MAX;
         }
         page.assets = self.network.latest_genesis().register.assets().into();
-        Ok(Response::new(pb::SearchReply { statement: page.to_bytes() }))
+        Ok(Response::new(page.into()))
     }
 }

@@ -30,8 +30,6 @@ pub struct Query {
     pub limit: u32,
 }
 
-canonical!(struct Query { account, reference, period, start, limit });
-
 /// A place in an archive's rows, written `STORE.POSITION.ROW`. An archive that has begun anew, or was put
 /// back from a copy, may count its positions otherwise. It then refuses the bookmark.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -40,22 +38,21 @@ pub struct Bookmark {
     pub store: u64,
     /// The first [position](Entry::position) that is wanted.
     pub position: u64,
-    /// A hash of the row before that position.
-    pub row: u64,
+    /// A hash of the row before that position. The first release with archives gave out none.
+    pub row: Option<u64>,
 }
-
-canonical!(struct Bookmark { store, position, row });
 
 impl Bookmark {
     /// That position of any store.
     pub fn at(position: u64) -> Self {
-        Self { store: 0, position, row: 0 }
+        Self { store: 0, position, row: None }
     }
 }
 
 impl fmt::Display for Bookmark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}.{}.{}", self.store, self.position, self.row)
+        write!(f, "{}.{}", self.store, self.position)?;
+        self.row.map_or(Ok(()), |row| write!(f, ".{row}"))
     }
 }
 
@@ -64,7 +61,10 @@ impl FromStr for Bookmark {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         match Vec::from_iter(text.splitn(3, '.').map(str::parse))[..] {
-            [Ok(store @ 1..), Ok(position), Ok(row)] => Ok(Self { store, position, row }),
+            [Ok(store @ 1..), Ok(position), Ok(row)] => {
+                Ok(Self { store, position, row: Some(row) })
+            }
+            [Ok(store @ 1..), Ok(position)] => Ok(Self { store, position, row: None }),
             _ => Err("expected the cursor that an earlier page gave"),
         }
     }
@@ -107,8 +107,6 @@ pub struct Statement {
     /// The assets that the archive knows. While no ledger answers, its caller may know fewer.
     pub assets: Vec<AssetInfo>,
 }
-
-canonical!(struct Statement { entries, next, has_more, is_current, is_one_spelling, gaps, height, time_ms, assets });
 
 impl Statement {
     /// The register by which to show the entries: `known`, with the assets that only the archive knows.

@@ -178,7 +178,7 @@ async fn try_archive(network: &PrivateNetwork, payments: &Payments) -> [&'static
         let mut archive = PaymentsClient::new(folder.dialer().channel(&contact));
         let proof = archive.prove(ProveRequest { message: message.clone() }).await;
         all.add("Payments/Prove", Rank::Peer, proof);
-        let page = archive.search(SearchRequest { query: Query::default().to_bytes() }).await;
+        let page = archive.search(SearchRequest::from(&Query::default())).await;
         all.add("Payments/Search", Rank::Own, page);
         let runs = archive.runs(RunsRequest { messages: messages.clone() }).await;
         all.add("Payments/Runs", Rank::Peer, runs);

@@ -82,6 +82,7 @@ impl Store {
         if let Some((from_ms, last_ms)) = times().min().zip(times().max()) {
             let digest = Digest::of(&(reader.late_digest(first_row)?, &added).to_bytes());
             let (positions, period) = (first_row..cursor.rows, from_ms..last_ms.saturating_add(1));
+            writer.note_gap_at(&reader, first_row)?;
             writer.put(Table::LateRows.key(first_row), LateRows { positions, period, digest });
         }
         writer.commit_with(cursor)

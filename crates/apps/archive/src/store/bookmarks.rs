@@ -6,7 +6,7 @@
 
 use tidewater_protocol::{Digest, Encode};
 
-use super::Reader;
+use super::{Reader, Table, Writer};
 use crate::{Bookmark, Error};
 
 impl Reader<'_> {
@@ -19,7 +19,7 @@ impl Reader<'_> {
             let [a, b, c, d, e, f, g, h, ..] = Digest::of(&(row, late).to_bytes()).0;
             u64::from_be_bytes([a, b, c, d, e, f, g, h])
         });
-        Ok(Bookmark { store: self.id()?, position, row })
+        Ok(Bookmark { store: self.id()?, position, row: Some(row) })
     }
 
     /// Whether `bookmark` is a place in these rows. `None` if it may be one in rows that are yet to be read.
@@ -30,6 +30,21 @@ impl Reader<'_> {
         if bookmark.store == self.id()? && bookmark.position > self.cursor()?.rows {
             return Ok(None);
         }
+        if bookmark.row.is_none() {
+            // Until a store has missed something, it has the same rows as every copy of it.
+            let intact = self.record(Table::FirstGap.prefix())?.unwrap_or(u64::MAX);
+            return Ok(Some(bookmark.store == self.id()? && bookmark.position <= intact));
+        }
         Ok(Some(bookmark == self.bookmark(bookmark.position)?))
+    }
+}
+
+impl Writer<'_> {
+    /// Records that the rows from `position` on follow a gap, unless earlier ones do.
+    pub fn note_gap_at(&mut self, reader: &Reader, position: u64) -> Result<(), Error> {
+        if reader.record::<u64>(Table::FirstGap.prefix())?.is_none() {
+            self.put(Table::FirstGap.prefix(), position);
+        }
+        Ok(())
     }
 }

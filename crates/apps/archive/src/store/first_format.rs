@@ -52,7 +52,6 @@ fn add_record(batch: &mut Batch, ledger: LedgerId, key: &[u8], value: &[u8]) -> 
     if is_in(Table::Cursor) {
         let (last, rows): (Option<SignedHeader>, u64) = decode(value)?;
         put(key, &Cursor { last, rows, ..Cursor::default() }.to_bytes());
-        put(&Table::ConvertedRows.prefix(), &rows.to_bytes());
     } else if is_in(Table::Webhooks) {
         let (position, height): (u64, Height) = decode(value)?;
         put(key, &Progress { position, height, withdraws: false }.to_bytes());

@@ -83,8 +83,8 @@ enum Table {
     Id = 17,
     /// By the position of its first row, each inbound run's first id and its era.
     Arrivals = 30,
-    /// How many rows the store had when it was converted from the [first format](first_format).
-    ConvertedRows = 31,
+    /// The number of rows before the first gap that this format has stored, or has filled.
+    FirstGap = 31,
     /// By their first position, the rows that were recovered in one commit.
     LateRows = 32,
     /// Runs of recovered outbound messages, with their proof under some head of their lane.

@@ -134,6 +134,8 @@ fn a_copy_goes_on_from_a_bookmark_only_if_it_has_read_the_same_row_before_it() {
         ledger.blocks.drain(..pruned_blocks);
         ledger.commit(&copy, first..4, pruned_blocks > 0);
         assert_eq!(copy.reader().has_place(bookmark).unwrap(), Some(goes_on));
+        let without_hash = format!("{}.{}", bookmark.store, bookmark.position).parse().unwrap();
+        assert_eq!(copy.reader().has_place(without_hash).unwrap(), Some(goes_on));
     }
 }
 

@@ -2,6 +2,7 @@
 
 use tidewater_connector::pb::NamesRequest;
 use tidewater_connector::replicas::{ReplicaError, Route, Stub};
+use tidewater_net::tonic::Code;
 use tidewater_protocol::{AccountAddress, Decode, Height, LedgerId, LedgerKind, MessageId};
 
 use crate::{Client, Error};
@@ -40,7 +41,13 @@ impl Client {
 }
 
 async fn read_page(stub: Stub, first: u64) -> Result<(Height, Books), ReplicaError> {
-    let reply = stub.accounts().names(NamesRequest { first }).await?.into_inner();
+    let reply = match stub.accounts().names(NamesRequest { first }).await {
+        // A replica that is yet to be upgraded vouches for nothing at any height, and its blocks can still be read.
+        Err(status) if status.code() == Code::Unimplemented => {
+            return Ok((Height(u64::MAX), Books::default()));
+        }
+        reply => reply?.into_inner(),
+    };
     let unposted =
         Some(reply.unposted).filter(|it| !it.is_empty()).map(Vec::from_bytes).transpose()?;
     let books =
