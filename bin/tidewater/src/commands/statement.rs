@@ -6,7 +6,9 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow};
 use futures::TryStreamExt;
-use tidewater_archive::{Archives, Bookmark, Day, MAX_ENTRIES, Query, Statement, timestamp};
+use tidewater_archive::{
+    Archives, Bookmark, Day, MAX_ENTRIES, Query, Statement, literal_address, timestamp,
+};
 use tidewater_cli::Output;
 use tidewater_connector::LedgerError;
 use tidewater_gateway::{CSV_HEADER, Contents, StatementGap, StatementPage, StatementRow};
@@ -68,6 +70,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         let reference = args.reference.clone().map(Into::into);
         let query = Query {
             account,
+            literal: account.and_then(|it| literal_address(register, ledger, &args.of, &it)),
             reference,
             period,
             start: args.after.unwrap_or_default(),

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
 use tidewater_net::{Proxy, versioned_toml};
-use tidewater_protocol::{AccountAddress, LedgerId};
+use tidewater_protocol::LedgerId;
 
 use crate::{Bookmark, Error};
 
@@ -46,7 +46,7 @@ pub struct Webhook {
     /// The path of the file with the secret that signs them.
     pub secret: PathBuf,
     /// The only account whose credits it gets, if not every one's.
-    pub account: Option<AccountAddress>,
+    pub account: Option<String>,
     /// Whether it may lack the credits to other spellings of `account`. Otherwise it waits while the
     /// archive cannot tell that there are none.
     #[serde(default)]

@@ -40,6 +40,8 @@ pub use config::{Config, Webhook};
 pub use dates::{Day, timestamp};
 pub use error::Error;
 pub use node::run;
-pub use statement::{Bookmark, Entry, EntryOutcome, Gap, MAX_ENTRIES, Missing, Query, Statement};
+pub use statement::{
+    Bookmark, Entry, EntryOutcome, Gap, MAX_ENTRIES, Missing, Query, Statement, literal_address,
+};
 pub use store::StoreError;
 pub use webhook::JsonForms;

@@ -8,8 +8,8 @@ use std::str::FromStr;
 use serde::{Deserialize, Deserializer, de};
 use tidewater_ledger_state::{Body, MessageError};
 use tidewater_protocol::{
-    AccountAddress, AssetInfo, Bytes, Era, Height, Lane, MessageId, MessageName, Register,
-    RegisterEntries, Sequence, canonical,
+    AccountAddress, AssetInfo, Bytes, Era, Height, Lane, LedgerId, LedgerKind, MessageId,
+    MessageName, Register, RegisterEntries, Sequence, canonical,
 };
 
 /// The most entries in one [`Statement`].
@@ -20,6 +20,8 @@ pub const MAX_ENTRIES: u32 = 10_000;
 pub struct Query {
     /// The account on the archive's own ledger that sent or received them.
     pub account: Option<AccountAddress>,
+    /// A second address whose messages count as that account's: see [`literal_address`].
+    pub literal: Option<AccountAddress>,
     /// The whole reference of a transfer.
     pub reference: Option<Bytes>,
     /// The times of the ledger's blocks that sent or applied them, in Unix milliseconds.
@@ -28,6 +30,19 @@ pub struct Query {
     pub start: Bookmark,
     /// The most entries that are wanted, from 1 to [`MAX_ENTRIES`].
     pub limit: u32,
+}
+
+/// The text itself as an address, if `account` was read as hex from the end of `text`. In a database, or any
+/// other books, an account may be named `0x1234`, and the user cannot be asked which was meant.
+pub fn literal_address(
+    register: &Register,
+    ledger: LedgerId,
+    text: &str,
+    account: &AccountAddress,
+) -> Option<AccountAddress> {
+    register.ledger(ledger).filter(|it| it.kind == LedgerKind::Connector)?;
+    let literal = text.get(text.len().checked_sub(2 + 2 * account.len())?..)?;
+    AccountAddress::new(literal.as_bytes()).ok().filter(|_| literal.parse() == Ok(*account))
 }
 
 /// A place in an archive's rows, written `STORE.POSITION.ROW`. An archive that has begun anew, or was put
@@ -79,7 +94,14 @@ impl<'de> Deserialize<'de> for Bookmark {
 impl Default for Query {
     fn default() -> Self {
         let period = 0..u64::MAX;
-        Self { account: None, reference: None, period, start: Bookmark::at(0), limit: MAX_ENTRIES }
+        Self {
+            account: None,
+            literal: None,
+            reference: None,
+            period,
+            start: Bookmark::at(0),
+            limit: MAX_ENTRIES,
+        }
     }
 }
 

@@ -9,9 +9,9 @@ use crate::pb::{SearchReply, SearchRequest};
 use crate::{Bookmark, Entry, EntryOutcome, Query, Statement};
 
 impl From<&Query> for SearchRequest {
-    fn from(Query { account, reference, period, start, limit }: &Query) -> Self {
+    fn from(Query { account, literal, reference, period, start, limit }: &Query) -> Self {
         let query = ((account, reference, period), (start.store, start.position), limit).to_bytes();
-        Self { query, start_row: start.row }
+        Self { query, start_row: start.row, literal: literal.map(|it| it.to_bytes()) }
     }
 }
 
@@ -22,7 +22,8 @@ impl TryFrom<&SearchRequest> for Query {
         let ((account, reference, period), (store, position), limit) =
             Decode::from_bytes(request.query.clone())?;
         let start = Bookmark { store, position, row: request.start_row };
-        Ok(Self { account, reference, period, start, limit })
+        let literal = request.literal.clone().map(Decode::from_bytes).transpose()?;
+        Ok(Self { account, literal, reference, period, start, limit })
     }
 }
 

@@ -3,7 +3,7 @@
 use serde::Serialize;
 use serde_json::json;
 use tidewater_archive::{Entry, EntryOutcome, Gap, JsonForms, Missing, Statement, timestamp};
-use tidewater_protocol::{MessageName, Register};
+use tidewater_protocol::{AccountAddress, LedgerId, LedgerKind, MessageName, Register};
 use utoipa::ToSchema;
 
 use crate::{Contents, MessageBody};
@@ -155,11 +155,7 @@ impl StatementRow {
 
     fn cells(&self, register: &Register) -> impl Iterator<Item = String> {
         let Contents { message, body } = &self.contents;
-        let account = |ledger, address: &str| {
-            let address =
-                if is_plain(address) { address.into() } else { as_hex(address.as_bytes()) };
-            format!("{}/{address}", register.ledger_name(ledger))
-        };
+        let account = |ledger, address: &str| account_cell(register, ledger, address);
         let of_body = |it: &MessageBody| {
             [
                 format!("{:?}", it.kind).to_lowercase(),
@@ -194,6 +190,24 @@ impl StatementGap {
             to_ms: period.end,
         }
     }
+}
+
+/// An account as a cell, from the form that its `address` has in JSON. It is text where that leads back to the
+/// account, and can be told from any other by eye.
+fn account_cell(register: &Register, ledger: LedgerId, address: &str) -> String {
+    let kind = register.ledger(ledger).map(|it| it.kind);
+    let bytes = address.parse::<AccountAddress>().unwrap_or_default();
+    let is_visible = |it: char| it == ' ' || it.is_ascii_graphic() || it.is_alphanumeric();
+    let is_text = |it: &&str| {
+        let leads_back = it.parse() == Ok(bytes) || kind == Some(LedgerKind::Connector);
+        kind != Some(LedgerKind::Evm)
+            && leads_back
+            && it.trim() == *it
+            && it.chars().all(is_visible)
+    };
+    let text = str::from_utf8(&bytes).ok().filter(is_text).unwrap_or(address);
+    let text = if is_plain(text) { text.into() } else { as_hex(&bytes) };
+    format!("{}/{text}", register.ledger_name(ledger))
 }
 
 /// A payer's bytes as a cell. A spreadsheet would compute a formula, and rewrite a number, so text that

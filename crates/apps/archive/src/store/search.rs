@@ -116,7 +116,8 @@ impl Reader<'_> {
         let (index, prefixes) = match (&query.reference, &query.account) {
             (Some(reference), _) => (Space::References, vec![reference_key(reference)]),
             (None, Some(account)) => {
-                let addresses = self.store.addresses_of(account);
+                let mut addresses = self.store.addresses_of(account);
+                addresses.extend(query.literal.map(|it| it.to_vec()));
                 (Space::Accounts, Vec::from_iter(addresses.iter().map(|it| address_key(it))))
             }
             (None, None) => return Box::new((first..end).map(Ok)),
@@ -134,14 +135,14 @@ impl Reader<'_> {
     fn matches(&self, row: &Row, query: &Query) -> bool {
         let (store, body) = (self.store, Body::parse(&row.body));
         let address = body.as_ref().map(|it| own_address(store.ledger, row.id.lane, it));
-        query
-            .account
-            .as_ref()
-            .is_none_or(|it| address.is_some_and(|own| store.is_one_account(own, it)))
-            && query
-                .reference
-                .as_deref()
-                .is_none_or(|it| body.as_ref().and_then(reference_of) == Some(it))
+        query.account.as_ref().is_none_or(|it| {
+            address.is_some_and(|own| {
+                store.is_one_account(own, it) || query.literal.as_deref() == Some(own)
+            })
+        }) && query
+            .reference
+            .as_deref()
+            .is_none_or(|it| body.as_ref().and_then(reference_of) == Some(it))
     }
 
     fn outcome_of(&self, row: &Row) -> Result<EntryOutcome, Error> {

@@ -18,14 +18,14 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use tidewater_ledger_state::Body;
 use tidewater_net::{Gauge, Labelled, Network};
-use tidewater_protocol::{Digest, Encode, Era, Height, LedgerId, Register};
+use tidewater_protocol::{AccountAddress, Digest, Encode, Era, Height, LedgerId, Register};
 use tokio::time::sleep;
 
 use self::endpoint::{Endpoint, Failure};
 use crate::config::Webhook;
 use crate::context::Archive;
 use crate::store::{Abandoned, Progress};
-use crate::{Bookmark, Entry, EntryOutcome, Error, Gap, Query, timestamp};
+use crate::{Bookmark, Entry, EntryOutcome, Error, Gap, Query, literal_address, timestamp};
 
 /// The pause after a failed attempt begins at the first of these, and doubles up to the second.
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
@@ -50,6 +50,7 @@ pub struct JsonForms {
 pub struct Sender<'a> {
     archive: &'a Archive,
     config: &'a Webhook,
+    account: Option<AccountAddress>,
     endpoint: Endpoint,
     forms: JsonForms,
     failures: Gauge,
@@ -74,7 +75,9 @@ impl<'a> Sender<'a> {
             let [failures, position] =
                 [&failures, &positions].map(|it| it.get_or_create(&label).clone());
             archive.monitor.add_webhook(&failures);
-            Ok(Self { archive, config, endpoint, forms, failures, position })
+            let account = config.account.as_deref().map(str::parse::<AccountAddress>).transpose();
+            let account = account.map_err(|it| unusable(it.to_string()))?;
+            Ok(Self { archive, config, account, endpoint, forms, failures, position })
         };
         webhooks.iter().enumerate().map(sender).collect()
     }
@@ -103,8 +106,11 @@ impl<'a> Sender<'a> {
                 told_era = self.tell_of_recovery(told_era).await;
                 self.post_deferred().await?;
             }
-            let (account, start) = (self.config.account, Bookmark::at(progress.position));
-            let query = Query { account, start, limit: PAGE_ENTRIES, ..Query::default() };
+            let (account, start) = (self.account, Bookmark::at(progress.position));
+            let literal = self.config.account.as_ref().zip(account).and_then(|(text, it)| {
+                literal_address(self.archive.network.latest().register(), store.ledger(), text, &it)
+            });
+            let query = Query { account, literal, start, limit: PAGE_ENTRIES, ..Query::default() };
             let read = store.blocking(move |store| {
                 let reader = store.reader();
                 let forked_ms = abandoned.map(|it| reader.time_at(it.first_row)).transpose()?;

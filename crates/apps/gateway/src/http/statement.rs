@@ -10,7 +10,7 @@ use axum::{
 };
 use futures::{StreamExt, stream};
 use serde::Deserialize;
-use tidewater_archive::{Archives, Day, Query as Search, timestamp};
+use tidewater_archive::{Archives, Day, Query as Search, literal_address, timestamp};
 use tidewater_connector::LedgerError;
 use tidewater_protocol::LedgerId;
 use utoipa::IntoParams;
@@ -60,8 +60,9 @@ impl Gateway {
             let detail = format!("this gateway knows no archive of ledger {}", path.ledger);
             return Err(ProblemKind::NotFound.because(detail));
         }
-        let Filter { account, reference, from, to } = filter;
-        let account = account.map(|it| read_account_on(&self.observer.network, ledger, &it));
+        let (Filter { account: text, reference, from, to }, network) =
+            (filter, &self.observer.network);
+        let account = text.as_ref().map(|it| read_account_on(network, ledger, it));
         let account = account.transpose().map_err(|why| ProblemKind::Malformed.because(why))?;
         if reference.as_deref() == Some("") {
             return Err(ProblemKind::Malformed.because("`reference` is empty"));
@@ -69,7 +70,10 @@ impl Gateway {
         let backwards = || ProblemKind::Malformed.because("`to` is an earlier day than `from`");
         let (period, reference) =
             (Day::between(from, to).ok_or_else(backwards)?, reference.map(Into::into));
-        Ok((ledger, Search { account, reference, period, ..Search::default() }))
+        let literal = text
+            .zip(account)
+            .and_then(|(text, it)| literal_address(network.register(), ledger, &text, &it));
+        Ok((ledger, Search { account, literal, reference, period, ..Search::default() }))
     }
 }
 
