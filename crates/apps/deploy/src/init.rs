@@ -241,6 +241,7 @@ fn write_host_files(
         keep_bytes: topology.keep_bytes,
         proof_retention_s: topology.proof_retention_s,
         timings: topology.timings,
+        opening: None,
     };
     for (&name, placement) in &plan.nodes {
         let ledger = if let NodeName::Replica(id, _) = name { Some(id) } else { None };

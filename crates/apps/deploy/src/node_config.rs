@@ -3,7 +3,7 @@
 
 use tidewater_evm::ChainFile;
 use tidewater_net::{NodeName, versioned_toml};
-use tidewater_protocol::LedgerId;
+use tidewater_protocol::{Digest, LedgerId};
 
 use crate::layout::{
     NETWORK_FILE, account_file, courier_file, data_folder, file_stem, identity_file, role,
@@ -25,6 +25,8 @@ pub struct ReplicaSettings {
     pub keep_bytes: Option<u64>,
     /// Whether they record when each block was final and stored.
     pub timings: bool,
+    /// The digest of a successor's opening balances.
+    pub opening: Option<Digest>,
 }
 
 pub fn text(name: NodeName, placement: &Placement, settings: ReplicaSettings) -> String {
@@ -78,7 +80,9 @@ pub fn replica_text(
     settings: ReplicaSettings,
 ) -> String {
     let mirror = placement.mirror.as_ref().map(|folder| quoted("mirror", &folder.display()));
-    let lines = mirror.into_iter().chain(plan.single_copy.then(|| SINGLE_COPY.into()));
+    let opening = settings.opening.map(|digest| quoted("opening", &digest));
+    let lines =
+        mirror.into_iter().chain(opening).chain(plan.single_copy.then(|| SINGLE_COPY.into()));
     lines.fold(text(name, placement, settings), |text, line| text + &line + "\n")
 }
 

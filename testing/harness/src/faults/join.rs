@@ -68,6 +68,7 @@ impl Join {
                 proof_retention_s: scenario.proof_retention_s,
                 keep_bytes: scenario.keep_bytes(),
                 timings: true,
+                opening: None,
             },
         };
         let disturbance = |id: &LedgerId| {

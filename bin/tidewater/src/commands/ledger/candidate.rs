@@ -82,24 +82,24 @@ pub async fn run(args: CandidateArgs, dir: &NetworkDir, out: Output) -> Result<E
 }
 
 /// Writes the opening balances of the reference ledger `id` into its host's folder. Returns
-/// a file of its genesis accounts' keys, and its suspense account.
+/// a file of its genesis accounts' keys, the balances' digest, and its suspense account.
 fn write_opening(
     succession: &(Succession, Digest),
     suspense_key: Option<VerifyingKey>,
     id: LedgerId,
     dir: &NetworkDir,
-) -> Result<(NamedTempFile, Option<AccountId>)> {
+) -> Result<(NamedTempFile, Digest, Option<AccountId>)> {
     let suspense_key = |number| match suspense_key {
         Some(key) => Ok(key),
         None => Ok(dir.faucet().context("give --suspense-key")?.key(id, number).verifying_key()),
     };
     let (keys, opening) = opening::genesis(succession, dir, id, suspense_key)?;
-    let path = opening_path(id, dir)?;
-    durable_file::create_private(&path, &opening.to_bytes())
+    let (path, bytes) = (opening_path(id, dir)?, opening.to_bytes());
+    durable_file::create_private(&path, &bytes)
         .with_context(|| format!("cannot write {}", path.display()))?;
     let mut file = NamedTempFile::new()?;
     file.write_all(&keys)?;
-    Ok((file, opening.suspense_account()))
+    Ok((file, Digest::of(&bytes), opening.suspense_account()))
 }
 
 fn opening_path(id: LedgerId, dir: &NetworkDir) -> Result<PathBuf> {
@@ -154,13 +154,13 @@ fn candidate(
     );
     let (opened, note) = match (&succession, kind) {
         (Some(succession), Kind::Reference) => {
-            let (keys, suspense) = write_opening(succession, args.suspense_key, id, dir)?;
+            let (keys, digest, suspense) = write_opening(succession, args.suspense_key, id, dir)?;
             let (file, suspense) = (opening_path(id, dir)?, suspense.unwrap_or_default());
             let note = format!(
                 "Its suspense account is {name}/{suspense}. Its opening balances are in {}, which every replica needs. Each backup has a copy.\n",
                 file.display()
             );
-            (Some(keys), note)
+            (Some((keys, digest)), note)
         }
         (Some(_), Kind::Postgres) => {
             (None, "Give its database the opening balances, with `tidewater ledger post`.\n".into())
@@ -180,7 +180,7 @@ fn candidate(
             (None, String::new())
         }
     };
-    let account_keys = opened.as_ref().map(|it| it.path().into()).or(account_keys);
+    let account_keys = opened.as_ref().map(|it| it.0.path().into()).or(account_keys);
     let plan = LedgerPlan {
         kind,
         database,
@@ -192,7 +192,8 @@ fn candidate(
         account_keys,
         ..LedgerPlan::default()
     };
-    let settings = ReplicaSettings::default();
+    let settings =
+        ReplicaSettings { opening: opened.as_ref().map(|it| it.1), ..Default::default() };
     let joining = JoiningLedger { id, name: name.clone(), plan, accounts, placements, settings };
     let ledger = joining.create_with(dir, |ledger| {
         let text =

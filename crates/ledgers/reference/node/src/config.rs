@@ -9,7 +9,7 @@ use tidewater_connector::AddressBook;
 use tidewater_ledger_state::LedgerConfig;
 use tidewater_ledger_store::Options;
 use tidewater_net::{Dialer, Endpoint, Network, Proxy, PublicAccess, keyfile, versioned_toml};
-use tidewater_protocol::{LedgerId, SigningKey};
+use tidewater_protocol::{Digest, LedgerId, SigningKey};
 use tokio::runtime::Builder;
 
 use crate::error::FatalError;
@@ -34,6 +34,8 @@ pub struct Config {
     /// The owner's declaration that the ledger may have all its copies in one failure domain.
     #[serde(default)]
     pub single_copy: bool,
+    /// If the ledger is a successor, the digest of its `accounts-N.opening`. It does not start without that file.
+    pub opening: Option<Digest>,
     /// The listen address for nodes and listed clients.
     pub listen: SocketAddr,
     /// The address at which other nodes reach this one, once it has moved (docs/operating/moving.md).
@@ -73,7 +75,20 @@ pub struct Config {
 impl Config {
     /// The genesis state and parameters that `network` gives this replica's ledger.
     pub fn ledger_config(&self, network: &Network) -> Result<LedgerConfig, FatalError> {
+        self.check_opening()?;
         crate::genesis::ledger_config(network, &self.network, &self.opening_file(), self.ledger)
+    }
+
+    /// Fails if this is a successor's replica, and its opening balances are missing or are others.
+    pub(crate) fn check_opening(&self) -> Result<(), FatalError> {
+        let (Some(digest), file) = (self.opening, self.opening_file()) else { return Ok(()) };
+        let problem = match std::fs::read(&file) {
+            Ok(bytes) if Digest::of(&bytes) == digest => return Ok(()),
+            Ok(_) => "it has other opening balances than this successor's".into(),
+            Err(error) => format!("this successor needs its opening balances: {error}"),
+        };
+        let advice = "Copy the file from the host that ran `ledger candidate`, or from a backup";
+        Err(FatalError::File(file, std::io::Error::other(format!("{problem}. {advice}"))))
     }
 
     /// The file of the ledger's opening balances, which only a successor has.
