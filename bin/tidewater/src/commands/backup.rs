@@ -9,14 +9,16 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use serde_json::json;
-use tidewater_cli::Output;
+use tidewater_cli::{Output, block_on};
 use tidewater_ledger_node::Config;
 use tidewater_ledger_node::copies::{
     Backup, LedgerCopies, PARTIAL, Position, backup_folder, is_mount_point,
 };
+use tidewater_ledger_rpc::pb::ConditionReply;
 use tidewater_net::{Network, durable_file};
 use tidewater_protocol::{Era, Height, LedgerId, quorum};
 
+use crate::governance::GovernanceClient;
 use crate::host_ledgers::{
     HostLedger, HostLedgersArg, check_not_admitted, conditions, is_candidate, is_local,
 };
@@ -46,6 +48,8 @@ struct Copied {
     /// How many blocks it lacks that other stores had before it began, if that is known. Heights fall
     /// back in a new era, so across eras it is a lower bound.
     blocks_behind: Option<u64>,
+    /// Whether its replicas know of a block that they lack, or cannot rule one out.
+    refuses_to_sign: bool,
 }
 
 pub fn run(args: Args, out: Output) -> Result<ExitCode> {
@@ -56,6 +60,9 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
             HostLedger::Replicas(replicas) if is_candidate(&replicas, &[]) => {
                 candidates.extend(replicas.iter().any(is_local).then_some((id, replicas)));
                 "it has not been admitted yet"
+            }
+            HostLedger::Replicas(replicas) if is_gone(&args.ledgers, id, &replicas) => {
+                "it is marked as gone, and this host has no current store of it"
             }
             HostLedger::Replicas(replicas) => {
                 let copies =
@@ -96,14 +103,19 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
                     true => Some(wanted.height.0.saturating_sub(newest.height.0).max(1)),
                     false => reached.map(|_| 0),
                 };
-                Ok(Copied { ledger, backup, blocks_behind })
+                let refuses_to_sign = refuses_to_sign(&replicas, copies.network());
+                Ok(Copied { ledger, backup, blocks_behind, refuses_to_sign })
             };
         sources.into_iter().map(copy).collect::<Result<Vec<_>>>()
     })?;
 
-    let verified = copied.iter().map(|Copied { ledger, backup, blocks_behind }| {
+    let verified = copied.iter().map(|Copied { ledger, backup, blocks_behind, refuses_to_sign }| {
         let (name, newest) = (names::ledger(*ledger), backup.newest);
         match blocks_behind {
+            _ if *refuses_to_sign => format!(
+                "Ledger {name} is copied up to {newest}, but refuses to sign, since that data may \
+                 lack blocks. Keep the older backups, and see `tidewater health`."
+            ),
             Some(1..) => format!(
                 "Ledger {name} is copied only up to {newest}, and has reached {}. Let this host's \
                  replica catch up, or back up another host.",
@@ -125,8 +137,31 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let last = format!("The backup holds no keys and no votes. To use it: {restore}");
     let text = Vec::from_iter(verified.chain(notes).chain([last])).join("\n");
     out.result(&json!({ "folder": target, "ledgers": copied, "not_copied": not_copied }), text)?;
-    let is_partial = copied.iter().any(|it| it.blocks_behind > Some(0) || it.backup.lacks_history);
+    let is_partial = copied
+        .iter()
+        .any(|it| it.blocks_behind > Some(0) || it.backup.lacks_history || it.refuses_to_sign);
     Ok(if is_partial { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+}
+
+/// Whether a ledger is to be passed over. Only one without a sealed store has the committee asked, so a
+/// backup of a stopped network waits for nobody.
+fn is_gone(ledgers: &HostLedgersArg, id: LedgerId, replicas: &[(u16, Config)]) -> bool {
+    let is_marked = || {
+        let dir = ledgers.dir_arg.open()?;
+        block_on(async { GovernanceClient::of(&dir).is_gone(id).await })
+    };
+    !replicas.iter().any(|(_, it)| it.has_sealed_store()) && is_marked().unwrap_or(false)
+}
+
+/// Whether one of these replicas runs, and says that its data lacks a block or may lack one.
+fn refuses_to_sign(replicas: &[(u16, Config)], network: &Network) -> bool {
+    own_conditions(replicas, network).iter().any(|(_, it)| it.lost.is_some() || it.unproven)
+}
+
+fn own_conditions(replicas: &[(u16, Config)], network: &Network) -> Vec<(u16, ConditionReply)> {
+    let is_own = |index| replicas.iter().any(|(it, _)| *it == index);
+    let running = replicas.first().and_then(|(_, it)| conditions(it, network, is_own).ok());
+    running.unwrap_or_default()
 }
 
 /// A block that the ledger has reached on other hosts, which is 0 if it has none, and `None` if none
@@ -154,11 +189,8 @@ fn position_elsewhere(
 
 /// The newest block of each of these replicas that votes, and has fetched all that its peers retain.
 fn backfilled(replicas: &[(u16, Config)], network: &Network) -> BTreeMap<u16, Position> {
-    let is_own = |index| replicas.iter().any(|(it, _)| *it == index);
-    let running = replicas.first().and_then(|(_, it)| conditions(it, network, is_own).ok());
-    let finished = running
+    let finished = own_conditions(replicas, network)
         .into_iter()
-        .flatten()
         .filter(|(_, it)| it.voting && !it.backfilling && !it.awaits_peer);
     finished
         .map(|(index, it)| (index, Position { era: Era(it.era), height: Height(it.height) }))

@@ -46,6 +46,11 @@ impl Config {
             || store_seal::was_ever_sealed(&self.key)
     }
 
+    /// Whether the replica has a store with which it has voted.
+    pub fn has_sealed_store(&self) -> bool {
+        self.store_folders().any(|it| store_seal::sealed_height(&it).is_some())
+    }
+
     /// The replica's `keep_bytes`, or else the default that its last start measured.
     pub(super) fn last_keep_bytes(&self) -> u64 {
         let measured = || std::fs::read_to_string(self.data.join("keep-bytes")).ok()?.parse().ok();
