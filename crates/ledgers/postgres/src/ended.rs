@@ -58,6 +58,8 @@ pub struct Holding {
     pub account: Vec<u8>,
     /// The asset and the amount.
     pub value: Option<(String, i128)>,
+    /// An asset that the network lacks, and the amount in its own units.
+    pub unknown: Option<(String, String)>,
 }
 
 /// A send that was debited, and of which the database has neither a number nor an outcome.
@@ -106,19 +108,30 @@ impl EndedDatabase {
         Ok(Self { client, ledger: ledger.try_get(0)?, last_step })
     }
 
+    /// Makes known the assets that the network has added since the copy, with their decimals. The books
+    /// may have held them before that.
+    pub async fn add_assets(&self, assets: &[(String, u8)]) -> Result<(), Error> {
+        let statement = "insert into tidewater_private.assets (name, decimals, home) \
+            values ($1, $2, '') on conflict do nothing";
+        for (name, decimals) in assets {
+            self.client.execute(statement, &[name, &i32::from(*decimals)]).await?;
+        }
+        Ok(())
+    }
+
     /// The rows of the owner's `query`, which gives an account, an asset and a balance in that asset's own
-    /// units, together with what is owed to or by each account outside the books. Assets that the
-    /// network lacks are left out.
+    /// units, together with what is owed to or by each account outside the books.
     pub async fn holdings(&self, query: &str) -> Result<Vec<Holding>, Error> {
         let query = query.trim().trim_end_matches(';');
         let statement = format!(
-            "select tidewater_private.to_bytes(account), a.name, trim_scale(amount * 10::numeric ^ a.decimals)::text
+            "select tidewater_private.to_bytes(account), a.name, trim_scale(amount * 10::numeric ^ a.decimals)::text,
+                    case when a.name is null and amount <> 0 then coalesce(h.asset, '') end, trim_scale(amount)::text
              from (select account::text, asset::text, amount::numeric from ({query}\n) books (account, asset, amount)
                    union all
                    select coalesce(tidewater_private.find_account(account), account), asset, amount
                    from ({NOT_IN_BOOKS}) owed (account, asset, amount)) h
              left join tidewater_private.assets a on a.name = h.asset collate \"C\" and h.amount is not null
-             order by 1"
+             order by 1, 4, 5"
         );
         let rows = self.client.query(&statement, &[]).await.map_err(Error::from);
         let rows =
@@ -126,7 +139,8 @@ impl EndedDatabase {
         let holding = |row: &Row| {
             let asset: Option<String> = row.try_get(1)?;
             let value = asset.map(|it| Ok::<_, Error>((it, minor_units(row, 2)?))).transpose()?;
-            Ok(Holding { account: row.try_get(0)?, value })
+            let unknown = row.try_get::<_, Option<_>>(3)?.zip(row.try_get(4)?);
+            Ok(Holding { account: row.try_get(0)?, value, unknown })
         };
         rows.iter().map(holding).collect()
     }

@@ -31,6 +31,11 @@ impl AssetNames {
         self.all(assets).find(|(_, it)| *it == name).map(|(id, _)| id)
     }
 
+    /// Whether the connector knows one of `assets` under this name, or once knew a retired one.
+    pub fn is_taken(&self, assets: &[AssetInfo], name: &str) -> bool {
+        self.find(assets, name).is_some() || self.closed.iter().any(|it| it == name)
+    }
+
     /// Replaces the register's names in `effects` with the connector's.
     pub fn translate(&self, register: &Register, effects: &mut [Effect]) {
         for Effect { asset, .. } in effects {

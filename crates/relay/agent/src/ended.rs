@@ -8,7 +8,9 @@ use tidewater_connector::LedgerError;
 use tidewater_connector::api::{Connector, StepResult};
 use tidewater_host::{Applied, BlockEvents, Event, Host, UncachedVerifier};
 use tidewater_net::Network;
-use tidewater_protocol::{AssetId, Delivery, Digest, Header, LedgerId, MessageBatch, Sequence};
+use tidewater_protocol::{
+    AssetId, AssetInfo, Delivery, Digest, Header, LedgerId, MessageBatch, Register, Sequence,
+};
 use tokio::task::spawn_blocking;
 
 use crate::effects::NoEvent;
@@ -45,9 +47,22 @@ impl EndedStore {
         &self.state.host
     }
 
-    /// The asset that the store's books call `name`. After a recovery that may not be the register's name.
-    pub fn asset(&self, name: &str) -> Option<AssetId> {
-        self.state.asset_names.find(self.host().register().assets(), name)
+    /// The asset of the network's `newest` register that the store's books call `name`. After a recovery that
+    /// may not be the register's name.
+    pub fn asset(&self, name: &str, newest: &Register) -> Option<AssetId> {
+        let known = self.state.asset_names.find(self.host().register().assets(), name);
+        known.or_else(|| self.later_assets(newest).find(|it| it.1.name == name).map(|it| it.0))
+    }
+
+    /// The assets that the `newest` register has added since the copy, under names that mean nothing else
+    /// in the store's books.
+    pub fn later_assets<'a>(
+        &'a self,
+        newest: &'a Register,
+    ) -> impl Iterator<Item = (AssetId, &'a AssetInfo)> {
+        let known = self.host().register().assets();
+        let later = newest.asset_ids().zip(newest.assets()).skip(known.len());
+        later.filter(|it| !self.state.asset_names.is_taken(known, &it.1.name))
     }
 
     /// The sends that the last step has made messages. Only the next step would have told the store.

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use tidewater_agent::EndedStore;
-use tidewater_governance::succession::{Account, Books, RefusedReturn, Unsent};
+use tidewater_governance::succession::{Account, Books, LeftOut, RefusedReturn, Unsent};
 use tidewater_ledger_state::{AccountId, LedgerState, is_funded};
 use tidewater_postgres::{EXAMPLE_BALANCES, EndedDatabase};
 use tidewater_protocol::{AccountAddress, Register};
@@ -76,6 +76,9 @@ impl BooksArgs {
             LedgerCopy::Reference(store) => return Ok(reference_books(&store.state, register)),
             LedgerCopy::Database(store, database) => {
                 let query = self.balances.as_deref().unwrap_or(EXAMPLE_BALANCES);
+                let later =
+                    store.later_assets(register).map(|it| (it.1.name.clone(), it.1.decimals));
+                database.add_assets(&Vec::from_iter(later)).await?;
                 (store, database_books(store, database, query, addresses).await?)
             }
             LedgerCopy::Connector(store) => {
@@ -84,19 +87,28 @@ impl BooksArgs {
                 (store, books.with_context(|| format!("cannot use {}", path.display()))?)
             }
         };
-        Ok(in_network_assets(books, |it| Some(register.asset_name(store.asset(it)?))))
+        Ok(in_network_assets(books, |it| Some(register.asset_name(store.asset(it, register)?))))
     }
 }
 
-/// Gives each asset the `name` that it has in the network, and leaves out the value of any that has none.
+/// Gives each asset the `name` that it has in the network, and lists the value of any that has none.
 fn in_network_assets(mut books: Books, name: impl Fn(&str) -> Option<String>) -> Books {
-    for Account { balances, .. } in &mut books.accounts {
-        *balances = balances.iter().filter_map(|(asset, it)| Some((name(asset)?, *it))).collect();
+    let mut leave_out = |account, asset: &str, amount: i128| {
+        let line = LeftOut { account, asset: asset.into(), amount: amount.to_string() };
+        books.left_out.extend((amount != 0).then_some(line));
+    };
+    for Account { address, balances, .. } in &mut books.accounts {
+        for (asset, amount) in std::mem::take(balances) {
+            match name(&asset) {
+                Some(name) => *balances.entry(name).or_default() += amount,
+                None => leave_out(*address, &asset, amount),
+            }
+        }
     }
     for send in &mut books.unsent {
         match name(&send.asset) {
             Some(name) => send.asset = name,
-            None => send.amount = 0,
+            None => leave_out(send.from, &send.asset, std::mem::take(&mut send.amount)),
         }
     }
     for RefusedReturn { asset, .. } in &mut books.refused_returns {
@@ -148,13 +160,15 @@ async fn database_books(
     query: &str,
     addresses: &BTreeSet<AccountAddress>,
 ) -> Result<Books> {
-    let mut accounts = BTreeMap::<_, Account>::new();
+    let (mut accounts, mut left_out) = (BTreeMap::<_, Account>::new(), Vec::new());
     for holding in database.holdings(query).await? {
         let address = AccountAddress::new(&holding.account)?;
         let account = accounts.entry(address).or_insert(Account { address, ..Account::default() });
         if let Some((asset, amount)) = holding.value {
             *account.balances.entry(asset).or_default() += amount;
         }
+        let listed = |(asset, amount)| LeftOut { account: address, asset, amount };
+        left_out.extend(holding.unknown.map(listed));
     }
     let mut sends = Vec::new();
     for send in database.unnumbered_sends().await? {
@@ -183,7 +197,8 @@ async fn database_books(
         let (send, from) = (it.send, AccountAddress::new(&it.sender)?);
         refused_returns.push(RefusedReturn { send, from, asset: it.asset, amount: it.amount });
     }
-    Ok(Books { accounts: accounts.into_values().collect(), issued: None, unsent, refused_returns })
+    let accounts = accounts.into_values().collect();
+    Ok(Books { accounts, issued: None, unsent, refused_returns, left_out })
 }
 
 /// The accounts of `state`, with each asset of the network's newest `register`.
@@ -241,5 +256,7 @@ mod tests {
         let name = |it: &str| names.get(it).map(|it| it.to_string());
         let books = in_network_assets(Books { accounts, ..Books::default() }, name);
         assert_eq!(books.accounts[0].balances, [("TIN-2".into(), 5), ("TIN".into(), 7)].into());
+        let listed = Vec::from_iter(books.left_out.iter().map(|it| (&*it.asset, &*it.amount)));
+        assert_eq!(listed, [("POINTS", "9")]);
     }
 }

@@ -4,6 +4,7 @@ mod books;
 mod candidate;
 mod check;
 mod copy;
+mod ended_peers;
 mod opening;
 mod report;
 mod succeed;

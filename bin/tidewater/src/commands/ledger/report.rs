@@ -1,6 +1,6 @@
 //! What the commands of a succession print: its figures, and each further step.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::Result;
@@ -30,7 +30,7 @@ pub fn waiting(
             Waiting::Answer => (
                 "answer",
                 format!(
-                    "Ledger {peer} does not answer. Start it. If it has ended too, add `--peer-copy {peer}=PLACE`. If it is gone and has left no copy, add `--without {peer}`."
+                    "Ledger {peer} does not answer. Start it. If it has ended too, add `--peer-copy {peer}=PLACE`, and if it has a successor already, also `--peer-file FOLDER/for-{ended}.json`. If it is gone and has left neither, add `--without {peer}`."
                 ),
             ),
             Waiting::Closing => (
@@ -172,6 +172,7 @@ pub fn summary(file: &Succession) -> Value {
         "entries": file.lanes.iter().map(|it| it.entries.len()).sum::<usize>(),
         "returned": file.returned.len(), "made": file.made.len(),
         "in_doubt": file.in_doubt.len(), "refused_returns": file.refused_returns.len(),
+        "left_out": file.left_out.len(),
         "is_complete": file.lanes.iter().all(|it| !it.may_lack_sent && !it.may_lack_received),
     })
 }
@@ -240,6 +241,14 @@ pub fn figures(file: &Succession) -> String {
     if let refused @ 1.. = file.refused_returns.len() {
         text += &format!(
             "Under `refused_returns`, it lists {refused} returned sends that the books had refused. Nobody is credited for them: assign those that you had not.\n"
+        );
+    }
+    let left_out = BTreeSet::from_iter(file.left_out.iter().map(|it| &it.asset));
+    if !left_out.is_empty() {
+        text += &format!(
+            "Under `left_out`, it lists {} balances that the successor does NOT get, since the network lacks {}. Enter them in its books yourself.\n",
+            file.left_out.len(),
+            comma_separated(&left_out)
         );
     }
     if returned > 0 {

@@ -16,6 +16,7 @@ use tidewater_protocol::{Committee, Lane, LedgerId};
 
 use super::books::BooksArgs;
 use super::copy::LedgerCopy;
+use super::ended_peers::EndedPeersArgs;
 use super::{report, succession_file};
 use crate::connection::{retry, seconds, while_answering};
 use crate::governance::GovernanceClient;
@@ -40,12 +41,8 @@ pub struct Args {
     copy: String,
     #[command(flatten)]
     books: BooksArgs,
-    /// The copy of another ledger that has ended too. Its succession must use the same two copies
-    #[arg(long, value_name = "LEDGER=PLACE")]
-    peer_copy: Vec<String>,
-    /// Ledgers that are gone and have left no copy. The position with each is taken from --copy
-    #[arg(long, value_name = "LEDGERS", num_args = 1..)]
-    without: Vec<String>,
+    #[command(flatten)]
+    ended_peers: EndedPeersArgs,
     /// A governor's key of the ended ledger, with which to read its peers if the directory has no client key
     #[arg(long, value_name = "FILE")]
     pub key: Option<PathBuf>,
@@ -70,29 +67,20 @@ pub async fn run(args: Args, dir: &NetworkDir, out: Output) -> Result<ExitCode> 
     ensure!(register.find_ledger(successor).is_none(), "there is a ledger {successor} already");
     let copy = LedgerCopy::open(dir, ended, &args.copy).await?;
     args.books.check(&copy)?;
-    let mut stand_ins = BTreeMap::new();
-    for text in &args.peer_copy {
-        let (peer, place) = text.split_once('=').context("write --peer-copy as LEDGER=PLACE")?;
-        let peer = register.parse_ledger(peer)?;
-        ensure!(peer != ended, "--peer-copy names another ledger's copy");
-        stand_ins.insert(peer, LedgerCopy::open(dir, peer, place).await?);
-    }
-    let without = args.without.iter().map(|it| register.parse_ledger(it));
-    let without = without.collect::<Result<BTreeSet<_>, _>>()?;
+    let ended_peers = args.ended_peers.open(dir, ended).await?;
+    let (stand_ins, absent) = (&ended_peers.copies, ended_peers.ids());
 
     let copies = || stand_ins.values().chain([&copy]);
     let mut committees = Vec::from_iter(copies().flat_map(LedgerCopy::committees));
     // The lanes that the copy had closed with a ledger that is gone can have changed nothing since.
     let is_past =
         |it| copy.host().relay_state().is_gone(it) || copy.host().has_never_dealt_with(it);
-    let is_asked = |it: &LedgerId| {
-        !(*it == ended || stand_ins.contains_key(it) || without.contains(it) || is_past(*it))
-    };
+    let is_asked = |it: &LedgerId| !(*it == ended || absent.contains(it) || is_past(*it));
     let asked = Vec::from_iter(register.ledger_ids().filter(is_asked));
     let (sitting, mut unmarked) = (chain.current(), Vec::new());
     // If no ledger runs and the validators are silent, the whole network has ended, and nobody can mark anything.
     if !asked.is_empty() || stand_ins.is_empty() || matches!(next, Successor::Undecided) {
-        let absent = stand_ins.keys().chain(&without).chain([&ended]);
+        let absent = absent.iter().chain([&ended]);
         unmarked.extend(absent.filter(|it| !sitting.is_gone(**it)).copied());
         committees.extend(GovernanceClient::of(dir).known_committees().await?);
     }
@@ -106,12 +94,8 @@ pub async fn run(args: Args, dir: &NetworkDir, out: Output) -> Result<ExitCode> 
         ))
     };
     let mut peers = BTreeMap::from_iter(try_join_all(asked.into_iter().map(read)).await?);
-    for (&peer, its_copy) in &stand_ins {
-        peers.insert(
-            peer,
-            Peer::Ended(its_copy.stand_in(ended, &own_end(peer), &committees).await?),
-        );
-    }
+    committees.push(sitting.clone());
+    peers.extend(ended_peers.read(&copy, &committees).await?);
     let mut lanes = BTreeMap::new();
     let mut addresses = BTreeSet::new();
     for id in register.ledger_ids().filter(|it| *it != ended) {
@@ -122,6 +106,9 @@ pub async fn run(args: Args, dir: &NetworkDir, out: Output) -> Result<ExitCode> 
         };
         let end = copy.lane_end(id, &records.end).await?;
         addresses.extend(records.addresses().chain(end.payments.values().map(|it| it.from)));
+        if let Some(Peer::Succeeded(_, earlier)) = peers.get(&id) {
+            addresses.extend(earlier.addresses());
+        }
         lanes.insert(id, end);
     }
     let ended_copy = EndedCopy {

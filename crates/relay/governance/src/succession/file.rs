@@ -36,6 +36,9 @@ pub struct Succession {
     pub made: Vec<MadePayment>,
     /// The copy's payments of whose fate no record is left. Their senders stay debited.
     pub in_doubt: Vec<MadePayment>,
+    /// The balances and sends in assets that the network lacks, which the successor does not get.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub left_out: Vec<LeftOut>,
     /// The accounts, with their opening balances. A peer's [extract](Self::extract) has none.
     pub accounts: Option<Vec<Account>>,
 }
@@ -86,6 +89,8 @@ pub enum Witness {
     Peer,
     /// The peer has ended too, and its copy has stood in.
     PeersCopy,
+    /// The peer has ended too, and only its succession's file is left.
+    PeersFile,
     /// The peer is gone and was not heard, so only the ended ledger's copy.
     Nobody,
 }
@@ -139,6 +144,13 @@ pub struct Entry {
     pub asset: String,
     /// The credit, or below 0 the debit.
     pub amount: i128,
+    /// If it is the peer's transfer, its sender. The peer's own succession may need that. Earlier releases
+    /// left it out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub from: Option<AccountAddress>,
+    /// That transfer's reference.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub reference: String,
 }
 
 /// What became of a transfer.
@@ -230,6 +242,18 @@ pub struct RefusedReturn {
     pub amount: i128,
 }
 
+/// What an account holds in an asset that the network lacks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LeftOut {
+    /// The account.
+    pub account: AccountAddress,
+    /// The asset's name in the books.
+    pub asset: String,
+    /// The amount as the books gave it, since nothing says how many decimals it has.
+    pub amount: String,
+}
+
 /// A payment that has left the ended ledger.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -270,6 +294,7 @@ impl Succession {
             refused_returns: Vec::new(),
             made: self.made.iter().filter(|it| it.destination == peer).cloned().collect(),
             in_doubt: self.in_doubt.iter().filter(|it| it.destination == peer).cloned().collect(),
+            left_out: Vec::new(),
             accounts: None,
         }
     }

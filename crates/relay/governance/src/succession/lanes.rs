@@ -137,18 +137,21 @@ pub(super) fn inbound<'a>(
 }
 
 /// The transfers that the peer may have credited, and of which the copy has no outcome, each with whether
-/// that is certain.
+/// that is certain. The peer's successor `has_gained` some that its records lack.
 pub(super) fn delivered<'a>(
     copy: &'a LaneEnd,
     peer: &'a PeerRecords,
     changes: &[Change<'a>],
+    has_gained: impl Fn(Sequence) -> bool,
 ) -> Vec<(Sequence, &'a Payment, bool)> {
     let changed = BTreeSet::from_iter(changes.iter().map(|it| it.transfer));
     let applied = copy.outcomes.decided..peer.end.applied.max(peer.end.reopened_end);
-    let in_copy = copy.transfers().filter(|it| applied.contains(&it.0) && !changed.contains(&it.0));
+    let is_applied = |it| applied.contains(&it) || it >= applied.start && has_gained(it);
+    let in_copy = copy.transfers().filter(|it| is_applied(it.0) && !changed.contains(&it.0));
     // A pruned message may have been its refund, and a reopened number may have been a forgery's.
     let has_refunds = peer.end.kept_from <= copy.applied;
-    let in_copy = in_copy.map(|(at, it)| (at, it, has_refunds && at < peer.end.applied));
+    let in_copy =
+        in_copy.map(|(at, it)| (at, it, has_gained(at) || has_refunds && at < peer.end.applied));
     let later = changes.iter().filter(|it| it.kind == EntryKind::Sent);
     in_copy.chain(later.map(|it| (it.transfer, it.payment, true))).collect()
 }

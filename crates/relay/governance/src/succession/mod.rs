@@ -9,6 +9,7 @@
 
 mod advice;
 mod books;
+mod earlier;
 mod file;
 mod lanes;
 mod pay_outs;
@@ -17,9 +18,10 @@ mod records;
 mod stand_in;
 
 pub use advice::{Advice, Reason as AdviceReason};
+pub use earlier::EarlierSuccession;
 pub use file::{
-    Account, Entry, EntryKind, LanePosition, LaneStatement, MadePayment, RefusedReturn, Succession,
-    SuspenseCause, SuspenseLine, Total, Unsent, Witness,
+    Account, Entry, EntryKind, LanePosition, LaneStatement, LeftOut, MadePayment, RefusedReturn,
+    Succession, SuspenseCause, SuspenseLine, Total, Unsent, Witness,
 };
 pub use pay_outs::{ClaimEvent, paid_back};
 pub use plan::{Plan, Waiting, plan_succession};

@@ -7,6 +7,7 @@ use tidewater_protocol::{AssetId, Genesis, Lane, LedgerId, MessageId, Register, 
 
 use super::advice::{Advice, advise};
 use super::books::OpeningBooks;
+use super::earlier::EarlierSuccession;
 use super::file::{
     Entry, EntryKind, LanePosition, LaneStatement, MadePayment, Succession, SuspenseCause, Total,
     Witness,
@@ -120,6 +121,7 @@ pub fn plan_succession(
         refused_returns: books.refused_returns,
         made,
         in_doubt,
+        left_out: books.left_out,
         accounts: Some(accounts),
     };
     file.check().map(|()| Plan::Ready(file.into()))
@@ -144,7 +146,7 @@ impl Planner<'_> {
                 Some(Waiting::Claims(advise(own, &records.end, |it| self.books.has(it), now_ms)))
             }
             Peer::Running { awaits_page: true, .. } => Some(Waiting::Page),
-            Peer::Running { .. } | Peer::Ended(_) | Peer::Unheard => None,
+            Peer::Running { .. } | Peer::Ended(_) | Peer::Succeeded(..) | Peer::Unheard => None,
         }
     }
 
@@ -178,10 +180,13 @@ impl Planner<'_> {
                 let decisions = paid_back.as_ref().map_or(Decisions::Unknown, Decisions::PaidBack);
                 (Witness::Peer, Some((records, decisions)))
             }
-            Peer::Ended(it) if it.end.is_closed => {
+            Peer::Ended(it) | Peer::Succeeded(Some(it), _) if it.end.is_closed => {
                 (Witness::PeersCopy, Some((it, Decisions::Unknown)))
             }
-            Peer::Ended(it) => (Witness::PeersCopy, Some((it, Decisions::Returned))),
+            Peer::Ended(it) | Peer::Succeeded(Some(it), _) => {
+                (Witness::PeersCopy, Some((it, Decisions::Returned)))
+            }
+            Peer::Succeeded(None, _) => (Witness::PeersFile, None),
             Peer::Unheard | Peer::Silent => (Witness::Nobody, None),
         };
         if let Some(sequence) = found.and_then(|it| lanes::first_difference(own, it.0)) {
@@ -191,18 +196,21 @@ impl Planner<'_> {
                 self.message_name(Lane { source: self.ended, destination: id }, sequence)
             );
         }
+        let earlier = if let Peer::Succeeded(_, it) = peer { Some(it) } else { None };
         let is_open = !own.is_closed;
         if is_open && !found.is_some_and(|it| lanes::shows_outcomes(own, &it.0.end)) {
             for (sequence, it) in own.transfers().filter(|it| it.0 >= own.outcomes.decided) {
                 self.in_doubt.push(self.describe(id, sequence, it));
             }
         }
-        let may_lack_sent =
-            is_open && !found.is_some_and(|it| lanes::shows_later_payments(own, it.0));
-        let may_lack_received =
-            is_open && !found.is_some_and(|it| lanes::shows_inbound(own, &it.0.end, it.1));
+        let may_lack_sent = is_open
+            && (!found.is_some_and(|it| lanes::shows_later_payments(own, it.0))
+                || earlier.is_some_and(|it| it.may_lack_sent(own)));
+        let may_lack_received = is_open
+            && (!found.is_some_and(|it| lanes::shows_inbound(own, &it.0.end, it.1))
+                || earlier.is_some_and(EarlierSuccession::may_lack_received));
         let entries = match found.filter(|it| lanes::are_comparable(own, &it.0.end)) {
-            Some((records, decisions)) => self.post_entries(id, own, records, decisions),
+            Some((records, decisions)) => self.post_entries(id, own, records, decisions, earlier),
             None => Vec::new(),
         };
         let (name, mut positions) = (self.register.ledger_name(id), BTreeMap::new());
@@ -211,6 +219,7 @@ impl Planner<'_> {
             let at_end = match peer {
                 Peer::Running { records, .. } => records.end.gain(asset).saturating_neg(),
                 Peer::Ended(records) => stand_in::gain(own, &records.end, asset),
+                Peer::Succeeded(_, earlier) => earlier.gain(self.register, asset),
                 Peer::Unheard | Peer::Silent => in_copy,
             };
             ensure!(
@@ -223,8 +232,10 @@ impl Planner<'_> {
             self.books.suspend(SuspenseCause::Unexplained, name.clone(), &info.name, unexplained);
             positions.insert(info.name.clone(), LanePosition { in_copy, at_end, unexplained });
         }
-        let (peer_sent, peer_applied) =
-            found.map_or((own.applied, own.sent), |it| (it.0.end.sent, it.0.end.applied));
+        let (peer_sent, peer_applied) = match earlier {
+            Some(it) => (it.statement.peer_applied, it.statement.peer_sent),
+            None => found.map_or((own.applied, own.sent), |it| (it.0.end.sent, it.0.end.applied)),
+        };
         Ok(LaneStatement {
             peer: name,
             witness,
@@ -255,18 +266,25 @@ impl Planner<'_> {
         own: &LaneEnd,
         records: &PeerRecords,
         decisions: Decisions,
+        earlier: Option<&EarlierSuccession>,
     ) -> Vec<Entry> {
         let lane = Lane { source: self.ended, destination: peer };
         let mut outbound = Vec::new();
         if lanes::shows_outcomes(own, &records.end) {
             outbound = lanes::outbound(own, records);
-            for (sequence, it, is_certain) in lanes::delivered(own, records, &outbound) {
+            if let Some(earlier) = earlier {
+                earlier.correct_outbound(own, &mut outbound);
+            }
+            let has_gained = |transfer| earlier.is_some_and(|it| it.has_gained(transfer));
+            for (sequence, it, is_certain) in lanes::delivered(own, records, &outbound, has_gained)
+            {
                 let payment = self.describe(peer, sequence, it);
                 let list = if is_certain { &mut self.made } else { &mut self.in_doubt };
                 list.push(payment);
             }
         }
         let inbound = lanes::inbound(own, records, decisions).into_iter();
+        let inbound = inbound.chain(earlier.into_iter().flat_map(|it| it.inbound(own)));
         let all =
             outbound.into_iter().map(|it| (lane, it)).chain(inbound.map(|it| (lane.reverse(), it)));
         // Only a lying peer can show a payment in an asset that does not exist.
@@ -292,7 +310,10 @@ impl Planner<'_> {
             Some(cause) => self.books.suspend(cause, message.clone(), &asset, amount),
             None => self.books.post(account, &asset, amount),
         }
-        Entry { message, kind, account, asset, amount }
+        let of_peer = (lane.source != self.ended).then_some(payment);
+        let reference = of_peer.map(|it| String::from_utf8_lossy(&it.reference).into_owned());
+        let (from, reference) = (of_peer.map(|it| it.from), reference.unwrap_or_default());
+        Entry { message, kind, account, asset, amount, from, reference }
     }
 
     fn message_name(&self, lane: Lane, sequence: Sequence) -> String {

@@ -10,7 +10,8 @@ use tidewater_protocol::{
     LedgerId, MAX_AMOUNT, MessageBatch, Sequence,
 };
 
-use super::file::{Account, RefusedReturn, Unsent};
+use super::earlier::EarlierSuccession;
+use super::file::{Account, LeftOut, RefusedReturn, Unsent};
 
 /// A message that carries value: a transfer, or the refund of one.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -159,6 +160,8 @@ pub struct Books {
     pub unsent: Vec<Unsent>,
     /// The returned sends that its owner's books have refused.
     pub refused_returns: Vec<RefusedReturn>,
+    /// What they hold in assets that the network lacks.
+    pub left_out: Vec<LeftOut>,
 }
 
 /// The ended ledger's newest copy.
@@ -267,6 +270,8 @@ pub enum Peer {
     },
     /// It has ended too, and its own copy stands in for it.
     Ended(PeerRecords),
+    /// It has ended too, and was succeeded first. The records are from the copy which that succession used.
+    Succeeded(Option<PeerRecords>, EarlierSuccession),
     /// It is gone, and has left no copy. The ended ledger's own position is all that is known.
     Unheard,
     /// It does not answer.
@@ -278,6 +283,7 @@ impl Peer {
     pub fn records(&self) -> Option<&PeerRecords> {
         match self {
             Self::Running { records, .. } | Self::Ended(records) => Some(records),
+            Self::Succeeded(records, _) => records.as_ref(),
             Self::Unheard | Self::Silent => None,
         }
     }

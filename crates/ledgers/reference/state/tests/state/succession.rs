@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use proptest::prelude::*;
 use tidewater_governance::succession::*;
+use tidewater_ledger_state::AccountId;
 use tidewater_protocol::{Delivery, Lane, LedgerId, LimitChange, MessageId, Sequence};
 
 use crate::network::{A, B, C};
@@ -88,6 +89,28 @@ proptest! {
         }
         prop_assert!(file.made.iter().all(|it| truth.made.contains(it)), "a payment was not made");
         play.assert_conserved(&[ended], &[file]);
+    }
+
+    /// The second ledger's last state is the truth, since it ran until the first one's file was written.
+    #[test]
+    fn a_ledger_that_ends_after_its_peers_succession_opens_with_its_last_balances(mut steps in steps(), is_home_first: bool, mut choices: u64, obeys: bool) {
+        steps.retain(|it| !matches!(it, Step::Pay { lane, .. } if lane.source == C || lane.destination == C));
+        let (mut play, (first, second)) = (Play::new(&steps), if is_home_first { (A, B) } else { (B, A) });
+        let disobey = || { choices = choices.rotate_left(1); !obeys && choices % 2 == 1 };
+        let peers = play.end_ledgers(&[first], disobey, 0).remove(0);
+        let register = &play.net.keys.genesis.register;
+        let extract = play.file(first, &peers).extract(&register.ledger_name(second));
+        let earlier = EarlierSuccession::new(&extract, second, register).unwrap();
+        let records = play.records(&play.copies[first.index()], &play.copies[second.index()], 0);
+        let [file, without_copy] = [Some(records), None].map(|it| {
+            play.file(second, &BTreeMap::from([(first, Peer::Succeeded(it, earlier.clone())), (C, Peer::Unheard)]))
+        });
+        let last = (0..ACCOUNTS).map(|it| play.net.of(second).account(AccountId(it)).unwrap().balances[0] as i128);
+        prop_assert_eq!(balances(&file), Vec::from_iter(last));
+        prop_assert!(!has_unexplained(&file) && file.in_doubt.is_empty(), "{:?}", file.suspense);
+        prop_assert!(!file.lanes[0].may_lack_sent && !file.lanes[0].may_lack_received);
+        let total = |it: &Succession| it.totals["EUR"].balances + it.totals["EUR"].suspense;
+        prop_assert!(total(&without_copy) == total(&file) && without_copy.lanes[0].may_lack_sent);
     }
 
     #[test]

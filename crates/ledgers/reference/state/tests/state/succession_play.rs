@@ -195,7 +195,7 @@ impl Play {
         let (accounts, issued) =
             (copy.all_accounts().map(account).collect(), named(&|it| copy.issued(it)));
         let lane = |(&id, peer): (&LedgerId, &Peer)| {
-            let other = if matches!(peer, Peer::Ended(_)) {
+            let other = if matches!(peer, Peer::Ended(_) | Peer::Succeeded(..)) {
                 &self.copies[id.index()]
             } else {
                 self.net.of(id)
