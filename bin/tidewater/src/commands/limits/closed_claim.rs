@@ -54,7 +54,7 @@ pub(super) async fn proof(
             "ledger {peer} can still credit that transfer, so nothing was signed. First its governors run `tidewater limits close {own}/{peer}`, or the committee marks it as gone"
         ),
         Ok(ClosedTransfer::Unclear) => bail!(
-            "cannot tell whether ledger {peer} has credited that transfer, so nothing was signed. After a recovery or a forgery on the lane, the claim can be paid only once {peer} is marked as gone"
+            "cannot tell whether ledger {peer} has credited that transfer, so nothing was signed. After a recovery or a forgery on the lane, or once {peer} has pruned its messages, the claim can be paid only once {peer} is marked as gone"
         ),
         Err(error) => bail!(
             "ledger {peer} may credit that transfer if it runs again, so nothing was signed. If it is dead, first have it marked as gone, with `tidewater committee propose gone.toml --gone {peer}`. It was asked, and: {error}"

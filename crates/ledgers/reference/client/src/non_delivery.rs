@@ -18,7 +18,7 @@ pub enum ClosedTransfer {
     Delivered,
     /// It has not applied the transfer, and still can.
     Pending,
-    /// Its cursor shows neither, because of a recovery or a forgery, or a proof could not be read.
+    /// Its cursor shows neither, because of a recovery, a forgery or pruning, or a proof could not be read.
     Unclear,
 }
 
@@ -45,11 +45,11 @@ impl Client {
             (GrpcLedger::new(self.ledger(own)?.clone()), closed.header().lane_head(peer));
         let (source, head) = (GrpcLedger::new(self.ledger(peer)?.clone()), header.lane_head(own));
         // A refund that the source had applied would have left no claim. A later era may reuse numbers.
-        let mut next = match closed.header().adopted.get(peer.index()) == Some(&header.era) {
-            true => Sequence(closed.header().cursor(peer)),
-            false => self.pruned_from(transfer.lane.reverse(), Sequence(0), head).await?.end,
-        };
-        let mut is_clear = !has_adopted;
+        let is_same_era = closed.header().adopted.get(peer.index()) == Some(&header.era);
+        let first = Sequence(if is_same_era { closed.header().cursor(peer) } else { 0 });
+        let pruned = self.pruned_from(transfer.lane.reverse(), first, head).await?;
+        // The refund may have been among the pruned messages.
+        let (mut next, mut is_clear) = (pruned.end, !has_adopted && pruned.is_empty());
         while next.0 < head.size {
             let batch = source.read(own, next..Sequence(head.size), head, READ_BYTES).await?;
             for (at, bytes) in batch.messages.iter() {
