@@ -34,9 +34,7 @@ def check():
 
     def is_refund_pruned():
         send_megabytes(2, 2)
-        status, answer = net.get("/v1/lanes/frankfurt/london/messages?from=0&limit=1")
-        print(status, str(answer)[:300])
-        return status == 410
+        return net.get("/v1/lanes/frankfurt/london/messages?limit=1")[0] == 410
 
     order(0, "pause", "frankfurt/london")
     transfer = net.pay("london/1", "frankfurt/nobody", 100)
@@ -45,7 +43,7 @@ def check():
     order(0, "close", "frankfurt/london")
     order(1, "close", "london/frankfurt")
     until("the claim", lambda: transfer in net.run("limits", "claims", "frankfurt/london").text)
-    until("the pruning", is_refund_pruned, 60)
+    until("the pruning", is_refund_pruned)
 
     def check_answer():
         text = order(0, "pay-out", "frankfurt/london", "--claim", 0, check=False).text

@@ -2,13 +2,15 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tidewater_connector::api::DescribeRequest;
 use tidewater_connector::pb;
 
 use crate::Config;
-use crate::journal::{self, Catalog, JournalSummary};
+use crate::journal::{self, JournalSummary, Scrubber};
 use crate::ledger::Agent;
 use crate::records::with_timeout;
 
@@ -17,14 +19,27 @@ const INTERVAL: Duration = Duration::from_secs(2);
 /// The rest after a look is this many times as long, since a journal may have very many segments.
 const REST_FACTOR: u32 = 20;
 
-/// Keeps the journal's gauges current, whether or not the agent is active.
-pub async fn watch_journal(config: &Config, agent: &Agent) -> Infallible {
+/// Checks the journal and keeps its gauges current, whether or not the agent is active. It raises
+/// `first_open` past each segment whose pruning ends a warning.
+pub async fn watch_journal(
+    config: &Config,
+    agent: &Agent,
+    first_open: Arc<AtomicU64>,
+) -> Infallible {
+    let scrubber = Arc::new(Mutex::new(Scrubber::default()));
     let (folder, keep_bytes) = (Arc::new(journal::folder(config)), journal::least_bound(config));
     let (gauges, mut gaps) = (&agent.metrics.alerts, Vec::new());
     loop {
         let (folder, began) = (folder.clone(), Instant::now());
-        let measure =
-            move || JournalSummary::measure(&folder, &Catalog::read_heads(&folder)?, keep_bytes);
+        let (scrubber, first_open) = (scrubber.clone(), first_open.clone());
+        let measure = move || {
+            let catalog = scrubber.lock().look(&folder)?;
+            let damaged = catalog.segments.iter().rfind(|it| !it.damaged.is_empty());
+            let began_late = catalog.late_start().is_some();
+            let first = damaged.map_or(began_late.into(), |it| it.number + 1);
+            first_open.store(first, Ordering::Relaxed);
+            JournalSummary::measure(&folder, &catalog, keep_bytes)
+        };
         // The session reports a journal that cannot be read.
         if let Ok(Ok(summary)) = tokio::task::spawn_blocking(measure).await {
             gauges.journal_bytes.set(summary.bytes as i64);

@@ -62,10 +62,10 @@ async fn run_with_current_keys(
         if config.needs_standby() { Arc::new(WithSecondCopy(connector)) } else { connector };
     let mut process = Process::new(config, connector).await?;
     let _metrics_thread = process.node.serve_metrics()?;
-    let agent = process.agent.clone();
+    let (agent, first_open) = (process.agent.clone(), process.journal.first_open.clone());
     tokio::select! {
         failed = run_sessions(&mut process) => failed,
-        never = alerts::watch_journal(config, &agent) => match never {},
+        never = alerts::watch_journal(config, &agent, first_open) => match never {},
     }
 }
 

@@ -15,7 +15,8 @@ pub struct Args {
     #[arg(long, short, value_name = "FILE")]
     config: PathBuf,
 
-    /// Delete what a backup that has this step does not need. No older backup can be used afterwards
+    /// Delete what a backup that has this step does not need. Read the step on the server that is backed
+    /// up, before the backup begins. No older backup can be used afterwards
     #[arg(long, value_name = "STEP")]
     prune_to_backup: Option<u64>,
 }
@@ -32,7 +33,9 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         inspect_journal(&Config::load(&args.config)?, args.prune_to_backup)?;
     let JournalSummary { bytes, first_step, reach_ms, gaps, full_in_s } = &summary;
     let mut lines = vec![
-        format!("The journal ends at step {newest_step}. A backup that begins now has that step."),
+        format!("The journal ends at step {newest_step}."),
+        "A backup has the step that its own server had when it began. A standby's may be earlier."
+            .into(),
         format!(
             "It brings forward a backup that has step {} or a later one, which reaches back {}.",
             first_step.map_or(newest_step, |it| it - 1),

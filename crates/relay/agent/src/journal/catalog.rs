@@ -8,7 +8,8 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use tidewater_protocol::Digest;
 
-use super::segment::{Entry, Frames, Head, MAX_HEAD_BYTES};
+use super::frames::{Frame, Frames};
+use super::segment::{Entry, Head, MAX_HEAD_BYTES};
 use crate::AgentError;
 
 const EXTENSION: &str = "steps";
@@ -20,25 +21,69 @@ pub struct Segment {
     pub path: PathBuf,
     pub bytes: u64,
     pub head: Head,
+    /// Whether the head is intact. Otherwise only its first step and its time are known, from that step.
+    has_head: bool,
+    /// They end at [`UNKNOWN_END`] until the file or a later head has been read.
     pub steps: Range<u64>,
+    /// Those of its steps that a [check](Self::check) has not found intact.
+    pub damaged: Vec<Range<u64>>,
 }
 
+const UNKNOWN_END: u64 = u64::MAX;
+
 impl Segment {
+    /// Reads a file's head, or else looks for its first intact step.
+    fn open(folder: &Path, number: u64) -> Result<Option<Self>, AgentError> {
+        let path = segment_path(folder, number);
+        let (head, _, bytes) = read(&path, MAX_HEAD_BYTES)?;
+        let has_head = head.is_some();
+        let of_first_step = || {
+            let first = Frames::new(read(&path, u64::MAX)?.1, 0, None).entries().next();
+            Ok::<_, AgentError>(first.map(|Entry { step: first, input, .. }| Head {
+                ledger: Digest::default(),
+                first,
+                time_ms: input.time_ms,
+                previous: None,
+            }))
+        };
+        let head = if has_head { head } else { of_first_step()? };
+        Ok(head.map(|head| {
+            let steps = head.first..UNKNOWN_END;
+            Self { number, path, bytes, head, has_head, steps, damaged: Vec::new() }
+        }))
+    }
+
     /// Reads the whole file. One that has just been pruned has no frames.
     pub fn frames(&self) -> Result<Frames, AgentError> {
-        let read = read(&self.path, u64::MAX)?;
-        Ok(Frames::new(read.map(|(_, rest, _)| rest).unwrap_or_default()))
+        let end = Some(self.steps.end).filter(|it| *it != UNKNOWN_END);
+        Ok(Frames::new(read(&self.path, u64::MAX)?.1, self.steps.start, end))
     }
 
-    /// Reads its steps, up to any damage.
+    /// Reads its intact steps.
     pub fn entries(&self) -> Result<impl Iterator<Item = Entry> + use<>, AgentError> {
-        let Range { start, end } = self.steps;
-        Ok(self.frames()?.entries(start).take_while(move |it| it.step < end))
+        Ok(self.frames()?.entries())
     }
 
-    fn count_steps(&mut self) -> Result<(), AgentError> {
-        self.steps.end = self.steps.start + self.frames()?.count() as u64;
+    /// Reads the whole file, and finds its end and its damage.
+    pub fn check(&mut self) -> Result<(), AgentError> {
+        let (mut next, mut damaged) = (self.steps.start, Vec::new());
+        for Frame { step, .. } in self.frames()? {
+            damaged.extend((next < step).then_some(next..step));
+            next = step + 1;
+        }
+        if self.steps.end == UNKNOWN_END {
+            self.steps.end = next;
+        }
+        damaged.extend((next < self.steps.end).then_some(next..self.steps.end));
+        self.damaged = damaged;
         Ok(())
+    }
+
+    /// Its runs of steps between any known damage.
+    fn intact(&self) -> impl Iterator<Item = Range<u64>> {
+        let starts = [self.steps.start].into_iter().chain(self.damaged.iter().map(|it| it.end));
+        let ends = self.damaged.iter().map(|it| it.start).chain([self.steps.end]);
+        starts.zip(ends).map(|(start, end)| start..end)
     }
 }
 
@@ -54,7 +99,7 @@ impl Catalog {
     /// Reads a journal. A folder that does not exist is an empty one.
     pub fn read(folder: &Path) -> Result<Self, AgentError> {
         let mut catalog = Self::read_heads(folder)?;
-        catalog.segments.last_mut().map(Segment::count_steps).transpose()?;
+        catalog.segments.last_mut().map(Segment::check).transpose()?;
         Ok(catalog)
     }
 
@@ -63,31 +108,43 @@ impl Catalog {
         let mut catalog = Self::default();
         for number in numbers(folder).map_err(AgentError::file(folder))? {
             catalog.next_number = number + 1;
-            let path = segment_path(folder, number);
-            let Some((head, _, bytes)) = read(&path, MAX_HEAD_BYTES)? else { continue };
+            let Some(segment) = Segment::open(folder, number)? else { continue };
             if let Some(before) = catalog.segments.last_mut() {
-                match head.previous {
+                match segment.head.previous {
                     Some((number, end)) if number == before.number => before.steps.end = end,
-                    _ => before.count_steps()?,
+                    _ => before.check()?,
                 }
             }
-            let steps = head.first..u64::MAX;
-            catalog.segments.push(Segment { number, path, bytes, head, steps });
+            catalog.segments.push(segment);
         }
         Ok(catalog)
     }
 
     /// Fails if a segment was written for another ledger than the one with this `genesis`.
     pub fn require_ledger(&self, genesis: Digest) -> Result<(), AgentError> {
-        match self.segments.iter().find(|it| it.head.ledger != genesis) {
+        match self.segments.iter().find(|it| it.has_head && it.head.ledger != genesis) {
             Some(foreign) => Err(AgentError::ForeignJournal(foreign.path.clone())),
             None => Ok(()),
         }
     }
 
-    /// The steps of each segment that has any, in ascending order.
+    /// The runs of steps in each segment that are not known to be damaged, in ascending order.
     pub fn steps(&self) -> impl Iterator<Item = Range<u64>> {
-        self.segments.iter().map(|it| it.steps.clone()).filter(|it| !it.is_empty())
+        self.segments.iter().flat_map(Segment::intact).filter(|it| !it.is_empty())
+    }
+
+    /// The steps from its oldest to its newest that it is known to lack.
+    pub fn gaps(&self) -> Vec<Range<u64>> {
+        let first = self.segments.iter().find(|it| !it.steps.is_empty());
+        let mut next = first.map_or(0, |it| it.steps.start);
+        let before = |run: Range<u64>| std::mem::replace(&mut next, run.end)..run.start;
+        self.steps().map(before).filter(|it| !it.is_empty()).collect()
+    }
+
+    /// The steps before its first, if it began late and has never been pruned. Any backup may need them.
+    pub fn late_start(&self) -> Option<Range<u64>> {
+        let first = self.segments.first().filter(|it| it.number == 0)?;
+        Some(1..first.steps.start).filter(|it| !it.is_empty())
     }
 
     pub fn bytes(&self) -> u64 {
@@ -124,8 +181,9 @@ fn numbers(folder: &Path) -> io::Result<Vec<u64>> {
     Ok(numbers)
 }
 
-/// Reads up to `max_bytes` of a segment. Returns its head, the bytes after that, and the file's size.
-fn read(path: &Path, max_bytes: u64) -> Result<Option<(Head, Bytes, u64)>, AgentError> {
+/// Reads up to `max_bytes` of a segment. Returns its head if that is intact, the bytes after it, and the
+/// file's size.
+fn read(path: &Path, max_bytes: u64) -> Result<(Option<Head>, Bytes, u64), AgentError> {
     let read = || {
         let file = File::open(path)?;
         let size = file.metadata()?.len();
@@ -133,7 +191,7 @@ fn read(path: &Path, max_bytes: u64) -> Result<Option<(Head, Bytes, u64)>, Agent
         file.take(max_bytes).read_to_end(&mut bytes)?;
         let mut bytes = Bytes::from(bytes);
         let head = Head::take(&mut bytes).map_err(io::Error::other)?;
-        Ok(head.map(|head| (head, bytes, size)))
+        Ok((head, bytes, size))
     };
     read().or_else(unless_missing).map_err(AgentError::file(path))
 }

@@ -8,7 +8,9 @@
 //! Whether a journal is the newest is for [`crate::last_signed`] to say.
 
 mod catalog;
+mod frames;
 mod from_store;
+mod scrub;
 mod segment;
 mod summary;
 #[cfg(test)]
@@ -19,6 +21,7 @@ use std::path::PathBuf;
 
 pub use catalog::Catalog;
 pub use from_store::copy_from_store;
+pub use scrub::Scrubber;
 pub use segment::Entry;
 pub use summary::JournalSummary;
 pub use writer::{Journal, Tip, Writer, lock, lock_lease};
@@ -40,7 +43,8 @@ pub fn least_bound(config: &Config) -> Option<u64> {
 }
 
 /// Returns the newest step in an agent's journal, and a summary. Given the step that the owner's oldest
-/// backup has, it first deletes what that backup does not need. The agent may be running.
+/// backup has, it first deletes what that backup does not need. It reads every step. The agent may
+/// be running.
 pub fn inspect_journal(
     config: &Config,
     backup_step: Option<u64>,
@@ -54,5 +58,6 @@ pub fn inspect_journal(
         }
         catalog.prune(|it| it.steps.is_empty() || it.steps.end <= step + 1)?;
     }
+    catalog.segments.iter_mut().try_for_each(|it| it.check())?;
     Ok((end - 1, JournalSummary::measure(&folder, &catalog, least_bound(config))?))
 }

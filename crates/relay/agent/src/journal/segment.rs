@@ -1,10 +1,10 @@
 //! The bytes of a journal's segment: `magic ‖ frame of the head ‖ one frame for each step`. No I/O.
 //!
-//! A frame is `u32 length ‖ checksum ‖ body`, and the checksum is half of a tagged SHA-256. A segment
-//! ends before its first frame that is torn or damaged, or whose step does not follow the one before.
+//! A frame is `u32 length ‖ checksum ‖ body`, and the checksum is half of a tagged SHA-256.
+//! [`super::frames`] reads the steps.
 
 use bytes::Bytes;
-use tidewater_protocol::{Decode, Digest, Encode, Reader, canonical};
+use tidewater_protocol::{Digest, Encode, Reader, canonical};
 
 use crate::state::StepInput;
 
@@ -14,6 +14,8 @@ const VERSION: u32 = 1;
 pub const MAX_HEAD_BYTES: u64 = 256;
 
 type Checksum = [u8; 16];
+/// The bytes of a frame before its body.
+pub const FRAME_HEAD_BYTES: usize = size_of::<u32>() + size_of::<Checksum>();
 
 /// A step that has been committed and executed.
 #[derive(Clone, Debug)]
@@ -88,56 +90,6 @@ impl Encoder {
     }
 }
 
-/// The intact frames that follow a segment's head, each with the digest of its step's header.
-pub struct Frames {
-    rest: Bytes,
-    parent: Option<Digest>,
-}
-
-impl Frames {
-    pub fn new(after_head: Bytes) -> Self {
-        Self { rest: after_head, parent: None }
-    }
-
-    /// Whether every byte has been read as part of an intact frame.
-    pub fn is_whole(&self) -> bool {
-        self.rest.is_empty()
-    }
-
-    /// Decodes the steps, of which the first has this number.
-    pub fn entries(self, first: u64) -> impl Iterator<Item = Entry> {
-        let mut destinations = Vec::new();
-        self.zip(first..).map_while(move |((_, body), step)| {
-            let (digest, has_same_lanes, result, mut input) =
-                <(Digest, bool, Bytes, StepInput)>::from_bytes(body).ok()?;
-            let names = &mut input.takes.destinations;
-            if has_same_lanes {
-                names.clone_from(&destinations);
-            } else if !names.is_empty() {
-                destinations.clone_from(names);
-            }
-            Some(Entry { step, digest, input, result })
-        })
-    }
-}
-
-impl Iterator for Frames {
-    type Item = (Digest, Bytes);
-
-    fn next(&mut self) -> Option<Self::Item> {
-        let mut rest = self.rest.clone();
-        let body = unframe(&mut rest)?;
-        // An input begins with the digest of its parent.
-        let (digest, _, _, parent): (Digest, bool, Bytes, Digest) =
-            Reader::new(body.clone()).read().ok()?;
-        if self.parent.is_some_and(|it| it != parent) {
-            return None;
-        }
-        (self.rest, self.parent) = (rest, Some(digest));
-        Some((digest, body))
-    }
-}
-
 fn checksum(body: &[u8]) -> Checksum {
     let digest = Digest::tagged("tidewater/agent-journal/1", body);
     std::array::from_fn(|index| digest.0[index])
@@ -150,7 +102,7 @@ fn frame(value: &impl Encode) -> Vec<u8> {
 }
 
 /// Takes an intact frame from the start of `bytes`, and returns its body.
-fn unframe(bytes: &mut Bytes) -> Option<Bytes> {
+pub(super) fn unframe(bytes: &mut Bytes) -> Option<Bytes> {
     let (length, rest) = bytes.split_first_chunk()?;
     let (stored, rest) = rest.split_first_chunk()?;
     let (body, rest) = rest.split_at_checked(u32::from_be_bytes(*length) as usize)?;

@@ -18,9 +18,9 @@ pub struct JournalSummary {
     pub bytes: u64,
     /// The first step after the last gap. The journal brings forward a backup that has the step before.
     pub first_step: Option<u64>,
-    /// How long ago that step was made.
+    /// How long ago that step was made. After damage within a segment, it is that segment's age.
     pub reach_ms: u64,
-    /// The steps that it lacks between its oldest and its newest.
+    /// The steps that it lacks, apart from those that were pruned.
     pub gaps: Vec<Range<u64>>,
     /// How long the free space of its disk lasts, unless pruning comes first or it is too early to tell.
     pub full_in_s: Option<u64>,
@@ -34,9 +34,8 @@ impl JournalSummary {
         free_bytes: u64,
         keep_bytes: Option<u64>,
     ) -> Self {
-        let steps = Vec::from_iter(catalog.steps());
-        let between = steps.windows(2).map(|pair| pair[0].end..pair[1].start);
-        let gaps = Vec::from_iter(between.filter(|it| !it.is_empty()));
+        let late_start = catalog.late_start().filter(|_| keep_bytes.is_none());
+        let gaps = Vec::from_iter(late_start.into_iter().chain(catalog.gaps()));
         let from = gaps.last().map_or(0, |it| it.end);
         let first = catalog.segments.iter().find(|it| it.steps.end > it.steps.start.max(from));
         // The fastest growth since the start of any segment, so that neither a recent peak nor the
@@ -53,7 +52,7 @@ impl JournalSummary {
         let can_fill = keep_bytes.is_none_or(|it| it.saturating_sub(bytes) > free_bytes);
         Self {
             bytes,
-            first_step: first.map(|it| it.steps.start),
+            first_step: first.map(|it| it.steps.start.max(from)),
             reach_ms: first.map_or(0, |it| now_ms.saturating_sub(it.head.time_ms)),
             gaps,
             full_in_s: full_in_s.filter(|_| can_fill),

@@ -2,6 +2,8 @@ use std::fs;
 use std::ops::Range;
 use std::path::Path;
 
+use prost::Message;
+use tidewater_connector::api::StepResult;
 use tidewater_protocol::{Digest, Encode, LedgerId};
 
 use super::*;
@@ -21,7 +23,8 @@ pub fn entry(history: &str, step: u64) -> Entry {
         flags: Some(StepFlags::default()),
         ..StepInput::default()
     };
-    Entry { step, digest: digest(step), input, result: step.to_bytes() }
+    let result = StepResult { step, ..StepResult::default() }.encode_to_vec().into();
+    Entry { step, digest: digest(step), input, result }
 }
 
 fn journal(folder: &Path) -> Journal {
@@ -137,4 +140,91 @@ fn an_idle_step_takes_under_two_hundred_bytes_however_many_lanes_there_are() {
     let entries = Vec::from_iter((1..=1000).map(|it| entry("a", it)));
     journal.lock().unwrap().append(&entries).unwrap();
     assert!(Catalog::read(folder.path()).unwrap().bytes() < 200 * 1000);
+}
+
+/// Writes steps 1 to 11 to one segment, and returns its bytes and where each step ends.
+fn one_segment(folder: &Path) -> (Vec<u8>, Vec<usize>) {
+    let (mut journal, path) = (journal(folder), catalog::segment_path(folder, 0));
+    let ends = Vec::from_iter((1..12).map(|step| {
+        append(&mut journal, "a", step..step + 1);
+        fs::metadata(&path).unwrap().len() as usize
+    }));
+    (fs::read(path).unwrap(), ends)
+}
+
+fn intact_steps(folder: &Path) -> Vec<u64> {
+    let segments = Catalog::read(folder).unwrap().segments;
+    let entries = segments.iter().flat_map(|it| it.entries().unwrap());
+    entries
+        .inspect(|it| assert_eq!(it.digest, entry("a", it.step).digest))
+        .map(|it| it.step)
+        .collect()
+}
+
+#[test]
+fn a_damaged_bit_anywhere_costs_at_most_its_own_step_and_shows_as_a_gap() {
+    let folder = tempfile::tempdir().unwrap();
+    let ((whole, ends), path) =
+        (one_segment(folder.path()), catalog::segment_path(folder.path(), 0));
+    let head = Catalog::read(folder.path()).unwrap().segments[0].head.to_start().len();
+    for at in 0..ends[9] {
+        let mut damaged = whole.clone();
+        damaged[at] ^= 1 << (at % 8);
+        fs::write(&path, damaged).unwrap();
+        let lost = (at >= head).then(|| ends.iter().filter(|it| **it <= at).count() as u64 + 1);
+        assert!(intact_steps(folder.path()).into_iter().eq((1..12).filter(|it| Some(*it) != lost)));
+        let gaps = Scrubber::default().look(folder.path()).unwrap().gaps();
+        assert!(gaps.into_iter().eq(lost.map(|it| it..it + 1)), "byte {at}");
+    }
+}
+
+#[test]
+fn the_steps_after_a_zeroed_sector_are_kept_and_the_journal_goes_on_from_the_last() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut bytes, ends) = one_segment(folder.path());
+    bytes[ends[2] + 9..ends[6] - 9].fill(0);
+    fs::write(catalog::segment_path(folder.path(), 0), bytes).unwrap();
+    let mut reopened = journal(folder.path());
+    assert_eq!(reopened.lock().unwrap().tip().unwrap().step, 11);
+    append(&mut reopened, "a", 12..13);
+    assert_eq!(intact_steps(folder.path()), [1, 2, 3, 8, 9, 10, 11, 12]);
+    let gaps = Scrubber::default().look(folder.path()).unwrap().gaps();
+    assert!(gaps.into_iter().eq(std::iter::once(4..8)));
+}
+
+#[test]
+fn a_frame_in_the_payload_of_a_torn_step_is_no_step() {
+    let folder = tempfile::tempdir().unwrap();
+    let (bytes, _) = one_segment(folder.path());
+    let forged = segment::Encoder::default().frame(&entry("b", 13));
+    let torn = [&bytes[..], &[0; 512], &forged, b"the rest of the step"].concat();
+    fs::write(catalog::segment_path(folder.path(), 0), torn).unwrap();
+    assert_eq!(journal(folder.path()).lock().unwrap().tip().unwrap().step, 11);
+}
+
+#[test]
+fn no_step_goes_to_a_segment_that_was_deleted_under_its_writer() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut journal = journal(folder.path());
+    let mut writer = journal.lock().unwrap();
+    writer.append(&[entry("a", 1)]).unwrap();
+    fs::remove_file(catalog::segment_path(folder.path(), 0)).unwrap();
+    writer.append(&[entry("a", 2)]).unwrap();
+    assert_eq!(intact_steps(folder.path()), [2]);
+}
+
+#[test]
+fn a_journal_that_began_late_has_a_gap_until_the_owner_names_a_backup() {
+    let folder = tempfile::tempdir().unwrap();
+    let config = Config::new("".into(), LedgerId(0), "".into(), ([0; 4], 0).into());
+    let (config, mut late) =
+        (Config { journal: Some(folder.path().into()), ..config }, journal(folder.path()));
+    append(&mut late, "a", 600..603);
+    late.first_open.store(1, std::sync::atomic::Ordering::Relaxed);
+    append(&mut late, "a", 603..605);
+    for backup in [None, Some(500)] {
+        let gaps = inspect_journal(&config, backup).unwrap().1.gaps;
+        assert!(gaps.into_iter().eq(std::iter::once(1..600)));
+    }
+    assert_eq!(inspect_journal(&config, Some(603)).unwrap().1.gaps, []);
 }

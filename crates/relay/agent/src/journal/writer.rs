@@ -5,13 +5,16 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use tidewater_net::durable_file;
 use tidewater_protocol::Digest;
 
 use super::catalog::{Catalog, segment_path};
+use super::frames::Frame;
 use super::segment::{Encoder, Entry, Head};
 use crate::AgentError;
 
@@ -33,6 +36,9 @@ pub struct Journal {
     pub(super) segment_bytes: u64,
     /// How many bytes of the newest steps to keep. Without it, only the owner prunes.
     pub keep_bytes: Option<u64>,
+    /// No segment before this one takes another step. It is raised past a damaged one, which the owner
+    /// can then prune.
+    pub first_open: Arc<AtomicU64>,
     next_number: u64,
     newest: Option<Newest>,
 }
@@ -80,8 +86,9 @@ fn try_lock(folder: &Path, name: &str) -> Result<File, AgentError> {
 impl Journal {
     /// The journal in `folder` of the ledger whose genesis has this digest.
     pub fn new(folder: PathBuf, ledger: Digest) -> Self {
+        let (keep_bytes, first_open, next_number, newest) = Default::default();
         let segment_bytes = SEGMENT_BYTES;
-        Self { folder, ledger, segment_bytes, keep_bytes: None, next_number: 0, newest: None }
+        Self { folder, ledger, segment_bytes, keep_bytes, first_open, next_number, newest }
     }
 
     /// Returns the newest step, and fails while another holds the lock. It creates no folder, since an
@@ -114,11 +121,14 @@ impl Journal {
         (self.next_number, self.newest) = (catalog.next_number, None);
         for segment in catalog.segments.into_iter().rev() {
             let mut frames = segment.frames()?;
-            let Some(((digest, _), step)) = frames.by_ref().zip(segment.head.first..).last() else {
-                continue;
-            };
-            // A process that was killed may have left its last step readable, and not yet durable.
+            let Some(Frame { step, digest, .. }) = frames.by_ref().last() else { continue };
+            // A process that was killed may have left its last steps readable, and not yet durable. So does a
+            // failed sync, after which no later one writes their pages unless they are written again.
             let reopen = || {
+                File::options()
+                    .write(true)
+                    .open(&segment.path)?
+                    .write_all(&fs::read(&segment.path)?)?;
                 let file = File::options().append(true).open(&segment.path)?;
                 file.sync_data().and_then(|()| durable_file::sync_name(&segment.path))?;
                 Ok(file)
@@ -143,6 +153,9 @@ impl Journal {
             && newest.is_open
             && newest.tip == parent
             && newest.bytes < self.segment_bytes
+            && newest.number >= self.first_open.load(Ordering::Relaxed)
+            // A step must not go to a file that somebody has deleted or cut short.
+            && newest.file.metadata().is_ok_and(|it| it.nlink() > 0 && it.len() == newest.bytes)
         {
             let frame = newest.encoder.frame(entry);
             (newest.bytes, newest.tip) = (newest.bytes + frame.len() as u64, tip);

@@ -189,7 +189,7 @@ async fn replay_locked(
     }
     let next = state.step() + 1;
     if next <= newest {
-        // Damage inside a segment shows only when it is read.
+        // Damage inside an older segment shows only when it is read.
         let missing = missing.filter(|it| it.start == next).unwrap_or(next..next + 1);
         return Err(ReplayError::MissingSteps(missing).into());
     }
