@@ -317,8 +317,12 @@ class Connector(connector_pb2_grpc.ConnectorServicer):
             result = pb.StepResult(step=request.step)
             unposted = db.execute("DELETE FROM unposted RETURNING effect").fetchall()
             post(db, [pb.Effect.FromString(effect) for (effect,) in unposted])
+            (is_restoring,) = db.execute("SELECT replayed_from FROM gate").fetchone()
             for index in apply_effects(db, request.effects):
-                result.refusals.add(index=index, reason=pb.REFUSAL_REASON_UNKNOWN_RECIPIENT)
+                if is_restoring and request.effects[index].kind == pb.EFFECT_KIND_REFUND:
+                    post(db, [request.effects[index]])  # Its account may have yet to be opened again.
+                else:
+                    result.refusals.add(index=index, reason=pb.REFUSAL_REASON_UNKNOWN_RECIPIENT)
             for take in request.takes:
                 # No waiting send has a sequence, and naming it lets the index give the order.
                 query = SELECT_SENDS + " WHERE state = 'waiting' AND destination = ? ORDER BY sequence, id LIMIT ?"

@@ -161,13 +161,16 @@ begin
     if failed <> '{}' then
         failed := array(select distinct on (index) (index, reason, detail)::tidewater_private.refusal
                         from unnest(failed) with ordinality order by index, ordinality desc);
-        -- After a replay the books may lack an account that took a return before.
+        -- After a replay the books may lack, for now, the account to which a return or a refund goes back.
         unposted := array(
             select f from unnest(failed) f
             where case when f.index < return_count
                        then f.reason is not null and (is_replay or (select replayed_from <> 0 from tidewater_private.send_gate))
                        when f.index >= first_message
-                       then f.reason is null or is_replay and f.index not in (select index from unnest(decided)) end);
+                       then f.reason is null
+                            or f.index not in (select index from unnest(decided))
+                               and (is_replay or (effects[f.index + 1]).kind = 'refund'
+                                                 and (select replayed_from <> 0 from tidewater_private.send_gate)) end);
         refusals := array(select f from unnest(failed) f
                           where (f.index < return_count or f.index >= first_message)
                             and f.index not in (select index from unnest(unposted)));
