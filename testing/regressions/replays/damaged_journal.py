@@ -2,7 +2,7 @@
 #   bug: damage-in-the-journal-went-unnoticed
 """One bit flips in the first step that names the journal's lanes, before a backup begins.
 
-`health` must warn. The backup must then be brought forward, and pruning up to it must end the warning.
+`health` must warn. The backup must be brought forward, and pruning up to it must end the warning.
 """
 
 from fixture import Network, Server, expect, main, until, within

@@ -1,6 +1,6 @@
 # test: a_step_whose_sync_failed_is_durable_once_its_agent_has_started_again
 #   bug: a-failed-sync-voided-a-step-of-the-journal
-"""One sync of the journal fails, so the agent exits. It is started again, and later the power fails."""
+"""One sync of the journal fails, so the agent exits. It starts again, and the power fails."""
 
 import errno
 import os

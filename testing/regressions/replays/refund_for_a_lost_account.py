@@ -1,6 +1,6 @@
 # test: a_refund_waits_for_an_account_that_a_restore_has_lost
 #   bug: a-refund-during-a-restore-went-to-suspense
-"""carol's account is opened after the backup. The server is lost while her payment to nobody is in flight.
+"""carol's account is opened after the backup. Her payment to nobody outlives the server.
 
 Its refund arrives after the replay, and before the owner has opened her account again.
 """

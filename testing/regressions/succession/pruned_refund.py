@@ -2,7 +2,7 @@
 #   bug: a-refused-transfer-was-called-credited
 """frankfurt refuses a transfer, and both ledgers close their lanes before the refund arrives.
 
-frankfurt then prunes that lane, and is recovered. london's governors try to pay the transfer's claim.
+frankfurt then prunes that lane, and is recovered. london's governors try to pay the claim.
 """
 
 import itertools
