@@ -33,7 +33,7 @@ enum Subcommand {
     /// propose --add-ledger`
     Candidate(Box<candidate::CandidateArgs>),
     /// Compute the opening balances for the successor of a ledger that has lost every current copy
-    Succeed(succeed::Args),
+    Succeed(Box<succeed::Args>),
     /// As a peer's governor, compare a succession's file with your own ledger's records
     Check(check::Args),
     /// Give the database of a successor its opening balances
@@ -47,7 +47,7 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
         }
         Subcommand::Succeed(args) => {
             let caller = dir_arg.for_governor(args.key.as_ref());
-            with_client(&caller, async |dir, _| succeed::run(args, dir, out).await)
+            with_client(&caller, async |dir, _| succeed::run(*args, dir, out).await)
         }
         Subcommand::Check(args) => {
             let caller = dir_arg.for_governor(args.key.as_ref());
