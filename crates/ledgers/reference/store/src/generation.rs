@@ -12,6 +12,7 @@ use tidewater_protocol::{Frontier, Header, Height, Lane, LedgerId};
 
 use crate::backfill_progress::Backfilled;
 use crate::history::History;
+use crate::leases::Leases;
 use crate::outbox::{self, LaneLog, LanePosition};
 use crate::snapshots::{Manifest, Snapshots, WriteSpeed};
 use crate::volume::{Kind, PERMANENT, Volume};
@@ -23,6 +24,7 @@ pub struct Generation {
     /// The outbound lanes, by destination. The list grows when a ledger joins.
     lanes: RwLock<Vec<Arc<LaneLog>>>,
     pub snapshots: Snapshots,
+    pub leases: Leases,
     pub backfilled: Mutex<Backfilled>,
 }
 
@@ -52,6 +54,7 @@ impl Generation {
             history,
             lanes: RwLock::new(lanes),
             snapshots,
+            leases: Leases::default(),
             backfilled: Mutex::default(),
         };
         for snapshot in generation.snapshots.kept() {
@@ -95,6 +98,7 @@ impl Generation {
             history,
             lanes: RwLock::new(lanes),
             snapshots,
+            leases: Leases::default(),
             backfilled: Mutex::default(),
         })
     }
@@ -157,13 +161,20 @@ impl Generation {
         self.snapshots.save(&manifest, state, &self.sync_lanes()?, WriteSpeed::Throttled)
     }
 
-    /// The oldest block that [`Self::prune`] would leave.
-    pub fn first_kept_block(&self, horizon_ms: u64, first_block: Height) -> Result<Height> {
-        let Some(older) = self.snapshots.kept().into_iter().next() else { return Ok(Height(0)) };
-        self.history.first_kept(older.manifest.height.min(first_block), horizon_ms)
+    /// The height of the older snapshot, or the oldest that a peer has leased. `None` before the first
+    /// snapshot.
+    fn needed_from(&self) -> Option<Height> {
+        let older = self.snapshots.kept().first()?.manifest.height;
+        Some(self.leases.needed_from().map_or(older, |leased| leased.min(older)))
     }
 
-    /// Prunes the history that is older than both `horizon_ms` and the older snapshot. A message is
+    /// The oldest block that [`Self::prune`] would leave.
+    pub fn first_kept_block(&self, horizon_ms: u64, first_block: Height) -> Result<Height> {
+        let Some(needed) = self.needed_from() else { return Ok(Height(0)) };
+        self.history.first_kept(needed.min(first_block), horizon_ms)
+    }
+
+    /// Prunes the history that is older than both `horizon_ms` and [`Self::needed_from`]. A message is
     /// pruned once the history of its acknowledgement has been, unless its lane is `kept_from` it on.
     /// The blocks from `first_block` on stay, but keep no message.
     pub fn prune(
@@ -172,8 +183,8 @@ impl Generation {
         first_block: Height,
         kept_from: impl Fn(LedgerId) -> u64,
     ) -> Result<()> {
-        let Some(older) = self.snapshots.kept().into_iter().next() else { return Ok(()) };
-        let retained = self.history.prune(older.manifest.height, horizon_ms, first_block)?;
+        let Some(needed) = self.needed_from() else { return Ok(()) };
+        let retained = self.history.prune(needed, horizon_ms, first_block)?;
         let view = self.history.view();
         match view.stored(retained.max(view.oldest()))?.map(|stored| stored.commit) {
             Lookup::Found(oldest) if oldest.header.time_ms <= horizon_ms => self

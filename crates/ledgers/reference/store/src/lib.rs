@@ -28,6 +28,7 @@ mod frame;
 mod generation;
 mod history;
 mod identity;
+mod leases;
 mod log;
 mod lookup;
 mod mirrored;

@@ -19,6 +19,7 @@ use crate::identity::Identity;
 use crate::log::Log;
 use crate::outbox::Boundaries;
 use crate::snapshots::SnapshotCertificate;
+use crate::state_sync::SnapshotDownload;
 use crate::volume::{Kind, Volume};
 use crate::{Disk, Error, Lookup, Options, Result};
 
@@ -41,7 +42,8 @@ pub struct Store {
     extra_retention_ms: Mutex<u64>,
     /// A cache of the sizes of finished segments, by their files.
     pub(crate) segment_sizes: Mutex<BTreeMap<Vec<String>, u64>>,
-    pub(crate) restoring: futures::lock::Mutex<()>,
+    /// The lock for a state sync. It guards the download that the last attempt left unfinished.
+    pub(crate) restoring: futures::lock::Mutex<Option<SnapshotDownload>>,
     /// The damaged stores that this one is to replace, newest first.
     pub(crate) quarantined: RwLock<Vec<Arc<Quarantined>>>,
     /// The generations that state syncs have replaced but kept, newest first.
@@ -200,6 +202,9 @@ impl Store {
     pub fn prune(&self, now_ms: u64, keep: &[(LedgerId, u64)]) -> Result<()> {
         let mut replaced = self.background.lock();
         let (current, now_ms) = (self.current(), now_ms.saturating_sub(self.extra_retention_ms()));
+        if let Some(mut interrupted) = self.restoring.try_lock() {
+            interrupted.take_if(|it| it.manifest.height <= self.committed());
+        }
         current.sync_lanes()?;
         current.history.write_indexes()?;
         let (usage, keep_bytes) = (self.usage()?, self.options.keep_bytes);
@@ -220,6 +225,14 @@ impl Store {
         self.blocks.prune(self.oldest_in_block_log()?)?;
         current.volume.update_file_list()?;
         std::iter::from_fn(|| replaced.pop()).take(2).try_for_each(|name| self.root.remove(&name))
+    }
+
+    /// Releases what is kept for peers in a state sync, up to the heights that they have `reached`, and
+    /// all of it once a lease's term is over. Call it before [`Self::prune`].
+    pub fn review_leases(&self, monotonic_ms: u64, reached: &[(u16, Height)]) {
+        let current = self.current();
+        let oldest_kept = current.snapshots.kept().first().map(|it| it.manifest.height);
+        current.leases.review(monotonic_ms, reached, oldest_kept.unwrap_or_default());
     }
 
     /// Keeps, and backfills, the consistency proofs from these sizes of the lanes on, however old

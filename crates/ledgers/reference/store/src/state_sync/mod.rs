@@ -15,6 +15,7 @@ mod messages;
 mod peer_set;
 mod restore;
 mod serve;
+mod snapshot_download;
 
 pub use archive::backfill_archive;
 pub use backfill::backfill;
@@ -24,7 +25,8 @@ pub use messages::backfill_messages;
 pub(crate) use messages::first_required;
 pub use peer_set::Peers;
 pub use restore::restore;
-pub use serve::{serve, serve_ancestors, serve_quarantined};
+pub use serve::{serve, serve_ancestors, serve_peer, serve_quarantined};
+pub(crate) use snapshot_download::SnapshotDownload;
 
 pub use crate::backfill_progress::Backfill;
 pub use crate::outbox::ArchiveChunk;

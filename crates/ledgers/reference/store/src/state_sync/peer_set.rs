@@ -19,6 +19,17 @@ use super::{Backfill, Manifest, Request, Response, serve_quarantined};
 use crate::Store;
 use crate::snapshots::SNAPSHOTS_KEPT;
 
+/// The number of chunks or lanes fetched in parallel. It is below the number of requests that one
+/// peer serves at once.
+pub(super) const IN_PARALLEL: usize = 5;
+
+/// The numbers of requests that a peer did not answer, and that it answered without valid data.
+#[derive(Default)]
+pub(super) struct Failures {
+    pub timeouts: usize,
+    pub refusals: usize,
+}
+
 /// The transport to a ledger's other replicas.
 pub trait Peers {
     /// Sends a request to the replica with index `peer`. Returns `None` on a timeout.
@@ -41,6 +52,7 @@ pub(super) struct PeerSet<'a, P> {
     rotation: Mutex<VecDeque<u16>>,
     /// The total response time of each peer.
     time_used: Mutex<BTreeMap<u16, Duration>>,
+    failures: Mutex<Failures>,
     pub faults: usize,
 }
 
@@ -58,6 +70,7 @@ impl<'a, P: Peers> PeerSet<'a, P> {
             others,
             rotation,
             time_used: Mutex::default(),
+            failures: Mutex::default(),
             faults: faults(replicas),
         }
     }
@@ -145,6 +158,16 @@ impl<'a, P: Peers> PeerSet<'a, P> {
         })
     }
 
+    /// The requests that have failed since the last call.
+    pub fn take_failures(&self) -> Failures {
+        std::mem::take(&mut self.failures.lock())
+    }
+
+    /// Whether every peer has been dropped from the set.
+    pub fn is_exhausted(&self) -> bool {
+        self.rotation.lock().is_empty()
+    }
+
     /// Asks every peer at once, and yields the responses as they come, with `None` for a timeout.
     pub fn ask_all(
         &self,
@@ -185,10 +208,16 @@ impl<'a, P: Peers> PeerSet<'a, P> {
                 self.peers.now().saturating_sub(asked_at);
             let is_timeout = response.is_none();
             lacking += usize::from(!matches!(response, None | Some(Response::NotYet)));
-            if matches!(response, Some(Response::Damaged)) {
-                continue;
-            } else if let Some(verified) = response.and_then(&verify) {
+            let is_damaged = matches!(response, Some(Response::Damaged));
+            if let Some(verified) = response.filter(|_| !is_damaged).and_then(&verify) {
                 return Ok(verified);
+            }
+            match is_timeout {
+                true => self.failures.lock().timeouts += 1,
+                false => self.failures.lock().refusals += 1,
+            }
+            if is_damaged {
+                continue;
             }
             tracing::debug!(peer, ?request, is_timeout, "a peer gave no valid state sync response");
             self.rotation.lock().retain(|&other| other != peer);

@@ -8,29 +8,25 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_ledger_state::AccountNames;
 use tidewater_protocol::{
-    BatchWithProof, Digest, Frontier, Genesis, Header, Height, Lane, LedgerId, MAX_BODY,
+    BatchWithProof, Frontier, Genesis, Header, Height, Lane, LedgerId, MAX_BODY,
 };
 use tidewater_protocol::{Sequence, TreeHead};
 
 use super::message::RESPONSE_BYTES;
-use super::peer_set::PeerSet;
-use super::{Manifest, Peers, Request, Response};
+use super::peer_set::{Failures, IN_PARALLEL, PeerSet};
+use super::{Manifest, Peers, Request, Response, SnapshotDownload};
 use crate::history::{History, VerifiedBlock};
 use crate::outbox::{self, Boundaries, LaneLog, LanePosition};
 use crate::snapshots::{Snapshots, WriteSpeed, check_version};
 use crate::volume::Volume;
 use crate::{Error, Lookup, Result, Store};
 
-/// The number of chunks or lanes fetched in parallel. It is below the number of requests that one
-/// peer serves at once.
-const IN_PARALLEL: usize = 5;
-
 /// Installs the newest trusted snapshot that the peers of replica `me` can supply, with its block, its
 /// finality proof and its unacknowledged messages. Returns the snapshot's height.
 ///
 /// `None` means that the store is unchanged, because no newer snapshot is offered or the peers
-/// stopped serving it. A later attempt may succeed. A snapshot of another branch is an error, and
-/// changes nothing either.
+/// stopped serving it. A later attempt may succeed, and resumes a download that timed out. A
+/// snapshot of another branch is an error, and changes nothing either.
 pub async fn restore(
     store: &Store,
     peers: &impl Peers,
@@ -38,13 +34,36 @@ pub async fn restore(
     names: &AccountNames,
     me: u16,
 ) -> Result<Option<Height>> {
-    let _restoring = store.restoring.lock().await;
+    let mut interrupted = store.restoring.lock().await;
     let mut sources = PeerSet::new(store, peers, genesis, me);
     let manifests = sources.trusted_manifests().await;
+    // The peers have leased the interrupted one, although they may no longer offer it.
+    let resumed = interrupted.take().filter(|it| it.manifest.height > store.committed());
     // The newest may be damaged in the same place on every replica.
-    for manifest in &manifests {
-        if let Some(height) = restore_snapshot(store, &sources, manifest, genesis, names).await? {
-            return Ok(Some(height));
+    for mut download in resumed.into_iter().chain(manifests.into_iter().map(SnapshotDownload::new))
+    {
+        let before = download.state.len();
+        let restored = restore_snapshot(store, &sources, &mut download, genesis, names).await?;
+        if restored.is_some() {
+            return Ok(restored);
+        }
+        let (Failures { timeouts, refusals }, fetched) =
+            (sources.take_failures(), download.state.len());
+        // A timeout can pass. A refusal ends a download that makes no progress, or a silent peer
+        // could tie this replica to a snapshot that the others have removed.
+        let resumes = fetched > 0
+            && sources.is_exhausted()
+            && (refusals == 0 || (timeouts > 0 && fetched > before));
+        if fetched > 0 {
+            let (height, length) = (download.manifest.height, download.manifest.length);
+            tracing::info!(
+                %height, fetched, length, timeouts, refusals, resumes,
+                "the peers stopped serving their snapshot"
+            );
+        }
+        if resumes {
+            *interrupted = Some(download);
+            break;
         }
     }
     Ok(None)
@@ -53,11 +72,11 @@ pub async fn restore(
 async fn restore_snapshot(
     store: &Store,
     sources: &PeerSet<'_, impl Peers>,
-    manifest: &Manifest,
+    download: &mut SnapshotDownload,
     genesis: &Genesis,
     names: &AccountNames,
 ) -> Result<Option<Height>> {
-    let source = store.options.ledger;
+    let (source, manifest) = (store.options.ledger, &download.manifest);
     let Some(tip) = fetch_tip(sources, manifest, genesis, names).await else { return Ok(None) };
     if sources.peers.is_abandoned(&tip.finality.header) {
         return Ok(None);
@@ -67,8 +86,9 @@ async fn restore_snapshot(
     {
         return Err(Error::OtherBranch(tip.finality.into()));
     }
-    let Some(state) = fetch_state(sources, manifest).await else { return Ok(None) };
-    check_version(&state)?;
+    let Some(()) = download.complete(sources).await else { return Ok(None) };
+    let SnapshotDownload { manifest, state, .. } = &*download;
+    check_version(state)?;
 
     let volume = store.next_generation()?;
     let lanes = tip.finality.header.outbound.iter().zip(&manifest.acknowledged);
@@ -81,7 +101,7 @@ async fn restore_snapshot(
         return store.next_generation().map(|_| None);
     };
     History::write_segment(&volume, &[tip])?;
-    Snapshots::open(volume.clone())?.save(manifest, &state, &positions, WriteSpeed::Full)?;
+    Snapshots::open(volume.clone())?.save(manifest, state, &positions, WriteSpeed::Full)?;
     store.install(volume)
 }
 
@@ -136,21 +156,6 @@ async fn fetch_tip(
     };
     let tip = sources.fetch(Request::HistoryAt { height: manifest.height }, verify).await?;
     Some(VerifiedBlock { acknowledged: manifest.acknowledged.clone(), ..tip })
-}
-
-async fn fetch_state(sources: &PeerSet<'_, impl Peers>, manifest: &Manifest) -> Option<Vec<u8>> {
-    let fetches = Vec::from_iter(manifest.chunks.iter().zip(0..).map(|(digest, index)| {
-        let verify = move |response| match response {
-            Response::Chunk(chunk) if Digest::of(&chunk) == *digest => Some(chunk),
-            _ => None,
-        };
-        sources.fetch(Request::Chunk { height: manifest.height, index }, verify)
-    }));
-    let (mut chunks, mut state) = (stream::iter(fetches).buffered(IN_PARALLEL), Vec::new());
-    while let Some(chunk) = chunks.next().await {
-        state.extend_from_slice(&chunk?);
-    }
-    Some(state)
 }
 
 /// Fetches and syncs the unacknowledged messages of one lane.

@@ -25,6 +25,18 @@ pub fn serve(store: &Store, request: &Request) -> Result<Response> {
     })
 }
 
+/// Like [`serve`], for the replica with index `peer`. Its request for a chunk leases the snapshot: see
+/// [`Store::review_leases`].
+pub fn serve_peer(store: &Store, peer: u16, request: &Request) -> Result<Response> {
+    let Request::Chunk { height, index } = *request else { return serve(store, request) };
+    let current = store.current();
+    let leased = current.leases.lease(peer, height, &current.snapshots.kept());
+    match leased.map(|it| store.root.read(|| it.chunk(index))).transpose()?.flatten() {
+        Some(chunk) => Ok(Response::Chunk(chunk)),
+        None => serve(store, request),
+    }
+}
+
 /// The stored block with `digest`, which is the last of `heights`, and as many of its ancestors in
 /// that range as fit in a response. They need no finality proofs, since each is its child's parent.
 pub fn serve_ancestors(

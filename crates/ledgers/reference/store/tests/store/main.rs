@@ -9,6 +9,7 @@ mod chain;
 mod corruption;
 mod crashes;
 mod keep_bytes;
+mod leases;
 mod lost_files;
 mod mirrored;
 mod peers;
