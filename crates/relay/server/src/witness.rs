@@ -132,7 +132,7 @@ struct Answer {
 
 /// Whether a start need not hear from `peer`: it is gone, and its lanes are closed or were never opened.
 fn is_excused(host: &Host, peer: LedgerId) -> bool {
-    host.relay_state().is_gone(peer) || host.has_never_dealt_with(peer)
+    host.relay_state().is_gone(peer) || host.is_gone_unheard(peer)
 }
 
 /// The questions of one starting ledger to every replica of the others.

@@ -161,6 +161,7 @@ impl LedgerState {
         } else {
             self.host.check_backlogs(transaction.costs())?;
             self.host.check_room(transaction.requests())?;
+            self.host.check_not_gone(transaction.requests())?;
         }
         self.application.check_gaps(transaction, time_ms)?;
         let sponsor = self.application.sponsors.of(transaction.account());

@@ -33,6 +33,8 @@ pub enum Limit {
     QueuedFuel { ledger: LedgerId },
     #[error("the room that transfers in flight leave under the cap of ledger {ledger}")]
     Room { ledger: LedgerId },
+    #[error("what ledger {ledger} takes, which is nothing, since it is gone")]
+    Gone { ledger: LedgerId },
     /// A limit of the embedding ledger, with its description.
     #[error("{0}")]
     Ledger(&'static str),

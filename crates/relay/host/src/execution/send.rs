@@ -62,6 +62,24 @@ impl Host {
         }
         held
     }
+
+    /// Fails if a block would append one of `requests` to the lane of a ledger that
+    /// [is gone unheard](Self::is_gone_unheard), where it would never get an outcome.
+    ///
+    /// This is a rule of admission, since earlier releases execute such a send. So the refusal is not
+    /// final: another replica may hold the transaction, until its deadline.
+    pub fn check_not_gone(&self, requests: &[SendRequest]) -> Result<(), OverLimit> {
+        let is_unheard = |it: &LedgerId| self.is_gone_unheard(*it) && self.relay_state.is_open(*it);
+        let Some(ledger) = requests.iter().map(|it| it.destination).find(is_unheard) else {
+            return Ok(());
+        };
+        // Such a lane has no room as a rule, so a block fails a transfer at once.
+        let will_fail = transfer_totals(requests).into_iter().any(|(asset, to, total)| {
+            let lane = self.limits.inbound(to).filter(|_| is_unheard(&to));
+            lane.is_some_and(|it| total > it.room_after_refunds(asset))
+        });
+        will_fail.then_some(()).ok_or(OverLimit::indefinitely(Limit::Gone { ledger }))
+    }
 }
 
 impl<T> BlockExecution<'_, T> {
