@@ -14,7 +14,10 @@ fn a_wiped_replica_catches_up_although_its_state_sync_outlasts_the_retention() {
         cluster.load(8000, 0).await;
         cluster.world().mbit[1] = 8;
         cluster.start(1).await;
-        cluster.pay(1, 90_000).await.unwrap();
+        // The ledger cannot go on without it.
+        cluster.sleep(90_000).await;
+        cluster.kill(0).await;
+        cluster.pay(1, 4000).await.unwrap();
     });
 }
 
@@ -30,7 +33,8 @@ fn no_payment_is_dated_before_an_outage_by_a_leader_that_has_yet_to_hear_the_val
                 cluster.start(index).await;
             }
             let (payment, sent_ms) = (cluster.transfer(0), cluster.now_ms());
-            for _ in 0..50 {
+            for round in 0..100 {
+                cluster.world().unheard_by.retain(|_| round < 50);
                 cluster.submit(&payment).await;
                 cluster.sleep(100).await;
             }
