@@ -34,6 +34,7 @@ url=$(python3 -c 'import json, sys; print(json.load(sys.stdin)["http"])' <<<"$re
 
 "$tools/venv/bin/python" "$tests/browse.py" "$binary" "$url"
 "$tools/venv/bin/python" "$tests/browse_faults.py" "$binary"
+"$tools/venv/bin/python" "$tests/browse_statements.py" "$binary"
 PATH=$tools/venv/bin:$PATH python "$tests/generated_client.py" "$url"
 "$tools/venv/bin/schemathesis" --config-file "$tests/schemathesis.toml" run "$url/openapi.json" \
   --generation-deterministic --max-examples 50 --request-timeout 60 --max-response-time 60 --suppress-health-check too_slow

@@ -17,4 +17,5 @@ export const post = (path, body) => ask(path, { method: "POST", headers: { "Cont
 export const isProblem = (error) => "detail" in error;
 
 // A problem in words. A replica's own error, such as a socket's, means nothing to a reader.
-export const explain = ({ detail }) => detail.replace(/cannot tell, for want of a usable answer: .*/s, "cannot tell: a ledger does not answer, or the gateway is busy");
+export const explain = ({ detail }) =>
+  detail.replace(/cannot tell, for want of a usable answer: (?:(the archive of ledger [\w-]+):)?.*/s, (_, archive) => `cannot tell: ${archive ? `${archive} does not answer` : "a ledger does not answer, or the gateway is busy"}`);

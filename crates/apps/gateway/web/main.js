@@ -35,7 +35,7 @@ const PAGES = [
 const find = (selector) => document.querySelector(selector);
 const notice = (title, text) => card(title, "", html("p", {}, text));
 let [turn, timer] = [0];
-// When the page was opened or last refreshed, whether it has content, and whether the last attempt failed.
+// When the reading of what is shown began, whether it is final, and whether the last attempt failed.
 let shown = { at: performance.now() };
 
 async function render(route) {
@@ -60,15 +60,19 @@ function markAge() {
 }
 
 async function refresh() {
-  const [mine, route, began] = [++turn, location.hash.slice(2), Date.now()];
+  const [mine, route, began, at] = [++turn, location.hash.slice(2), Date.now(), performance.now()];
   clearTimeout(timer);
   const explained = (error) => (isProblem(error) ? notice(error.title, explain(error)) : error instanceof URIError ? nothingFound() : console.error(error));
-  const content = await render(route).catch(explained);
+  // The form is not refreshed, and neither is a search that has ended, since it may ask every ledger.
+  let isFinal = false;
+  const rendered = (page) => {
+    isFinal = /^(send$|search\/)/.test(route);
+    return page;
+  };
+  const content = await render(route).then(rendered, explained);
   if (mine !== turn) return;
   if (content) patch(find("main"), html("main", {}, content));
-  // A form is not refreshed, and neither is a search that has ended, since it may ask every ledger.
-  const isFinal = content && /^(send$|statement\/|search\/)/.test(route);
-  shown = content ? { at: performance.now(), readMs: began, isFinal } : { ...shown, hasFailed: true };
+  shown = content ? { at, readMs: began, isFinal } : { ...shown, hasFailed: true };
   markAge();
   if (!document.hidden && !isFinal) timer = setTimeout(refresh, began + REFRESH_MS - Date.now());
 }
@@ -83,13 +87,13 @@ find("#search").addEventListener("submit", (event) => {
 addEventListener("hashchange", () => {
   // The next Tab leads into the new page. Whoever is typing a search keeps the focus.
   if (!find("#search").query.value) find("main").focus({ preventScroll: true });
-  find("main").replaceChildren();
+  find("main").replaceChildren(...(location.hash.startsWith("#/search/") ? [notice("Searching", "An archive that is behind takes a few seconds.")] : []));
   shown = { at: performance.now() };
   refresh();
 });
 document.addEventListener("visibilitychange", () => {
   markAge();
-  if (!document.hidden) refresh();
+  if (!document.hidden && !shown.isFinal) refresh();
 });
 setInterval(markAge, REFRESH_MS / 2);
 refresh();

@@ -9,7 +9,10 @@ export const ledgerName = (id) => ledgers[id]?.name ?? String(id);
 export const hasAccounts = (id) => ledgers[ledgerId(String(id))]?.kind === "reference";
 
 // The id of the ledger with this name or number, or -1.
-export const ledgerId = (text) => (/^\d+$/.test(text) ? Number(text) : ledgers.findIndex((it) => it.name.toLowerCase() === text.toLowerCase()));
+export const ledgerId = (text) => (/^(0|[1-9]\d*)$/.test(text) ? Number(text) : ledgers.findIndex((it) => it.name.toLowerCase() === text.toLowerCase()));
+
+// The named account of a ledger that `text` means. An IBAN is often written in groups, or in lower case.
+export const listedAddress = (id, text) => [text, text.replace(/\s/g, "").toUpperCase()].find((it) => Object.hasOwn(ledgers[id]?.addresses ?? {}, it));
 
 export const laneName = (source, destination) => `${ledgerName(source)} → ${ledgerName(destination)}`;
 

@@ -18,12 +18,34 @@ const MESSAGE_TITLES = ["Message", "Outcome", "Kind", "From", "To", "Amount", "D
 // The most messages of one transaction whose outcomes are shown.
 const LISTED_MESSAGES = 256;
 
+// How long the end of a refused transfer is kept. A recovery or a pay-out can change it.
+const END_TTL_MS = 30_000;
+// By a refused transfer's id: its stage once it has ended, and when to ask again.
+const ends = new Map();
+
+// What became of a refused transfer's value, as far as is known. Only a status tells, which is slow, so a later refresh shows it.
+function endOf(message) {
+  const known = ends.get(message) ?? { due: 0 };
+  const asking = [...ends.values()].filter((it) => it.due === Infinity).length;
+  if (known.due <= performance.now() && asking < 4) {
+    if (ends.size > 4 * LISTED_MESSAGES) ends.clear();
+    ends.set(message, { ...known, due: Infinity });
+    const keep = ({ stage }) => {
+      const hasEnded = ["refunded", "suspended", "resolved"].includes(stage);
+      ends.set(message, { stage: hasEnded ? stage : undefined, due: performance.now() + (hasEnded ? END_TTL_MS : 2000) });
+    };
+    ask(`messages/${message}`).then(keep, keep);
+  }
+  return known.stage;
+}
+
 function messageRow({ message, body, outcome, reason }) {
+  const end = outcome === "refused" && body?.kind === "transfer" && endOf(message);
   const [source, destination] = message.split("/");
   const contents = body
     ? [body.kind, accountLink(source, body.from), accountLink(destination, body.to), body.amount ? money(body.amount, body.asset) : "–", untrusted(body.data, 48)]
     : ["unknown"];
-  return [messageLink(message), [badge(TONES[outcome] ?? "idle", outcome), reason && html("small", { class: "reason" }, reason)], ...contents];
+  return [messageLink(message), [badge(TONES[outcome] ?? "idle", outcome), end && [" ", badge(TONES[end], end)], reason && html("small", { class: "reason" }, reason)], ...contents];
 }
 
 export async function lane(_, from, to) {
@@ -94,7 +116,7 @@ export async function transaction(_, id) {
   return [
     heading("Transaction", shortId(status.transaction), badge(tone, it?.outcome ?? status.stage), failed.length > 0 && badge("bad", `${failed.length} ${failed[0].outcome}`)),
     whyItWaits(status),
-    failed.length > 0 && banner("bad", html("b", {}, "Not delivered: "), messageLink(failed[0].message), `, because ${failed[0].reason}.`),
+    failed.length > 0 && banner("bad", html("b", {}, "Not delivered: "), messageLink(failed[0].message), `, because ${failed[0].reason}.`, ends.get(failed[0].message)?.stage === "refunded" && " It was refunded."),
     html("div", { class: "pair" }, timeline(status, ["final"]), it && outcome(it)),
     total > 0 && card("Messages", total > messages.length ? `the first ${messages.length} of ${count(total)}` : "", table(MESSAGE_TITLES, messages.map(messageRow))),
   ];

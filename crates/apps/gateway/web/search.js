@@ -1,8 +1,8 @@
 // The search box: finds the page of whatever the explorer or a command prints.
 
 import { ask } from "./api.js";
-import { card, html, link } from "./dom.js";
-import { ledgerId } from "./names.js";
+import { banner, card, html, link } from "./dom.js";
+import { ledgerId, listedAddress } from "./names.js";
 import { byReference } from "./statement.js";
 
 const REMEMBERED_IDS = 1000;
@@ -30,12 +30,6 @@ export function shortId(id) {
 }
 
 export const nothingFound = () => card("Nothing found", "", html("p", {}, HELP));
-
-// An IBAN is often written in groups, or in lower case.
-function address(text) {
-  const compact = text.replace(/\s/g, "").toUpperCase();
-  return /^[A-Z]{2}\d{2}[A-Z\d]{11,30}$/.test(compact) ? compact : text;
-}
 
 // Only a quorum's "not yet" or "too old" rules a ledger out. Any other problem ends the search.
 async function holds(name, hash) {
@@ -66,32 +60,41 @@ export async function findEvidence(prefix) {
   }
 }
 
-async function routes(ledgers, query) {
+// The pages that `query` names by its form. Unless `isSure`, it may as well be a payment's reference.
+async function byForm(ledgers, query) {
   const parts = query.replace("→", "/").split("/").map((it) => it.trim());
   const [first, second] = parts;
   const isLedger = (text) => ledgers[ledgerId(text)] != null;
+  const isName = (text) => isLedger(text) && !/^\d+$/.test(text);
+  const [sure, likely] = [true, false].map((isSure) => (routes) => ({ routes, isSure }));
   const hash = parts.at(-1).toLowerCase().replace(/^0x|…$/g, "");
-  const referenced = parts.length > 1 && !isLedger(first) ? await byReference(ledgers, query) : [];
-  if (referenced.length) return referenced;
-  if (parts.length === 3) return [`message/${parts.join("/")}`];
-  if (parts.length === 1 && isLedger(first)) return [`ledger/${first}`];
-  if (parts.length === 2 && /^[\da-f]{64}$/.test(hash)) return [`transaction/${first}/${hash}`];
-  if (parts.length === 2 && isLedger(second) && !/^\d+$/.test(second)) return [`lane/${first}/${second}`];
   const isHash = /^[\da-f]{8,64}$/.test(hash);
   const matches = (id) => id.split("/")[1].startsWith(hash) && (parts.length === 1 || ledgerId(id.split("/")[0]) === ledgerId(first));
-  const shown = isHash ? shownIds().filter(matches) : [];
-  if (shown.length) return shown.map((id) => `transaction/${id}`);
-  if (parts.length > 1) return [`account/${first}/${encodeURIComponent(address(parts.slice(1).join("/")))}`];
-  const holders = ledgers.filter((it) => Object.hasOwn(it.addresses, address(first)));
-  if (holders.length) return holders.map((it) => `account/${it.name}/${encodeURIComponent(address(first))}`);
-  // Anybody can type a reference, so it must not hide a hash or an account.
-  const found = isHash ? await byHash(ledgers, hash) : [];
-  return found.length ? found : byReference(ledgers, query);
+  const shown = isHash && parts.length < 3 ? shownIds().filter(matches).map((id) => `transaction/${id}`) : [];
+  if (parts.length === 1) {
+    if (isLedger(first)) return likely([`ledger/${first}`]);
+    const accounts = ledgers.flatMap(({ name }, id) => (listedAddress(id, first) ? [`account/${name}/${encodeURIComponent(listedAddress(id, first))}`] : []));
+    const found = shown.length || !isHash ? shown : await byHash(ledgers, hash);
+    return (found.length && hash.length >= 12 ? sure : likely)([...accounts, ...found]);
+  }
+  if (!isLedger(first)) return likely([]);
+  if (parts.length === 3) return (isName(first) && isName(second) ? sure : likely)([`message/${parts.join("/")}`]);
+  if (parts.length === 2 && isHash && hash.length === 64) return sure([`transaction/${first}/${hash}`]);
+  if (parts.length === 2 && isName(second)) return likely([`lane/${first}/${second}`]);
+  if (shown.length) return (hash.length >= 12 ? sure : likely)(shown);
+  const address = parts.slice(1).join("/");
+  return likely([`account/${first}/${encodeURIComponent(listedAddress(ledgerId(first), address) ?? address)}`]);
 }
 
+// Every reading is listed, since anybody can choose a reference, and none may hide another.
 export async function search({ ledgers }, query) {
-  const found = await routes(ledgers, decodeURIComponent(query));
-  if (found.length === 1 && location.hash === `#/search/${query}`) location.replace(`#/${found[0]}`);
+  const text = decodeURIComponent(query);
+  const { routes, isSure } = await byForm(ledgers, text);
+  const { found: statements, doubts } = isSure ? { found: [], doubts: [] } : await byReference(ledgers, text);
+  const found = [...routes, ...statements];
+  if (found.length === 1 && !doubts.length && location.hash === `#/search/${query}`) location.replace(`#/${found[0]}`);
   const choice = (route) => html("p", {}, link(route, decodeURIComponent(route.replace("/", " ").replace(/\?.*/, ""))));
-  return found.length ? card("Found", "", found.map(choice)) : nothingFound();
+  const warnings = doubts.map((it) => banner("warn", html("b", {}, "A payment with this reference may be missing: "), `${it}.`));
+  if (found.length) return [card(statements.length ? "Found" : "It may mean", "", found.map(choice)), warnings];
+  return doubts.length ? [card("Nothing found so far", "", html("p", {}, HELP)), warnings] : nothingFound();
 }

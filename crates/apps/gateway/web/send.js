@@ -1,10 +1,18 @@
 // The form that sends a transfer from a genesis account of a local network.
 
 import { explain, isProblem, post } from "./api.js";
-import { banner, card, heading, html } from "./dom.js";
-import { messageId } from "./names.js";
+import { banner, card, heading, html, link } from "./dom.js";
+import { ledgerId, listedAddress, messageId } from "./names.js";
+
+// The form whose answer its user has not seen yet. Whoever comes back finds it as it was, and so pays no second time.
+let unseen;
 
 export function send({ ledgers, assets }) {
+  if (unseen) {
+    const { page, isWaiting } = unseen;
+    if (!isWaiting) unseen = undefined;
+    return page;
+  }
   const first = ledgers.find((it) => it.kind === "reference");
   const second = ledgers.find((it) => it !== first && it.kind !== "evm") ?? ledgers.find((it) => it !== first);
   if (!first) return card("Send from a ledger itself", "", html("p", {}, "This network has no reference ledger. Send with a ledger's own interface, which for PostgreSQL is SQL, and for an EVM chain its gateway contract."));
@@ -27,23 +35,28 @@ export function send({ ledgers, assets }) {
     // A disabled button would lose the keyboard's focus.
     if (button.ariaDisabled) return;
     button.ariaDisabled = "true";
+    unseen = { page, isWaiting: true };
     outcome.replaceChildren(banner("good", "Submitted. Waiting for a final block…"));
     try {
-      location.hash = await transfer(Object.fromEntries(new FormData(form)));
+      const route = await transfer(Object.fromEntries(new FormData(form)));
+      outcome.replaceChildren(banner("good", "The last transfer is final. ", link(route, "See its outcome.")));
+      if (form.isConnected) location.hash = `#/${route}`;
     } catch (error) {
       outcome.replaceChildren(banner("bad", isProblem(error) ? explain(error) : "The gateway does not answer, so the transfer may or may not have been sent."));
     }
+    unseen = form.isConnected ? undefined : { page };
     button.ariaDisabled = null;
   });
   const help = `An account is written LEDGER/ADDRESS. The ledgers are ${names(ledgers)}, and the assets are ${names(assets)}. This local network holds the keys of accounts 0 to ${first.accounts - 1} on ${first.name}.`;
-  return [heading("", "Send a transfer"), card("From one ledger to another", "", html("p", {}, help), form), outcome];
+  const page = [heading("", "Send a transfer"), card("From one ledger to another", "", html("p", {}, help), form), outcome];
+  return page;
 }
 
 const names = (entries) => entries.map((it) => it.name).join(", ");
 
 async function transfer(fields) {
   const [[source, from], [destination, to]] = [fields.from, fields.to].map((account) => account.match(/(.*?)\/(.*)/).slice(1).map((part) => part.trim()));
-  const body = JSON.stringify({ ...fields, amount: fields.amount.trim(), asset: fields.asset.trim(), source, from, destination, to });
+  const body = JSON.stringify({ ...fields, amount: fields.amount.trim(), asset: fields.asset.trim(), source, from, destination, to: listedAddress(ledgerId(destination), to) ?? to });
   const { id, ledger, era, spans: [span] } = await post("faucet/transfers", body);
-  return span ? `#/message/${messageId({ ledger, era }, span.destination, span.start)}` : `#/transaction/${id}`;
+  return span ? `message/${messageId({ ledger, era }, span.destination, span.start)}` : `transaction/${id}`;
 }

@@ -20,6 +20,8 @@ use crate::{
 
 /// Rates are measured over this many blocks, which is about a second under load.
 const RATE_BLOCKS: u64 = 20;
+/// The longest time that those blocks may span.
+const LONGEST_RATE_MS: u64 = 10_000;
 /// A message that has waited less is ordinary traffic in flight.
 const IN_FLIGHT_MS: u64 = 2000;
 /// Among more ledgers than this, headers are searched only for the lanes that need attention.
@@ -254,7 +256,15 @@ impl Observer {
             return Some(to.tip.clone());
         }
         let height = Height(to.tip.height.0.saturating_sub(RATE_BLOCKS).max(1));
-        self.ledger(to.tip.ledger).ok()?.chain.at_or_after(height).await
+        let chain = &self.ledger(to.tip.ledger).ok()?.chain;
+        let start = chain.at_or_after(height).await?;
+        // A rate is that of now, so it leaves out an outage among those blocks.
+        let is_recent = |it: &Header| it.time_ms + LONGEST_RATE_MS >= to.tip.time_ms;
+        if is_recent(&start) {
+            return Some(start);
+        }
+        let first = chain.first(&to.tip, is_recent).await?;
+        Some(if first.height < to.tip.height { first } else { start })
     }
 
     /// Returns one lane's health. Values that are not found within `limit` are left out.
