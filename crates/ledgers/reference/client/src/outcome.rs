@@ -17,6 +17,7 @@ use tidewater_protocol::{
     BatchWithProof, Certificate, Chain, Decode, Delivery, EpochState, Era, Handover, Header, Lane,
     Message, MessageBatch, MessageId, MessageName, MessageProof, TreeHead, VerifiedHeader,
 };
+use tokio::time::timeout;
 
 use crate::{
     Client, Error, MessageStatus, Resolution,
@@ -28,6 +29,8 @@ use crate::{
 
 /// How often a sender that waits for a receipt asks whether its source has lost the message.
 const LOSS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// How long a proof that lacks an outcome waits to hear whether there is one.
+const SECOND_LOOK: Duration = Duration::from_secs(2);
 
 impl Client {
     /// Returns what the destination has applied under a sequence number. The caller must compare
@@ -314,12 +317,30 @@ impl Client {
                 }
                 Ok(proof)
             }
-            _ => match self.kept_source_receipt(name).await {
-                Ok((receipt, _)) => Ok(OutcomeProof::FromSource(receipt)),
-                Err(_) => {
-                    Ok(OutcomeProof::Sent { signed_header: tip.proof().clone(), batch: sent? })
+            settled => {
+                if let Ok((receipt, _)) = self.kept_source_receipt(name).await {
+                    return Ok(OutcomeProof::FromSource(receipt));
                 }
-            },
+                let batch = sent?;
+                if let Err(silence @ Error::Ledger(LedgerError::Unavailable(_))) = settled
+                    && Box::pin(self.has_outcome(id, &batch.messages)).await
+                {
+                    return Err(silence);
+                }
+                Ok(OutcomeProof::Sent { signed_header: tip.proof().clone(), batch })
+            }
+        }
+    }
+
+    /// Whether either ledger shows that the destination has applied message `id`, which is `sent`.
+    async fn has_outcome(&self, id: MessageId, sent: &MessageBatch) -> bool {
+        let Lane { source, destination } = id.lane;
+        let shown = timeout(SECOND_LOOK, self.status(id));
+        match futures::join!(shown, timeout(SECOND_LOOK, self.inbound(source))) {
+            (Ok(Ok(MessageStatus::Applied(it))), _) => it.batch.messages == *sent,
+            (Ok(Ok(_)), _) => false,
+            (_, lanes) => (lanes.into_iter().flatten().flatten())
+                .any(|it| it.source == destination && it.acknowledged > id.sequence.0),
         }
     }
 

@@ -6,7 +6,7 @@ use futures::future::{join, join3, ready};
 use tidewater_connector::{InboundLane, LedgerError};
 use tidewater_ledger_client::{Error, Resolution};
 use tidewater_ledger_state::{LedgerEvent, OutcomeProof};
-use tidewater_protocol::{Encode, Era, Header, MessageBatch, MessageId, MessageName};
+use tidewater_protocol::{Encode, Era, Header, MessageBatch, MessageId, MessageName, TreeHead};
 use tokio::time::timeout;
 
 use super::decide::{AtDestination, Facts};
@@ -63,6 +63,14 @@ impl Observer {
             && (error.is_loss() || error.is_refusal() || matches!(error, Error::Ambiguous { .. }))
         {
             return Err(error.clone());
+        }
+        // With the destination silent, only the source can refuse a key that may not read the lane.
+        if found.is_err()
+            && from.is_some()
+            && let Err(error) = self.client.sent(message, TreeHead::default()).await
+            && error.is_refusal()
+        {
+            return Err(error);
         }
         // ledger.md, "Ids": what the source held in an earlier era may have been lost since.
         let is_behind = from.as_ref().is_some_and(|it| it.tip.era < name.era);
