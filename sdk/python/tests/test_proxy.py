@@ -9,7 +9,7 @@ from threading import Thread
 
 import pytest
 
-from tidewater.gateway import PAUSE_S, Gateway
+from tidewater.gateway import LATE_S, PAUSE_S, Gateway, NotYet
 
 Answers = list[tuple[int, str, str]]
 """Each has a status, a `Retry-After` and a body."""
@@ -62,3 +62,18 @@ def test_retry_after_is_obeyed_within_the_patience(
     gateway.ask("/")
     assert list(gateway.events("/")) == []
     assert pauses == pytest.approx([7, 2, 3600, 7200, 5], rel=0.1)
+
+
+def test_not_yet_does_not_outlast_a_gateway_that_has_fallen_silent() -> None:
+    class NotYetOnce(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.send_response(404)
+            self.end_headers()
+            self.wfile.write(b'{"type": "/problems/not-yet"}')
+
+    with HTTPServer(("127.0.0.1", 0), NotYetOnce) as server:
+        Thread(target=server.handle_request, daemon=True).start()
+        url = f"http://127.0.0.1:{server.server_port}"
+        with closing(Gateway(url, LATE_S + 5)) as gateway, pytest.raises(TimeoutError) as raised:
+            gateway.ask("/")
+    assert not isinstance(raised.value, NotYet)

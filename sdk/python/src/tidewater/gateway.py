@@ -21,6 +21,8 @@ from .verify_error import VerifyError, require
 
 LONGEST_ANSWER = 64 << 20
 PAUSE_S = 0.25
+LATE_S = 5.0
+"""How much longer than its `wait_ms` an answer may take before the gateway counts as silent."""
 TOO_LARGE = 413, 414, 431
 """The statuses that refuse a request for its size, which asking again cannot cure."""
 SILENCE_S = 40.0
@@ -157,12 +159,15 @@ class Gateway:
                 _expect_success(it, deadline)
                 return _object(_body(it, deadline))
 
-        while time.monotonic() < deadline:
+        due_s = int(query.get("wait_ms", 0)) / 1000 + LATE_S
+        while (asked := time.monotonic()) < deadline:
             try:
                 return _before(deadline, request)
             except (httpx.TransportError, Passing) as error:
-                # A long poll that our own deadline cuts short leaves the last answer standing.
+                # A request that our own deadline cuts short leaves the last answer standing,
+                # unless its own was overdue.
                 is_cut_short = isinstance(error, httpx.ReadTimeout) and time.monotonic() >= deadline
+                is_cut_short &= deadline - asked <= due_s
                 cause = cause if is_cut_short and cause else error
                 pause_s = error.pause_s if isinstance(error, Passing) else PAUSE_S
                 time.sleep(max(0, min(pause_s, deadline - time.monotonic())))
