@@ -20,7 +20,7 @@ from typing import Any, ClassVar, Self, TypeVar
 from urllib.parse import quote
 from weakref import WeakSet
 
-from .adoptions import ProvedAdoption
+from .adoptions import ProvedAdoption, first_reopened
 from .body import Body, is_stamped
 from .committee_change import follow_changes, read_changes
 from .delivery import Message, MessageId
@@ -415,7 +415,7 @@ class Client:
         adopted = receipt.signed_header.header.row(name.source).adopted
         require(adopted >= name.era, "OtherEra", f"a receipt from before era {name.era}")
         if must_be_current:
-            self._require_current(receipt.signed_header.header, name, adopted, since_ms)
+            self._require_current(receipt, name, since_ms)
         return applied, replace(outcome, message=replace(name, era=max(name.era, applied.id.era)))
 
     def follow(
@@ -463,8 +463,9 @@ class Client:
             self._require_block_kept(receipt.signed_header.header, since_ms)
         has_bytes = isinstance(message, Message) or self._name(message).digest
         if isinstance(proof.shown, Settled) and not has_bytes:
-            header = proof.shown.receipt.signed_header.header
-            self._require_current(header, self._name(message), proof.source_era(), since_ms)
+            self._require_current(
+                proof.shown.receipt, self._name(message), since_ms, proof.source_era()
+            )
         return proof
 
     def _proof(self, message: Message | MessageId | str) -> OutcomeProof:
@@ -633,17 +634,20 @@ class Client:
         self._under_current_keys(partial(Descent.of(answer).verify, header, later))
 
     def _require_current(
-        self, header: Header, name: MessageId, adopted: int, since_ms: int
+        self, receipt: Receipt, name: MessageId, since_ms: int, certified_in: int | None = None
     ) -> None:
-        """Requires proof that no adoption has replaced the receipt of `name` under `header`."""
-        if name.sequence >= self._first_reopened(header, name.source, adopted, since_ms):
+        """Requires proof that no adoption has replaced this receipt of `name`."""
+        if name.sequence >= self._first_reopened(receipt, name.source, since_ms, certified_in):
             raise _reopened(name)
 
-    def _first_reopened(self, header: Header, source: int, adopted: int, since_ms: int) -> int:
-        """The lowest number from `source` that was reopened after its era `adopted`, if any.
+    def _first_reopened(
+        self, receipt: Receipt, source: int, since_ms: int, certified_in: int | None = None
+    ) -> int:
+        """The lowest number from `source` that was reopened after `receipt`, if any.
 
-        The caller has shown the block of `header` to be kept, and so has seen a fresh header.
+        The caller has shown the receipt's block to be kept, and so has seen a fresh header.
         """
+        header = receipt.signed_header.header
         destination, is_chain = header.ledger, self.genesis.ledgers[header.ledger].is_evm
         self._note(header)
         newest = self._newest_seen[destination]
@@ -651,8 +655,8 @@ class Client:
             # The header in a proof file has no rows.
             newest = self._newest(destination)[0]
             require(is_chain or newest.time_ms >= since_ms, "OtherEra", "an old header")
-        era, lowest = newest.row(source).adopted, U64_MAX
-        while era > adopted:
+
+        def adoption_of(era: int) -> ProvedAdoption:
             key = destination, newest.era, source, era
             if key not in self._adoptions:
                 path = f"/v1/ledgers/{destination}/header"
@@ -661,9 +665,9 @@ class Client:
                 proved = self._under_current_keys(verify)
                 self._require_block_kept(proved.header, since_ms)
                 self._adoptions[key] = proved
-            lowest = min(lowest, self._adoptions[key].reopened_from)
-            era = self._adoptions[key].previous_era
-        return lowest
+            return self._adoptions[key]
+
+        return first_reopened(receipt, newest.row(source).adopted, adoption_of, certified_in)
 
     def _header_since(self, known: Header, since_ms: int) -> Header:
         """A header of the ledger of `known` that is no older than `since_ms`."""
@@ -734,7 +738,7 @@ class Client:
         self._require_block_kept(header, since_ms)
         reopened = U64_MAX
         if eras:
-            reopened = self._first_reopened(header, first.source, adopted, since_ms)
+            reopened = self._first_reopened(receipt, first.source, since_ms)
         for sequence in range(first.sequence, entry.sequences.end):
             if sequence >= reopened:
                 raise _reopened(replace(first, sequence=sequence))
