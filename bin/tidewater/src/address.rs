@@ -3,7 +3,8 @@
 use std::fmt;
 
 use anyhow::{Context, Result, ensure};
-use tidewater_gateway::{explain_unknown_name, read_account};
+use tidewater_archive::read_account;
+use tidewater_gateway::explain_unknown_name;
 use tidewater_ledger_client::Error;
 use tidewater_ledger_state::AccountId;
 use tidewater_net::Network;

@@ -1,9 +1,9 @@
 //! How commands reach an EVM ledger's chain, and name its accounts.
 
 use anyhow::{Context, Result, ensure};
+use tidewater_archive::read_account;
 use tidewater_deploy::NetworkDir;
 use tidewater_evm::{Address, Node, verify_checksum};
-use tidewater_gateway::read_account;
 use tidewater_ledger_state::AccountId;
 use tidewater_net::Network;
 use tidewater_protocol::{AccountAddress, LedgerId, LedgerKind};

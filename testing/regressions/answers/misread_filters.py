@@ -2,11 +2,14 @@
 #   bug: mistyped-filter-gave-the-whole-ledger
 """Every route refuses what it would ignore, and every client reads an account in the same forms."""
 
+import base64
 import json
 import re
+import threading
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from urllib.parse import quote
 
-from fixture import Bug, Network, expect, http, main, need, until
+from fixture import Bug, Network, expect, http, main, need, until, within
 from proxies import fetch
 from tidewater import Problem
 
@@ -81,6 +84,32 @@ def check_account(net, client, ledger, address, amount, forms):
             expect(held == net.balance(of) == net.balance(f"1/{address}"), f"{form!r} has {held}")
 
 
+def check_webhooks(net):
+    taken = []
+
+    class Receiver(BaseHTTPRequestHandler):
+        def do_POST(self):
+            event = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+            taken.append(event["data"]["body"]["amount"])
+            self.send_response(204)
+            self.end_headers()
+
+    server = HTTPServer(("127.0.0.1", 0), Receiver)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    (secret := net.host / "keys/hook.secret").touch(0o600)
+    secret.write_text(f"whsec_{base64.b64encode(bytes(32)).decode()}")
+    table = "\n[[webhook]]\nname = 'core'\nsecret = 'keys/hook.secret'\n"
+    table += f"url = 'http://127.0.0.1:{server.server_port}'\n"
+    net.stop("archive/1", "archive/3")
+    for node, account in ("archive/1", f"frankfurt/{GROUPS}"), ("archive/3", "0"):
+        with open(net.config(node), "a") as file:
+            file.write(f"{table}account = '{account}'\n")
+    net.start("archive/1")
+    expect(within(120, lambda: taken) and set(taken) == {"2.00"}, f"a webhook has {taken}")
+    said = net.run("archive", "--config", net.config("archive/3"), check=False)
+    expect(said.code and "40 hexadecimal digits" in said.text, f"the archive says: {said.text}")
+
+
 def check():
     net = Network.local("reference,reference,postgres,evm", "--archives=true", replicas=1)
     client = net.client()
@@ -96,6 +125,7 @@ def check():
         check_account(net, client, *payee)
     for ledger, form, words in REFUSED:
         expect_refusal(net, f"/v1/ledgers/{ledger}/statement?account={quote(form)}", words)
+    check_webhooks(net)
     try:
         client.reported_statement("frankfurt", reference="付" * 2000)
     except Problem as problem:

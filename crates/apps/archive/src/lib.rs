@@ -9,6 +9,7 @@
 //!   `webhook` posts the credits, and withdraws those that a `fork` undoes.
 //! - [`Archives`] is its client. `lookup` checks what it is told of one message.
 
+mod account_text;
 mod backfill;
 mod blocks;
 mod client;
@@ -34,6 +35,7 @@ mod store;
 mod webhook;
 mod wire;
 
+pub use account_text::{AccountError, read_account, read_account_on};
 pub use client::Archives;
 pub use condition::Condition;
 pub use config::{Config, Webhook};

@@ -15,7 +15,7 @@ mod statement;
 #[cfg(test)]
 mod test_receipts;
 
-pub use account_names::{AccountError, explain_unknown_name, read_account};
+pub use account_names::explain_unknown_name;
 pub use body::{Contents, Kind, MessageBody};
 pub use evidence_summary::{EvidenceSummary, Guilty};
 pub use http::{Audience, Token, serve};

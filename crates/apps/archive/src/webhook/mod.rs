@@ -25,7 +25,9 @@ use self::endpoint::{Endpoint, Failure};
 use crate::config::Webhook;
 use crate::context::Archive;
 use crate::store::{Abandoned, Progress};
-use crate::{Bookmark, Entry, EntryOutcome, Error, Gap, Query, literal_address, timestamp};
+use crate::{
+    Bookmark, Entry, EntryOutcome, Error, Gap, Query, literal_address, read_account_on, timestamp,
+};
 
 /// The pause after a failed attempt begins at the first of these, and doubles up to the second.
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
@@ -50,7 +52,6 @@ pub struct JsonForms {
 pub struct Sender<'a> {
     archive: &'a Archive,
     config: &'a Webhook,
-    account: Option<AccountAddress>,
     endpoint: Endpoint,
     forms: JsonForms,
     failures: Gauge,
@@ -75,11 +76,20 @@ impl<'a> Sender<'a> {
             let [failures, position] =
                 [&failures, &positions].map(|it| it.get_or_create(&label).clone());
             archive.monitor.add_webhook(&failures);
-            let account = config.account.as_deref().map(str::parse::<AccountAddress>).transpose();
-            let account = account.map_err(|it| unusable(it.to_string()))?;
-            Ok(Self { archive, config, account, endpoint, forms, failures, position })
+            Ok(Self { archive, config, endpoint, forms, failures, position })
         };
         webhooks.iter().enumerate().map(sender).collect()
+    }
+
+    /// The account whose credits it gets, if not every one's. How that is written depends on the ledger.
+    async fn account(&self) -> Result<Option<AccountAddress>, Error> {
+        let Some(text) = &self.config.account else { return Ok(None) };
+        let (mut network, ledger) = (self.archive.network.latest(), self.archive.config.ledger);
+        while network.ledger(ledger).is_none() {
+            network = network.await_growth().await;
+        }
+        let unusable = |why| Error::Webhook(self.config.name.clone(), format!("`account`: {why}"));
+        read_account_on(&network, ledger, text).map(Some).map_err(unusable)
     }
 
     /// Posts events. It ends only once the receiver has taken the last withdrawal after a fork.
@@ -96,6 +106,7 @@ impl<'a> Sender<'a> {
             },
         };
         let mut told_era = Era(0);
+        let account = self.account().await?;
         'pages: loop {
             let abandoned = cursor.borrow_and_update().abandoned;
             if let Some(it) = abandoned.filter(|_| !progress.withdraws) {
@@ -106,7 +117,7 @@ impl<'a> Sender<'a> {
                 told_era = self.tell_of_recovery(told_era).await;
                 self.post_deferred().await?;
             }
-            let (account, start) = (self.account, Bookmark::at(progress.position));
+            let start = Bookmark::at(progress.position);
             let literal = self.config.account.as_ref().zip(account).and_then(|(text, it)| {
                 literal_address(self.archive.network.latest().register(), store.ledger(), text, &it)
             });

@@ -6,6 +6,7 @@ use axum::{
 };
 use bytes::Bytes;
 use serde::{Deserialize, de::DeserializeOwned};
+use tidewater_archive::read_account_on;
 use tidewater_ledger_client::Error;
 use tidewater_ledger_state::AccountId;
 use tidewater_net::Network;
@@ -13,7 +14,7 @@ use tidewater_protocol::{Lane, LedgerId, MessageName, TextError};
 use utoipa::IntoParams;
 
 use super::problem::{HttpResult, Problem, ProblemKind};
-use crate::account_names::{explain_unknown_name, read_account_on};
+use crate::account_names::explain_unknown_name;
 
 pub struct Path<T>(pub T);
 pub struct Query<T>(pub T);

@@ -10,7 +10,9 @@ use axum::{
 };
 use futures::{StreamExt, stream};
 use serde::Deserialize;
-use tidewater_archive::{Archives, Day, Query as Search, literal_address, timestamp};
+use tidewater_archive::{
+    Archives, Day, Query as Search, literal_address, read_account_on, timestamp,
+};
 use tidewater_connector::LedgerError;
 use tidewater_protocol::LedgerId;
 use utoipa::IntoParams;
@@ -23,7 +25,7 @@ use super::{
     paging::Paging,
     problem::{HttpResult, ProblemKind},
 };
-use crate::{CSV_HEADER, StatementPage, account_names::read_account_on};
+use crate::{CSV_HEADER, StatementPage};
 
 /// How many rows of a CSV file are read at once.
 const CSV_PAGE: u32 = 1000;
