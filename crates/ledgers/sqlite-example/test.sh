@@ -7,7 +7,7 @@ tidewater=$(realpath -e "${TIDEWATER_BIN:-${CARGO_TARGET_DIR:-target}/debug/tide
 cd crates/ledgers/sqlite-example
 
 ./setup.sh
-.venv/bin/python -m unittest --quiet tests/test_addresses.py tests/test_restore.py
+.venv/bin/python -m unittest --quiet tests/test_addresses.py tests/test_cases.py tests/test_restore.py
 "$tidewater" connector check --serve '.venv/bin/python ledger.py serve' --app '.venv/bin/python ledger.py'
 
 work=$(mktemp -d)

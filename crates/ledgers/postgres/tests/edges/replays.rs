@@ -79,7 +79,7 @@ impl Twins {
 #[tokio::test]
 async fn a_replayed_backup_has_its_twins_books_and_a_repeated_key_pays_nothing() {
     let mut twins = Twins::start().await;
-    let odd = r"select ledger.pay('\xé', 'bob', 'paris', '\x41', 'EUR', 3.5, '\x00ff', '2999-01-01 00:00:00.123456+02')";
+    let odd = r"select ledger.pay('\xé', 'bob', 'paris', '\x4A 4b', 'EUR', 3.5, '\x00fF', '2999-01-01 00:00:00.123456+02')";
     let notice = "select ledger.notify('hello', 'bob', 'paris', 'carol', 'hello')".to_owned();
     let sends = [pay("waits", "alice", "1"), pay("lost", "alice", "2"), odd.into(), notice];
     run(&twins.backup.app, &sends[0]).await;

@@ -821,3 +821,21 @@ async fn an_upgrade_from_22_keeps_keys_and_waiting_sends_and_names_the_functions
     assert_eq!(sends[0].amount, "500");
     assert_eq!(run(&app, "select balance from ledger.balances").await, "90");
 }
+
+#[tokio::test]
+async fn a_key_that_version_22_has_pruned_is_repeated_in_its_own_spelling_or_its_replays() {
+    let ledger = Ledger::start().await;
+    let owner = install_released(&ledger, VERSION_22).await;
+    let send = |key, to| {
+        format!(r"select tidewater.pay('{key}', 'alice', 'paris', '\x{to}', 'EUR', 1, 'rent')")
+    };
+    // A replay of version 22 stored the second in lower case.
+    let ids =
+        [run(&owner, &send("kept", "5aAe")).await, run(&owner, &send("replayed", "5aae")).await];
+    assert_eq!(run(&owner, PRUNE_20).await, "2");
+    upgrade(&ledger).await;
+    for (key, id) in ["kept", "replayed"].into_iter().zip(ids) {
+        assert_eq!(run(&owner, &send(key, "5aAe")).await, id);
+        assert_fails(&owner, &send(key, "5aAf"), "a different send").await;
+    }
+}

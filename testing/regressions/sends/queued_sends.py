@@ -1,0 +1,28 @@
+# test: health_calls_a_lane_late_whose_sends_queue_in_their_database
+"""A step takes one of these sends, and delivers it at once. The others wait where only the agent sees them."""
+
+from fixture import expect, main, within
+from own_server import example_server, start_network
+
+TOP_UP = """select count(*) from ledger.pay_many(array(
+    select tidewater.request(gen_random_uuid()::text, 'alice', 'frankfurt', '1', null, null, repeat('x', 1 << 20))
+    from generate_series(1, 30 - (select count(*) from tidewater.sends where status = 'waiting'))))"""
+FINDING = "sends queue in their ledger"
+
+
+def check():
+    server = example_server()
+    server.sql("select ledger.assign('{alice}', 'ledger_app', null)")
+    net = start_network(server)
+
+    def is_reported():
+        server.sql(TOP_UP, "ledger_app")
+        health = net.run("health", check=False)
+        return health.code == 1 and FINDING in health.text and "london/frankfurt" in health.text
+
+    expect(within(90, is_reported), "health misses the sends that wait in the database")
+    has_ended = within(120, lambda: FINDING not in net.run("health", check=False).text)
+    expect(has_ended, "health still reports a backlog that has ended")
+
+
+main(check)
