@@ -14,7 +14,7 @@
 
 **After a replay the gate waits for the owner too.** The applications' own tables went back with the database, so an application would pay an invoice again under a new key. Only the owner can mend those tables. The agent's steps go on meanwhile, so no other ledger waits for that.
 
-**Send ids.** A restart may be a rollback that lost waiting sends, so each skips 10⁸ ids. The journal knows only the ids of sends that were taken, and the lost copy may have skipped several times since the last of those. So a replay skips 10¹⁰. Two restores with no taken send between them can still give one id to two sends, of which the first never left.
+**Send ids.** A restart may be a rollback that lost waiting sends, so ids then [go on from the clock](send-ids.md).
 
 **What remains.** A snapshot of a server's memory keeps the start time, and takes sends until the agent connects. None of them leaves before the replay. One that has a recorded id or key stops the replay until the owner cancels it, and one that has spent a recorded send's value leaves an [unposted](unposted-entries.md) debit.
 

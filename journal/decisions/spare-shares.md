@@ -38,3 +38,18 @@ Among 128 ledgers the count is the next limit, at 1,024 for a lane and checkpoin
 
 That showed an older stop. A connector's socket decoded at most 65,536 items in a message, as every other call does, and a backlog on several lanes already let a step have 131,072 each way. The step was committed, so the agent met the same refusal after every restart.
 A step's messages may now have 2²⁰ items. `a_step_of_a_backlog_on_many_lanes_passes_the_socket_both_ways` tests that. PostgreSQL's connector uses no socket, and was never affected.
+
+## The count, and a bound on the step
+
+The first version left three things open: a lane among 128 ledgers still had at most 1,024 sends in a step, deliveries were divided among all ledgers, and large sends on every lane could outgrow a socket.
+
+A share now counts for messages too, which the socket's larger limit allows. The busy lanes divide only the shares of the others, so with every lane busy a step is no larger than without spare shares. A lane gets at most what it gets among four ledgers, which is 1 MiB and not 2: the busiest lane of `banks.toml` needs 400 kB.
+After a failure the limit on messages also limits the spare shares. So it now recovers after a step that filled its bytes too, or a lane of large sends would keep one share for good.
+
+| not built | why |
+| --- | --- |
+| Poll before each step, and divide among the lanes that have sends | It costs a round trip, and one heavy lane beside 126 with a trickle gets an equal share again. |
+| A limit for the whole step in `CommitRequest` | Every connector would have to change. |
+| Ask fewer lanes, in turns | **Built.** Each lane may bring 1 MiB beyond its share, which the next request has twice. So 192 MiB, less what waits in the agent, has room for 93 lanes. Those left out come first in the next round, then the busy ones, then those with any send. |
+
+No lane gets a spare share while 16 MiB wait in the agent. So 127 blocked lanes hold about 155 MiB at most, and leave room for the others. In a much wider network, about 190 lanes that are blocked on sends of 1 MiB would hold up the rest until one moves.
