@@ -1,16 +1,18 @@
 # test: a_busy_lane_among_128_ledgers_gets_as_much_of_a_step_as_among_four
-"""Among four ledgers, a step takes 2,048 sends or 1 MiB for one lane. Idle ledgers take none of that."""
+"""Among four ledgers, a step takes 2,048 sends or 1 MiB for one lane. So it must among 128."""
 
 from fixture import expect, main, need, say, until
 from own_server import example_server, init_network
 
 SET = """select count(error) from ledger.pay_many(array(
-    select tidewater.request('{size}-' || n, 'alice', 'frankfurt', '1', 'USD', 0.01, repeat('x', {size}))
+    select tidewater.request('{size}-' || n, 'alice', 'frankfurt', '1', 'USD', 0.01,
+                             repeat('x', {size}))
     from generate_series(1, {count}) n))"""
 WAITING = "select count(*) from tidewater.sends where status = 'waiting'"
 LARGEST_STEP = """select max(count) from (
     select sum(1 + cardinality(more)) as count from tidewater_private.messages m
-    join tidewater_private.sends on id = send where length(reference) = {size} group by m.step) steps"""
+    join tidewater_private.sends on id = send where length(reference) = {size}
+    group by m.step) steps"""
 
 
 def check():

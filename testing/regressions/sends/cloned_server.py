@@ -1,7 +1,7 @@
 # test: credits_can_be_spent_after_a_dump_is_restored_on_a_cloned_server
 """Two servers from one image share a system identifier, and give a restored table the same id.
 
-The second has used fewer transaction ids, so what the first has summed up to one says nothing there.
+The second has used fewer transaction ids, so the first one's sums of credits are wrong there.
 """
 
 from fixture import Server, execute, expect, main, until

@@ -1,12 +1,14 @@
 # test: health_calls_a_lane_late_whose_sends_queue_in_their_database
-"""A step takes one of these sends, and delivers it at once. The others wait where only the agent sees them."""
+"""A step takes one of these sends, and delivers it at once. The others wait in the database."""
 
 from fixture import expect, main, within
 from own_server import example_server, start_network
 
 TOP_UP = """select count(*) from ledger.pay_many(array(
-    select tidewater.request(gen_random_uuid()::text, 'alice', 'frankfurt', '1', null, null, repeat('x', 1 << 20))
-    from generate_series(1, 30 - (select count(*) from tidewater.sends where status = 'waiting'))))"""
+    select tidewater.request(gen_random_uuid()::text, 'alice', 'frankfurt', '1', null, null,
+                             repeat('x', 1 << 20))
+    from generate_series(1, 30 - (select count(*) from tidewater.sends
+                                  where status = 'waiting'))))"""
 FINDING = "sends queue in their ledger"
 
 

@@ -106,7 +106,8 @@ fn a_crash_or_a_lost_reply_before_or_after_any_kind_of_commit_loses_and_repeats_
 #[test]
 fn a_busy_lane_gets_a_spare_share_and_a_crash_after_that_step_loses_nothing() {
     const SHARE: usize = 1 << 20;
-    let network = Network::start(2, |_| {});
+    // Among six ledgers an equal share is less than that.
+    let network = Network::start(6, |_| {});
     let (has_crashed, supervisor) = (Arc::new(AtomicBool::new(false)), network.supervisor.clone());
     let crashed = has_crashed.clone();
     network.connectors[0].set_hook(move |_, result| {
