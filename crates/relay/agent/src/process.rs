@@ -13,6 +13,7 @@ use tidewater_connector::api::{
     Connector, ConnectorError, DescribeRequest, LoadRequest, PollRequest,
 };
 use tidewater_host::HostConfig;
+use tidewater_net::keyfile::next_key_path;
 use tidewater_net::tonic::service::Routes;
 use tidewater_net::{listen, run_on};
 use tidewater_protocol::Digest;
@@ -94,6 +95,11 @@ async fn run_sessions(process: &mut Process<'_>) -> Result<Infallible, AgentErro
             | AgentError::JournalInUse(_)
             | AgentError::LastSignedDamaged(_)
             | AgentError::LastSignedFound => false,
+            // Another agent may have written with the next key, after a revision that this one has missed.
+            AgentError::BadRecord { .. } if next_key_path(&process.config.key).exists() => {
+                process.node.network.doubt_keys();
+                false
+            }
             _ => return Err(error),
         };
         process.had_damaged_file = matches!(error, AgentError::LastSignedDamaged(_));
