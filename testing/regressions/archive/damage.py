@@ -70,10 +70,16 @@ def check():
     zero_a_block(store / "log/0000000001")
     start = len(net.log(NODE))
     net.start(NODE)
+    is_degraded = lambda: "on one copy" in net.log(NODE)[start:] and answers(net) == wanted  # noqa: E731
+    expect(within(120, is_degraded), "without room for a repair it does not answer")
+    net.stop(NODE)
+    config.write_text(config.read_text().replace(str(2**62), "0"))
+    net.start(NODE)
     is_repaired = lambda: "written again" in net.log(NODE)[start:] and answers(net) == wanted  # noqa: E731
     expect(within(120, is_repaired), "the log's damage is not repaired")
     net.stop(NODE)
     shutil.rmtree(store / "index")
+    config.write_text(config.read_text().replace("min_free_bytes = 0", f"min_free_bytes = {2**62}"))
     net.start(NODE)
     expect(within(120, lambda: answers(net) == wanted), "the repaired log is not whole")
 

@@ -29,7 +29,7 @@ pub async fn run(config: Config, forms: JsonForms) -> Result<Infallible, Error> 
     let Config { ledger, data, .. } = &config;
     let created = create_private_folder(data).and_then(|()| make_private(data));
     created.map_err(|error| Error::File(data.clone(), error))?;
-    let store = Store::open(data, network.id(), *ledger)?;
+    let store = Store::open(data, network.id(), *ledger, config.min_free_bytes)?;
 
     let dialer = Dialer::new(&key).through(config.proxy.clone()).with_addresses_of(&network);
     let dialer = AddressBook::of_client(&network, dialer, data.join("addresses")).dialer();

@@ -59,7 +59,7 @@ fn time(store: &Store, query: impl Fn(u64) -> Query) -> [Duration; 2] {
 #[ignore = "it takes minutes"]
 fn a_search_among_twenty_million_messages_takes_under_50_ms() {
     let (folder, keys, began) = (tempfile::tempdir().unwrap(), Testnet::new(4, 2), Instant::now());
-    let open = || Store::open(folder.path(), keys.genesis.network, LedgerId(0)).unwrap();
+    let open = || Store::open(folder.path(), keys.genesis.network, LedgerId(0), 0).unwrap();
     let store = open();
     fill(&store, &keys);
     println!("{:?} to write", began.elapsed());

@@ -21,6 +21,7 @@ pub(super) fn convert(folder: &Folder, network: NetworkId, ledger: LedgerId) -> 
     if !folder.store.join("keyspaces").exists() {
         return Ok(());
     }
+    folder.check_room(&folder.store)?;
     tracing::info!("converting the archive's store from an earlier release's format");
     folder.replace(|new| {
         let old = Database::builder(&folder.store).open().map_err(StoreError::from)?;

@@ -204,9 +204,15 @@ pub struct Store {
 }
 
 impl Store {
-    /// Opens or creates the store of `ledger` in the folder `data`. It converts or repairs one that needs it.
-    pub fn open(data: &Path, network: NetworkId, ledger: LedgerId) -> Result<Self, Error> {
-        let folder = Folder::lock(data)?;
+    /// Opens or creates the store of `ledger` in the folder `data`. It converts or repairs one that needs it,
+    /// if that leaves `min_free_bytes` on the disk.
+    pub fn open(
+        data: &Path,
+        network: NetworkId,
+        ledger: LedgerId,
+        min_free_bytes: u64,
+    ) -> Result<Self, Error> {
+        let folder = Folder::lock(data, min_free_bytes)?;
         first_format::convert(&folder, network, ledger)?;
         let store = Self { ledger, addresses: Arc::default(), engine: folder.open()?.into() };
         match store.reader().record::<(NetworkId, LedgerId)>(Table::Owner.prefix())? {

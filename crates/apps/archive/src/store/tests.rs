@@ -32,7 +32,7 @@ impl Ledger {
 
     /// Account 7 is also called GB33.
     fn open(&self) -> Store {
-        let store = Store::open(self.folder.path(), self.keys.genesis.network, OWN).unwrap();
+        let store = Store::open(self.folder.path(), self.keys.genesis.network, OWN, 0).unwrap();
         store.set_names(Some(vec![("GB33".parse().unwrap(), 7)])).unwrap();
         store
     }
@@ -176,7 +176,7 @@ fn pruned_messages_and_pruned_times_are_gaps_in_the_periods_that_they_may_concer
 #[test]
 fn another_ledgers_store_is_refused() {
     let ledger = Ledger::new();
-    let open = |id| Store::open(ledger.folder.path(), ledger.keys.genesis.network, id);
+    let open = |id| Store::open(ledger.folder.path(), ledger.keys.genesis.network, id, 0);
     drop(ledger.open());
     assert!(matches!(open(PEER), Err(Error::Foreign)));
 }

@@ -26,6 +26,9 @@ pub enum StoreError {
          `data`, or move that folder aside to begin anew"
     )]
     BothDamaged(u64),
+    /// A copy of the store would take the room that is reserved on its disk.
+    #[error("it must be copied, which needs {0} bytes free beyond `min_free_bytes`: make room")]
+    NoRoom(u64),
     /// The store is in a later release's format.
     #[error("it has version {0}, which needs a later release")]
     UnknownVersion(u64),

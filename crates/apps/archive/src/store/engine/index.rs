@@ -20,7 +20,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Batch, Space, StoreError, frame, log};
 
-const FOLDER: &str = "index";
+pub const FOLDER: &str = "index";
 const FLUSHED: &str = "index/flushed";
 const CACHE_BYTES: u64 = 64 << 20;
 const OPEN_FILES: usize = 400;

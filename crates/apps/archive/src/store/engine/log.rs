@@ -10,7 +10,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -97,17 +97,28 @@ impl Segment {
         Ok(bytes)
     }
 
-    /// Writes both files anew. That drops a torn commit, mends damage, and makes durable what a failed
-    /// sync has left in the page cache alone, where no later sync would reach it.
+    /// Writes both files again. That drops a torn commit, mends damage, and makes durable what a failed
+    /// sync has left in the page cache alone, where no later sync would reach it. It writes in place, so
+    /// that it needs no room, and the bytes of an intact frame do not change.
     pub fn rewrite(&self, store: &Path) -> Result<[File; 2], StoreError> {
-        let [first, second] = paths(store, self.number).map(|path| {
-            let written = durable_file::create(&path, &self.frames);
-            written
-                .and_then(|()| File::options().write(true).open(&path))
-                .map_err(StoreError::at(&path))
-        });
-        Ok([first?, second?])
+        let rewrite = |path: &Path| -> io::Result<File> {
+            let mut file = open(path)?;
+            // The kernel would cache one large write as large folios, and sync a whole one for each commit.
+            self.frames.chunks(4096).try_for_each(|page| file.write_all(page))?;
+            file.set_len(self.frames.len() as u64)?;
+            file.sync_all()?;
+            durable_file::sync_name(path).map(|()| file)
+        };
+        let [first, second] = paths(store, self.number);
+        Ok([
+            rewrite(&first).map_err(StoreError::at(&first))?,
+            rewrite(&second).map_err(StoreError::at(&second))?,
+        ])
     }
+}
+
+fn open(path: &Path) -> io::Result<File> {
+    File::options().write(true).create(true).truncate(false).open(path)
 }
 
 /// The open end of the log.
@@ -132,19 +143,19 @@ impl Log {
     ) -> Result<Self, StoreError> {
         let (path, end) = (store.join(UNSYNCED), last.end());
         let noted = end.payload(&frame::read(&path)?).and_then(|it| Batch::parse(it.into()));
-        let unsynced_file = File::options().write(true).create(true).truncate(false).open(&path);
         let mut log = Self {
             store: store.into(),
             files: last.rewrite(store)?,
             end,
             bytes: last.replay(&mut apply)?,
             segment_bytes,
-            unsynced_file: unsynced_file.map_err(StoreError::at(&path))?,
+            unsynced_file: open(&path).map_err(StoreError::at(&path))?,
             unsynced: BTreeMap::new(),
         };
-        let noted = noted.unwrap_or_default();
-        log.note(&noted)?;
-        apply(&noted);
+        if let Some(noted) = noted {
+            log.note(&noted)?;
+            apply(&noted);
+        }
         Ok(log)
     }
 

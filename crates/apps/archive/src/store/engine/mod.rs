@@ -48,7 +48,12 @@ pub struct Engine {
 
 impl Engine {
     /// Starts the threads of a recovered store.
-    fn start(folder: Folder, log: Log, index: Index) -> Result<Self, StoreError> {
+    fn start(
+        folder: Folder,
+        log: Log,
+        index: Index,
+        is_log_whole: bool,
+    ) -> Result<Self, StoreError> {
         let (index, alarm) = (Arc::new(index), Arc::new(Alarm::new(&folder.store)));
         // Commits wait while a second closed segment does, which bounds the memory of the trees.
         let ((flushes, closed), (keep_scrubbing, stop)) = (sync_channel(1), channel());
@@ -63,7 +68,7 @@ impl Engine {
             folder,
         };
         engine.spawn("flush", move || flush(&flusher.0, &flusher.1, &closed))?;
-        engine.spawn("scrub", move || scrub::run(&scrubber.0, &scrubber.1, &stop))?;
+        engine.spawn("scrub", move || scrub::run(&scrubber.0, &scrubber.1, is_log_whole, &stop))?;
         Ok(engine)
     }
 

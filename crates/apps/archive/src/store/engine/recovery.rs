@@ -6,6 +6,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -13,7 +14,7 @@ use tidewater_net::durable_file;
 
 use super::alarm::{self, INDEX_DAMAGED, LOG_DAMAGED};
 use super::log::{self, Log, Segment};
-use super::{Batch, Engine, Index, Space, StoreError, frame};
+use super::{Batch, Engine, Index, Space, StoreError, frame, index};
 
 /// The version of the store's files, and of what they hold.
 const VERSION: u64 = 2;
@@ -25,18 +26,24 @@ const SEGMENT_BYTES: usize = 32 << 20;
 pub struct Folder {
     pub store: PathBuf,
     pub(super) segment_bytes: usize,
+    /// The room that a copy leaves on the disk.
+    min_free_bytes: u64,
     _lock: Arc<File>,
 }
 
 impl Folder {
-    pub fn lock(data: &Path) -> Result<Self, StoreError> {
+    pub fn lock(data: &Path, min_free_bytes: u64) -> Result<Self, StoreError> {
         let lock = File::open(data).map_err(StoreError::at(data))?;
         lock.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => StoreError::InUse(data.into()),
             TryLockError::Error(error) => StoreError::File(data.into(), error),
         })?;
-        let folder =
-            Self { store: data.join("store"), segment_bytes: SEGMENT_BYTES, _lock: lock.into() };
+        let folder = Self {
+            store: data.join("store"),
+            segment_bytes: SEGMENT_BYTES,
+            min_free_bytes,
+            _lock: lock.into(),
+        };
         folder.finish_replacing().map_err(StoreError::at(data))?;
         Ok(folder)
     }
@@ -47,9 +54,21 @@ impl Folder {
         if is_log_whole {
             return Ok(engine);
         }
+        if let Err(error) = self.check_room(&self.store.join(index::FOLDER)) {
+            tracing::error!(%error, "the archive's log is damaged, so it runs on one copy until a later start");
+            return Ok(engine);
+        }
         tracing::warn!("the archive's log is damaged, so it is written again from the index");
         self.replace(move |new| copy(&engine, new))?;
         Ok(self.recover()?.0)
+    }
+
+    /// Fails unless the disk has room for a new store, which has what the folder `source` holds twice.
+    pub fn check_room(&self, source: &Path) -> Result<(), StoreError> {
+        let needed = 2 * bytes_in(source).map_err(StoreError::at(source))?;
+        let disk = rustix::fs::statvfs(source).map_err(|it| StoreError::at(source)(it.into()))?;
+        let spare = (disk.f_bavail * disk.f_frsize).saturating_sub(self.min_free_bytes);
+        if spare < needed { Err(StoreError::NoRoom(needed)) } else { Ok(()) }
     }
 
     /// Replaces the store by a new one, once `fill` has filled that.
@@ -93,7 +112,7 @@ impl Folder {
         let log = self.replay(&index, last).inspect_err(|it| alarm::mark(store, it))?;
         let has_files = (1..=flushed).all(|it| log::paths(store, it)[0].exists());
         let is_whole = may_be_whole && has_files && !store.join(LOG_DAMAGED).exists();
-        Ok((Engine::start(self, log, index)?, is_whole))
+        Ok((Engine::start(self, log, index, is_whole)?, is_whole))
     }
 
     /// Gives `index` the segments that it lacks, of which `last` is the last with a file.
@@ -118,6 +137,15 @@ impl Folder {
             tracing::info!(number, of = last, "replayed a segment of the archive's log");
         }
     }
+}
+
+/// The room that the files below `folder` take. A compaction may remove one meanwhile.
+fn bytes_in(folder: &Path) -> io::Result<u64> {
+    let bytes = |entry: fs::DirEntry| match entry.metadata() {
+        Ok(it) if it.is_dir() => bytes_in(&entry.path()),
+        it => Ok(it.map_or(0, |it| it.blocks() * 512)),
+    };
+    fs::read_dir(folder)?.map(|it| bytes(it?)).sum()
 }
 
 fn check_version(store: &Path) -> Result<(), StoreError> {

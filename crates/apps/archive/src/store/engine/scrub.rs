@@ -15,8 +15,9 @@ const REST: u32 = 9;
 /// The pairs that are read from one snapshot. A long one would keep replaced tables and memory.
 const STEP_PAIRS: usize = 10_000;
 
-/// Scrubs until it has raised the alarm, or the other end of `stop` is dropped.
-pub fn run(index: &Index, alarm: &Arc<Alarm>, stop: &Receiver<()>) {
+/// Scrubs until it has raised the alarm, or the other end of `stop` is dropped. It leaves out a log that is
+/// known to be damaged.
+pub fn run(index: &Index, alarm: &Arc<Alarm>, is_log_whole: bool, stop: &Receiver<()>) {
     let wait = |time| stop.recv_timeout(time) == Err(RecvTimeoutError::Timeout);
     loop {
         let mut began = Instant::now();
@@ -25,7 +26,7 @@ pub fn run(index: &Index, alarm: &Arc<Alarm>, stop: &Receiver<()>) {
             began = Instant::now();
             goes_on
         };
-        if pass(index, alarm, rest).is_err() || !wait(INTERVAL) {
+        if pass(index, alarm, is_log_whole, rest).is_err() || !wait(INTERVAL) {
             return;
         }
     }
@@ -35,9 +36,10 @@ pub fn run(index: &Index, alarm: &Arc<Alarm>, stop: &Receiver<()>) {
 pub fn pass(
     index: &Index,
     alarm: &Arc<Alarm>,
+    with_log: bool,
     mut goes_on: impl FnMut() -> bool,
 ) -> Result<(), StoreError> {
-    for number in 1..=index.flushed() {
+    for number in (1..=index.flushed()).filter(|_| with_log) {
         if !Segment::read(index.store(), number).map_err(|it| alarm.raise(it))?.is_closed {
             return Err(alarm.raise(StoreError::LogDamaged(number)));
         }

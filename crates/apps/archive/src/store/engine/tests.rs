@@ -12,7 +12,7 @@ use super::*;
 type Contents = BTreeMap<(Space, Vec<u8>), Vec<u8>>;
 
 fn folder(data: &Path) -> Folder {
-    let mut folder = Folder::lock(data).unwrap();
+    let mut folder = Folder::lock(data, 0).unwrap();
     folder.segment_bytes = 20_000;
     folder
 }
@@ -57,7 +57,7 @@ fn contents(engine: &Engine) -> Result<Contents, StoreError> {
 /// What the store holds, if both of its copies are whole.
 fn scrubbed(data: &Path) -> Result<Contents, StoreError> {
     let engine = folder(data).open()?;
-    scrub::pass(&engine.index, &engine.alarm, || true)?;
+    scrub::pass(&engine.index, &engine.alarm, true, || true)?;
     contents(&engine)
 }
 
@@ -132,6 +132,18 @@ fn a_repaired_copy_can_repair_the_other() {
         fs::remove_dir_all(data.path().join("store").join(lost)).unwrap();
         assert!(scrubbed(data.path()).unwrap() == expected, "without {lost}");
     }
+}
+
+#[test]
+fn a_store_without_room_for_a_repair_goes_on_from_its_index_and_repairs_later() {
+    let (data, mut expected) = filled();
+    let lost = data.path().join("store/log/0000000003");
+    fs::remove_file(&lost).unwrap();
+    let engine = Folder::lock(data.path(), u64::MAX).unwrap().open().unwrap();
+    commit(&engine, &mut expected, 52);
+    assert!(contents(&engine).unwrap() == expected && !lost.exists());
+    drop(engine);
+    assert!(scrubbed(data.path()).unwrap() == expected);
 }
 
 #[test]
@@ -221,7 +233,7 @@ fn a_replacement_that_stops_at_any_step_leaves_one_whole_store() {
 fn a_store_that_is_in_use_and_a_later_releases_are_refused() {
     let data = TempDir::new().unwrap();
     let engine = folder(data.path()).open().unwrap();
-    assert!(matches!(Folder::lock(data.path()).err(), Some(StoreError::InUse(_))));
+    assert!(matches!(Folder::lock(data.path(), 0).err(), Some(StoreError::InUse(_))));
     drop(engine);
     frame::write_number(&data.path().join("store/version"), 3).unwrap();
     assert!(matches!(folder(data.path()).open().err(), Some(StoreError::UnknownVersion(3))));
