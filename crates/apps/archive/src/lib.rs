@@ -32,6 +32,7 @@ mod proof;
 mod service;
 mod statement;
 mod store;
+mod store_error;
 mod webhook;
 mod wire;
 
@@ -45,5 +46,5 @@ pub use node::run;
 pub use statement::{
     Bookmark, Entry, EntryOutcome, Gap, MAX_ENTRIES, Missing, Query, Statement, literal_address,
 };
-pub use store::StoreError;
+pub use store_error::StoreError;
 pub use webhook::JsonForms;

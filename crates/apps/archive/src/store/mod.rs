@@ -34,7 +34,6 @@ use tidewater_protocol::{
 
 use self::accounts::Addresses;
 pub use self::backfilled::AppliedRun;
-pub use self::engine::StoreError;
 use self::engine::{Engine, Folder};
 pub use self::read::Reader;
 pub use self::settled::SettledProof;

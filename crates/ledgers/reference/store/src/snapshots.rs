@@ -58,6 +58,13 @@ pub struct Manifest {
 
 canonical!(struct Manifest { height, header, acknowledged <= MAX_LEDGERS, length, chunks });
 
+/// A trusted manifest, and the verified prefix of its state.
+pub(crate) struct SnapshotDownload {
+    pub manifest: Manifest,
+    pub state: Vec<u8>,
+    pub chunks: usize,
+}
+
 impl Manifest {
     pub(crate) fn new(
         height: Height,

@@ -18,8 +18,7 @@ use crate::generation::Generation;
 use crate::identity::Identity;
 use crate::log::Log;
 use crate::outbox::Boundaries;
-use crate::snapshots::SnapshotCertificate;
-use crate::state_sync::SnapshotDownload;
+use crate::snapshots::{SnapshotCertificate, SnapshotDownload};
 use crate::volume::{Kind, Volume};
 use crate::{Disk, Error, Lookup, Options, Result};
 

@@ -9,7 +9,7 @@ use tidewater_net::durable_file;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::StoreError;
-use super::error::is_damage;
+use crate::store_error::is_damage;
 
 pub const HEADER_BYTES: usize = 12;
 

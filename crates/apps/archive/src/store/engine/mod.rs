@@ -9,7 +9,6 @@
 
 mod alarm;
 mod batch;
-mod error;
 mod frame;
 mod index;
 mod log;
@@ -28,11 +27,11 @@ use parking_lot::Mutex;
 
 use self::alarm::Alarm;
 pub use self::batch::{Batch, Space};
-pub use self::error::StoreError;
 use self::index::Index;
 use self::log::Log;
 pub use self::recovery::Folder;
 pub use self::snapshot::{Pair, Snapshot};
+pub use crate::StoreError;
 
 /// An open store. Its methods block.
 pub struct Engine {

@@ -26,7 +26,6 @@ pub(crate) use messages::first_required;
 pub use peer_set::Peers;
 pub use restore::restore;
 pub use serve::{serve, serve_ancestors, serve_peer, serve_quarantined};
-pub(crate) use snapshot_download::SnapshotDownload;
 
 pub use crate::backfill_progress::Backfill;
 pub use crate::outbox::ArchiveChunk;

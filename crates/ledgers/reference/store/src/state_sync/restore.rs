@@ -14,10 +14,10 @@ use tidewater_protocol::{Sequence, TreeHead};
 
 use super::message::RESPONSE_BYTES;
 use super::peer_set::{Failures, IN_PARALLEL, PeerSet};
-use super::{Manifest, Peers, Request, Response, SnapshotDownload};
+use super::{Manifest, Peers, Request, Response};
 use crate::history::{History, VerifiedBlock};
 use crate::outbox::{self, Boundaries, LaneLog, LanePosition};
-use crate::snapshots::{Snapshots, WriteSpeed, check_version};
+use crate::snapshots::{SnapshotDownload, Snapshots, WriteSpeed, check_version};
 use crate::volume::Volume;
 use crate::{Error, Lookup, Result, Store};
 

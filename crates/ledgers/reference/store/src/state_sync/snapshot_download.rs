@@ -7,15 +7,9 @@ use tidewater_protocol::Digest;
 
 use super::peer_set::{IN_PARALLEL, PeerSet};
 use super::{Manifest, Peers, Request, Response};
+use crate::snapshots::SnapshotDownload;
 
 const LOG_INTERVAL: Duration = Duration::from_secs(10);
-
-/// A trusted manifest, and the verified prefix of its state.
-pub(crate) struct SnapshotDownload {
-    pub manifest: Manifest,
-    pub state: Vec<u8>,
-    chunks: usize,
-}
 
 impl SnapshotDownload {
     pub(super) fn new(manifest: Manifest) -> Self {

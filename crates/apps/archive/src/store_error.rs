@@ -41,12 +41,12 @@ pub enum StoreError {
 }
 
 impl StoreError {
-    pub(super) fn at(path: &Path) -> impl FnOnce(io::Error) -> Self {
+    pub(crate) fn at(path: &Path) -> impl FnOnce(io::Error) -> Self {
         move |error| Self::File(path.into(), error)
     }
 
     /// Tells damage to the index in `folder` from a lack of room, of rights or of descriptors.
-    pub(super) fn of_index(folder: &Path) -> impl FnOnce(lsm_tree::Error) -> Self {
+    pub(crate) fn of_index(folder: &Path) -> impl FnOnce(lsm_tree::Error) -> Self {
         move |error| match error {
             lsm_tree::Error::Io(error) if !is_damage(&error) => Self::File(folder.into(), error),
             error => Self::IndexDamaged(error.to_string()),
@@ -55,7 +55,7 @@ impl StoreError {
 }
 
 /// Whether a read has failed because of what the disk holds, or no longer holds.
-pub(super) fn is_damage(error: &io::Error) -> bool {
+pub(crate) fn is_damage(error: &io::Error) -> bool {
     match Errno::from_io_error(error) {
         Some(errno) => [Errno::NOENT, Errno::IO, Errno::INVAL, Errno::UCLEAN].contains(&errno),
         None => error.kind() != ErrorKind::OutOfMemory,
