@@ -4,7 +4,7 @@
 
 **Cause.** Only the last chunk of HTTP/1.1 marked the end. nginx asks in HTTP/1.0, where a closed connection is the regular end. And the body held its permit for as long as its reader liked.
 
-**Fix.** The gateway gathers the file, and sends it with `Content-Length`, which every hop passes on. A failure is then an ordinary problem, and the permit is free before the first byte leaves. A file of over 32 MiB or 20 s goes on in chunks, from a task that gives up on a reader who takes nothing for a minute. HTTP/1.0 is refused such a file, with the setting to change.
+**Fix.** The gateway gathers the file, and sends it with `Content-Length`, which every hop passes on. A failure is then an ordinary problem. A task hands the file out page by page, holds the permit, and gives up on a reader who takes nothing for a minute. A file of over 32 MiB or 20 s goes on in chunks. HTTP/1.0 is refused such a file, with the setting to change.
 
 | rejected | why |
 | --- | --- |
@@ -12,6 +12,7 @@
 | A last line that counts the rows | It breaks today's readers, and a spreadsheet checks nothing. |
 | Reset the connection on a failure | It does not cover the gateway's own death. |
 | Spool any size to disk | Private rows would lie in a temporary folder, and a large file outlasts the request's deadline and the proxy's. |
+| Send a gathered file in one piece, and free the permit | This was the first fix. Ten steady readers of 30 MB passed the bound on unsent answers, and two were cut off. The second reading of the fix found that. |
 | Refuse every large file | Those arrive safely over HTTP/1.1 today. |
 
 **Cost.** The first byte waits for the file, up to 20 s, and a download may hold 32 MiB. A chunked file can still be cut unnoticed if a later hop, between a proxy and its own client, speaks HTTP/1.0.

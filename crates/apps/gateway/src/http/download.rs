@@ -1,4 +1,4 @@
-//! The body of a file that is read piece by piece, such that one that was cut short never looks whole.
+//! The answer with a file that is read piece by piece, such that one that was cut short never looks whole.
 //!
 //! A file is gathered first, and sent with its length, which every proxy passes on. One that is too
 //! large or too slow for that is sent in HTTP/1.1's chunks, of which the last marks the end. HTTP/1.0
@@ -6,7 +6,11 @@
 
 use std::{io, time::Duration};
 
-use axum::{body::Body, http::Version};
+use axum::{
+    body::Body,
+    http::{Version, header::CONTENT_LENGTH},
+    response::{IntoResponse, Response},
+};
 use futures::{Stream, StreamExt, stream};
 use tokio::{
     sync::mpsc,
@@ -21,24 +25,27 @@ const GATHERING: Duration = Duration::from_secs(20);
 /// How long a reader may take no piece before its download is broken off.
 const STALL: Duration = Duration::from_secs(60);
 
-/// The body that has all `pieces`. The `permit` is held for as long as they are read.
-pub async fn body(
+/// The answer that has all `pieces`. The `permit` is held until its reader has taken them.
+pub async fn answer(
     mut pieces: impl Stream<Item = HttpResult<Vec<u8>>> + Send + Unpin + 'static,
     version: Version,
     permit: impl Send + 'static,
-) -> HttpResult<Body> {
-    let (mut gathered, mut size, until) = (Vec::<Vec<u8>>::new(), 0, Instant::now() + GATHERING);
+) -> HttpResult<Response> {
+    let (mut gathered, mut size, until) = (Vec::new(), 0, Instant::now() + GATHERING);
     while size <= GATHERED_BYTES
         && let Ok(next) = timeout_at(until, pieces.next()).await
     {
-        let Some(piece) = next.transpose()? else { return Ok(gathered.concat().into()) };
+        let Some(piece) = next.transpose()? else {
+            let body = streamed(stream::iter(gathered).map(Ok), permit);
+            return Ok(([(CONTENT_LENGTH, size)], body).into_response());
+        };
         size += piece.len();
         gathered.push(piece);
     }
     if version < Version::HTTP_11 {
         return Err(too_long());
     }
-    Ok(streamed(stream::iter(gathered).map(Ok).chain(pieces), permit))
+    Ok(streamed(stream::iter(gathered).map(Ok).chain(pieces), permit).into_response())
 }
 
 fn too_long() -> Problem {
@@ -78,7 +85,8 @@ fn streamed(
 mod tests {
     use std::sync::Arc;
 
-    use axum::body::{HttpBody, to_bytes};
+    use axum::body::to_bytes;
+    use bytes::Bytes;
     use futures::stream::BoxStream;
     use tokio::time::sleep;
 
@@ -95,12 +103,17 @@ mod tests {
         file(pieces).chain(stream::iter([Err(Problem::full())])).boxed()
     }
 
+    async fn read(answer: Response) -> Result<Bytes, axum::Error> {
+        to_bytes(answer.into_body(), usize::MAX).await
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_gathered_file_has_its_length_or_is_not_begun() {
         for version in [Version::HTTP_10, Version::HTTP_11] {
-            let whole = body(file(3), version, ()).await.unwrap();
-            assert_eq!(whole.size_hint().exact(), Some(3 << 20));
-            let problem = body(failing_after(3), version, ()).await.unwrap_err();
+            let whole = answer(file(3), version, ()).await.unwrap();
+            assert_eq!(whole.headers()[CONTENT_LENGTH], (3 << 20).to_string());
+            assert_eq!(read(whole).await.unwrap().len(), 3 << 20);
+            let problem = answer(failing_after(3), version, ()).await.unwrap_err();
             assert!(problem.is(ProblemKind::Unavailable));
         }
     }
@@ -109,10 +122,11 @@ mod tests {
     async fn a_large_or_slow_file_needs_chunks_and_fails_if_it_is_cut() {
         let slow = || file(2).then(async |it| (sleep(GATHERING * 2 / 3).await, it).1).boxed();
         for pieces in [file(LARGE), slow()] {
-            assert!(body(pieces, Version::HTTP_10, ()).await.unwrap_err().is(ProblemKind::TooLong));
+            assert!(
+                answer(pieces, Version::HTTP_10, ()).await.unwrap_err().is(ProblemKind::TooLong)
+            );
         }
-        let read =
-            async |it| to_bytes(body(it, Version::HTTP_11, ()).await.unwrap(), usize::MAX).await;
+        let read = async |it| read(answer(it, Version::HTTP_11, ()).await.unwrap()).await;
         for (pieces, count) in [(file(LARGE), LARGE), (slow(), 2)] {
             let bytes = read(pieces).await.unwrap();
             assert_eq!(bytes.len(), count << 20);
@@ -123,12 +137,14 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_reader_that_stalls_loses_its_permit_and_its_download() {
-        let permit = Arc::new(());
-        let stalled = body(file(LARGE), Version::HTTP_11, permit.clone()).await.unwrap();
-        sleep(STALL / 2).await;
-        assert_eq!(Arc::strong_count(&permit), 2);
-        sleep(STALL).await;
-        assert_eq!(Arc::strong_count(&permit), 1);
-        assert!(to_bytes(stalled, usize::MAX).await.is_err());
+        for pieces in [8, LARGE] {
+            let permit = Arc::new(());
+            let stalled = answer(file(pieces), Version::HTTP_11, permit.clone()).await.unwrap();
+            sleep(STALL / 2).await;
+            assert_eq!(Arc::strong_count(&permit), 2);
+            sleep(STALL).await;
+            assert_eq!(Arc::strong_count(&permit), 1);
+            assert!(read(stalled).await.is_err());
+        }
     }
 }

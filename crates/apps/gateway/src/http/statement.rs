@@ -146,6 +146,6 @@ pub async fn statement_file(
     let file = format!("attachment; filename=\"{}.csv\"", register.ledger_name(ledger));
     let lines = pages.map(move |page| Ok(StatementPage::of(&page?, &register).csv(&register)));
     let lines = stream::iter([Ok(CSV_HEADER.into())]).chain(lines);
-    let body = download::body(lines, version, permit).await?;
-    Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8".into()), (CONTENT_DISPOSITION, file)], body))
+    let answer = download::answer(lines, version, permit).await?;
+    Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8".into()), (CONTENT_DISPOSITION, file)], answer))
 }
