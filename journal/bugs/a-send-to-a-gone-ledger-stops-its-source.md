@@ -5,7 +5,7 @@
 **Cause.** Such a peer was excused only while the lane to it was empty, and the lane stayed open.
 
 **Fix.** A start excuses a gone peer that has delivered and acknowledged nothing, which no user can change. That also mends a ledger that has met the bug. The old condition protected little: it was read from the restored state, which a loss can empty.
-Replicas no longer admit a send to such a peer. The sender is told to wait, and the transaction fails at its deadline. A transfer without room fails at once, as before.
+Replicas no longer admit a send to such a peer. The sender is told to wait, and the transaction fails at its deadline. A transfer without room fails at once, as before, and `send` refuses before it signs if it sees the closed lane.
 
 Failing the send in the block would be plainer. But replicas of `42474383` execute it, so one user could split a ledger during an upgrade, and a stored block with such a send would not replay. Calling it invalid could be a wrong answer, since an older replica may still propose it.
 

@@ -52,7 +52,7 @@ pub struct Sender {
 
     /// The nonce to use. Repeating a command with the same one never pays twice [default: the account's next]
     #[arg(long, display_order = 91)]
-    nonce: Option<u64>,
+    pub nonce: Option<u64>,
 
     /// The transaction expires after this many seconds, or at this Unix time in milliseconds
     /// [default: the timeout, or none with --nonce]

@@ -52,7 +52,9 @@ def check():
         lambda: net.json("committee", "show", check=False).get("settled"),
     )
 
-    sent = notify("frankfurt/1", "--deadline", 3, "--timeout", 100)
+    expect(notify("frankfurt/2", "--deadline", 3, "--timeout", 100).code == 1, "no plain refusal")
+    # With a nonce the command checks nothing itself.
+    sent = notify("frankfurt/1", "--nonce", 0, "--deadline", 3, "--timeout", 100)
     expect(
         sent.code == 1 and "It had no effect" in sent.text,
         f"a send to a gone ledger gave: {sent.text}",

@@ -178,10 +178,26 @@ async fn send(
             message: sent.message,
         });
     }
+    if sender.nonce.is_none() {
+        check_not_gone(client, source, order.destination).await?;
+    }
     let from = json!(sender.account(dir)?);
     let Sent { id, nonce, accepted } = sender.send(dir, client, Action::Send(vec![order])).await?;
     let message = accepted.messages.into_iter().next().context("the ledger sent no message")?;
     Ok(FinalMessage { from, transaction: id.to_string(), nonce, height: accepted.height, message })
+}
+
+/// Fails if the lanes with `destination` are closed and were never used. The replicas may only tell
+/// such a transaction to wait for its deadline. Without a prompt answer, that is left to them.
+async fn check_not_gone(client: &Client, source: LedgerId, destination: LedgerId) -> Result<()> {
+    let lanes = tokio::time::timeout(Duration::from_secs(1), client.inbound(source)).await;
+    let mut lanes = lanes.into_iter().flatten().flatten().filter(|it| it.source == destination);
+    ensure!(
+        !lanes.any(|it| it.is_closed() && (it.cursor.0, it.acknowledged) == (0, 0)),
+        "the lane to ledger {} is closing or closed, and takes nothing more. Nothing was sent",
+        names::ledger(destination)
+    );
+    Ok(())
 }
 
 pub fn run(args: Args, out: Output) -> Result<ExitCode> {

@@ -25,7 +25,9 @@ pub(crate) fn has_left(host: &Host) -> bool {
         (state.committee().is_gone(own) || state.committee().is_gone(peer))
             && (header.cursor(peer), header.lane_head(peer).size) == (0, 0)
     };
-    let has_ended = |peer| peer == own || state.is_closed(peer) || never_began(peer);
+    let has_ended = |peer| {
+        peer == own || state.is_closed(peer) || never_began(peer) || host.is_gone_unheard(peer)
+    };
     state.genesis().ring.is_leaving(own) && state.genesis().ledger_ids().all(has_ended)
 }
 
